@@ -25,13 +25,14 @@ void add_known(code::Decoder& decoder, const store::Recalled::Range& range, std:
 
 bool Gatherer::disk_behind() const { return unwritten_bytes_ >= kUnwrittenBytesMax; }
 
-bool Gatherer::has_room(bool for_unfinished_holder) const {
+Gatherer::Room Gatherer::room() const {
+  if (disk_behind()) return {};
   std::uint64_t open_bytes = 0;
   for (const auto& transfer : state_.transfers) {
     for (const auto& [segment, piece] : transfer->pieces)
-      open_bytes += std::uint64_t{piece->blob.bytes} << (piece->evidence ? 1 : 0);
+      open_bytes += std::uint64_t{piece->blob.bytes} * (piece->evidence ? 2 : 1);
   }
-  return !disk_behind() && open_bytes < (for_unfinished_holder ? kOpenBytesMax / 2 : kOpenBytesMax);
+  return {.for_whole = open_bytes < kOpenBytesMax, .for_unfinished = open_bytes < kOpenBytesMax / 2};
 }
 
 std::shared_ptr<Piece> Gatherer::make_piece(Time now, const Transfer& transfer, const bundle::BlobRef& blob) const {
@@ -57,7 +58,7 @@ void Gatherer::open_ahead(Time now, Transfer& transfer) {
 
   if (transfer.on_disk.count() == 0) return;
   std::size_t ahead = std::ranges::count_if(transfer.pieces, [](const auto& p) { return p.second->orders == 0; });
-  for (; ahead < kRecalledAheadMax && transfer.on_disk.count() > 0 && has_room(true); ++ahead) {
+  for (; ahead < kRecalledAheadMax && transfer.on_disk.count() > 0 && room().for_unfinished; ++ahead) {
     // Peers take them in different orders, so that they have something for each other.
     const std::uint32_t first = transfer.on_disk.find(true);
     const auto skip = static_cast<std::uint32_t>(state_.random.below(transfer.on_disk.size() - first));
@@ -192,7 +193,7 @@ void Gatherer::save(Time now) {
 // Pieces that nobody can add to must not keep others out for good, whether those wait on the disk or in another bundle.
 void Gatherer::set_aside(Time now, Transfer& transfer) const {
   if (transfer.blocked || now - transfer.gained_at < kSetAsideAfter) return;
-  if (transfer.on_disk.count() == 0 && has_room(true)) return;
+  if (transfer.on_disk.count() == 0 && room().for_unfinished) return;
   std::vector<Piece*> stuck;
   for (const auto& [segment, piece] : transfer.pieces) {
     const bool saved = piece->rank_saved == piece->decoder.rank() && !piece->recalling && !piece->failed;

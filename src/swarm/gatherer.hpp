@@ -7,10 +7,15 @@ namespace kestrel::swarm {
 
 class Gatherer {
  public:
+  // Whether memory and the disk have room for one more piece.
+  struct Room {
+    bool for_whole = false;       // one that a parent holds whole
+    bool for_unfinished = false;  // one that perhaps nobody can finish. Those get only half of the memory
+  };
+
   Gatherer(State& state, Trust& trust) : state_(state), trust_(trust) {}
 
-  // Whether memory and the disk have room for one more piece. Pieces that nobody can finish get only part of it.
-  [[nodiscard]] bool has_room(bool for_unfinished_holder) const;
+  [[nodiscard]] Room room() const;
   [[nodiscard]] bool disk_behind() const;
   std::shared_ptr<Piece> open_segment(Time now, Transfer& transfer, std::uint32_t segment);
   // Opens wanted pages, and segments of which the disk has a part, ahead of the asks for them.

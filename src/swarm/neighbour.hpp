@@ -67,6 +67,8 @@ struct Parent {
   double promised_rate = 3e5;  // what it last said that one more child would get
 
   void forgive() { failures = 0, questioned_until = kLongAgo; }
+  // The connection must then end, since an id may not be used twice on it.
+  [[nodiscard]] bool out_of_ids() const { return next_id == UINT16_MAX - 1; }
   // Whether to count on what it offers.
   [[nodiscard]] bool dependable() const { return stalls < 2 && broken_claims < 3; }
 };

@@ -53,6 +53,14 @@ void end_orders(State& state, Neighbour& parent, const std::function<bool(const 
   if (ended > 0 && from.orders.empty()) parent.report_soon();
 }
 
+void end_overtaken_orders(State& state) {
+  for (const auto& parent : state.neighbours) {
+    end_orders(state, *parent, [&](const Order& order) {
+      return order.piece->orders > 1 && !order.piece->is_page && !served_whole(*parent, order);
+    });
+  }
+}
+
 double goodput(const Neighbour& parent, const rate::Loss& loss) {
   return std::max(1.0, parent.parent.inflow.expected() * (1 - loss.share) / rate::kPacketBytes);
 }

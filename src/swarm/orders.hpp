@@ -11,6 +11,8 @@ void place_order(Time now, Neighbour& parent, Transfer& transfer, std::shared_pt
 
 // Ends the orders that `ends` selects. A piece left without parent or packets is closed.
 void end_orders(State& state, Neighbour& parent, const std::function<bool(const Order&)>& ends);
+// Ends the orders of unfinished holders whose piece has another parent.
+void end_overtaken_orders(State& state);
 
 // Useful packets a second that the parent is likely to deliver.
 double goodput(const Neighbour& parent, const rate::Loss& loss);

@@ -30,29 +30,52 @@ class Picker {
   [[nodiscard]] Transfer& transfer() const { return transfer_; }
 
  private:
-  // 64 segments of the window, with a three-bit count of the neighbours that have each.
+  // A neighbour that has this version.
+  struct Holder {
+    const Neighbour& neighbour;
+    const Marks& marks;
+  };
+  // A count for each of 64 segments, which stops at seven. Each word has one bit of every count.
+  struct Tally {
+    std::uint64_t ones = 0, twos = 0, fours = 0;
+
+    void add(std::uint64_t segments);
+    // Narrows `segments` to those with the lowest count, and returns that count.
+    std::uint32_t keep_lowest(std::uint64_t& segments) const;
+    [[nodiscard]] std::uint64_t any() const { return ones | twos | fours; }
+  };
+  // 64 segments of the window.
   struct Word {
     std::uint32_t index;
-    std::array<std::uint64_t, 3> holders{};
+    Tally holders;
     std::uint64_t inside = 0, held_inside = 0;
   };
+  enum class Busy { excluded, included };  // holders that take no more children
 
-  const std::vector<std::pair<Neighbour*, const Offer*>>& holders();
+  // Both are worked out when first needed, and then stand for the round.
+  const std::vector<Holder>& holders();
   const std::vector<Word>& window();
-  std::optional<std::uint32_t> rarest(const Neighbour& parent, const Bitmap& offered);
+
   std::optional<Pick> page(Neighbour& parent, const Offer& offer);
+  // The rarest open piece that has no parent.
+  std::optional<Pick> orphan(const Neighbour& parent, const Bitmap& held);
+  // Uses up the parent's suggestions until one is a segment that only complete holders have.
+  std::optional<std::uint32_t> suggested(const Neighbour& parent, Offer& offer);
+  std::optional<std::uint32_t> rarest(const Neighbour& parent, const Bitmap& offered);
+  bool needs_probe(const Piece& piece, Duration rtt);
+  bool has_whole_holder(std::uint32_t segment, Busy busy);
+
+  // A word of the segments that this holder has or is bringing into the site. Zero for an outsider.
+  [[nodiscard]] std::uint64_t inside(const Holder& holder, std::uint32_t word) const;
   bool coming_inside(std::uint32_t segment);
-  enum class Room { needed, ignored };  // for one more child
-  bool has_whole_holder(std::uint32_t segment, Room room);
+  // Whether the reach allows fetching it from that parent.
   bool reachable(const Neighbour& parent, std::uint32_t segment);
-  [[nodiscard]] std::uint64_t inside(const Neighbour& neighbour, const Offer& offer, std::uint32_t word) const;
-  int count_holders(std::uint32_t segment, Mark mark);
 
   State& state_;
   Transfer& transfer_;
   Time now_;
   Reach reach_;
-  std::optional<std::vector<std::pair<Neighbour*, const Offer*>>> holders_;
+  std::optional<std::vector<Holder>> holders_;
   std::optional<std::vector<Word>> window_;
 };
 

@@ -1,9 +1,11 @@
-// Keeps the downlink full: chooses parents, and keeps enough asked of each to last until the next round trip.
+// Keeps the downlink full: keeps enough asked of each parent to last until the next round trip.
+//
+// The Selector says whom to ask, and a Picker what to ask for.
 #pragma once
 
 #include "swarm/picker.hpp"
 #include "swarm/receiver.hpp"
-#include "swarm/site.hpp"
+#include "swarm/selector.hpp"
 
 namespace kestrel::swarm {
 
@@ -12,39 +14,36 @@ class Planner {
   Planner(State& state, Gatherer& gatherer, Receiver& receiver, Trust& trust, Site& site)
       : state_(state), gatherer_(gatherer), receiver_(receiver), trust_(trust), site_(site) {}
 
+  // One round: ends the orders that are over, places new ones, and renews the grants.
   void plan(Time now);
 
  private:
   // What a parent may be given, from the most wanted down.
   enum class Work { whole, unfinished, straggler };
-  // The neighbours on one side of the site's link, as parents.
-  struct Candidates {
-    std::vector<Neighbour*> active, idle;  // the active ones have orders, and the best comes first
-    std::size_t resting = 0;               // with orders, but to be given no more yet
-    Duration closest = 10s;                // round trip to one that has something
-  };
-  struct Side {
-    Time explored_at = kLongAgo, unsaturated_at = kLongAgo, sated_at = kLongAgo, saturated_at = kLongAgo;
-  };
+  static constexpr std::array kWorks{Work::whole, Work::unfinished, Work::straggler};
 
   void prepare(Time now, Transfer& transfer);
+  [[nodiscard]] bool is_ending(const Transfer& transfer) const;
+  [[nodiscard]] bool is_behind_site(Time now, Picker& picker) const;
   void plan_side(Time now, bool near);
-  Candidates survey(Time now, bool near);
-  std::size_t count_recruits(Time now, bool near, std::size_t parents, std::size_t wanted, Duration closest);
-  void recruit(Time now, std::vector<Neighbour*>& idle, std::size_t count);
-  bool has_room(Neighbour& parent) const;
-  void foretell(Picker& picker, const Neighbour& parent, const Piece& piece) const;
+  void top_up(Time now, Neighbour& parent);
+  void recruit(Time now, std::span<Neighbour* const> idle, std::size_t count);
+  [[nodiscard]] bool needs_work(Neighbour& parent) const;
+  // Places one order of that kind. Returns whether there was any to place.
   bool give(Time now, Neighbour& parent, Work work);
   std::optional<Pick> pick(Time now, Picker& picker, Neighbour& parent, Offer& offer, Work work);
+  void foretell(Picker& picker, const Neighbour& parent, const Piece& piece) const;
 
   State& state_;
   Gatherer& gatherer_;
   Receiver& receiver_;
   Trust& trust_;
   Site& site_;
-  Sides<Side> sides_;
+  Sides<Selector> selectors_{.far{state_, site_, receiver_.intake(false), false},
+                             .near{state_, site_, receiver_.intake(true), true}};
+  Gatherer::Room room_;          // as of the latest round or the latest piece opened
   std::vector<Picker> pickers_;  // of this round
-  bool may_open_ = false, may_follow_ = false;
+  bool helped_ = false;          // in this round, a piece got a further parent
 };
 
 }  // namespace kestrel::swarm

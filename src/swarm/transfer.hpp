@@ -16,6 +16,10 @@ class Marks {
   explicit Marks(std::uint32_t segments) { sets_.fill(Bitmap(segments)); }
   Bitmap& operator[](Mark mark) { return sets_.at(static_cast<std::size_t>(mark)); }
   const Bitmap& operator[](Mark mark) const { return sets_.at(static_cast<std::size_t>(mark)); }
+  // A word of the segments that are held or started.
+  [[nodiscard]] std::uint64_t offered(std::size_t word) const {
+    return (*this)[Mark::held].word(word) | (*this)[Mark::started].word(word);
+  }
 
  private:
   std::array<Bitmap, kMarkKinds> sets_;
