@@ -24,9 +24,11 @@ constexpr double kTrialsPerSecond = 2, kStandInsPerSecond = 0.25;  // among a me
 
 bool Site::is_near(const Neighbour& neighbour) const {
   if (state_.settings.site.empty() || neighbour.remote.site.empty()) return neighbour.path.rtt_min() < kNearRtt;
-  // A queue on either's uplink can hide how close they are, so another member's word counts too.
+  const Duration close = std::max(2 * kNearRtt, outside_rtt_ / 3);
+  // A queue on either's uplink can hide how close they are, so another member's word counts too. It can add to a site
+  // but not found one, or one peer's bad measurement would bind all its neighbours for good.
   return state_.settings.site == neighbour.remote.site &&
-         (neighbour.vouched_for || neighbour.path.rtt_min() < std::max(2 * kNearRtt, outside_rtt_ / 3));
+         (neighbour.path.rtt_min() < close || (neighbour.vouched_for && member_rtt_ < close));
 }
 
 Reach Site::reach(Time now) const {
@@ -46,7 +48,8 @@ void Site::tell_candidates_soon() {
 }
 
 void Site::note_distance(const Neighbour& neighbour) {
-  if (neighbour.remote.site != state_.settings.site) outside_rtt_ = std::min(outside_rtt_, neighbour.path.rtt_min());
+  Duration& closest = neighbour.remote.site == state_.settings.site ? member_rtt_ : outside_rtt_;
+  closest = std::min(closest, neighbour.path.rtt_min());
 }
 
 void Site::on_connected(Time now, Neighbour& neighbour) {

@@ -68,6 +68,7 @@ class Site {
   std::uint32_t inside_ = 0;     // neighbours
   bool met_outside_ = false, wanting_ = false, gateway_ = false, changed_ = false;
   Duration outside_rtt_ = 1h;  // to the closest peer with another label that it has met
+  Duration member_rtt_ = 1h;   // and to the closest with its own
   Duration patience_{};        // with getting nothing
   double uplink_ = 0;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, content_at_ = kLongAgo, behind_at_ = kLongAgo;
