@@ -96,6 +96,28 @@ TEST(Sites, ClosePeersWithThinUplinksFetchFromOutsideAfterAll) {
   EXPECT_LE(run_to_end(scenario)["last_over_bound"], 1.65);  // they start as a site, and stay some seconds behind
 }
 
+// The members are as far from each other as from the sources, but one has met only a much more distant outsider.
+TEST(Sites, OneMembersMistakeDoesNotMakeASiteOfAllWhoShareItsLabel) {
+  Scenario scenario = flat_fleet(3, 1, 10, 16);
+  const std::uint32_t distant = 3, mistaken = 4;
+  scenario.sites.push_back({.name = "district"});
+  scenario.add_hosts(12, {.group = "laptop", .site = 1, .link = scenario.hosts[0].link});
+  scenario.hosts[distant].link.delay_ms = 200;
+  const auto run = [&] {
+    Simulation fleet(scenario);
+    EXPECT_TRUE(fleet.prime());
+    fleet.network().reaches = [&](std::uint32_t from, std::uint32_t to) {
+      return std::max(from, to) != mistaken || std::min(from, to) >= distant;
+    };
+    fleet.host(mistaken).set_contacts({fleet.network().address(distant), fleet.network().address(mistaken + 1)});
+    EXPECT_TRUE(fleet.finish());
+    return summarise(fleet)["p50_s"].get<double>();
+  };
+  const double labelled = run();
+  scenario.sites[1].labelled = false;
+  EXPECT_LE(labelled, 1.05 * run());
+}
+
 TEST(Sites, ServeEachOtherWhenTheSourceCanFeedOnlyOne) {
   Scenario scenario = flat_fleet(1, 0, 5, 10, 0);
   for (std::uint32_t site = 1; site <= 5; ++site) {
