@@ -12,7 +12,10 @@ constexpr std::size_t kTurnDatagramsMax = 512;
 
 Onlooker::Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret,
                    const std::vector<host::HostPort>& contacts, const host::Warn& warn)
-    : config_{.fleet_secret = fleet_secret, .identity = host::random_secret(), .entropy = host::random_secret()},
+    : config_{.fleet_secret = fleet_secret,
+              .identity = host::random_secret(),
+              .entropy = host::random_secret(),
+              .draw_secret = host::random_secret},
       seeds_(Reader(host::random_secret()).fixed<std::uint64_t>()),
       network_(std::move(socket), {}, seeds_.next(), warn),
       resolver_(contacts, mailbox_, warn),

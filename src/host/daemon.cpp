@@ -29,6 +29,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
 
   config.node.link.identity = daemon->store_->store().identity();
   config.node.link.entropy = random_secret();
+  config.node.link.draw_secret = random_secret;
   config.node.seed = random_seed();
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);

@@ -15,7 +15,7 @@
 namespace kestrel::host {
 
 struct DaemonConfig {
-  node::Config node;    // but for the identity, the entropy and the seed
+  node::Config node;    // but for the identity and all that is random
   store::Config store;  // but for the identity
   link::Address listen;
   std::vector<HostPort> contacts;

@@ -92,7 +92,9 @@ class Listener {
 struct EndpointConfig {
   crypto::Secret fleet_secret{};
   crypto::Secret identity{};  // this peer's lasting private key
-  crypto::Secret entropy{};   // fresh for each start: all ephemeral keys derive from it
+  crypto::Secret entropy{};   // fresh for each start: the static key derives from it
+  // The system's generator, asked for each ephemeral key. Null only in simulations, where those derive from `entropy`.
+  crypto::Secret (*draw_secret)() = nullptr;
   std::string site;
   bool ciphers = true;  // false only in simulations of large fleets: sizes stay, and nothing is secret
 };

@@ -33,7 +33,7 @@ class Suite {
   [[nodiscard]] virtual std::unique_ptr<Exchange> begin(bool initiator) const = 0;
   // This peer's signature of its static key.
   [[nodiscard]] virtual crypto::Signature certificate() const = 0;
-  // The next of a sequence that only the holder of the entropy can predict.
+  // A secret for one use.
   virtual crypto::Secret fresh() = 0;
 };
 

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::string_view kProtocolName = "Noise_IXpsk0_25519_ChaChaPoly_SHA256";
 constexpr std::string_view kPrologue = "kestrel link 1";
+// The fleet's secret has other uses, and a pre-shared key must have none outside Noise (section 14).
+constexpr std::string_view kPskLabel = "kestrel link 1 handshake";
 constexpr std::size_t kKeyBytes = sizeof(crypto::PublicKey);
 static_assert(kProtocolName.size() > sizeof(crypto::Hash), "a shorter name is padded, not hashed");
 static_assert(kExchangeOverheadBytes == 2 * (kKeyBytes + crypto::kTagBytes));
@@ -34,7 +36,8 @@ Bytes certified_bytes(const crypto::PublicKey& static_key) {
 class NoiseSuite final : public Suite {
  public:
   explicit NoiseSuite(const EndpointConfig& config)
-      : start_(as_bytes(kPrologue), config.fleet_secret),
+      : start_(as_bytes(kPrologue), crypto::hmac(config.fleet_secret, as_bytes(kPskLabel))),
+        draw_secret_(config.draw_secret),
         entropy_(crypto::hmac(config.entropy, config.identity)),
         static_(crypto::hmac(entropy_, as_bytes("static key"))),
         certificate_(crypto::sign(config.identity, certified_bytes(static_.public_key()))) {}
@@ -44,6 +47,7 @@ class NoiseSuite final : public Suite {
   }
   [[nodiscard]] crypto::Signature certificate() const override { return certificate_; }
   crypto::Secret fresh() override {
+    if (draw_secret_ != nullptr) return draw_secret_();
     Bytes count;
     Writer(count).fixed(drawn_++);
     return crypto::hmac(entropy_, count);
@@ -51,6 +55,7 @@ class NoiseSuite final : public Suite {
 
  private:
   Transcript start_;
+  crypto::Secret (*draw_secret_)();
   crypto::Secret entropy_;
   crypto::ExchangeKey static_;
   crypto::Signature certificate_;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/random.hpp"
+#include "crypto/hash.hpp"
 #include "link/datagram.hpp"
 
 namespace kestrel::link {
@@ -14,6 +15,12 @@ static_assert(kHeaderBytes + crypto::kTagBytes == kOverheadBytes);
 
 constexpr std::uint8_t byte_of(std::uint64_t value, std::size_t i) {
   return static_cast<std::uint8_t>(value >> (8 * i));
+}
+
+// Noise's own keys may meet only the cipher in its protocol's name, and no associated data (sections 14 and 5).
+crypto::Secret key_for(crypto::Cipher cipher, const crypto::Secret& split_key) {
+  const bool aes = cipher == crypto::Cipher::aes256_gcm;
+  return crypto::hmac(split_key, as_bytes(aes ? "kestrel link 1 AESGCM" : "kestrel link 1 ChaChaPoly"));
 }
 
 }  // namespace
@@ -31,7 +38,7 @@ std::uint64_t checksum(std::uint64_t seed, ByteView bytes) {
 
 Seal::Seal(std::optional<crypto::Cipher> cipher, const crypto::Secret& key) {
   if (cipher) {
-    aead_.emplace(*cipher, key);
+    aead_.emplace(*cipher, key_for(*cipher, key));
   } else {
     seed_ = checksum(0, key);
   }

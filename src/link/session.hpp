@@ -9,7 +9,7 @@ namespace kestrel::link {
 // Quick, and no defence against an attacker.
 std::uint64_t checksum(std::uint64_t seed, ByteView bytes);
 
-// A crypto::Aead or, with no cipher, a checksum in its place.
+// A crypto::Aead under a key derived from `key` or, with no cipher, a checksum in its place.
 class Seal {
  public:
   Seal(std::optional<crypto::Cipher> cipher, const crypto::Secret& key);

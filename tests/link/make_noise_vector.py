@@ -1,5 +1,7 @@
 #!/usr/bin/python3
-"""Prints noise_vector.hpp: one handshake as made by dissononce, an independent Noise library."""
+"""Prints noise_vector.hpp: a handshake and two datagrams as made by dissononce, an independent Noise library."""
+
+import hmac
 
 from dissononce.cipher.aesgcm import AESGCMCipher
 from dissononce.cipher.chachapoly import ChaChaPolyCipher
@@ -18,13 +20,23 @@ def key(first_byte: int) -> bytes:
     return bytes([0, first_byte]) + bytes(30)
 
 
+def derive(secret: bytes, purpose: bytes) -> bytes:
+    return hmac.digest(secret, b"kestrel link 1 " + purpose, "sha256")
+
+
 def begin(initiator: bool, static: int, ephemeral: int) -> HandshakeState:
     symmetric = SymmetricState(CipherState(ChaChaPolyCipher()), SHA256Hash())
     state = HandshakeState(symmetric, NoGenDH(X25519DH(), PrivateKey(key(ephemeral))))
     pattern = PSKPatternModifier(0).modify(IXHandshakePattern())
     own = X25519DH().generate_keypair(PrivateKey(key(static)))
-    state.initialize(pattern, initiator, b"prologue", s=own, psks=(key(9),))
+    state.initialize(pattern, initiator, b"kestrel link 1", s=own, psks=(derive(key(9), b"handshake"),))
     return state
+
+
+def datagram(cipher: AESGCMCipher | ChaChaPolyCipher, split: CipherState, message: bytes) -> bytes:
+    """Number 258 of those to index 5."""
+    header = bytes([0x13, 5, 0, 2, 1, 0])
+    return header + bytes(cipher.encrypt(derive(split._key, cipher.name.encode()), 258, header, message))
 
 
 def main() -> None:
@@ -33,12 +45,11 @@ def main() -> None:
     initiator.write_message(b"first", first)
     responder.read_message(bytes(first), bytearray())
     forwards, backwards = responder.write_message(b"second", second)
-    forwards.set_nonce(258)
     values = {
         "kFirst": first,
         "kSecond": second,
-        "kForwards": forwards.encrypt_with_ad(b"header", b"third"),
-        "kBackwardsAes": AESGCMCipher().encrypt(backwards._key, 258, b"header", b"fourth"),
+        "kForwards": datagram(ChaChaPolyCipher(), forwards, b"third"),
+        "kBackwardsAes": datagram(AESGCMCipher(), backwards, b"fourth"),
     }
     print(f"// {initiator.protocol_name}, made by make_noise_vector.py.\n#pragma once\n")
     print("namespace kestrel::link::testing {\n")

@@ -4,25 +4,26 @@
 
 #include <numeric>
 
-#include "crypto/aead.hpp"
-#include "tests/link/network.hpp"
+#include "link/session.hpp"
 #include "tests/link/noise_vector.hpp"
+#include "tests/link/recorder.hpp"
 
 namespace kestrel::link::testing {
 namespace {
 
 constexpr crypto::Secret key(std::uint8_t byte) { return {0, byte}; }
 
-std::string sealed_hex(crypto::Cipher cipher, const crypto::Secret& secret, std::string_view text) {
-  Bytes sealed(text.size() + crypto::kTagBytes);
-  crypto::Aead(cipher, secret).seal(258, as_bytes("header"), as_bytes(text), sealed);
-  return to_hex(sealed);
+std::string sealed_hex(crypto::Cipher cipher, const SessionKeys& keys, std::string_view text) {
+  Session session(cipher, keys, 5);
+  Bytes buffer(kDatagramBytesMax);
+  for (int earlier = 0; earlier < 258; ++earlier) session.seal(as_bytes(text), buffer);
+  return to_hex(session.seal(as_bytes(text), buffer));
 }
 
 struct Noise : ::testing::Test {
   Noise() { EXPECT_TRUE(initiator.write(key(2), as_bytes("first"), first)); }
 
-  const Transcript start{as_bytes("prologue"), key(9)};
+  const Transcript start{as_bytes("kestrel link 1"), crypto::hmac(key(9), as_bytes("kestrel link 1 handshake"))};
   const crypto::ExchangeKey initiator_key{key(1)}, responder_key{key(3)};
   NoiseExchange initiator{start, initiator_key, true}, responder{start, responder_key, false};
   Bytes first, second;
@@ -34,8 +35,8 @@ TEST_F(Noise, MatchesAnIndependentImplementation) {
   ASSERT_TRUE(responder.write(key(4), as_bytes("second"), second));
   EXPECT_EQ(to_hex(second), kSecond);
   EXPECT_EQ(initiator.read(second), to_bytes(as_bytes("second")));
-  EXPECT_EQ(sealed_hex(crypto::Cipher::chacha20_poly1305, initiator.keys().send, "third"), kForwards);
-  EXPECT_EQ(sealed_hex(crypto::Cipher::aes256_gcm, responder.keys().send, "fourth"), kBackwardsAes);
+  EXPECT_EQ(sealed_hex(crypto::Cipher::chacha20_poly1305, initiator.keys(), "third"), kForwards);
+  EXPECT_EQ(sealed_hex(crypto::Cipher::aes256_gcm, responder.keys(), "fourth"), kBackwardsAes);
   EXPECT_EQ(initiator.keys().send, responder.keys().receive);
   EXPECT_EQ(initiator.keys().receive, responder.keys().send);
 }
@@ -88,7 +89,27 @@ TEST_F(Noise, AnyChangedByteIsRefusedAndSpoilsNothing) {
 }
 
 TEST_F(Noise, AnotherFleetsSecretFailsTheFirstMessage) {
-  EXPECT_FALSE(NoiseExchange({as_bytes("prologue"), key(8)}, responder_key, false).read(first));
+  EXPECT_TRUE(noise_suite({.fleet_secret = key(9)})->begin(false)->read(first));
+  EXPECT_FALSE(noise_suite({.fleet_secret = key(8)})->begin(false)->read(first));
+}
+
+// Otherwise a copy of a peer's memory would give away, and repeat, every ephemeral key since its start.
+TEST(EphemeralKeys, ComeFromTheSystemAndNotFromWhatThePeerHolds) {
+  EndpointConfig config = config_of(1);
+  config.draw_secret = [] {
+    static std::uint8_t drawn = 0;
+    return key(++drawn);
+  };
+  std::set<Bytes> ephemerals;
+  for (int copy = 0; copy < 2; ++copy) {
+    Network net;
+    net.filter = [&](const Datagram& sent) {
+      ephemerals.insert(to_bytes(ByteView(sent.bytes).subspan(1, sizeof(crypto::PublicKey))));
+      return false;
+    };
+    Recorder(net, address_of(1), config).endpoint.dial(net.now, address_of(2));
+  }
+  EXPECT_EQ(ephemerals.size(), 2U);
 }
 
 TEST(Certificate, BindsOneIdentityToOneStaticKey) {
