@@ -279,7 +279,13 @@ Status PosixFileSystem::sync_folder(const std::string& folder) {
 Status PosixFileSystem::sync_all(const std::string& folder) {
   Fd fd = KESTREL_TRY(open_folder(folder, O_RDONLY));
   const int handle = KESTREL_TRY(sync_handle(std::move(fd), folder));
-  return check(::syncfs(handle), "sync the file system of", folder);
+  KESTREL_TRY(check(::syncfs(handle), "sync the file system of", folder));
+  // syncfs succeeds, having done nothing, once a fault has made the file system read-only.
+  if (struct statvfs found{}; ::fstatvfs(handle, &found) == 0 && (found.f_flag & ST_RDONLY) != 0) {
+    return system_failure("sync the file system of", folder, EROFS);
+  }
+  // Only fsync flushes the drive's cache on FAT and exFAT, or reports that ext4 has shut down under Linux 6.1.
+  return sync_folder(folder);
 }
 
 Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {
