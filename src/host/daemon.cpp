@@ -11,8 +11,6 @@ namespace {
 
 constexpr Duration kTickEvery = 1s, kSaveContactsEvery = 1min;
 constexpr Duration kAnnounceTimeMax = 2s;
-constexpr Duration kUnreadMax = 2ms;
-constexpr std::size_t kTurnDatagramsMax = 512;  // so that a flood cannot starve timers and the disk
 
 std::uint64_t random_seed() {
   const crypto::Secret bytes = random_secret();
@@ -33,7 +31,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   config.node.seed = random_seed();
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);
-  daemon->node_->add_saved(daemon->now_, read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
+  daemon->node_->add_saved(daemon->intake_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
   daemon->save(AddressFile::own, {daemon->address()});
   if (config.lan) daemon->open_lan(config.node.link.fleet_secret);
   return daemon;
@@ -45,7 +43,7 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
       network_(std::move(socket), config.impairment, random_seed(), warner()),
       cadence_(config.impairment),
       resolver_(config.contacts, mailbox_, warner()),
-      now_(now()) {}
+      intake_(network_, now()) {}
 
 void Daemon::open_lan(const crypto::Secret& fleet_secret) {
   Result<Lan> lan = Lan::open(network_.socket(), fleet_secret, random_seed());
@@ -62,20 +60,21 @@ void Daemon::run(StopSignals& signals) {
   Waiter waiter;
   const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd()), signal = waiter.add(signals.fd());
   const auto lan = waiter.add(lan_ ? lan_->fd() : -1);
-  for (Cadence::Rest rest{now_}; !stopping_;) {
+  for (Cadence::Rest rest{intake_.now()}; !stopping_;) {
     waiter.set(datagrams, rest.listen ? socket_fd : -1);
     waiter.wait(rest.until);
     if (waiter.ready(signal) && signals.take()) break;
-    rest = cadence_.after(take_turn({!rest.listen || waiter.ready(datagrams), waiter.ready(mail), waiter.ready(lan)}));
+    rest = cadence_.after(take_turn({waiter.ready(mail), waiter.ready(lan)}));
   }
   shut_down();
 }
 
 void Daemon::shut_down() {
-  node_->census().leave(advance(now()));
-  node_->leave(now_);
-  node_->poll(now_);
-  network_.flush(now_);
+  const Time now = intake_.advance(host::now());
+  node_->census().leave(now);
+  node_->leave(now);
+  node_->poll(now);
+  network_.flush(now);
   save_contacts();
 
   // The store's last commit may complete a bundle or announce a loss. Pruning can take minutes, so after a signal it
@@ -110,50 +109,44 @@ void Daemon::on_notice(store::Notice notice) {
 }
 
 Cadence::Turn Daemon::take_turn(Ready ready) {
-  Cadence::Turn turn{.started_at = now()};
+  Cadence::Turn turn{.started_at = host::now()};
   // Datagrams go first: their times lie in the past, and the Node's time never goes back.
-  const Deliver deliver = [this](Time arrived_at, const link::Address& from, ByteSpan datagram) {
-    node_->receive(advance(arrived_at), from, datagram);
-  };
-  // A backlog that outlasts a turn counts as a queue, so that this peer asks for less.
-  if (behind_) advance(turn.started_at);
-  if (ready.datagrams) turn.received = network_.receive(kTurnDatagramsMax, deliver);
-  behind_ = turn.received >= kTurnDatagramsMax;
-  // The Node reports as lost whatever has not come by its time. So that must not pass datagrams which are still unread.
-  const Time read_until = behind_ ? now_ : std::min(now(), turn.started_at + kUnreadMax);
-  network_.release(read_until, deliver);
-  advance(read_until);
+  turn.received = intake_.read(turn.started_at, [this](Time at, const link::Address& from, ByteSpan datagram) {
+    node_->receive(at, from, datagram);
+  });
+  const Time now = intake_.now();
 
   if (ready.mail) mailbox_->run();
   if (ready.lan) {
-    for (const link::Address& nearby : lan_->receive(now_)) node_->add_nearby(nearby);
+    for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
-  if (resolver_.take_change()) node_->set_contacts(now_, resolver_.addresses());
-  const Time node_due = node_->poll(now_);
-  const Time link_due = network_.flush(now_);
-  const Time lan_due = lan_ ? lan_->poll(now_) : kNever;
-  if (now_ >= tick_at_ || !events_.empty()) report();
+  if (resolver_.take_change()) node_->set_contacts(now, resolver_.addresses());
+  const Time node_due = node_->poll(now);
+  const Time link_due = network_.flush(now);
+  const Time lan_due = lan_ ? lan_->poll(now) : kNever;
+  if (now >= tick_at_ || !events_.empty()) report();
 
   turn.sent = std::exchange(sent_, 0);
-  turn.deadline = std::min({node_due <= now_ + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_});
+  turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_});
   return turn;
 }
 
 void Daemon::report() {
-  node::NodeStatus status = node_->status(now_);
+  const Time now = intake_.now();
+  node::NodeStatus status = node_->status(now);
   for (const node::Event& event : std::exchange(events_, {})) {
-    if (std::holds_alternative<node::CompleteEvent>(event)) tick_at_ = now_;
-    observer_.on_event(now_, event, status);
+    if (std::holds_alternative<node::CompleteEvent>(event)) tick_at_ = now;
+    observer_.on_event(now, event, status);
   }
-  if (now_ < tick_at_) return;
-  tick_at_ = now_ + kTickEvery;
-  resolver_.poll(now_, status.neighbours == 0);
-  if (status.neighbours > 0 && now_ >= saved_at_ + kSaveContactsEvery) save_contacts();
-  observer_.on_tick(now_, {std::move(status), network_.take_refusal()});
+  if (now < tick_at_) return;
+  tick_at_ = now + kTickEvery;
+  resolver_.poll(now, status.neighbours == 0);
+  if (status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
+  observer_.on_tick(now, {std::move(status), network_.take_refusal()});
 }
 
 void Daemon::save_contacts() {
-  saved_at_ = now_;
+  saved_at_ = intake_.now();
   std::vector<link::Address> contacts = node_->worth_saving();
   std::ranges::sort(contacts);
   if (contacts.empty() || contacts == saved_contacts_) return;
@@ -167,12 +160,12 @@ void Daemon::save(AddressFile file, std::vector<link::Address> addresses) {
 }
 
 void Daemon::post(std::function<void(node::Node&, Time)> task) {
-  mailbox_->post([this, held = std::move(task)] { held(*node_, now_); });
+  mailbox_->post([this, held = std::move(task)] { held(*node_, intake_.now()); });
 }
 
 void Daemon::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
   ++sent_;
-  network_.send(now_, to, datagram);
+  network_.send(intake_.now(), to, datagram);
 }
 
 Warn Daemon::warner() {

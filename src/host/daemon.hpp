@@ -3,8 +3,8 @@
 
 #include "host/address_files.hpp"
 #include "host/cadence.hpp"
+#include "host/intake.hpp"
 #include "host/lan.hpp"
-#include "host/network.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/resolver.hpp"
 #include "host/store_threads.hpp"
@@ -59,7 +59,7 @@ class Daemon final : private node::Ports {
   void emit(node::Event event) override { events_.push_back(std::move(event)); }
 
   struct Ready {
-    bool datagrams, mail, lan;
+    bool mail, lan;
   };
   void open_lan(const crypto::Secret& fleet_secret);
   Cadence::Turn take_turn(Ready ready);
@@ -68,7 +68,6 @@ class Daemon final : private node::Ports {
   void report();
   void save_contacts();
   void save(AddressFile file, std::vector<link::Address> addresses);
-  Time advance(Time time) { return now_ = std::max(now_, time); }
   Warn warner();
 
   Observer& observer_;
@@ -83,12 +82,11 @@ class Daemon final : private node::Ports {
   std::unique_ptr<StoreThreads> store_;
   Worker saver_;  // ends first, while the store has the state folder locked
   std::optional<node::Node> node_;
-  Time now_;  // the latest time that the Node was given
+  Intake intake_;
   Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
   std::size_t sent_ = 0;
   bool stopping_ = false;
-  bool behind_ = false;  // the last turn left datagrams in the socket
 };
 
 }  // namespace kestrel::host

@@ -64,11 +64,12 @@ UdpReceiver::~UdpReceiver() = default;
 std::size_t UdpReceiver::receive(std::size_t datagrams_max, const Deliver& deliver) {
   std::size_t datagrams = 0;
   for (std::size_t filled = kSlots; filled == kSlots && datagrams < datagrams_max;) {
-    // Any error here is about an earlier datagram, and loss is dealt with further up.
+    // An error is like an empty socket. ICMP errors do not reach one that is unconnected and has no IP_RECVERR.
     filled = static_cast<std::size_t>(
         std::max(0, ::recvmmsg(socket_.fd.get(), batch_->messages.data(), kSlots, MSG_DONTWAIT, nullptr)));
-    const Time now = host::now();
+    // In this order, a pause between the two makes datagrams seem late, never quicker than the path can be.
     const auto calendar = std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+    const Time now = host::now();
     for (std::size_t slot = 0; slot < filled; ++slot) {
       datagrams += unpack(slot, now, calendar, deliver);
       batch_->prepare(slot);

@@ -7,7 +7,7 @@
 namespace kestrel::host {
 namespace {
 
-// Linux takes 64, but older releases count the IP and UDP headers too, and one refusal would end all segmenting.
+// Linux takes 64, but older releases count the IP and UDP headers too.
 constexpr std::size_t kSegmentsMax = 60;
 constexpr std::size_t kBatchBytesMax = 64'000;  // one run must fit one IP packet
 
@@ -20,7 +20,7 @@ bool may_be_about_segments(int code) {
 }  // namespace
 
 UdpSender::UdpSender(const UdpSocket& socket, ReplySources& sources, Warn warn)
-    : socket_(socket), sources_(sources), warn_(std::move(warn)), segmenting_(socket.can_segment) {
+    : socket_(socket), sources_(sources), warn_(std::move(warn)) {
   bytes_.reserve(kBatchBytesMax);
 }
 
@@ -36,8 +36,8 @@ void UdpSender::send(const link::Address& to, ByteView datagram) {
 }
 
 bool UdpSender::can_extend(const Run& run, const link::Address& to, std::size_t bytes) const {
-  return segmenting_ && run.to == to && bytes <= run.segment_bytes && run.bytes % run.segment_bytes == 0 &&
-         run.bytes < kSegmentsMax * run.segment_bytes;
+  return socket_.can_segment && run.to == to && bytes <= run.segment_bytes && run.bytes % run.segment_bytes == 0 &&
+         run.bytes < kSegmentsMax * run.segment_bytes && !unsegmented_.contains(to);
 }
 
 void UdpSender::flush() {
@@ -97,10 +97,14 @@ void UdpSender::recover(const Run& run, int code) {
   }
   if (!plain_works) {
     refusal_ = code;
-  } else if (std::exchange(segmenting_, false)) {
-    warn_(fmt::format("the network driver refuses segmented sends ({}), so packets go one by one from now on",
-                      std::generic_category().message(code)));
+    return;
   }
+  if (unsegmented_.empty()) {
+    warn_(fmt::format("the route to {} refuses segmented sends ({}), so packets go one by one on such routes",
+                      run.to.text(), std::generic_category().message(code)));
+  }
+  if (unsegmented_.size() == kUnsegmentedMax) unsegmented_.clear();
+  unsegmented_.insert(run.to);
 }
 
 std::optional<std::string> UdpSender::take_refusal() {

@@ -1,6 +1,8 @@
 // Sends datagrams in batches. A run of equal ones to one address passes through the kernel as one (UDP GSO).
 #pragma once
 
+#include <set>
+
 #include "host/control_message.hpp"
 #include "host/reply_sources.hpp"
 #include "host/udp_socket.hpp"
@@ -20,6 +22,7 @@ class UdpSender {
 
  private:
   static constexpr std::size_t kRunsMax = 32;
+  static constexpr std::size_t kUnsegmentedMax = 1024;
 
   // Datagrams that lie one after another in `bytes_`. Only the last may be shorter than `segment_bytes`.
   struct Run {
@@ -41,7 +44,8 @@ class UdpSender {
   const UdpSocket& socket_;
   ReplySources& sources_;
   Warn warn_;
-  bool segmenting_;
+  // A refusal belongs to a route: its driver, its tunnel, or its MTU, which any ICMP message can lower.
+  std::set<link::Address> unsegmented_;
   int refusal_ = 0;
   Bytes bytes_;
   std::vector<Run> runs_;

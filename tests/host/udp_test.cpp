@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "host/clock.hpp"
-#include "host/network.hpp"
+#include "host/intake.hpp"
 #include "host/waiter.hpp"
 
 namespace kestrel::host {
@@ -29,6 +31,11 @@ struct Side {
   void send(const link::Address& to, const std::vector<Bytes>& datagrams) {
     for (const Bytes& datagram : datagrams) network.send(now(), to, datagram);
     network.flush(now());
+  }
+  void await() const {
+    Waiter waiter;
+    const auto slot = waiter.add(network.socket().fd.get());
+    for (const Time give_up = now() + 60s; !waiter.ready(slot) && now() < give_up;) waiter.wait(give_up);
   }
   std::vector<Arrival> receive(std::size_t count) {
     std::vector<Arrival> arrivals;
@@ -90,6 +97,27 @@ TEST(Udp, FallsBackToPlainSendsOnceSegmentedOnesAreRefused) {
   EXPECT_THAT(a.warnings, ElementsAre(HasSubstr("segmented")));
 }
 
+TEST(Udp, OneRoutesRefusalLeavesOthersSegmented) {
+  Side a(at("127.0.0.1")), narrow(at("127.0.0.1")), wide(at("127.0.0.1"));
+  const auto burst = numbered({1200, 1200});
+  // Loopback hands a segmented send over whole, so the first read shows how it was sent.
+  const auto first_read_at_wide = [&] {
+    a.send(wide.address(), burst);
+    wide.await();
+    const ssize_t bytes = ::recv(wide.network.socket().fd.get(), nullptr, 0, MSG_PEEK | MSG_TRUNC);
+    EXPECT_EQ(wide.receive_bytes(2), burst);
+    return bytes;
+  };
+  if (first_read_at_wide() != 2400) GTEST_SKIP() << "this kernel has no UDP GSO or GRO";
+  for (const int refusing : {1, 0}) {
+    ASSERT_EQ(::setsockopt(a.network.socket().fd.get(), SOL_SOCKET, SO_NO_CHECK, &refusing, sizeof refusing), 0);
+    a.send(narrow.address(), burst);
+    EXPECT_EQ(narrow.receive_bytes(2), burst);
+  }
+  EXPECT_THAT(a.warnings, ElementsAre(HasSubstr(narrow.address().text())));
+  EXPECT_EQ(first_read_at_wide(), 2400);
+}
+
 TEST(Udp, RepliesFromTheAddressThatWasDialled) {
   for (const std::string wildcard : {"0.0.0.0", "::"}) {
     Side client(at("127.0.0.1")), server(at(wildcard));
@@ -123,6 +151,48 @@ TEST(Udp, ATakenPortIsAClearError) {
 TEST(Udp, SmallBuffersNameTheSetting) {
   EXPECT_THAT(UdpSocket{.buffer_bytes = 212'992}.buffer_advice().value(), HasSubstr("net.core.rmem_max"));
   EXPECT_FALSE(UdpSocket{.buffer_bytes = 4 << 20}.buffer_advice());
+}
+
+// The sleep stands for a process that is stopped. A longer one changes nothing.
+TEST(Intake, TimeDoesNotPassDatagramsThatCameWhileTheProcessWasStopped) {
+  Side a(at("127.0.0.1")), b(at("127.0.0.1"));
+  Intake intake(b.network, now());
+  a.send(b.address(), numbered({10}));
+  b.await();
+  Time sent_at = kNever;
+  const Deliver stopped = [&](Time, const link::Address&, ByteSpan) {
+    sent_at = now();
+    a.send(b.address(), numbered({20}));
+    std::this_thread::sleep_for(10 * Intake::kUnreadMax);
+  };
+  ASSERT_EQ(intake.read(now(), stopped), 1);
+  EXPECT_LE(intake.now(), sent_at + Intake::kUnreadMax);
+
+  b.await();
+  const Time started_at = now();
+  EXPECT_EQ(intake.read(started_at, [](Time, const link::Address&, ByteSpan) {}), 1);
+  EXPECT_GE(intake.now(), started_at) << "all has been read";
+}
+
+TEST(Intake, AFloodEndsTheTurnAndWhatIsLeftCountsAsQueued) {
+  Side a(at("127.0.0.1")), b(at("127.0.0.1")), witness(at("127.0.0.1"));
+  if (!a.network.socket().can_segment) GTEST_SKIP() << "without UDP GSO, so many may not fit the socket's buffer";
+  Intake intake(b.network, now());
+  constexpr std::size_t kFlood = 3 * Intake::kDatagramsMax;
+  for (std::size_t i = 0; i < kFlood; ++i) a.network.send(now(), b.address(), Bytes(10));
+  a.send(witness.address(), numbered({10}));
+  witness.await();
+
+  std::vector<Time> times;
+  const Deliver note = [&](Time time, const link::Address&, ByteSpan) { times.push_back(time); };
+  ASSERT_GE(intake.read(now(), note), Intake::kDatagramsMax);
+  EXPECT_LT(times.size(), kFlood);
+  EXPECT_EQ(intake.now(), times.back()) << "later ones are unread";
+
+  times.clear();
+  const Time started_at = now();
+  intake.read(started_at, note);
+  EXPECT_GE(times.at(0), started_at);
 }
 
 TEST(ReplySources, AreBoundedAndLapse) {
