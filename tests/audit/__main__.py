@@ -1,6 +1,7 @@
 """Records a fleet of real peers for each seed, and judges each history. Exits with 1 if a promise was broken."""
 
 import argparse
+import itertools
 import subprocess
 import sys
 import tempfile
@@ -11,6 +12,8 @@ from pathlib import Path
 from . import history, trees, volume
 from .checker import judge
 from .fleet import ISOLATED, ROOT
+
+SCENARIOS = ["storm", "siege", "outage", "stall", "meter", "roll-call", "race", "satellite"]
 
 
 def record(folder: Path, scenario: str, seed: int, seconds: float, disks: str = "", scale: int = 1) -> Path:
@@ -36,7 +39,7 @@ def parse_seeds(text: str) -> list[int]:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.audit", description=__doc__)
     parser.add_argument("--seeds", type=parse_seeds, default=[1], help="such as 1-40 or 3,7")
-    parser.add_argument("--scenario", choices=["storm", "outage", "race"], default="storm")
+    parser.add_argument("--scenario", choices=SCENARIOS, nargs="+", default=["storm"], help="each runs every seed")
     parser.add_argument("--seconds", type=float, default=25, help="of faults; in a race, for one copy to cross a link")
     parser.add_argument("--disks", choices=volume.KINDS, default="", help="add power cuts and full disks; needs root")
     parser.add_argument("--scale", type=int, default=1, help="multiplies a storm's rates and sizes")
@@ -45,9 +48,9 @@ def main() -> int:
     parser.add_argument("--check", type=Path, nargs="+", metavar="HISTORY", help="only judge these again")
     options = parser.parse_args()
 
-    def audit(seed: int) -> tuple[bool, Counter[str]]:
-        folder = top / f"{options.scenario}-{seed}"
-        path = record(folder, options.scenario, seed, options.seconds, options.disks, options.scale)
+    def audit(case: tuple[str, int]) -> tuple[bool, Counter[str]]:
+        scenario, seed = case
+        path = record(top / f"{scenario}-{seed}", scenario, seed, options.seconds, options.disks, options.scale)
         passed, tally = report(path)
         for other in set(path.parent.iterdir()) - {path} if passed else ():
             trees.remove(other)
@@ -58,7 +61,7 @@ def main() -> int:
     else:
         top = options.folder or Path(tempfile.mkdtemp(prefix="kestrel-audit-"))
         with ThreadPoolExecutor(options.jobs) as pool:
-            results = list(pool.map(audit, options.seeds))
+            results = list(pool.map(audit, itertools.product(options.scenario, options.seeds)))
     total = sum((tally for _, tally in results), Counter[str]())
     print(", ".join(f"{what}: {count}" for what, count in sorted(total.items()) if not what.startswith("median")))
     print(f"{sum(passed for passed, _ in results)} of {len(results)} histories keep every promise")

@@ -6,18 +6,13 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import PurePath
 
+from . import command_checks, traffic_checks
+from .evidence import TOTALS, Findings, History
 from .history import Record, Snapshot, differences, unnamed_damage
 
-# Nobody can report on a change that comes between its last look and its report. So a change this shortly before a
-# `complete`, pauses left out, is not held against it. It must still be repaired, and such cases are counted.
-LAST_LOOK_S = 0.25
 SYMBOL_BYTES = 1152
 LOSS_FACTOR_MAX = 1.5
 EXIT_CODES = {"SIGKILL": [-9], "SIGTERM": [0, -15]}  # a SIGTERM in the first instants finds no handler yet
-TOTALS = ("decoded_bytes", "saved_bytes")
-
-Finding = tuple[Record, str]
-Findings = Iterator[Finding]
 
 
 @dataclass(frozen=True)
@@ -28,41 +23,6 @@ class Violation:
 
     def __str__(self) -> str:
         return f"{self.check}: {self.record['machine'] or 'the fleet'} at {self.record['at']:.2f} s: {self.what}"
-
-
-class History:
-    def __init__(self, records: list[Record]) -> None:
-        self.records = records
-        self.tally: Counter[str] = Counter()  # how much was judged, to show that a pass means something
-
-    def of(self, *kinds: str) -> list[Record]:
-        return [record for record in self.records if record["kind"] in kinds]
-
-    def before(self, record: Record, *kinds: str) -> list[Record]:
-        """On the same machine."""
-        return [r for r in self.of(*kinds) if r["machine"] == record["machine"] and r["at"] <= record["at"]]
-
-    def published(self, name: str) -> list[Record]:
-        return [version for version in self.of("published") if version["name"] == name]
-
-    def signed(self, claim: Record) -> Record | None:
-        same = ("version", "content_hash")
-        return next((v for v in self.published(claim["name"]) if all(v[key] == claim[key] for key in same)), None)
-
-    def just_changed(self, claim: Record) -> set[str]:
-        """The entries that changed too late for this `complete` to know."""
-        started_at = self.before(claim, "start")[-1]["at"]
-        said_at = started_at + claim["uptime_s"]
-        marks = self.before(claim, "start", "pause", "resume")
-        entries = set()
-        for change in self.before(claim, "damage"):
-            awake_s = 0.0
-            for mark, until in zip(marks, [*(m["at"] for m in marks[1:]), said_at], strict=True):
-                if mark["kind"] != "pause":
-                    awake_s += max(0, min(until, said_at) - max(mark["at"], change["at"]))
-            if awake_s < LAST_LOOK_S and change["at"] > started_at:
-                entries.add(change["entry"])
-        return entries
 
 
 def complete_is_right(history: History) -> Findings:
@@ -101,11 +61,12 @@ def verify_is_right(history: History) -> Findings:
 
 
 def _reports(history: History) -> Iterator[Record]:
-    """Every record in order, with the lines of `status` as records of their own."""
+    """Every record in order, with what `status` and `import` say of progress as records of their own."""
     for record in history.records:
         yield record
         if record["kind"] == "command":
-            yield from ({**record, **e, "kind": "status"} for e in record["events"] if e["event"] == "status")
+            events = [e for e in record["events"] if e["event"] in ("status", "discarded")]
+            yield from ({**record, **e, "kind": e["event"]} for e in events)
 
 
 def progress_never_falls(history: History) -> Findings:
@@ -275,6 +236,18 @@ CHECKS: list[Callable[[History], Findings]] = [
     sources_are_untouched,
     damage_is_named,
     users_files_are_kept,
+    command_checks.status_is_true,
+    command_checks.views_claim_no_more,
+    command_checks.steady_views_are_exact,
+    command_checks.hooks_follow_completions,
+    command_checks.hooks_run_once,
+    command_checks.sticks_carry_versions,
+    traffic_checks.stalls_are_real,
+    traffic_checks.stalls_are_explained,
+    traffic_checks.resuming_is_cheap,
+    traffic_checks.islands_share,
+    traffic_checks.caps_hold,
+    traffic_checks.one_copy_crosses,
 ]
 
 

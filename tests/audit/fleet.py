@@ -25,8 +25,15 @@ ISOLATED += ["--map-root-user"] if os.geteuid() != 0 else []
 FIREWALL = """table ip audit {
   set deaf { type ipv4_addr; }
   set mute { type ipv4_addr; }
-  chain arriving { type filter hook input priority 0; ip daddr @deaf drop; ip saddr @mute drop; }
+  set apart { type ipv4_addr . ipv4_addr; }
+  set flows { type ipv4_addr . ipv4_addr; flags dynamic; counter; }
+  chain arriving {
+    type filter hook input priority 0;
+    ip daddr @deaf drop; ip saddr @mute drop; ip saddr . ip daddr @apart drop;
+    meta l4proto udp add @flows { ip saddr . ip daddr };
+  }
 }"""
+DESK_IP = "127.0.0.1"  # where `kestrel fleet` sends from
 
 
 @dataclass(eq=False)
@@ -49,6 +56,10 @@ class Machine:
     def out(self) -> Path:
         return self.folder / "out"
 
+    @property
+    def site(self) -> str | None:
+        return self.options[self.options.index("--site") + 1] if "--site" in self.options else None
+
 
 @dataclass
 class Pipe:
@@ -66,12 +77,13 @@ class Fleet:
         self._began = time.monotonic()
         self._pipes = selectors.DefaultSelector()
         self._addresses = 0
+        self._islands: set[str] = set()
         if os.getpid() != 1:
             raise RuntimeError("the recorder runs only in namespaces of its own")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         subprocess.run(["nft", FIREWALL], check=True)
         self.note("begin", None, format=history.FORMAT, **about)
-        self._command(None, "init", folder / "keys")
+        self.command(None, "init", folder / "keys")
 
     def now(self) -> float:
         return time.monotonic() - self._began
@@ -90,7 +102,7 @@ class Fleet:
         return self.machines[-1]
 
     def start(self, machine: Machine) -> None:
-        arguments = ["run", *self._places(machine), "--out", str(machine.out), "--listen", machine.ip, *machine.options]
+        arguments = ["run", *self.places(machine), "--out", str(machine.out), "--listen", machine.ip, *machine.options]
         self.note("start", machine, arguments=arguments)
         machine.process = subprocess.Popen(
             [KESTREL, *arguments, "--json"], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE
@@ -102,7 +114,7 @@ class Fleet:
     def stop(self, machine: Machine, how: signal.Signals) -> None:
         if machine.process is not None:
             self._end(machine, how)
-            self._ask_status(machine)
+            self.ask_status(machine)
 
     def cut_power(self, machine: Machine, volume: Volume) -> None:
         """The peer freezes first, so that it never sees its disk go."""
@@ -111,7 +123,7 @@ class Fleet:
         self.note("power cut", machine)
         self._end(machine, signal.SIGKILL)
         volume.restore_power()
-        self._ask_status(machine)
+        self.ask_status(machine)
 
     def pause(self, machine: Machine) -> None:
         if machine.process is not None and not machine.paused:
@@ -134,10 +146,33 @@ class Fleet:
             machine.cuts = ways
             self.note("cut", machine, ways=ways)
 
+    def cut_site(self, site: str, off: bool) -> None:
+        """Its members still hear each other, but nobody else."""
+        self._islands = self._islands | {site} if off else self._islands - {site}
+        sites = {DESK_IP: None} | {m.ip: m.site if m.site in self._islands else None for m in self.machines}
+        pairs = [f"{a} . {b}" for a in sites for b in sites if sites[a] != sites[b]]
+        rules = ["flush set ip audit apart", *(f"add element ip audit apart {{ {pair} }}" for pair in pairs)]
+        subprocess.run(["nft", ";".join(rules)], check=True)
+        self.note("site cut" if off else "site joined", None, site=site)
+
+    def count_traffic(self) -> None:
+        """The kernel's own count of the bytes that have reached each machine from each other, before emulated loss."""
+        listing = subprocess.run(["nft", "--json", "list set ip audit flows"], capture_output=True, check=True)
+        names = {machine.ip: machine.name for machine in self.machines}
+        flows = [entry["elem"] for entry in json.loads(listing.stdout)["nftables"][1]["set"].get("elem", [])]
+        self.note("traffic", None, flows=[[*map(names.get, f["val"]["concat"]), f["counter"]["bytes"]] for f in flows])
+
+    def meter_until(self, condition: Callable[[], bool], limit_s: float = PATIENCE_S) -> None:
+        """Waits, and counts the traffic twice a second."""
+        deadline = self.now() + limit_s
+        while not self.wait_until(condition, 0.5) and self.now() < deadline:
+            self.count_traffic()
+        self.count_traffic()
+
     def publish(self, machine: Machine, name: str, path: Path, *options: str) -> Record:
         snapshot = trees.snapshot(path)
         key = self.folder / "keys/publisher.key"
-        events = self._command(machine, "publish", path, "--name", name, "--key", key, *self._places(machine), *options)
+        events = self.command(machine, "publish", path, "--name", name, "--key", key, *self.places(machine), *options)
         if not events:
             raise RuntimeError(f"publish failed: {self.records[-1]}")
         self.note("published", machine, **events[0], path=str(path), snapshot=snapshot)
@@ -145,9 +180,31 @@ class Fleet:
 
     def verify(self, machine: Machine) -> None:
         """Of a stopped machine, so that the snapshots show what `verify` saw."""
-        for event in self._command(machine, "verify", *self._places(machine), "--out", machine.out):
+        for event in self.command(machine, "verify", *self.places(machine), "--out", machine.out):
             if event["event"] == "verdict":
                 self.note("verdict", machine, **event, snapshot=trees.snapshot(Path(event["path"] or "/nonexistent")))
+
+    def ask_status(self, machine: Machine) -> list[Record]:
+        """Of a stopped machine."""
+        return self.command(machine, "status", "--config", "/dev/null", "--state", machine.state)
+
+    def places(self, machine: Machine) -> list[str]:
+        return ["--config", "/dev/null", "--fleet", str(self.folder / "keys/fleet.toml"), "--state", str(machine.state)]
+
+    def command(self, machine: Machine | None, *arguments: str | Path) -> list[Record]:
+        words = [*map(str, arguments), "--json"]
+        done = subprocess.run([KESTREL, *words], capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+        events: list[Record] = [json.loads(line) for line in done.stdout.splitlines()]
+        self.note("command", machine, arguments=words, code=done.returncode, events=events, log=done.stderr)
+        return events
+
+    def saved_share(self, machine: Machine) -> float:
+        reports = (r for r in reversed(self.records) if r["kind"] == "progress" and r["machine"] == machine.name)
+        return float(next((r["saved_bytes"] / r["total_bytes"] for r in reports), 0))
+
+    def all_hold(self, version: Record, machines: list[Machine] | None = None) -> bool:
+        claims = [machine.complete.get(version["name"], {}) for machine in machines or self.machines]
+        return all(claim.get("content_hash") == version["content_hash"] for claim in claims)
 
     def settle(self, finished: Callable[[], bool]) -> bool:
         """The faults have stopped. Waits, and records what each machine then holds."""
@@ -186,9 +243,6 @@ class Fleet:
         if not self.wait_until(lambda: machine.process is None):
             raise RuntimeError(f"{machine.name} outlived {how.name}")
 
-    def _ask_status(self, machine: Machine) -> None:
-        self._command(machine, "status", "--config", "/dev/null", "--state", machine.state)
-
     def _read(self, key: selectors.SelectorKey) -> None:
         pipe: Pipe = key.data
         machine, data = pipe.machine, os.read(key.fd, 1 << 20)
@@ -213,13 +267,3 @@ class Fleet:
         elif "name" in event:
             machine.complete.pop(event["name"], None)
         self.note(event.pop("event"), machine, **event)
-
-    def _places(self, machine: Machine) -> list[str]:
-        return ["--config", "/dev/null", "--fleet", str(self.folder / "keys/fleet.toml"), "--state", str(machine.state)]
-
-    def _command(self, machine: Machine | None, *arguments: str | Path) -> list[Record]:
-        words = [*map(str, arguments), "--json"]
-        done = subprocess.run([KESTREL, *words], capture_output=True, text=True, timeout=PATIENCE_S, check=False)
-        events: list[Record] = [json.loads(line) for line in done.stdout.splitlines()]
-        self.note("command", machine, arguments=words, code=done.returncode, events=events, log=done.stderr)
-        return events

@@ -7,21 +7,22 @@ from random import Random
 from . import trees
 from .fleet import Fleet, Machine
 
-SOURCES, PEERS, MBIT, RTT_MS = 3, 9, 8, 50
+SOURCES, PEERS, MBIT = 3, 9, 8
+PATHS = {"race": ["--link-rtt", "50"], "satellite": ["--link-rtt", "300", "--link-burst", "4"]}  # each machine's share
 
 
-def run(folder: Path, seed: int, seconds: float) -> None:
+def run(folder: Path, seed: int, seconds: float, scenario: str) -> None:
     """The bundle takes `seconds` to cross one link."""
-    fleet = Fleet(folder, scenario="race", seed=seed, seconds=seconds)
+    fleet = Fleet(folder, scenario=scenario, seed=seed, seconds=seconds)
     bundle = folder / "bundle"
     bundle.write_bytes(Random(seed).randbytes(int(MBIT * 1e6 / 8 * seconds)))
     for loss in (0, 30):
-        _deliver(fleet, bundle, loss)
+        _deliver(fleet, bundle, loss, PATHS[scenario])
     fleet.note("end", None)
 
 
-def _deliver(fleet: Fleet, bundle: Path, loss: int) -> None:
-    link = ["--link-rate", f"{MBIT}mbit", "--link-rtt", str(RTT_MS), "--link-loss", str(loss)]
+def _deliver(fleet: Fleet, bundle: Path, loss: int, path: list[str]) -> None:
+    link = ["--link-rate", f"{MBIT}mbit", *path, "--link-loss", str(loss)]
     sources = [fleet.add(f"source{loss}-0", link)]
     fleet.publish(sources[0], "maps", bundle)
     seeded = [*link, "--peer", sources[0].ip, "--seed-from", str(bundle)]

@@ -3,14 +3,21 @@
 import sys
 from pathlib import Path
 
-from . import outage, race
+from . import meter, outage, race, roll_call, stall
+from .siege import Siege
 from .storm import Storm
 
 if __name__ == "__main__":
     folder, scenario, seed, seconds, disks, scale = sys.argv[1:]
-    if scenario == "race":
-        race.run(Path(folder), int(seed), float(seconds))
+    if scenario in race.PATHS:
+        race.run(Path(folder), int(seed), float(seconds), scenario)
     elif scenario == "outage":
         outage.run(Path(folder), int(seed))
+    elif scenario == "stall":
+        stall.run(Path(folder), int(seed), disks)
+    elif scenario == "meter":
+        meter.run(Path(folder), int(seed))
+    elif scenario == "roll-call":
+        roll_call.run(Path(folder), int(seed))
     else:
-        Storm(Path(folder), int(seed), float(seconds), disks, int(scale)).run()
+        (Siege if scenario == "siege" else Storm)(Path(folder), int(seed), float(seconds), disks, int(scale)).run()

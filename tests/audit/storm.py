@@ -17,8 +17,10 @@ from .volume import Volume
 class Storm:
     """The seed fixes the fleet, the files and the schedule. What a fault hits also depends on the peers' pace."""
 
+    SCENARIO = "storm"
+
     def __init__(self, folder: Path, seed: int, seconds: float, disks: str, scale: int) -> None:
-        self._fleet = Fleet(folder, scenario="storm", seed=seed, seconds=seconds, disks=disks, scale=scale)
+        self._fleet = Fleet(folder, scenario=self.SCENARIO, seed=seed, seconds=seconds, disks=disks, scale=scale)
         self._random, self._seed, self._seconds, self._disks = Random(seed), seed, seconds, disks
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
         self._order = itertools.count()

@@ -72,6 +72,56 @@ def broken_checks(*records):
     return {violation.check for violation in judge([{**r, "uptime_s": r["at"] - 2} for r in timed])[0]}
 
 
+def glance(decoded, running=True, snapshot=None):
+    return {**progress(decoded), "kind": "glance", "running": running, "snapshot": snapshot}
+
+
+def view(verdict, *states, expected=1, steady=False, number=2):
+    rows = [{"name": "peer", "state": s, "bundles": [{**version(number), "verified": s == "verified"}]} for s in states]
+    about = {"verdict": verdict, "code": int(verdict != "go"), "expected": expected, "steady": steady, "began": 50}
+    return record("view", None, **about, peers=rows, versions=[{**version(number), "newest": True}])
+
+
+def hook(*edges):
+    return [record("log", text=f"hook {edge} maps 2 hash2 /peer/out/maps") for edge in edges]
+
+
+def stick(snapshot=None, sound=True, knew=1):
+    claims = [complete(snapshot)] if snapshot else []
+    about = {"exported": [version(2)], "sound": sound, "knew": [version(knew)]}
+    return record("stick", **about, claims=claims, code=int(not claims))
+
+
+def traffic(count, **fields):
+    return record("traffic", None, flows=[["office", "peer", count]], **fields)
+
+
+def stalled(paused=True):
+    return record("stalled", since=0, version=2, changed_bytes=0, paused=paused, loss=0)
+
+
+def resumed(count):
+    return [OFFICE, progress(600_000), traffic(0), stalled(), complete(TWO), traffic(count)]
+
+
+def latecomer(decoded):
+    member = {**progress(9), "machine": "member"}
+    return [
+        {**OFFICE, "machine": "member"},
+        member,
+        progress(decoded),
+        record("latecomer", members=["member"], since=9),
+    ]
+
+
+def metered(count, **caps):
+    return [OFFICE, record("metered", site="camp", **caps), traffic(0, at=10), traffic(count, at=20)]
+
+
+OFFICE = record("start", "office")
+LISTENING = record("listening")
+HOOKED = record("start", arguments=["--on-complete"])
+BILL = record("bill", None, site="camp", loss=0)
 RESTART = [record("signal", signal="SIGKILL"), record("exit", code=-9), record("start")]
 RIVAL = record("published", "spare", **version(2) | {"content_hash": "rival"}, snapshot=MIXED)
 NOTICED = record("noticed", None, since=0)
@@ -145,6 +195,51 @@ CASES = [
         [damage(), record("remains", contents=["file mine"])],
         [damage(), record("remains", contents=["file a2"])],
     ),
+    ("status_is_true", [LISTENING, glance(1)], [LISTENING, glance(1, running=False)]),
+    ("status_is_true", [glance(TOTAL, snapshot=TWO)], [glance(TOTAL, snapshot=MIXED)]),
+    ("status_is_true", [progress(5), glance(5)], [progress(5), glance(4)]),
+    ("status_is_true", [glance(5), status(5)], [glance(5), status(4)]),
+    ("views_claim_no_more", [complete(TWO), view("go", "verified")], [progress(1), view("no_go", "verified")]),
+    (
+        "views_claim_no_more",
+        [complete(TWO), view("no_go", "verified", "verified", expected=2)],
+        [complete(TWO), view("go", "verified", "verified", expected=2)],
+    ),
+    (
+        "steady_views_are_exact",
+        [complete(TWO), progress(1), view("no_go", "receiving", steady=True)],
+        [complete(TWO), progress(1), view("go", "verified", steady=True)],
+    ),
+    (
+        "steady_views_are_exact",
+        [*RESTART[:2], view("no_go", "silent", steady=True)],
+        [*RESTART[:2], view("no_go", "receiving", steady=True)],
+    ),
+    ("hooks_follow_completions", [complete(TWO), *hook("begins")], [*hook("begins"), complete(TWO)]),
+    (
+        "hooks_follow_completions",
+        [HOOKED, complete(TWO), *hook("begins"), *RESTART, *hook("begins", "ends")],
+        [HOOKED, complete(TWO), *hook("begins"), *RESTART],
+    ),
+    (
+        "hooks_run_once",
+        [complete(TWO), *hook("begins", "ends"), *RESTART, *hook("begins")],
+        [complete(TWO), *hook("begins", "ends"), LISTENING, *RESTART, *hook("begins")],
+    ),
+    ("hooks_run_once", [complete(TWO), *hook("begins")], [complete(TWO), *hook("begins", "begins")]),
+    ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),
+    ("sticks_carry_versions", [stick(sound=False)], [stick()]),
+    ("sticks_carry_versions", [stick(knew=3)], [stick(TWO, knew=3)]),
+    ("stalls_are_real", [progress(1), stalled()], [progress(TOTAL), stalled()]),
+    (
+        "stalls_are_explained",
+        [progress(1), record("log", text="maps v2 is stuck"), stalled(paused=False)],
+        [progress(1), stalled(paused=False)],
+    ),
+    ("resuming_is_cheap", resumed(690_000), resumed(710_000)),
+    ("islands_share", latecomer(9), latecomer(8)),
+    ("caps_hold", metered(10_900, down=1000), metered(11_100, down=1000)),
+    ("one_copy_crosses", [*metered(2_900_000), BILL], [*metered(3_100_000), BILL]),
 ]
 
 

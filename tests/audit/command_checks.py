@@ -1,0 +1,176 @@
+"""Checks of what operators are told: by `status`, `fleet`, `import` and their `--on-complete` command."""
+
+from .evidence import TOTALS, Findings, History
+from .history import Record
+
+SILENT_AFTER_S = 20
+PRINT_LAG_S = 0.5  # a peer's threads tell the fleet, the command and the standard output, in no set order
+HOOK_RECORDED_S = 1  # a crash this soon after a command's end may come before the peer has recorded it
+
+
+def _same(a: Record, b: Record, *keys: str) -> bool:
+    return all(a[key] == b[key] for key in keys)
+
+
+def _statuses(history: History) -> list[Record]:
+    """Of stopped machines."""
+    return [{**r, **e} for r in history.of("command") for e in r["events"] if e["event"] == "status"]
+
+
+def status_is_true(history: History) -> Findings:
+    statuses = _statuses(history)
+    yield from ((status, "status calls a stopped peer running") for status in statuses if status.get("running"))
+    for glance in history.of("glance"):
+        history.tally["live statuses"] += 1
+        life = history.before(glance, "start", "listening", "exit")[-1]["kind"]
+        if life != "start" and glance["running"] != (life == "listening"):
+            yield glance, f"status gives running as {glance['running']}"
+        signed = history.signed(glance)
+        if glance["snapshot"] is not None and glance["snapshot"] != (signed and signed["snapshot"]):
+            yield glance, f"status calls a wrong copy of {glance['name']} complete"
+        earlier = [(report, glance) for report in history.before(glance, "progress")]
+        later = [(glance, s) for s in statuses if s["machine"] == glance["machine"] and s["at"] > glance["at"]]
+        for first, second in earlier + later:
+            if not _same(first, second, "name", "version", "total_bytes") or history.before(second, "damage", "reset"):
+                continue
+            if fallen := [total for total in TOTALS if second[total] < first[total]]:
+                yield second, f"{fallen} of {first['name']} fell, before or after a live status"
+                break
+
+
+def _has_completed(history: History, machine: str, bundle: Record, at: float) -> bool:
+    """A peer that froze or died just then may not have printed it."""
+    moment = {"machine": machine, "at": at + PRINT_LAG_S}
+    claims = history.before(moment, "complete") + [c for s in history.before(moment, "stick") for c in s["claims"]]
+    if any(_same(claim, bundle, "name", "version") for claim in claims):
+        return True
+    reports = [r for r in history.before(moment, "progress") if _same(r, bundle, "name", "version")]
+    return bool(reports) and reports[-1]["decoded_bytes"] == reports[-1]["total_bytes"]
+
+
+def views_claim_no_more(history: History) -> Findings:
+    """However the fleet fails, a view calls verified only what has been, and counts no machine twice for a go."""
+    machines = {start["machine"] for start in history.of("start")}
+    for view in history.of("view"):
+        history.tally[f"views: {view['verdict']}"] += 1
+        if (view["code"] == 0) != (view["verdict"] == "go"):
+            yield view, f"fleet exited with {view['code']} for {view['verdict']}"
+        for row in view["peers"]:
+            for bundle in row["bundles"]:
+                if bundle["verified"] and not _has_completed(history, row["name"], bundle, view["at"]):
+                    yield view, f"calls {bundle['name']} {bundle['version']} verified on {row['name']}"
+        newest = [version for version in view["versions"] if version["newest"]]
+        holders = [m for m in machines if all(_has_completed(history, m, version, view["at"]) for version in newest)]
+        if view["verdict"] == "go" and len(holders) < view["expected"]:
+            yield view, f"go, though only {len(holders)} of {view['expected']} machines ever held the newest versions"
+
+
+def _holds_newest(history: History, moment: Record) -> bool:
+    numbers: dict[str, int] = {}
+    for version in history.of("published"):
+        if version["at"] <= moment["at"]:
+            numbers[version["name"]] = max(version["version"], numbers.get(version["name"], 0))
+    last = {record["name"]: record for record in history.before(moment, "progress", "complete")}
+    return numbers == {name: record["version"] for name, record in last.items() if record["kind"] == "complete"}
+
+
+def steady_views_are_exact(history: History) -> Findings:
+    for view in history.of("view"):
+        if not view["steady"]:
+            continue
+        history.tally["steady views"] += 1
+        holders = 0
+        for machine in sorted({start["machine"] for start in history.of("start")}):
+            moment = {**view, "machine": machine}
+            holders += (holds := _holds_newest(history, moment))
+            states = {row["state"] for row in view["peers"] if row["name"] == machine}
+            life = history.before(moment, "start", "exit")[-1:]
+            dead = any(r["kind"] == "exit" and view["began"] - r["at"] > SILENT_AFTER_S + 5 for r in life)
+            if history.before(moment, "reset"):  # it has a row for each key that it has had
+                continue
+            if holds != ("verified" in states) or (dead and not holds and states != {"silent"}):
+                yield moment, f"is shown as {sorted(states)}, but {'holds' if holds else 'lacks'} the newest versions"
+        if (view["verdict"] == "go") != (holders >= view["expected"]):
+            yield view, f"{view['verdict']}, while {holders} of {view['expected']} machines hold the newest versions"
+
+
+def _hooks(history: History, edge: str) -> list[Record]:
+    """The lines that siege.HOOK prints as it "begins" or "ends"."""
+    lines = [(record, record["text"].split(" ", 5)) for record in history.of("log")]
+    return [
+        {**record, "name": words[2], "version": int(words[3]), "content_hash": words[4], "path": words[5]}
+        for record, words in lines
+        if words[:2] == ["hook", edge]
+    ]
+
+
+def _interrupted(history: History, record: Record, until: float) -> bool:
+    """Its process was killed, or frozen, by then."""
+    began = history.before(record, "start")[-1]
+    marks = [r for r in history.after(began, "pause", "resume", "signal") if r["at"] <= until]
+    frozen = [r["kind"] == "pause" for r in marks if r["kind"] != "signal" and r["at"] <= record["at"]][-1:]
+    return any(frozen) or any(
+        r.get("signal") == "SIGKILL" or (r["kind"] == "pause" and r["at"] > record["at"]) for r in marks
+    )
+
+
+def hooks_follow_completions(history: History) -> Findings:
+    """A command runs for each completed version and no other, unless a crash and a later version came between."""
+    ends = _hooks(history, "ends")
+    for hook in _hooks(history, "begins"):
+        history.tally["hooks"] += 1
+        claims = history.before({**hook, "at": hook["at"] + PRINT_LAG_S}, "complete")
+        announced = any(_same(claim, hook, "name", "version", "content_hash", "path") for claim in claims)
+        if not announced and not _interrupted(history, hook, hook["at"] + PRINT_LAG_S):
+            yield hook, f"ran the command for {hook['name']} {hook['version']} at {hook['path']}, which is not complete"
+    for claim in history.of("complete"):
+        if "--on-complete" not in history.before(claim, "start")[-1].get("arguments", []):
+            continue
+        whole = [
+            end
+            for end in ends
+            if _same(end, claim, "machine", "name")
+            and not any(r.get("signal") == "SIGKILL" for r in history.before(end, "start", "signal")[-1:])
+        ]
+        if any(_same(end, claim, "version", "content_hash") for end in whole):
+            continue
+        killed = any(ended["code"] == -9 for ended in history.after(claim, "exit")[:1])
+        if killed and any(end["at"] > claim["at"] for end in whole):
+            history.tally["hooks overtaken after a crash"] += 1
+        else:
+            yield claim, f"never ran the command to its end for {claim['name']} {claim['version']}"
+
+
+def hooks_run_once(history: History) -> Findings:
+    begins, ends = _hooks(history, "begins"), _hooks(history, "ends")
+    for hook in begins:
+        started_at = history.before(hook, "start")[-1]["at"]
+        begun, ended = (
+            sum(other["machine"] == hook["machine"] and started_at <= other["at"] <= hook["at"] for other in edges)
+            for edges in (begins, ends)
+        )
+        if begun > ended + 1:
+            yield hook, "ran two commands at once"
+        if any(harm["place"] in ("state", "disk") for harm in history.before(hook, "damage", "reset")):
+            continue
+        for end in ends:
+            earlier = end["at"] < hook["at"] and _same(end, hook, "machine", "name", "version", "content_hash")
+            if earlier and (end["at"] > started_at or not _interrupted(history, end, end["at"] + HOOK_RECORDED_S)):
+                yield hook, f"ran the command again for {hook['name']} {hook['version']}"
+
+
+def sticks_carry_versions(history: History) -> Findings:
+    for stick in history.of("stick"):
+        history.tally["imports that installed" if stick["claims"] else "imports that did not"] += 1
+        for claim in stick["claims"]:
+            signed = history.signed(claim)
+            if signed is None or signed["snapshot"] != claim["snapshot"]:
+                yield stick, f"import calls a wrong copy of {claim['name']} {claim['version']} complete"
+        if (stick["code"] == 0) != bool(stick["claims"]):
+            yield stick, f"import exited with {stick['code']} after {len(stick['claims'])} completions"
+        for version in stick["exported"]:
+            others = [known for known in stick["knew"] if not _same(known, version, "version", "content_hash")]
+            if stick["claims"] and any(known["version"] > version["version"] for known in others):
+                yield stick, f"import took {version['name']} back to version {version['version']}"
+            if stick["sound"] and not stick["claims"] and all(k["version"] < version["version"] for k in others):
+                yield stick, f"import refused a sound export of {version['name']} {version['version']}"

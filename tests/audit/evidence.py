@@ -1,0 +1,53 @@
+"""The questions that checks ask of a history."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from .history import Record
+
+# Nobody can report on a change that comes between its last look and its report. So a change this shortly before a
+# `complete`, pauses left out, is not held against it. It must still be repaired, and such cases are counted.
+LAST_LOOK_S = 0.25
+TOTALS = ("decoded_bytes", "saved_bytes")
+
+Finding = tuple[Record, str]
+Findings = Iterator[Finding]
+
+
+class History:
+    def __init__(self, records: list[Record]) -> None:
+        self.records = records
+        self.tally: Counter[str] = Counter()  # how much was judged, to show that a pass means something
+
+    def of(self, *kinds: str) -> list[Record]:
+        return [record for record in self.records if record["kind"] in kinds]
+
+    def before(self, record: Record, *kinds: str) -> list[Record]:
+        """On the same machine."""
+        return [r for r in self.of(*kinds) if r["machine"] == record["machine"] and r["at"] <= record["at"]]
+
+    def after(self, record: Record, *kinds: str) -> list[Record]:
+        """On the same machine."""
+        return [r for r in self.of(*kinds) if r["machine"] == record["machine"] and r["at"] > record["at"]]
+
+    def published(self, name: str) -> list[Record]:
+        return [version for version in self.of("published") if version["name"] == name]
+
+    def signed(self, claim: Record) -> Record | None:
+        same = ("version", "content_hash")
+        return next((v for v in self.published(claim["name"]) if all(v[key] == claim[key] for key in same)), None)
+
+    def just_changed(self, claim: Record) -> set[str]:
+        """The entries that changed too late for this `complete` to know."""
+        started_at = self.before(claim, "start")[-1]["at"]
+        said_at = started_at + claim["uptime_s"]
+        marks = self.before(claim, "start", "pause", "resume")
+        entries = set()
+        for change in self.before(claim, "damage"):
+            awake_s = 0.0
+            for mark, until in zip(marks, [*(m["at"] for m in marks[1:]), said_at], strict=True):
+                if mark["kind"] != "pause":
+                    awake_s += max(0, min(until, said_at) - max(mark["at"], change["at"]))
+            if awake_s < LAST_LOOK_S and change["at"] > started_at:
+                entries.add(change["entry"])
+        return entries

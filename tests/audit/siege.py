@@ -1,0 +1,110 @@
+"""A storm in which whole sites fail, while operators watch the fleet, act on completions and carry sticks."""
+
+import json
+import signal
+import subprocess
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from . import damage, trees
+from .desk import Desk
+from .fleet import KESTREL, Machine
+from .storm import Storm
+from .volume import Volume
+
+# It fails for odd versions, which must not make it run again.
+HOOK = """about="$KESTREL_NAME $KESTREL_VERSION $KESTREL_CONTENT_HASH $KESTREL_PATH"
+echo "hook begins $about"; sleep 0.4; echo "hook ends $about"; exit $((KESTREL_VERSION % 2))"""
+
+
+class Siege(Storm):
+    SCENARIO = "siege"
+
+    def __init__(self, folder: Path, seed: int, seconds: float, disks: str, scale: int) -> None:
+        super().__init__(folder, seed, seconds, disks, scale)
+        self._desk = Desk(self._fleet, self._publishers)
+        (folder / "stick").mkdir()
+        self._stick_volume = Volume(folder / "stick", disks) if disks else None
+        for tick in range(int(2 * seconds)):
+            self._at(self._fleet.now() + tick / 2, self._keep_watching)
+
+    def _add_machine(self, name: str) -> Machine:
+        machine = super()._add_machine(name)
+        machine.options += ["--name", name, "--on-complete", HOOK]
+        return machine
+
+    def _faults(self) -> Sequence[Callable[[Machine, Random], None]]:
+        of_fleets = [self._cut_site, self._black_out_site, self._publish_and_crash]
+        return [*super()._faults(), *of_fleets, *[self._glance, self._carry_stick] * 3]
+
+    def _keep_watching(self) -> None:
+        if self._desk.idle():
+            self._desk.ask()
+
+    def _cut_site(self, machine: Machine, random: Random) -> None:
+        if site := machine.site:
+            self._fleet.cut_site(site, off=True)
+            self._at(self._fleet.now() + random.uniform(3, 20), partial(self._fleet.cut_site, site, off=False))
+
+    def _crash(self, machine: Machine, random: Random) -> None:
+        (self._cut_power if machine.volume else self._restart)(machine, random)
+
+    def _black_out_site(self, machine: Machine, random: Random) -> None:
+        """All stop in the same instant. Those with no label count as a site."""
+        members = [other for other in self._fleet.machines if other.site == machine.site]
+        for member in members:
+            self._fleet.pause(member)
+        for member in members:
+            self._crash(member, random)
+
+    def _publish_and_crash(self, _: Machine, random: Random) -> None:
+        self._publish_next(random)
+        self._crash(self._publishers[0], random)
+
+    def _glance(self, machine: Machine, random: Random) -> None:
+        """Runs `status` beside a live peer, which is frozen meanwhile, and may lose its power straight after."""
+        fleet, was_paused = self._fleet, machine.paused
+        fleet.pause(machine)
+        fleet.wait(0.05)
+        status = [KESTREL, "status", "--config", "/dev/null", "--state", str(machine.state), "--json"]
+        harmed = any(r["machine"] == machine.name and r["kind"] in ("damage", "reset") for r in fleet.records)
+        for line in subprocess.run(status, capture_output=True, check=False).stdout.splitlines():
+            event = json.loads(line)
+            # A peer that is repairing a file may hold a lease on it.
+            snapshot = trees.snapshot(Path(event["path"])) if event["complete"] and not harmed else None
+            fleet.note("glance", machine, **event, snapshot=snapshot)
+        if random.random() < 0.4:
+            self._crash(machine, random)
+        elif not was_paused:
+            fleet.resume(machine)
+
+    def _carry_stick(self, machine: Machine, random: Random) -> None:
+        fleet, stick = self._fleet, self._fleet.folder / "stick/bundles"
+        name = random.choice(list(self._versions))
+        holders = [other for other in fleet.machines if name in other.complete and not other.paused]
+        if machine not in self._peers or not holders:
+            return
+        trees.remove(stick)
+        holder = random.choice(holders)
+        exported = fleet.command(holder, "export", stick, "--name", name, *fleet.places(holder))
+        if self._stick_volume:  # pulled out as soon as the command has returned
+            self._stick_volume.cut_power()
+            self._stick_volume.restore_power()
+        sound = bool(exported) and random.random() < 0.6
+        if not sound and (filled := [path for path in trees.files(stick) if path.stat().st_size]):
+            random.choice([damage.edit, damage.truncate, damage.delete])(random.choice(filled), random)
+        fleet.stop(machine, signal.SIGKILL)
+        self._make_room(machine)
+        knew = [event for event in fleet.ask_status(machine) if event["name"] == name]
+        events = fleet.command(machine, "import", stick, *fleet.places(machine), "--out", machine.out)
+        code = fleet.records[-1]["code"]
+        claims = [e | {"snapshot": trees.snapshot(Path(e["path"]))} for e in events if e["event"] == "complete"]
+        fleet.note("stick", machine, exported=exported, sound=sound, knew=knew, claims=claims, code=code)
+        fleet.ask_status(machine)
+        self._crash(machine, random)
+
+    def _finish(self) -> None:
+        self._desk.wait_for_go()
+        super()._finish()
