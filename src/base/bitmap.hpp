@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/random.hpp"
+
 namespace kestrel {
 
 class Bitmap {
@@ -47,6 +49,14 @@ class Bitmap {
       if (bits != 0) return std::min(size_, at + static_cast<std::uint32_t>(std::countr_zero(bits)));
     }
     return size_;
+  }
+
+  // A random index whose membership is `value`, less than `span` past the first such. Requires that there is one.
+  // Those after long gaps are the likelier.
+  std::uint32_t draw(bool value, Random& random, std::uint32_t span = UINT32_MAX) const {
+    const std::uint32_t first = find(value), end = first + std::min(span, size_ - first);
+    const std::uint32_t found = find(value, first + static_cast<std::uint32_t>(random.below(end - first)));
+    return found < end ? found : first;
   }
 
   bool operator==(const Bitmap&) const = default;

@@ -28,10 +28,14 @@ void Admission::update(Time now, const Sides<Load>& loads) {
     Side& side = sides_[near];
     const Load& load = side.load = loads[near];
     if (due) side.outlet.update(now, load.flows);
-    const double rate = std::min(side.outlet.rate(), settings_.caps_apply(near) ? settings_.up_cap : rate::kUnlimited);
+    const double rate = usable_rate(near);
     const bool oversold = load.granted > rate && (side.outlet.saturated() || load.granted > 2 * rate);
     side.full = oversold && load.children >= std::clamp<double>(rate / kChildRateMin, kChildrenMin, kChildrenMax);
   }
+}
+
+double Admission::usable_rate(bool near) const {
+  return std::min(sides_[near].outlet.rate(), settings_.caps_apply(near) ? settings_.up_cap : rate::kUnlimited);
 }
 
 bool Admission::admit(Time now, Neighbour& neighbour) {
@@ -46,7 +50,7 @@ bool Admission::admit(Time now, Neighbour& neighbour) {
 
 double Admission::child_rate(bool near) const {
   const Side& side = sides_[near];
-  const double rate = std::min(side.outlet.rate(), settings_.up_cap);
+  const double rate = usable_rate(near);
   return std::max(rate / (side.load.children + 1), rate - side.load.granted);
 }
 

@@ -43,6 +43,8 @@ class Admission {
     Time refused_at = kLongAgo;
   };
 
+  [[nodiscard]] double usable_rate(bool near) const;
+
   const Settings& settings_;
   Sides<Side> sides_;
   Time updated_at_ = kLongAgo;

@@ -60,10 +60,7 @@ void Gatherer::open_ahead(Time now, Transfer& transfer) {
   std::size_t ahead = std::ranges::count_if(transfer.pieces, [](const auto& p) { return p.second->orders == 0; });
   for (; ahead < kRecalledAheadMax && transfer.on_disk.count() > 0 && room().for_unfinished; ++ahead) {
     // Peers take them in different orders, so that they have something for each other.
-    const std::uint32_t first = transfer.on_disk.find(true);
-    const auto skip = static_cast<std::uint32_t>(state_.random.below(transfer.on_disk.size() - first));
-    const std::uint32_t found = transfer.on_disk.find(true, first + skip);
-    const std::uint32_t segment = found < transfer.on_disk.size() ? found : first;
+    const std::uint32_t segment = transfer.on_disk.draw(true, state_.random);
     if (transfer.unopened.test(segment)) open_segment(now, transfer, segment);
     transfer.on_disk.set(segment, false);
   }
@@ -138,32 +135,37 @@ void Gatherer::start_over(Time now, Transfer& transfer, Piece& piece) {
   ++failures_;
   failed_at_ = now;
   auto fresh = make_piece(now, transfer, piece.blob);
-  fresh->segment = piece.segment, fresh->is_page = piece.is_page, fresh->failed = true;
+  fresh->segment = piece.segment;
+  fresh->is_page = piece.is_page;
+  fresh->failed = true;
   fresh->failed_twice = piece.failed;
   fresh->evidence = std::move(piece.evidence);
   if (!trust_.judge_at_once(now, transfer, piece)) {
     fresh->evidence = std::make_unique<Evidence>(Evidence{piece.decoder, piece.provenance});
   }
-  close(transfer, piece);
+  discard(transfer, piece);
   if (fresh->is_page) return transfer.pages.push_back(fresh);
-  retract(state_, transfer, *fresh->segment);
-  state_.surroundings.submit(store::DiscardPackets{transfer.head.id(), *fresh->segment});
   transfer.unopened.set(*fresh->segment, false);
   transfer.pieces[*fresh->segment] = fresh;
 }
 
+void Gatherer::discard(Transfer& transfer, Piece& piece) {
+  const std::optional<std::uint32_t> segment = piece.is_page ? std::nullopt : piece.segment;
+  close(transfer, piece);
+  if (!segment) return;
+  retract(state_, transfer, *segment);
+  state_.surroundings.submit(store::DiscardPackets{transfer.head.id(), *segment});
+}
+
 void Gatherer::drop_tainted(Time now) {
+  if (!trust_.shuns_anyone(now)) return;
   for (const auto& transfer : state_.transfers) {
     std::vector<std::shared_ptr<Piece>> tainted;
     for (const auto& [segment, piece] : transfer->pieces) {
       const auto convicted = [&](const Provenance::Supplier& supplier) { return trust_.shuns(now, supplier.peer); };
       if (std::ranges::any_of(piece->provenance.suppliers, convicted)) tainted.push_back(piece);
     }
-    for (const auto& piece : tainted) {
-      close(*transfer, *piece);
-      retract(state_, *transfer, *piece->segment);
-      state_.surroundings.submit(store::DiscardPackets{transfer->head.id(), *piece->segment});
-    }
+    for (const auto& piece : tainted) discard(*transfer, *piece);
   }
 }
 

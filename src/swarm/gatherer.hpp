@@ -47,6 +47,8 @@ class Gatherer {
   void set_aside(Time now, Transfer& transfer) const;
   void finish(Time now, Transfer& transfer, Piece& piece);
   void start_over(Time now, Transfer& transfer, Piece& piece);
+  // Closes a spoilt piece, tells the children that it was, and has the store drop its packets.
+  void discard(Transfer& transfer, Piece& piece);
 
   State& state_;
   Trust& trust_;

@@ -66,7 +66,14 @@ struct Parent {
   Time busy_until = kLongAgo;
   double promised_rate = 3e5;  // what it last said that one more child would get
 
-  void forgive() { failures = 0, questioned_until = kLongAgo; }
+  [[nodiscard]] Order* order(AskId id) {
+    const auto found = std::ranges::find(orders, id, &Order::id);
+    return found == orders.end() ? nullptr : &*found;
+  }
+  void forgive() {
+    failures = 0;
+    questioned_until = kLongAgo;
+  }
   // The connection must then end, since an id may not be used twice on it.
   [[nodiscard]] bool out_of_ids() const { return next_id == UINT16_MAX - 1; }
   // Whether to count on what it offers.
@@ -101,6 +108,11 @@ struct Child {
   rate::Bucket bucket;
   Time asked_at = kLongAgo, sent_at = kLongAgo, spilled_at = kLongAgo, admitted_at = kLongAgo;
   bool drained = false;  // nothing to send until a report, a read or a new packet changes that
+
+  [[nodiscard]] Duty* duty(AskId id) {
+    const auto found = std::ranges::find(duties, id, [](const Duty& known) { return known.ask.id; });
+    return found == duties.end() ? nullptr : &*found;
+  }
 };
 
 struct Neighbour {
@@ -130,6 +142,10 @@ struct Neighbour {
   [[nodiscard]] Offer* offer(const Transfer& transfer) {
     const auto found = std::ranges::find(offers, transfer.head.id(), &Offer::version);
     return found == offers.end() ? nullptr : &*found;
+  }
+  [[nodiscard]] Told* told_of(const Transfer& transfer) {
+    const auto found = std::ranges::find(told, transfer.slot, &Told::slot);
+    return found == told.end() ? nullptr : &*found;
   }
   [[nodiscard]] bool hears_of(const Transfer& transfer) const {
     return wants_news && !(redirected && transfer.wanting());

@@ -76,8 +76,8 @@ void queue_news(const State& state, Neighbour& neighbour) {
 
 void retract(const State& state, const Transfer& transfer, std::uint32_t segment) {
   for (const auto& neighbour : state.neighbours) {
-    const auto told = std::ranges::find(neighbour->told, transfer.slot, &Told::slot);
-    if (told == neighbour->told.end() || neighbour->child.sent_at == kLongAgo) continue;
+    Told* told = neighbour->told_of(transfer);
+    if (told == nullptr || neighbour->child.sent_at == kLongAgo) continue;
     neighbour->notes.push(MarkNote{transfer.slot, Mark::started, false, segment, 1});
     told->marks[Mark::started].set(segment, false);
   }

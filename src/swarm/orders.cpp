@@ -6,15 +6,45 @@ namespace kestrel::swarm {
 namespace {
 
 constexpr std::size_t kClosedKeptMax = 64;
-constexpr std::uint16_t kProbePackets = 3;
+constexpr std::uint16_t kProbePackets = 3;  // of each group
+constexpr double kSecondsLeftMin = 1e-3;    // since it is divided by
 
 // Lets neighbours that found nothing new here try again.
 void announce_again(State& state, Transfer& transfer, Piece& piece) {
   if (std::exchange(piece.rank_announced, piece.decoder.rank()) == piece.decoder.rank()) return;
   ++transfer.revision;
   for (const auto& neighbour : state.neighbours) {
-    const auto told = std::ranges::find(neighbour->told, transfer.slot, &Told::slot);
-    if (told != neighbour->told.end()) told->marks[Mark::started].set(*piece.segment, false);
+    if (Told* told = neighbour->told_of(transfer)) told->marks[Mark::started].set(*piece.segment, false);
+  }
+}
+
+// Sets how long each of the parent's orders would take, were it that piece's only parent.
+void time_orders(Time now, Neighbour& parent, const rate::Loss& loss) {
+  const double packets_per_second = goodput(parent, loss), rtt = to_seconds(parent.path.rtt());
+  // A parent that has been quiet for longer than a round trip is likely to stay so for as long again.
+  double ahead = std::max(0.0, to_seconds(now - parent.parent.delivered_at) - rtt) * 2;
+  for (Order& order : parent.parent.orders) {
+    const Piece& piece = *order.piece;
+    const double age = to_seconds(now - order.made_at), until_first = std::max(0.0, rtt - age);
+    const double seconds = piece.missing() / packets_per_second;
+    if (served_whole(parent, order)) {
+      order.seconds_left = std::max(ahead, until_first) + seconds + kSecondsLeftMin;
+      ahead += seconds * order.share;
+    } else {
+      // It can go no faster than the parent's own parent, which shows in the pace so far.
+      const double at_that_pace = std::max(0.0, age - rtt) * piece.missing() / (piece.decoder.rank() + 8.0);
+      order.seconds_left = until_first + std::max(seconds, at_that_pace) + kSecondsLeftMin;
+    }
+  }
+}
+
+// Rounds so that the counts add up to that share of their total, or just over.
+void take_share(GroupCounts& needs, double share) {
+  double total = 0, taken = 0;
+  for (std::uint16_t& need : needs) {
+    total += need;
+    need = static_cast<std::uint16_t>(std::ceil(total * share - 1e-9) - taken);
+    taken += need;
   }
 }
 
@@ -77,25 +107,9 @@ void estimate_orders(Time now, State& state, const rate::Loss& loss) {
     for (const auto& parent : state.neighbours) std::ranges::for_each(parent->parent.orders, visit);
   };
   for (const auto& parent : state.neighbours) {
-    if (parent->parent.orders.empty()) continue;
-    const double packets_per_second = goodput(*parent, loss), rtt = to_seconds(parent->path.rtt());
-    // A parent that has been quiet for longer than a round trip is likely to stay so for as long again.
-    double ahead = std::max(0.0, to_seconds(now - parent->parent.delivered_at) - rtt) * 2;
-    for (Order& order : parent->parent.orders) {
-      const Piece& piece = *order.piece;
-      const double until_first = std::max(0.0, rtt - to_seconds(now - order.made_at));
-      double seconds = piece.missing() / packets_per_second;
-      if (served_whole(*parent, order)) {
-        order.seconds_left = std::max(ahead, until_first) + seconds + 1e-3;
-        ahead += seconds * order.share;
-        continue;
-      }
-      // It can go no faster than the parent's own parent.
-      const double waited = std::max(0.0, to_seconds(now - order.made_at) - rtt);
-      seconds = std::max(seconds, waited * piece.missing() / (piece.decoder.rank() + 8.0));
-      order.seconds_left = until_first + seconds + 1e-3;
-    }
+    if (!parent->parent.orders.empty()) time_orders(now, *parent, loss);
   }
+  // The speeds of a piece's parents add up, and each takes a share by its own.
   for_each_order([](const Order& order) { order.piece->seconds_left = rate::kUnlimited; });
   for_each_order([](const Order& order) {
     order.piece->seconds_left = 1 / (1 / order.piece->seconds_left + 1 / order.seconds_left);
@@ -119,14 +133,7 @@ Ask to_ask(Neighbour& parent, const Order& order) {
     return ask;
   }
   decoder.shortfall(ask.need);
-  if (piece.orders > 1) {
-    double total = 0, taken = 0;
-    for (std::uint16_t& need : ask.need) {
-      total += need;
-      need = static_cast<std::uint16_t>(std::ceil(total * order.share - 1e-9) - taken);
-      taken += need;
-    }
-  }
+  if (piece.orders > 1) take_share(ask.need, order.share);
   if (ask.mode == Ask::Mode::follow) {
     // Through the overlap, part of a group's lead may be known here already. Useless packets use that part up.
     for (std::uint32_t g = 0; g < groups; ++g)

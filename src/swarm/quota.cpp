@@ -7,7 +7,7 @@ namespace {
 constexpr double kCaution = 1.0, kEagerness = 1.2, kRecodingCaution = 1.5;
 // One packet too many costs less than one more round trip.
 constexpr double kSurplus = 0.4;
-constexpr int kRowsMax = 16;
+constexpr int kRowsMax = 16;  // of one group, mixed in one pass over it
 
 // Packets to send before the arrivals are likely to cover the need.
 int packets_short(const Duty& duty, const rate::Loss& loss) {
@@ -58,8 +58,10 @@ void settle(Child& child, std::uint16_t sequence, Time horizon) {
   while (end != child.in_flight.end() && end->at < horizon) ++end;
 
   for (auto sent = child.in_flight.begin(); sent != end; ++sent) {
-    const auto duty = std::ranges::find(child.duties, sent->ask, [](const Duty& d) { return d.ask.id; });
-    if (duty != child.duties.end()) --duty->in_flight[sent->group], --duty->in_flight_total;
+    Duty* duty = child.duty(sent->ask);
+    if (duty == nullptr) continue;
+    --duty->in_flight[sent->group];
+    --duty->in_flight_total;
   }
   child.in_flight.erase(child.in_flight.begin(), end);
 }

@@ -5,16 +5,15 @@
 namespace kestrel::swarm {
 namespace {
 
-constexpr int kFailuresToName = 2;  // twice as many for a parent that has sent data before
-constexpr Duration kAnswerTime = 8s;
+constexpr int kFailuresToName = 2;    // twice as many for a parent that has sent data before, or honest ones get named
+constexpr Duration kAnswerTime = 8s;  // for a parent to show that it hears this peer
 constexpr double kTellingPackets = 32;   // fewer may all be lost by chance
 constexpr double kControlShare = 0.012;  // of a capped downlink, left for reports
+constexpr int kUselessMax = 200;         // so that the count fits its byte
 
 // What an ask was for, if its order is open or has ended lately.
-std::optional<Parent::Closed> recall_ask(const Parent& from, AskId ask) {
-  if (const auto open = std::ranges::find(from.orders, ask, &Order::id); open != from.orders.end()) {
-    return Parent::Closed::of(*open);
-  }
+std::optional<Parent::Closed> recall_ask(Parent& from, AskId ask) {
+  if (const Order* open = from.order(ask)) return Parent::Closed::of(*open);
   const auto closed = std::ranges::find(from.closed, ask, &Parent::Closed::id);
   return closed == from.closed.end() ? std::nullopt : std::optional(*closed);
 }
@@ -45,20 +44,26 @@ Receiver::Outcome Receiver::on_data(Time now, Neighbour& parent, ByteView messag
     return Outcome::nothing;
   }
 
-  const auto order = std::ranges::find(from.orders, header.ask, &Order::id);
-  if (!gatherer_.add(now, *transfer, *piece, packet, parent.remote, header.recoded)) {
-    // A random mix that adds nothing shows, 255 times in 256, that its sender has nothing more for that group.
-    if (order != from.orders.end() && header.recoded)
-      order->useless.at(header.group) = std::min(order->useless.at(header.group) + 1, 200);
-    return Outcome::nothing;
-  }
+  if (!gather(now, parent, *transfer, *piece, header, packet)) return Outcome::nothing;
   ++counts.innovative;
-  if (order != from.orders.end() && order->mode != Ask::Mode::probe) transfer->fed_at = now;
+  return piece->closed ? Outcome::orders_changed : Outcome::gained;
+}
+
+bool Receiver::gather(Time now, Neighbour& parent, Transfer& transfer, Piece& piece, const DataHeader& header,
+                      code::PacketView packet) {
+  Parent& from = parent.parent;
+  Order* order = from.order(header.ask);
+  if (!gatherer_.add(now, transfer, piece, packet, parent.remote, header.recoded)) {
+    // A random mix that adds nothing shows, 255 times in 256, that its sender has nothing more for that group.
+    if (order != nullptr && header.recoded)
+      order->useless.at(header.group) = std::min(order->useless.at(header.group) + 1, kUselessMax);
+    return false;
+  }
+  if (order != nullptr && order->mode != Ask::Mode::probe) transfer.fed_at = now;
   from.delivered_at = gained_at_[parent.near] = now;
   from.stalls = 0;
-  if (!piece->closed) return Outcome::gained;
-  from.broken_claims = 0;
-  return Outcome::orders_changed;
+  if (piece.closed) from.broken_claims = 0;
+  return true;
 }
 
 void Receiver::meter(Time now, Neighbour& parent, const Transfer& transfer, const DataHeader& header,
@@ -85,8 +90,8 @@ code::PacketView Receiver::read_packet(Reader& in, const DataHeader& header, con
 }
 
 void Receiver::on_refusal(Time now, Neighbour& parent, const RefuseNote& refusal) {
-  const auto order = std::ranges::find(parent.parent.orders, refusal.ask, &Order::id);
-  if (order == parent.parent.orders.end()) return;
+  const Order* order = parent.parent.order(refusal.ask);
+  if (order == nullptr) return;
   Piece& piece = *order->piece;
   if (refusal.reason == RefuseNote::Reason::busy) {
     parent.parent.rests_until = now + parent.path.rtt() + from_seconds(0.5 * state_.random.uniform());
@@ -94,6 +99,7 @@ void Receiver::on_refusal(Time now, Neighbour& parent, const RefuseNote& refusal
     piece.avoid_until[parent.connection] = now + 5min;  // or until it says that it has more
   } else {
     piece.avoid_until[parent.connection] = now + 2s;
+    // Asking for a list of chunks is a guess, so the parent had not said that it has one.
     const bool claimed = order->mode == Ask::Mode::whole && !(piece.is_page && piece.segment);
     if (claimed && now >= parent.parent.rests_until) parent.parent.questioned_until = now + kAnswerTime;
     if (claimed || !piece.is_page) rest(now, parent, claimed);
@@ -116,48 +122,54 @@ void Receiver::rest(Time now, Neighbour& parent, bool broke_claim) {
   if (broke_claim && now >= from.rests_until) ++from.broken_claims;
   // If nobody delivers, the fault is likely at this end, and may clear at any moment.
   const Duration longest = now - gained_at_[parent.near] < 500ms + parent.path.rtt() ? 20s : 500ms;
-  from.rests_until =
-      now + std::min<Duration>(longest, 125ms * (1 << std::min(2 * (from.stalls + from.broken_claims), 8)));
+  const int failings = std::min(from.stalls + from.broken_claims, 4);
+  from.rests_until = now + std::min<Duration>(longest, 125ms * (1 << (2 * failings)));
 }
 
 void Receiver::review(Time now, Neighbour& parent) {
   Parent& from = parent.parent;
   count_failures(now, parent);
   if (from.orders.empty()) return;
-  const Duration rtt = parent.path.rtt();
   double owed = 0;  // packets
   end_orders(state_, parent, [&](const Order& order) {
-    Piece& piece = *order.piece;
+    const Piece& piece = *order.piece;
     const Offer* offer = parent.offer(*order.transfer);
     if (piece.closed || order.transfer->blocked || offer == nullptr || offer->slot != order.slot) return true;
-    if (served_whole(parent, order)) {
-      owed += std::max(1.0, piece.missing() * order.share);
-      return false;
-    }
-    if (piece.is_page) return state_.any_neighbour_indexed(*order.transfer);
-    // A holder that is still receiving may have nothing new through no fault of its own.
-    const Duration wait = offer->marks[Mark::claimed].test(*piece.segment) ? 4s : 1s;
-    const bool dry = now - std::max(order.made_at, piece.gained_at) > wait + 2 * rtt;
-    if (dry) piece.avoid_until[parent.connection] = now + (order.mode == Ask::Mode::probe ? 10s : 1s);
-    if (dry && piece.decoder.rank() == 0) rest(now, parent, false);
-    return dry || piece.orders > 1;
+    if (!served_whole(parent, order)) return stops_following(now, parent, *offer, order);
+    owed += std::max(1.0, piece.missing() * order.share);
+    return false;
   });
-  if (owed == 0) {
-    from.delivered_at = std::max(from.delivered_at, now - rtt);
-    return;
-  }
+  if (owed > 0) return check_for_stall(now, parent, owed);
+  from.delivered_at = std::max(from.delivered_at, now - parent.path.rtt());
+}
 
-  const Duration patience = 400ms + 2 * rtt + from_seconds(8 * loss().run * rate::kPacketBytes / from.inflow.grant());
+bool Receiver::stops_following(Time now, Neighbour& parent, const Offer& offer, const Order& order) {
+  Piece& piece = *order.piece;
+  if (piece.is_page) return state_.any_neighbour_indexed(*order.transfer);
+  // A holder that is still receiving may have nothing new through no fault of its own.
+  const Duration wait = offer.marks[Mark::claimed].test(*piece.segment) ? 4s : 1s;
+  const bool dry = now - std::max(order.made_at, piece.gained_at) > wait + 2 * parent.path.rtt();
+  if (!dry) return piece.orders > 1;
+  piece.avoid_until[parent.connection] = now + (order.mode == Ask::Mode::probe ? 10s : 1s);
+  if (piece.decoder.rank() == 0) rest(now, parent, false);
+  return true;
+}
+
+void Receiver::check_for_stall(Time now, Neighbour& parent, double owed) {
+  Parent& from = parent.parent;
+  const Duration eight_runs_of_loss = from_seconds(8 * loss().run * rate::kPacketBytes / from.inflow.grant());
+  const Duration patience = 400ms + 2 * parent.path.rtt() + eight_runs_of_loss;
   // An honest parent with a full uplink can be silent for a moment, so one that is about to be named gets longer.
   if (now - from.delivered_at < (from.failures > 0 ? 4 : 1) * patience) return;
   ++from.stalls;
   // A note that changes nothing must still be confirmed, which tells a parent that withholds from one that is cut off.
-  if (owed >= kTellingPackets && from.stalls <= 2 * kFailuresToName && !parent.told.empty() &&
-      now - gained_at_[parent.near] < patience) {
+  const bool others_deliver = now - gained_at_[parent.near] < patience;
+  if (others_deliver && owed >= kTellingPackets && from.stalls <= 2 * kFailuresToName && !parent.told.empty()) {
     parent.notes.push(StageNote{parent.told.front().slot, parent.told.front().stage});
     from.questioned_until = now + kAnswerTime;
   }
-  rest(now, parent, now - parent.report_heard_at < patience / 2);
+  const bool still_reports = now - parent.report_heard_at < patience / 2;
+  rest(now, parent, still_reports);
   end_orders(state_, parent, [](const Order&) { return true; });
 }
 

@@ -30,7 +30,16 @@ class Receiver {
              std::size_t message_bytes);
   // What follows the header. Valid until the next call. A malformed packet fits no decoder.
   code::PacketView read_packet(Reader& in, const DataHeader& header, const code::Layout& layout, std::uint64_t salt);
+  // Returns whether the packet was useful, and credits the parent if so.
+  bool gather(Time now, Neighbour& parent, Transfer& transfer, Piece& piece, const DataHeader& header,
+              code::PacketView packet);
+
+  // Whether to end an order of a parent that does not hold its blob yet.
+  bool stops_following(Time now, Neighbour& parent, const Offer& offer, const Order& order);
+  // Ends all orders of a parent that owes so many packets and has long been silent.
+  void check_for_stall(Time now, Neighbour& parent, double owed);
   void count_failures(Time now, Neighbour& parent);
+  // Gives it no orders for a while, four times as long for each recent failing.
   void rest(Time now, Neighbour& parent, bool broke_claim);
 
   State& state_;

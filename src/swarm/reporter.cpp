@@ -6,7 +6,7 @@
 namespace kestrel::swarm {
 namespace {
 
-constexpr double kPacketsPerReport = 20;
+constexpr double kPacketsPerReport = 20;  // of a flow, and half as many when round trips set the time
 // News of holdings gets this share of the data rate, after a first burst for the start, when it matters most.
 constexpr double kNewsShare = 0.004;
 constexpr double kNewsRateMin = 400, kNewsBurstBytes = 24e3, kNewsReportBytes = 75;
@@ -46,12 +46,14 @@ Duration Reporter::news_interval(Time now) {
   const double rate = std::max(kNewsRateMin, kNewsShare * std::max(receiver_.through(), server_.through()));
   news_bucket_.fill(now, rate, kNewsBurstBytes);
   if (news_bucket_.credit() > 0) return kNewsIntervalMin;
+  const double excess_debt = -kNewsBurstBytes / 4 - news_bucket_.credit();
+  if (excess_debt > 0) news_bucket_.spend(-excess_debt);
+  // Parents get their news with the reports that carry asks.
   const auto audience = std::ranges::count_if(state_.neighbours, [](const auto& n) {
     return n->parent.orders.empty() && (n->wants_news || n->news_requested);
   });
-  if (news_bucket_.credit() < -kNewsBurstBytes / 4) news_bucket_.spend(news_bucket_.credit() + kNewsBurstBytes / 4);
-  return std::clamp(from_seconds(1.1 * static_cast<double>(audience) * kNewsReportBytes / rate), kNewsIntervalMin,
-                    kNewsIntervalMax);
+  const Duration affordable = from_seconds(1.1 * static_cast<double>(audience) * kNewsReportBytes / rate);
+  return std::clamp(affordable, kNewsIntervalMin, kNewsIntervalMax);
 }
 
 Time Reporter::poll(Time now) {
@@ -61,14 +63,18 @@ Time Reporter::poll(Time now) {
   for (const auto& neighbour : state_.neighbours) {
     const bool wants_news = wanting && (neighbour->near || outside);
     if (std::exchange(neighbour->news_requested, wants_news) != wants_news) neighbour->report_soon(wants_news ? 3 : 0);
-    if (flow_due(*neighbour) <= now) {
-      send(now, *neighbour);
-    } else if (news_due(now, *neighbour, interval) <= now) {
-      news_bucket_.spend(send(now, *neighbour));
-    }
-    next = std::min({next, flow_due(*neighbour), news_due(now, *neighbour, interval)});
+    next = std::min(next, attend(now, *neighbour, interval));
   }
   return next;
+}
+
+Time Reporter::attend(Time now, Neighbour& neighbour, Duration interval) {
+  const Time for_flow = flow_due(neighbour);
+  const Time due = std::min(for_flow, news_due(now, neighbour, interval));
+  if (due > now) return due;
+  const std::uint32_t bytes = send(now, neighbour);
+  if (for_flow > now) news_bucket_.spend(bytes);
+  return std::min(flow_due(neighbour), news_due(now, neighbour, interval));
 }
 
 std::uint32_t Reporter::send(Time now, Neighbour& neighbour) {
@@ -91,7 +97,7 @@ std::uint32_t Reporter::send(Time now, Neighbour& neighbour) {
   neighbour.urgent_reports = std::max(0, neighbour.urgent_reports - 1);
 
   const std::uint32_t bytes = packet_bytes(neighbour.remote, message.size());
-  if (state_.settings.caps_apply(neighbour.near)) server_.charge(bytes);
+  server_.charge(neighbour, bytes);
   return bytes;
 }
 

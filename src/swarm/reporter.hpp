@@ -19,6 +19,8 @@ class Reporter {
   [[nodiscard]] Time flow_due(const Neighbour& neighbour) const;
   [[nodiscard]] Time news_due(Time now, const Neighbour& neighbour, Duration interval) const;
   Duration news_interval(Time now);
+  // Sends a report if one is due. Returns when the next one is.
+  Time attend(Time now, Neighbour& neighbour, Duration interval);
   // Returns its size on the wire.
   std::uint32_t send(Time now, Neighbour& neighbour);
 

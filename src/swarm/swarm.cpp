@@ -33,6 +33,7 @@ void Swarm::on_closed(link::ConnectionId connection) {
     for (const auto& [segment, piece] : transfer->pieces) piece->avoid_until.erase(connection);
     for (const auto& piece : transfer->pages) piece->avoid_until.erase(connection);
   }
+  server_.forget(*neighbour);
   std::erase_if(state_.neighbours, [&](const auto& n) { return n.get() == neighbour; });
   stirred_ = replan_ = true;
 }
@@ -75,11 +76,17 @@ void Swarm::on_note(Time now, Neighbour& neighbour, const Note& note) {
   std::visit(Overloaded{
                  [&](const HeadNote& head_note) {
                    const auto head = take_head(state_, neighbour, head_note);
-                   state_.malformed += head ? 0 : 1;
-                   if (head) adopt(*head);
+                   if (head) {
+                     adopt(*head);
+                   } else {
+                     ++state_.malformed;
+                   }
                    if (bundle::SignedHead::has_later_format(head_note.head)) warn_of_later_head(neighbour);
                  },
-                 [&](const RefuseNote& refusal) { receiver_.on_refusal(now, neighbour, refusal), replan_ = true; },
+                 [&](const RefuseNote& refusal) {
+                   receiver_.on_refusal(now, neighbour, refusal);
+                   replan_ = true;
+                 },
                  [&](const auto& news) { take_news(state_, neighbour, news); },
              },
              note);
@@ -119,6 +126,7 @@ void Swarm::open(const bundle::SignedHead& head) {
     state_.transfers.erase(old);
   }
   state_.transfers.push_back(std::make_unique<Transfer>(next_slot_++, head));
+  replan_ = true;
   for (const auto& neighbour : state_.neighbours) neighbour->report_soon();
 }
 
@@ -169,7 +177,7 @@ void Swarm::notify(Time now, const store::Notice& notice) {
       [](Transfer&, const auto&) {},
   };
   std::visit(Overloaded{
-                 [&](const store::Opened& n) { open(n.head), replan_ = true; },
+                 [&](const store::Opened& n) { open(n.head); },
                  [&](const store::BlobRead& n) { server_.on_read(now, n); },
                  [&](const store::Stored& n) { gatherer_.on_stored(n); },
                  [](const store::Remark&) {},
@@ -192,15 +200,21 @@ Time Swarm::keep_house(Time now) {
   Time next = site_.poll(now, receiver_.through(), server_.admission().capacity(true));
   if (fetching || state_.wanting()) {
     const Duration pace = fetching ? kPlanWhileFetching : kPlanWhileWaiting;
-    if (replan_ || now - planned_at_ >= pace) planner_.plan(now), planned_at_ = now;
+    if (replan_ || now - planned_at_ >= pace) {
+      planner_.plan(now);
+      planned_at_ = now;
+    }
     next = std::min(next, planned_at_ + (replan_ ? kPlanWhileFetching : pace));
   }
   for (const auto& t : state_.transfers) {
     if (t->fetches_lists && t->pages.empty() && t->pages_wanted.empty()) set_stage(*t, Stage::listed);
   }
   trust_.review(now);
-  if (gatherer_.failures() > 0) gatherer_.drop_tainted(now);
-  if (now - saved_at_ >= kSaveEvery) gatherer_.save(now), saved_at_ = now;
+  gatherer_.drop_tainted(now);
+  if (now - saved_at_ >= kSaveEvery) {
+    gatherer_.save(now);
+    saved_at_ = now;
+  }
   stirred_ = replan_ = false;
   kept_at_ = now;
   return std::min({next, reporter_.poll(now), state_.cache.trim(now)});

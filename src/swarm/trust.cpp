@@ -56,6 +56,7 @@ void Trust::convict(Time now, const Provenance::Supplier& supplier, std::string 
   if (now < record.shunned_until) return;
   record.shunned_until = now + sentence(30s, record.convictions++);
   record.doubted_until = std::max(record.doubted_until, record.shunned_until);
+  last_sentence_ends_at_ = std::max(last_sentence_ends_at_, record.shunned_until);
   state_.surroundings.accuse(now, supplier.peer, supplier.address, std::move(reason), record.shunned_until);
 }
 

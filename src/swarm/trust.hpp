@@ -24,6 +24,7 @@ class Trust {
   [[nodiscard]] bool on_probation(Time now, const link::PeerId& peer) const;
   [[nodiscard]] bool takes_recoded(Time now, const link::PeerId& peer) const;
   [[nodiscard]] bool shuns(Time now, const link::PeerId& peer) const;
+  [[nodiscard]] bool shuns_anyone(Time now) const { return now < last_sentence_ends_at_; }
 
  private:
   struct Record {
@@ -44,6 +45,7 @@ class Trust {
   State& state_;
   std::map<link::PeerId, Record> records_;
   std::vector<Case> cases_;
+  Time last_sentence_ends_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::swarm

@@ -38,6 +38,19 @@ TEST(Bitmap, SetsARangeAsItWouldEachMember) {
   }
 }
 
+TEST(Bitmap, DrawsEveryMemberWithinTheSpanAndNoOther) {
+  Bitmap set(200);
+  for (const std::uint32_t member : {70, 71, 130, 199}) set.set(member);
+  Random random(1);
+  std::set<std::uint32_t> all, early;
+  for (int round = 0; round < 2000; ++round) {
+    all.insert(set.draw(true, random));
+    early.insert(set.draw(true, random, 60));
+  }
+  EXPECT_EQ(all, (std::set<std::uint32_t>{70, 71, 130, 199}));
+  EXPECT_EQ(early, (std::set<std::uint32_t>{70, 71}));
+}
+
 TEST(News, BringsANeighbourToTheTruthHoweverRaggedAndChanging) {
   Rig rig;
   const Version version(3000, 16);
@@ -179,6 +192,28 @@ TEST(Server, AChildThatKeepsChangingItsAsksCannotFloodTheDiskOrKeepOthersOut) {
   rig.subject.notify(store::BlobRead{read.version, read.blob, std::make_shared<const Bytes>()});
   rig.b.listen(20ms);
   EXPECT_GT(rig.b.data_packets, 0);
+}
+
+TEST(Server, GoesOnServingWhenAnotherChildLeavesWithItsAsksOpen) {
+  Rig rig;
+  open_held(rig, Version(2, kLongSegment));
+  rig.a.tell({}, {{.id = 0, .segment = 0}});
+  rig.b.tell({}, {{.id = 0, .segment = 0}});
+  rig.subject.swarm.on_closed(rig.subject.swarm.state().neighbours.front()->connection);
+  const store::ReadSegment read = rig.subject.take<store::ReadSegment>().at(0);
+  rig.subject.notify(store::BlobRead{read.version, read.blob, std::make_shared<const Bytes>()});
+  rig.b.listen(20ms);
+  rig.a.listen(20ms);
+  EXPECT_GT(rig.b.data_packets, 0);
+  EXPECT_EQ(rig.a.data_packets, 0);
+  EXPECT_EQ(rig.subject.swarm.server().admission().children(), 1);
+}
+
+TEST(Admission, PromisesAChildInAnExemptSiteMoreThanTheCap) {
+  const Settings settings{.up_cap = 1e3, .caps_exempt_site = true};
+  const Admission admission(settings);
+  EXPECT_EQ(admission.child_rate(false), settings.up_cap);
+  EXPECT_GT(admission.child_rate(true), 100 * settings.up_cap);
 }
 
 TEST(Server, RefusesWhatItLacksAndSendsNothing) {
