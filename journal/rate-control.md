@@ -43,6 +43,35 @@ and a guard on each flow for bottlenecks elsewhere. A budget aims at a standing 
 | Shallow queues still dropped 10 to 20% | The allowance for a packet's own crossing time was taken from the flow's rate, and was as long as the whole queue | Take it from the link's rate | 1 Mbit/s: 6%. Seed 40: 12% to 2% |
 | Downlinks only 94 to 98% full | The target was a third of the longest queue seen, and a good start never makes a long one | Use the full target until overflow has been seen for a while | `field.toml` at 32 MB: 1.39 to 1.22 |
 
+## Stragglers on busy machines
+
+On real machines the five slowest of 640 peers ran at 60 to 85% of their links, and all five put their links' own loss near
+23% for a true 30%. The simulator did not show it, with jitter or with peers short of CPU. A first fix, allowing for the
+airtime of the lost packets, changed nothing.
+
+What the simulator lacked was delay that packets share: its jitter was drawn afresh for each. A busy host, like a radio with
+time slots, holds everything for a moment and then lets it go. With that modelled (`stall_ms`), the fault appeared at
+once, with the same 22 to 24%.
+
+It was a sampling error. A gap counted towards the link's own loss only if the packets on both sides of it had met no
+queue. When the queue is empty only for moments, a long gap seldom fits inside one, so long gaps were left out. The low
+estimate then made ordinary loss look like overflow, which shrank the queue target and made empty moments rarer still.
+
+120 peers at 10 Mbit/s, 50 MB. Each cell is last peer / bound, then the lowest estimate of any peer:
+
+| A gap counts as the link's own if | No stalls | Up to 15 ms | Up to 40 ms |
+|---|---|---|---|
+| The packets before and after it met no queue (as it was) | 1.160, 28% | 1.246, 24% | 1.344, 22% |
+| The one before it met none | | 1.161, 26% | 1.188, 26% |
+| The two before it met none | 1.155, 29% | 1.171, 25% | 1.232, 25% |
+| That, and the estimate moves up to one deviation towards that of all packets | | 1.158, 27% | 1.171, 28% |
+| That, with overflow declared at 2 more deviations, not 2.5 (kept; another seed) | | 1.172, 26% | 1.176, 27% |
+
+Judging by earlier packets removes the bias, and what is left is chance, since a busy link gives few such gaps. One packet
+alone was worse with a thin source (1.28 against 1.21). The cost is more drops in very short queues: 9.0% against 7.1% at
+1 Mbit/s, and 5.7 against 3.4% on uneven seed 206. Declaring overflow at 1.5 deviations took those back, but gave
+stragglers again (1.19, and 1.33 with 10 ms queues).
+
 ## What did not help
 
 Each was tried on `field.toml` at 32 MB with two seeds, against 1.243: a 25 ms target (1.25, with 45 ms of delay), a
@@ -68,6 +97,3 @@ eager endgame (1.245), and more parents for each late segment (1.24 and 1.27). D
   never seen, and nothing changed. The floor alone did nothing until the flows' guards also stood back near it.
   That in turn let a peer short of CPU overflow its socket, so they now stand back only while the queue grows slowly.
   With that, six of eight runs take 3.8 to 7.6 times the bound, and two do not finish in 25.
-- On real machines, the five slowest of 640 peers ran at 60 to 85% of their links, and all five put their links' own
-  loss near 23% for a true 30%. We guessed that long gaps drop out of the estimate. Allowing for the airtime of the lost
-  packets changed nothing in the simulator, which does not show the fault, so it was not kept and the cause is open.

@@ -55,6 +55,7 @@ Network::Network(const Scenario& scenario)
 void Network::set_host_link(std::uint32_t host, const LinkSpec& spec) {
   configure(ports_[host], spec);
   ports_[host].delay = {std::max(kHostDelayMin, from_ms(spec.delay_ms)), from_ms(spec.jitter_ms)};
+  ports_[host].stalls = {from_ms(spec.stall_ms), scenario_.seed * kHostsMax + host};
 }
 
 void Network::set_site_link(std::uint32_t site, const LinkSpec& spec) {
@@ -90,6 +91,7 @@ void Network::send(Time now, std::uint32_t from, const link::Address& to, Datagr
   if (scenario_.sites[sender.site].nat) sender.sent_to[datagram->to_ip] = now;
 
   const Port& receiver = ports_[datagram->to];
+  datagram->at = sender.stalls.release(datagram->at);
   datagram->flight = sender.delay.draw(sender.random) + receiver.delay.draw(sender.random);
   if (sender.site != receiver.site) {
     for (const std::uint32_t site : {sender.site, receiver.site}) {
@@ -127,7 +129,7 @@ void Network::launch(Port& sender, DatagramPtr datagram) {
 }
 
 void Network::fly(DatagramPtr datagram) {
-  datagram->at += datagram->flight;
+  datagram->at = ports_[datagram->to].stalls.release(datagram->at + datagram->flight);
   Mailbox& mailbox = ports_[datagram->to].mailbox;
   mailbox.post(std::move(datagram));
 }

@@ -93,6 +93,7 @@ class Network {
     alignas(64) std::uint32_t ip = 0;
     std::uint32_t site = 0;
     netem::Delay delay;
+    netem::Stalls stalls;
     Mailbox mailbox;
   };
   enum Stage : std::uint8_t { kNearMedium, kSiteUp, kSiteDown, kFarMedium, kStages };

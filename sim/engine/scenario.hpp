@@ -15,6 +15,7 @@ struct LinkSpec {
   double loss_percent = 0, burst = 1;
   double queue_ms = 100;
   double medium_mbit = 0;  // sites only
+  double stall_ms = 0;     // hosts only
 
   [[nodiscard]] double survival() const { return 1 - loss_percent / 100; }
 };

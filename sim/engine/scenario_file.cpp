@@ -20,11 +20,12 @@ constexpr std::array kRoles{"source", "peer", "bystander"};
 constexpr std::array kOverlaps{"disjoint", "head_to_toe", "annex", "expander", "grid"};
 constexpr std::array kActions{"kill", "power",  "pause",     "cut", "wipe",   "rollback",
                               "rot",  "mangle", "readdress", "set", "publish"};
-constexpr std::array<std::pair<const char*, double LinkSpec::*>, 8> kLinkKeys{{
+constexpr std::array<std::pair<const char*, double LinkSpec::*>, 9> kLinkKeys{{
     {"up_mbit", &LinkSpec::up_mbit},
     {"down_mbit", &LinkSpec::down_mbit},
     {"delay_ms", &LinkSpec::delay_ms},
     {"jitter_ms", &LinkSpec::jitter_ms},
+    {"stall_ms", &LinkSpec::stall_ms},
     {"loss_percent", &LinkSpec::loss_percent},
     {"burst", &LinkSpec::burst},
     {"queue_ms", &LinkSpec::queue_ms},

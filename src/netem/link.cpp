@@ -44,6 +44,16 @@ Duration Delay::draw(Random& random) const {
   return fixed + Duration{random.below(static_cast<std::uint64_t>(jitter.count()) + 1)};
 }
 
+Time Stalls::release(Time at) const {
+  if (longest <= Duration{}) return at;
+  const Duration period = 2 * longest;
+  Random of_path(seed);
+  const Duration shifted = at.time_since_epoch() + Delay{.jitter = period}.draw(of_path);
+  Random of_period(of_path.next() ^ static_cast<std::uint64_t>(shifted / period));
+  const Duration length = Delay{.jitter = longest}.draw(of_period);
+  return at + std::max(Duration{}, length - shifted % period);
+}
+
 void Link::set(const LinkConfig& config) {
   queue_.set(config.bits_per_second, config.queue);
   loss_.set(config.loss, config.burst);

@@ -56,6 +56,15 @@ struct Delay {
   Duration draw(Random& random) const;
 };
 
+// A path that stands still now and then and keeps its packets in order, as a busy host or a radio with time slots does.
+struct Stalls {
+  Duration longest{};  // one begins every twice this, and lasts a uniform share of it
+  std::uint64_t seed = 0;
+
+  // When a packet that comes at `at` can go on.
+  [[nodiscard]] Time release(Time at) const;
+};
+
 struct LinkConfig {
   double bits_per_second = 0;  // zero is no limit
   Duration queue = 100ms;

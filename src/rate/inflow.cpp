@@ -18,12 +18,13 @@ double Inflow::on_data(Time now, const Arrival& arrival, double empty_below, Los
   flowing_ = true;
 
   // One packet's delay shows the queue at the time of the gap before it, unless there is much jitter.
-
   const bool jittery = gaps_.reordering();
   const double queue_now = jittery ? queue_.value() - queue_.noise(arrival.jitter) / 2 : arrival.queue;
-  // Lost packets delay the one behind them, so judging a gap by that one would leave out the long gaps.
+  // A gap is judged only by the packets before it. The longer it lasts, the likelier the packet after it is to be
+  // delayed, so asking that one too would leave out long gaps and put the link's own loss too low.
   const double queue_before = std::exchange(queue_last_, queue_now);
-  const bool queue_empty = queue_before < empty_below && queue_now < 1.5 * empty_below + 0.002;
+  const double queue_earlier = std::exchange(queue_before_last_, queue_before);
+  const bool queue_empty = queue_before < empty_below && queue_earlier < 1.5 * empty_below + 0.002;
   const int patience =
       jittery ? 2 + static_cast<int>(std::min(1e3, 6 * arrival.jitter * std::max(through(), expected()) / kPacketBytes))
               : 0;

@@ -73,7 +73,7 @@ class Inflow {
   Throughput through_;
   RecentMinimum queue_;
   Guard guard_;
-  double queue_peak_ = 0, queue_last_ = 0, shared_queue_ = 0;
+  double queue_peak_ = 0, queue_last_ = 0, queue_before_last_ = 0, shared_queue_ = 0;
   double through_peak_ = 0, spare_ = 0, grant_ = 20 * kPacketBytes;
   bool flowing_ = false, overflowing_ = false;
 };

@@ -75,12 +75,16 @@ void LossMeter::age(double elapsed, double packets_per_round) {
 Loss LossMeter::natural(const std::optional<Loss>& prior) const {
   const Loss all = all_.estimate(prior.value_or(Loss{}));
   Loss loss = clean_.estimate(prior.value_or(Loss{std::min(all.share, kPresumedShareMax), all.run}));
-  loss.share = std::min(loss.share, kNaturalShareMax);
+  // A busy link's queue is seldom empty, so few packets may stand behind this figure. As far as chance can explain the
+  // difference, that of all packets is the better one. A fading tally is worth twice its weight in samples.
+  const double samples = 2 * clean_.sent + kPriorPackets;
+  const double doubt = loss.deviation(samples) / samples;
+  loss.share = std::min(std::clamp(all.share, loss.share - doubt, loss.share + doubt), kNaturalShareMax);
   return loss;
 }
 
 bool LossMeter::overflowing(const Loss& natural) const {
-  constexpr double kDeviations = 2.5;
+  constexpr double kDeviations = 2;  // on top of the one that natural() has allowed
   const Loss spread{std::clamp(natural.share, 0.03, 0.5), std::max(natural.run, all_.estimate(natural).run)};
   const double samples = 1 / (1 / (2 * recent_.sent + 1) + 1 / (2 * clean_.sent + 4 * kPriorPackets));
   return all_.sent > kRecentPackets &&

@@ -54,5 +54,19 @@ TEST(Link, ALostPacketHasUsedItsAirtime) {
   EXPECT_NEAR(delivered, 500, 60);
 }
 
+TEST(Stalls, HoldAQuarterOfThePacketsAndKeepThemInOrder) {
+  const Stalls stalls{.longest = 10ms, .seed = 1};
+  int held = 0;
+  Time previous{};
+  for (int i = 0; i < 100'000; ++i) {
+    const Time at{i * 100us}, released = stalls.release(at);
+    ASSERT_GE(released, std::max(at, previous));
+    ASSERT_LE(released - at, stalls.longest);
+    held += released > at ? 1 : 0;
+    previous = released;
+  }
+  EXPECT_NEAR(held, 25'000, 2'000);
+}
+
 }  // namespace
 }  // namespace kestrel::netem

@@ -2,8 +2,9 @@
 
 #include <deque>
 
+#include "base/random.hpp"
 #include "rate/budget.hpp"
-#include "rate/loss.hpp"
+#include "rate/inflow.hpp"
 #include "rate/path.hpp"
 
 namespace kestrel::rate {
@@ -37,6 +38,27 @@ TEST(LossMeter, TellsTheLinksOwnLossFromAFullQueues) {
   for (int i = 0; i < 500; ++i) meter.add(1, false);
   EXPECT_NEAR(meter.natural({}).share, 0.2, 0.02);
   EXPECT_TRUE(meter.overflowing(meter.natural({})));
+}
+
+TEST(LossMeter, DoesNotLetAFewLuckyPacketsOutweighAllTheRest) {
+  LossMeter meter;
+  for (int i = 0; i < 10'000; ++i) meter.add(i % 7 < 3 ? 1 : 0, false);
+  for (int i = 0; i < 60; ++i) meter.add(i % 3 == 0 ? 1 : 0, true);  // a quarter lost, where the link loses 30%
+  EXPECT_NEAR(meter.natural({}).share, 0.3, 0.01);
+}
+
+// The queue reads empty for three packets' time in every twenty, so a long gap seldom ends while it still does.
+TEST(Inflow, LearnsTheLinksOwnLossFromBriefMomentsWithNoQueue) {
+  Random random(1);
+  Inflow flow;
+  LossMeter meter;
+  for (std::uint16_t sequence = 0; sequence < 60'000; ++sequence) {
+    if (random.chance(0.3)) continue;
+    const Time now{sequence * 5ms};
+    const double queue = sequence % 20 < 3 ? 0 : 0.03;
+    flow.on_data(now, {sequence, 1200, stamp_of(now), queue, 0, false}, 0.005, meter);
+  }
+  EXPECT_NEAR(meter.natural({}).share, 0.3, 0.03);
 }
 
 // Two ends, 50 ms apart, that trade reports every 100 ms for ten minutes. The far clock runs at another pace.

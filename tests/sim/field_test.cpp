@@ -54,6 +54,13 @@ TEST(Field, APeerFetchesNoFurtherAheadThanItsSlowDiskAllows) {
   EXPECT_GT(600 * fleet.host(2).share(), 0.9 * 5 * 15);
 }
 
+TEST(Field, NoPeerStragglesWhenEveryHostsNetworkStallsNowAndThen) {
+  Scenario scenario = flat_fleet(3, 60, 10, 30);
+  for (HostSpec& host : scenario.hosts) host.link.stall_ms = 40;
+  const Json result = run_to_end(scenario);
+  EXPECT_LE(result["last_s"].get<double>(), 1.06 * result["p50_s"].get<double>());
+}
+
 // A camp with no rate set, behind a clean 20 Mbit/s link whose queue holds a second.
 TEST(Field, AnIdleSharedLinkIsUsedWithoutFillingItsQueue) {
   Scenario scenario = flat_fleet(3, 8, 100, 40, 0);
