@@ -75,8 +75,8 @@ class File {
   // does not reach the end of `from`, are not multiples of its block.
   virtual Status clone(std::uint64_t offset, File& from, std::uint64_t from_offset, std::uint64_t size) = 0;
 
-  // Takes the file's exclusive lock until this handle closes, or fails at once with `busy`. Two handles conflict even
-  // within one process. It works with any Access.
+  // Takes the file's lock until this handle closes, or fails at once with `busy`. Two handles conflict even
+  // within one process. Handles that are only for reading need not conflict with each other.
   virtual Status lock() = 0;
 
   // Sets Stat::modified_ns, which the file system may round down to 2 s. It is kept like a mode change.

@@ -1,8 +1,8 @@
 #include "host/daemon.hpp"
 
 #include <future>
-#include "census/census.hpp"
 
+#include "census/census.hpp"
 #include "host/clock.hpp"
 #include "host/waiter.hpp"
 
@@ -10,12 +10,7 @@ namespace kestrel::host {
 namespace {
 
 constexpr Duration kTickEvery = 1s, kSaveContactsEvery = 1min;
-constexpr Duration kAnnounceTimeMax = 2s;
-
-std::uint64_t random_seed() {
-  const crypto::Secret bytes = random_secret();
-  return Reader(bytes).fixed<std::uint64_t>();
-}
+constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not stop the store for longer
 
 }  // namespace
 
@@ -31,7 +26,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   config.node.seed = random_seed();
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);
-  daemon->node_->add_saved(daemon->intake_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
+  daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
   daemon->save(AddressFile::own, {daemon->address()});
   if (config.lan) daemon->open_lan(config.node.link.fleet_secret);
   return daemon;
@@ -43,7 +38,7 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
       network_(std::move(socket), config.impairment, random_seed(), warner()),
       cadence_(config.impairment),
       resolver_(config.contacts, mailbox_, warner()),
-      intake_(network_, now()) {}
+      reader_(network_, now()) {}
 
 void Daemon::open_lan(const crypto::Secret& fleet_secret) {
   Result<Lan> lan = Lan::open(network_.socket(), fleet_secret, random_seed());
@@ -60,7 +55,7 @@ void Daemon::run(StopSignals& signals) {
   Waiter waiter;
   const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd()), signal = waiter.add(signals.fd());
   const auto lan = waiter.add(lan_ ? lan_->fd() : -1);
-  for (Cadence::Rest rest{intake_.now()}; !stopping_;) {
+  for (Cadence::Rest rest{reader_.now()}; !stopping_;) {
     waiter.set(datagrams, rest.listen ? socket_fd : -1);
     waiter.wait(rest.until);
     if (waiter.ready(signal) && signals.take()) break;
@@ -70,7 +65,7 @@ void Daemon::run(StopSignals& signals) {
 }
 
 void Daemon::shut_down() {
-  const Time now = intake_.advance(host::now());
+  const Time now = reader_.advance(host::now());
   node_->census().leave(now);
   node_->leave(now);
   node_->poll(now);
@@ -111,10 +106,10 @@ void Daemon::on_notice(store::Notice notice) {
 Cadence::Turn Daemon::take_turn(Ready ready) {
   Cadence::Turn turn{.started_at = host::now()};
   // Datagrams go first: their times lie in the past, and the Node's time never goes back.
-  turn.received = intake_.read(turn.started_at, [this](Time at, const link::Address& from, ByteSpan datagram) {
+  turn.received = reader_.read(turn.started_at, [this](Time at, const link::Address& from, ByteSpan datagram) {
     node_->receive(at, from, datagram);
   });
-  const Time now = intake_.now();
+  const Time now = reader_.now();
 
   if (ready.mail) mailbox_->run();
   if (ready.lan) {
@@ -132,7 +127,7 @@ Cadence::Turn Daemon::take_turn(Ready ready) {
 }
 
 void Daemon::report() {
-  const Time now = intake_.now();
+  const Time now = reader_.now();
   node::NodeStatus status = node_->status(now);
   for (const node::Event& event : std::exchange(events_, {})) {
     if (std::holds_alternative<node::CompleteEvent>(event)) tick_at_ = now;
@@ -146,9 +141,8 @@ void Daemon::report() {
 }
 
 void Daemon::save_contacts() {
-  saved_at_ = intake_.now();
+  saved_at_ = reader_.now();
   std::vector<link::Address> contacts = node_->worth_saving();
-  std::ranges::sort(contacts);
   if (contacts.empty() || contacts == saved_contacts_) return;
   saved_contacts_ = contacts;
   save(AddressFile::peers, std::move(contacts));
@@ -160,12 +154,12 @@ void Daemon::save(AddressFile file, std::vector<link::Address> addresses) {
 }
 
 void Daemon::post(std::function<void(node::Node&, Time)> task) {
-  mailbox_->post([this, held = std::move(task)] { held(*node_, intake_.now()); });
+  mailbox_->post([this, held = std::move(task)] { held(*node_, reader_.now()); });
 }
 
 void Daemon::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
   ++sent_;
-  network_.send(intake_.now(), to, datagram);
+  network_.send(reader_.now(), to, datagram);
 }
 
 Warn Daemon::warner() {

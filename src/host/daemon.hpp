@@ -3,12 +3,12 @@
 
 #include "host/address_files.hpp"
 #include "host/cadence.hpp"
-#include "host/intake.hpp"
 #include "host/lan.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/resolver.hpp"
 #include "host/store_threads.hpp"
 #include "host/system.hpp"
+#include "host/turn_reader.hpp"
 #include "host/worker.hpp"
 #include "node/node.hpp"
 
@@ -82,7 +82,7 @@ class Daemon final : private node::Ports {
   std::unique_ptr<StoreThreads> store_;
   Worker saver_;  // ends first, while the store has the state folder locked
   std::optional<node::Node> node_;
-  Intake intake_;
+  TurnReader reader_;
   Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
   std::size_t sent_ = 0;

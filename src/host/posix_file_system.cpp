@@ -102,7 +102,10 @@ class PosixFile final : public disk::File {
     return check(::ioctl(fd_.get(), FICLONERANGE, &range), "share blocks with", path_);
   }
 
-  Status lock() override { return check(::flock(fd_.get(), LOCK_EX | LOCK_NB), "lock", path_); }
+  Status lock() override {
+    const bool reading = (::fcntl(fd_.get(), F_GETFL) & O_ACCMODE) == O_RDONLY;  // NFS would refuse it LOCK_EX
+    return check(::flock(fd_.get(), (reading ? LOCK_SH : LOCK_EX) | LOCK_NB), "lock", path_);
+  }
 
   Status set_modified(std::int64_t modified_ns) override {
     const std::chrono::nanoseconds time(modified_ns);

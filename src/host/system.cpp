@@ -88,6 +88,8 @@ crypto::Secret random_secret() {
   return secret;
 }
 
+std::uint64_t random_seed() { return Reader(random_secret()).fixed<std::uint64_t>(); }
+
 Result<std::string> read_input(const std::string& path, std::size_t bytes_max) {
   const Fd fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOCTTY));
   if (!fd) return system_failure("read", path);

@@ -26,6 +26,7 @@ int process_id();
 
 // From the system's generator for keys.
 crypto::Secret random_secret();
+std::uint64_t random_seed();
 
 // Reads a small file of any kind to its end, such as a pipe from a secret store.
 Result<std::string> read_input(const std::string& path, std::size_t bytes_max);

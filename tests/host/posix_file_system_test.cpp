@@ -67,6 +67,15 @@ TEST_F(Posix, ALockLastsAsLongAsItsHandle) {
   EXPECT_TRUE(second->lock());
 }
 
+// Otherwise two programs that ask whether a peer is running could each take the other for it.
+TEST_F(Posix, ReadersShareALockAndKeepOutAWriter) {
+  const auto writer = disk.open(path("lock"), Access::create).value();
+  const auto first = disk.open(path("lock"), Access::read).value();
+  ASSERT_TRUE(first->lock());
+  EXPECT_TRUE(disk.open(path("lock"), Access::read).value()->lock());
+  EXPECT_EQ(writer->lock().error().kind, Kind::busy);
+}
+
 TEST_F(Posix, ThereIsNoLeaseWhileAnotherHandleIsOpen) {
   const auto first = disk.open(path("a"), Access::create).value(), second = disk.open(path("a"), Access::write).value();
   EXPECT_FALSE(first->begin_lease());

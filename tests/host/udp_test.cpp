@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "host/clock.hpp"
-#include "host/intake.hpp"
+#include "host/turn_reader.hpp"
 #include "host/waiter.hpp"
 
 namespace kestrel::host {
@@ -154,44 +154,44 @@ TEST(Udp, SmallBuffersNameTheSetting) {
 }
 
 // The sleep stands for a process that is stopped. A longer one changes nothing.
-TEST(Intake, TimeDoesNotPassDatagramsThatCameWhileTheProcessWasStopped) {
+TEST(TurnReader, TimeDoesNotPassDatagramsThatCameWhileTheProcessWasStopped) {
   Side a(at("127.0.0.1")), b(at("127.0.0.1"));
-  Intake intake(b.network, now());
+  TurnReader reader(b.network, now());
   a.send(b.address(), numbered({10}));
   b.await();
   Time sent_at = kNever;
   const Deliver stopped = [&](Time, const link::Address&, ByteSpan) {
     sent_at = now();
     a.send(b.address(), numbered({20}));
-    std::this_thread::sleep_for(10 * Intake::kUnreadMax);
+    std::this_thread::sleep_for(10 * TurnReader::kUnreadMax);
   };
-  ASSERT_EQ(intake.read(now(), stopped), 1);
-  EXPECT_LE(intake.now(), sent_at + Intake::kUnreadMax);
+  ASSERT_EQ(reader.read(now(), stopped), 1);
+  EXPECT_LE(reader.now(), sent_at + TurnReader::kUnreadMax);
 
   b.await();
   const Time started_at = now();
-  EXPECT_EQ(intake.read(started_at, [](Time, const link::Address&, ByteSpan) {}), 1);
-  EXPECT_GE(intake.now(), started_at) << "all has been read";
+  EXPECT_EQ(reader.read(started_at, [](Time, const link::Address&, ByteSpan) {}), 1);
+  EXPECT_GE(reader.now(), started_at) << "all has been read";
 }
 
-TEST(Intake, AFloodEndsTheTurnAndWhatIsLeftCountsAsQueued) {
+TEST(TurnReader, AFloodEndsTheTurnAndWhatIsLeftCountsAsQueued) {
   Side a(at("127.0.0.1")), b(at("127.0.0.1")), witness(at("127.0.0.1"));
   if (!a.network.socket().can_segment) GTEST_SKIP() << "without UDP GSO, so many may not fit the socket's buffer";
-  Intake intake(b.network, now());
-  constexpr std::size_t kFlood = 3 * Intake::kDatagramsMax;
+  TurnReader reader(b.network, now());
+  constexpr std::size_t kFlood = 3 * TurnReader::kDatagramsMax;
   for (std::size_t i = 0; i < kFlood; ++i) a.network.send(now(), b.address(), Bytes(10));
   a.send(witness.address(), numbered({10}));
   witness.await();
 
   std::vector<Time> times;
   const Deliver note = [&](Time time, const link::Address&, ByteSpan) { times.push_back(time); };
-  ASSERT_GE(intake.read(now(), note), Intake::kDatagramsMax);
+  ASSERT_GE(reader.read(now(), note), TurnReader::kDatagramsMax);
   EXPECT_LT(times.size(), kFlood);
-  EXPECT_EQ(intake.now(), times.back()) << "later ones are unread";
+  EXPECT_EQ(reader.now(), times.back()) << "later ones are unread";
 
   times.clear();
   const Time started_at = now();
-  intake.read(started_at, note);
+  reader.read(started_at, note);
   EXPECT_GE(times.at(0), started_at);
 }
 

@@ -1,10 +1,10 @@
-#include "host/intake.hpp"
+#include "host/turn_reader.hpp"
 
 #include "host/clock.hpp"
 
 namespace kestrel::host {
 
-std::size_t Intake::read(Time started_at, const Deliver& deliver) {
+std::size_t TurnReader::read(Time started_at, const Deliver& deliver) {
   const Deliver in_order = [&](Time arrived_at, const link::Address& from, ByteSpan datagram) {
     deliver(advance(arrived_at), from, datagram);
   };

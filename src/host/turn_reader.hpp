@@ -8,12 +8,12 @@
 
 namespace kestrel::host {
 
-class Intake {
+class TurnReader {
  public:
-  static constexpr Duration kUnreadMax = 2ms;
+  static constexpr Duration kUnreadMax = 2ms;  // one rest: longer than reading takes, unless the process is stopped
   static constexpr std::size_t kDatagramsMax = 512;  // in one turn, so that a flood cannot starve timers and the disk
 
-  Intake(Network& network, Time now) : network_(network), now_(now) {}
+  TurnReader(Network& network, Time now) : network_(network), now_(now) {}
 
   // Delivers what has arrived, and returns the count read from the socket. `started_at` is a time before the call.
   // Afterwards now() is at most kUnreadMax past it, or else the time of the last datagram delivered.
