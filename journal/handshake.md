@@ -12,6 +12,7 @@ must also give strangers nothing, and may not use the calendar, because clocks a
 responder's key, which rules out WireGuard's `IK`. `XX` costs a third message before the responder knows who is there.
 With `psk0` the first message fails before any key agreement: a stranger's initiation costs 4.5 µs, against 480 µs for a
 handshake's two ends (`bench-link`). Both messages, and a datagram under each cipher, match dissononce byte for byte.
+[Reading the specification](reading-the-sources.md) later changed how the keys around the handshake are made.
 
 The price is that an initiation can be replayed. WireGuard stops that with a timestamp, which we cannot use. Tickets are
 remembered instead, which covers the peer that first answered but no other.

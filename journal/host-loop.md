@@ -90,7 +90,7 @@ between the save and the print would have done the same, so the store's thread w
 
 - **`ppoll` on four descriptors**, not an event library: neither Asio nor libuv in Debian 12 exposes GSO or GRO, so the socket calls would
   be ours anyway.
-- **Segmentation is given up only if plain sends then work.** The same error number also means a vanished source address or an
+- **Segmentation to an address is given up only if plain sends then work.** The same error number also means a vanished source address or an
   impossible destination, and those must not cost the fast path for good.
 - **IPv4 datagrams may be fragmented**, so a path below 1,280 bytes is slow rather than dead.
 - **A thread for each name look-up, never joined.** `getaddrinfo` cannot be cancelled, and a dead DNS server must hold up
