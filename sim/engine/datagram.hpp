@@ -8,7 +8,7 @@
 
 namespace kestrel::sim {
 
-struct Datagram {
+struct alignas(64) Datagram {
   // A competing flow's packet or acknowledgment.
   struct FlowMark {
     std::uint32_t flow = 0;
@@ -27,6 +27,17 @@ struct Datagram {
   Bytes bytes;
 };
 using DatagramPtr = std::unique_ptr<Datagram>;
+
+// Each thread keeps the datagrams that it has finished with, for those that it sends next. They are still in its cache,
+// and freeing them would mean locking the arena of the thread that made them.
+void recycle(DatagramPtr datagram);
+DatagramPtr make_datagram(ByteView bytes, std::uint32_t wire_bytes);
+
+// Starts to fetch two cache lines: a Datagram, or most of a hollow one's bytes.
+inline void prefetch(const void* start) {
+  __builtin_prefetch(start, 1);
+  __builtin_prefetch(static_cast<const char*>(start) + 64, 1);
+}
 
 // Gives datagrams back in order of time, whatever the order in which they came.
 class DatagramHeap {

@@ -126,6 +126,7 @@ void Host::take_turn() {
   if (std::exchange(contacts_changed_, false)) node_->set_contacts(clock(), contacts_);
   for (std::size_t i = 0; i < kBatchDatagrams && !socket_.empty(); ++i, socket_.pop_front()) {
     node_->receive(clock(), Network::address_of(socket_.front()->from_ip), socket_.front()->bytes);
+    recycle(std::move(socket_.front()));
     owed_us_ += datagram_us_;
     --datagrams_to_milestone_;
   }
@@ -153,9 +154,7 @@ void Host::take_turn() {
 }
 
 void Host::send(const link::Address& to, ByteView datagram, std::uint32_t omitted_bytes) {
-  auto outgoing = std::make_unique<Datagram>();
-  outgoing->bytes = to_bytes(datagram);
-  outgoing->wire_bytes = datagram.size() + omitted_bytes + netem::kHeaderBytes;
+  DatagramPtr outgoing = make_datagram(datagram, datagram.size() + omitted_bytes + netem::kHeaderBytes);
   owed_us_ += datagram_us_;
   if (!std::ranges::all_of(taps, [&](Tap* tap) { return tap->on_send(now_, *this, to, outgoing->bytes); })) return;
   network_.send(now_, index_, to, std::move(outgoing));

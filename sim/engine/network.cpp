@@ -29,11 +29,7 @@ void Network::Mailbox::post(DatagramPtr datagram) {
 
 void Network::Mailbox::empty_into(DatagramHeap& heap) {
   const std::scoped_lock guard(mutex_);
-  for (DatagramHeap::Entry& entry : entries_) {
-    __builtin_prefetch(entry.datagram.get(), 1);
-    __builtin_prefetch(&entry.datagram->bytes, 1);
-    heap.push(std::move(entry));
-  }
+  for (DatagramHeap::Entry& entry : entries_) heap.push(std::move(entry));
   entries_.clear();
   next_ = kNever;
 }
@@ -169,16 +165,23 @@ bool Network::admits(const Port& receiver, const Datagram& datagram) const {
 
 void Network::begin_window(std::uint32_t host, Time end) {
   Port& port = ports_[host];
+  // Other cores wrote these, so each is asked for well before it is read.
+  for (const DatagramPtr& datagram : port.delivering) prefetch(datagram.get());
   port.mailbox.empty_into(port.arriving);
-  while (port.arriving.next() < end) {
-    DatagramPtr datagram = port.arriving.pop();
-    if (!admits(port, *datagram) || !port.down.pass(*datagram)) continue;
-    if (!port.down.survives(*datagram, port.loss, port.random)) continue;
+  thread_local std::vector<DatagramPtr> due;
+  while (port.arriving.next() < end) prefetch(due.emplace_back(port.arriving.pop()).get());
+
+  for (DatagramPtr& datagram : due) {
+    if (!admits(port, *datagram) || !port.down.pass(*datagram) ||
+        !port.down.survives(*datagram, port.loss, port.random)) {
+      recycle(std::move(datagram));
+      continue;
+    }
     if (!port.delivering.empty()) datagram->at = std::max(datagram->at, port.delivering.back()->at);
-    __builtin_prefetch(datagram->bytes.data());
     port.delays.add(datagram->queued);
     port.delivering.push_back(std::move(datagram));
   }
+  due.clear();
 }
 
 Time Network::next_delivery(std::uint32_t host) const {
@@ -191,8 +194,10 @@ Time Network::next_event(std::uint32_t host) const {
 
 DatagramPtr Network::receive(Time now, std::uint32_t host) {
   if (next_delivery(host) > now) return nullptr;
-  DatagramPtr datagram = std::move(ports_[host].delivering.front());
-  ports_[host].delivering.pop_front();
+  std::deque<DatagramPtr>& delivering = ports_[host].delivering;
+  DatagramPtr datagram = std::move(delivering.front());
+  delivering.pop_front();
+  if (!delivering.empty()) prefetch(delivering.front()->bytes.data());
   return datagram;
 }
 
