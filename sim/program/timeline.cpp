@@ -23,8 +23,8 @@ Timeline::Timeline(Simulation& fleet, Duration period) : fleet_(fleet), period_(
     if (spec.link.up_mbit > 0 || spec.link.down_mbit > 0) watch(row("site " + spec.family), site);
     if (spec.link.medium_mbit > 0) row("medium " + spec.family).up.queues.push_back(&site.medium);
   }
-  fmt::print("{:>7} {:<18}|{:>6}{:>7}{:>6} |{:>6}{:>7}{:>6} |{:>6}{:>6}{:>6} |{:>9}{:>9}{:>9} |{:>6}{:>8}{:>9}\n",
-             "time", "", "up%", "wait", "drop%", "down%", "wait", "drop%", "have%", "min%", "done", "useless%",
+  fmt::print("{:>6}{:>8} {:<18}|{:>6}{:>7}{:>6} |{:>6}{:>7}{:>6} |{:>6}{:>6}{:>6} |{:>9}{:>9}{:>9} |{:>6}{:>8}{:>9}\n",
+             "wall", "time", "", "up%", "wait", "drop%", "down%", "wait", "drop%", "have%", "min%", "done", "useless%",
              "recoded%", "control%", "nbrs", "parents", "children");
   fleet.at(fleet.now() + period, [this] { print(); });
 }
@@ -82,9 +82,10 @@ std::string Timeline::read_peers(Row& row) {
 
 void Timeline::print() {
   const Time now = fleet_.now();
+  const std::chrono::duration<double> wall = std::chrono::steady_clock::now() - began_;
   for (Row& each : rows_) {
-    fmt::print("{:7.2f} {:<18.18}|{} |{} |{}\n", fleet_.seconds(now), each.name, each.up.read(now, period_),
-               each.down.read(now, period_), read_peers(each));
+    fmt::print("{:6.0f}{:8.2f} {:<18.18}|{} |{} |{}\n", wall.count(), fleet_.seconds(now), each.name,
+               each.up.read(now, period_), each.down.read(now, period_), read_peers(each));
   }
   std::fflush(stdout);
   fleet_.at(now + period_, [this] { print(); });

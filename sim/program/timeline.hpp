@@ -32,6 +32,7 @@ class Timeline {
 
   Simulation& fleet_;
   Duration period_;
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   std::vector<Row> rows_;
 };
 
