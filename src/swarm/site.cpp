@@ -12,12 +12,11 @@ constexpr Duration kNearRtt = 25ms, kPollEvery = 25ms, kGossipEvery = 250ms, kAg
 constexpr Duration kTakeOverAfter = 1500ms, kForgetAfter = 6s;
 constexpr Duration kMeetingTimeMin = 100ms, kMeetingTimeMax = 150ms, kElectionTime = 120ms, kAnswerGap = 10ms;
 constexpr Duration kDoubtfulRtt = 300ms, kMeasureEvery = 1s;
-constexpr Duration kPatience = 3s, kPauseFirst = 10s, kResignAfter = 15s, kResignFor = 60s;
+constexpr Duration kPatience = 3s, kResignAfter = 15s, kResignFor = 60s;
 // Scores count quarters of a doubling. A member keeps its place until another is clearly faster.
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
 constexpr int kEnoughOutside = 16;  // neighbours that may serve this peer
 constexpr double kRedirectsPerPoll = 0.02;
-constexpr double kGainMin = 1.4;  // in rate, that is worth a second copy across the link
 constexpr double kTrialsPerSecond = 2, kStandInsPerSecond = 0.25;  // among a member and its neighbours inside
 
 }  // namespace
@@ -33,8 +32,8 @@ bool Site::is_near(const Neighbour& neighbour) const {
 
 Reach Site::reach(Time now) const {
   const bool fetches = shares_link() ? gateway_ || now < standing_in_until_ : now >= alone_from_;
-  if (!fetches) return trying_ ? Reach::copies : Reach::inside;
-  return trying_ || now < ignores_claims_until_ ? Reach::anywhere : Reach::one_copy;
+  if (!fetches) return trials_.trying() ? Reach::copies : Reach::inside;
+  return trials_.trying() || now < ignores_claims_until_ ? Reach::anywhere : Reach::one_copy;
 }
 
 bool Site::is_candidate(const link::PeerId& peer) const {
@@ -198,20 +197,10 @@ bool Site::steps_forward(Time now, double expected) {
   return may_fetch_outside(now) || state_.random.chance(expected / (inside_ + 1));
 }
 
-// Whether the members' uplinks or this peer's own downlink holds it back shows only when it tries outsiders too.
 void Site::try_outside(Time now, double elapsed) {
-  if (now < trial_ends_at_) return;
-  const bool behind = now - behind_at_ < 250ms;
-  if (std::exchange(trying_, false) && (behind || (outside_helps_ && wanting_ && !gateway_))) {
-    outside_helps_ = through_ > kGainMin * through_before_;
-    pause_ = outside_helps_ || gateway_ ? 0s : std::max(kPauseFirst, 2 * pause_);
-    trying_ = outside_helps_;
-    trial_ends_at_ = now + (outside_helps_ ? patience_ : pause_);
-  } else if (behind && (outside_helps_ || steps_forward(now, kTrialsPerSecond * elapsed))) {
-    if (!outside_helps_) through_before_ = through_;
-    trying_ = true;
-    trial_ends_at_ = now + patience_;
-  }
+  const Trials::Reading reading{
+      .behind = now - behind_at_ < 250ms, .gateway = gateway_, .through = through_, .patience = patience_};
+  if (trials_.review(now, reading) && steps_forward(now, kTrialsPerSecond * elapsed)) trials_.start(now, reading);
 }
 
 void Site::gossip(Time now) {
@@ -248,7 +237,8 @@ Time Site::poll(Time now, double through, double uplink) {
   redirect(now);
   if (!best_.empty() && (changed_ || now - gossiped_at_ >= kGossipEvery)) gossip(now);
   if (now < alone_from_ && alone_from_ != kNever) return now + kPollEvery;
-  return best_.empty() && !state_.wanting() && !trying_ ? kNever : now + (shares_link() ? kPollEvery : 4 * kPollEvery);
+  return best_.empty() && !state_.wanting() && !trials_.trying() ? kNever
+                                                                 : now + (shares_link() ? kPollEvery : 4 * kPollEvery);
 }
 
 }  // namespace kestrel::swarm

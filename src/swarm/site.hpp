@@ -6,6 +6,7 @@
 #pragma once
 
 #include "swarm/state.hpp"
+#include "swarm/trials.hpp"
 
 namespace kestrel::swarm {
 
@@ -70,17 +71,12 @@ class Site {
   Duration outside_rtt_ = 1h;  // to the closest peer with another label that it has met
   Duration member_rtt_ = 1h;   // and to the closest with its own
   Duration patience_{};        // with getting nothing
-  double uplink_ = 0;
+  double through_ = 0, uplink_ = 0;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, content_at_ = kLongAgo, behind_at_ = kLongAgo;
   Time alone_from_ = kNever;  // until then, a newcomer waits to meet its site
   Time candidate_since_ = kNever, first_since_ = kNever, answered_at_ = kLongAgo, resigned_until_ = kLongAgo;
   Time standing_in_until_ = kLongAgo, ignores_claims_until_ = kLongAgo;
-
-  // Trials of fetching second copies, and the pauses after those that did not help.
-  bool trying_ = false, outside_helps_ = false;
-  double through_ = 0, through_before_ = 0;
-  Time trial_ends_at_ = kLongAgo;
-  Duration pause_{};
+  Trials trials_;
 };
 
 }  // namespace kestrel::swarm

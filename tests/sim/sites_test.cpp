@@ -93,7 +93,8 @@ TEST(Sites, ARelayBoxFeedsLaptopsWithThinUplinks) {
 TEST(Sites, ClosePeersWithThinUplinksFetchFromOutsideAfterAll) {
   Scenario scenario = camp_fleet(4, 30, {.up_mbit = 0.5, .down_mbit = 5, .delay_ms = 1});
   scenario.sites[1].link = {};
-  EXPECT_LE(run_to_end(scenario)["last_over_bound"], 1.65);  // they start as a site, and stay some seconds behind
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed)
+    EXPECT_LE(run_to_end(scenario)["last_over_bound"], 1.35) << scenario.seed;
 }
 
 // The members are as far from each other as from the sources, but one has met only a much more distant outsider.
