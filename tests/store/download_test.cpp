@@ -130,6 +130,45 @@ TEST_F(Downloads, ManySmallFilesNeedFewSyncs) {
   EXPECT_LT(peer.disk.counts().syncs, 60);
 }
 
+// The clock stands still while all the segments are written, so only their size can cause a commit.
+class UnsyncedData : public Downloads {
+ protected:
+  static constexpr std::uint64_t kBytesMax = 65 << 20;  // 64 MiB, and the few segments of one turn
+
+  UnsyncedData() {
+    peer.between_steps = [this] {
+      most = std::max(most, peer.disk.counts().bytes_written - peer.progress(release).decoded_bytes);
+    };
+    peer.offer(release);
+    peer.puts_left = 0;
+  }
+  void expect_bounded() {
+    EXPECT_LE(most, kBytesMax);
+    EXPECT_GT(most, kBytesMax / 2) << "the writes came too slowly to test the bound";
+  }
+
+  const Release release = Release::make({{"", noise(140 << 20, 1)}});
+  std::uint64_t most = 0;
+};
+
+TEST_F(UnsyncedData, IsBoundedWhenTheNetworkOutrunsTheCommits) {
+  must(peer.start());
+  peer.run(1s);
+  for (std::uint32_t i = 0; i < release.blobs.size(); ++i) {
+    peer.store().submit(PutSegment{release.head.id(), i, release.blobs[i]});
+  }
+  ASSERT_TRUE(peer.complete(release));
+  expect_bounded();
+}
+
+TEST_F(UnsyncedData, IsBoundedWhenSegmentsAreCopiedFromLocalFiles) {
+  peer.disk.options().reflinks = false;
+  release.put(peer.disk, "/out/maps");
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(release));
+  expect_bounded();
+}
+
 TEST_F(Downloads, AnOldHeadIsNeverAdopted) {
   install(folder_v2());
   install(folder_v2());
