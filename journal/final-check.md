@@ -38,5 +38,5 @@ set. The fixed date has a second use: it tells a user's edit from decay.
   read counts only a tick after the file was first seen as it is (9c7f083).
 - The date was then taken as enough on any clock. The suite put the date back after its edit, within the same 2 s tick.
   Now a file system that keeps whole seconds gets the second pass (41818dd). The same forgery within a 10 ms tick remains
-  possible, and `docs/storage.md` says so.
+  possible, until [the patrol](caveats.md) reaches those bytes.
 - A source dropped a segment for good after a passing read error, since its file never changed. It now tries again.

@@ -10,10 +10,19 @@ CompletionHook::CompletionHook(std::string command, const std::string& state, Sc
     : command_(std::move(command)), records_(disk::join(state, "hooks")), screen_(screen) {}
 
 void CompletionHook::on_complete(const node::CompleteEvent& event) {
+  std::unique_lock lock(mutex_);
+  newest_[event.head->name] = event.head.id();
+  lock.unlock();
   worker_.post([this, event] {
+    if (replaced(event.head)) return;
     const Status done = run_once(event);
     if (!done) screen_.warn(fmt::format("--on-complete for {}: {}", version_text(*event.head), done.error().message));
   });
+}
+
+bool CompletionHook::replaced(const bundle::SignedHead& head) {
+  const std::scoped_lock lock(mutex_);
+  return newest_.at(head->name) != head.id();
 }
 
 Status CompletionHook::run_once(const node::CompleteEvent& event) {

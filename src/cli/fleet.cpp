@@ -27,11 +27,12 @@ std::string cache_folder() {
 }
 
 // What was published here counts from that moment, and not only once a peer has passed it on.
-std::vector<console::Version> versions_in(const std::string& state, const Fleet& fleet) {
+Result<std::vector<console::Version>> versions_in(const std::string& state, const Fleet& fleet) {
   host::PosixFileSystem disk;
   const auto bundles = store::read_bundles(disk, state, fleet.publisher);
-  if (!bundles) return {};  // this machine may have no state folder
   std::vector<console::Version> versions;
+  if (!bundles && bundles.error().kind == Error::Kind::not_found) return versions;  // a machine that only watches
+  if (!bundles) return tl::unexpected(bundles.error());  // a go might be for an older version than is published here
   for (const store::BundleStatus& status : *bundles) {
     const bundle::SignedHead& head = status.newest.head;
     versions.push_back({head->name, head->number, node::census_id(head), head->total_bytes});
@@ -70,7 +71,7 @@ class ShowFleet final : public Command {
     }
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     KESTREL_TRY(gather_contacts(fleet));
-    goal_.known = versions_in(state_, fleet);
+    goal_.known = KESTREL_TRY(versions_in(state_, fleet));
     host::StopSignals signals;
     Screen screen(json_);
     console::Onlooker onlooker(KESTREL_TRY(host::UdpSocket::open(listen_.value_or(own_address()))), fleet.secret,

@@ -9,6 +9,7 @@ namespace kestrel::cli {
 namespace {
 
 constexpr Duration kLogProgressEvery = 30s;
+constexpr Duration kRepeatWarningEvery = 10min;
 
 std::string bundle_line(const node::BundleStatus& bundle, std::size_t bar_columns) {
   const bool receiving = bundle.phase == node::Phase::receiving;
@@ -43,6 +44,7 @@ void PeerReport::on_event(Time now, const node::Event& event, const node::NodeSt
     screen_.warn(fmt::format("{}: discarded {}: {}", version_text(*loss.head), size_text(loss.bytes), loss.reason));
   };
   const auto complete = [&](const node::CompleteEvent& done) {
+    last_message_.clear();
     screen_.result(stamped(now, complete_event(*done.head, done.path)),
                    fmt::format("{} is complete and verified: {}", version_text(*done.head), done.path));
   };
@@ -52,9 +54,10 @@ void PeerReport::on_event(Time now, const node::Event& event, const node::NodeSt
                    "");
     screen_.warn(fmt::format("peer {:.8} at {}: {}", id, address, caught.reason));
   };
-  std::visit(Overloaded{[&](const node::ProgressEvent& progress) { on_progress(now, progress.status, status); },
-                        [&](const node::LogEvent& note) { log(note); }, discarded, complete, culprit},
-             event);
+  std::visit(
+      Overloaded{[&](const node::ProgressEvent& progress) { on_progress(now, progress.status, status); },
+                 [&](const node::LogEvent& note) { log_unless_repeated(now, note); }, discarded, complete, culprit},
+      event);
 }
 
 void PeerReport::on_progress(Time now, const node::BundleStatus& bundle, const node::NodeStatus& peer) {
@@ -100,6 +103,14 @@ void PeerReport::draw(Time now) {
       logged_at_ = now;
     }
   }
+}
+
+// A lasting fault of the disk is met again at every retry.
+void PeerReport::log_unless_repeated(Time now, const node::LogEvent& note) {
+  if (note.message == last_message_ && now < last_message_at_ + kRepeatWarningEvery) return;
+  last_message_ = note.message;
+  last_message_at_ = now;
+  log(note);
 }
 
 void PeerReport::log(const node::LogEvent& note) {

@@ -20,6 +20,7 @@ class PeerReport final : public host::Observer {
  private:
   void on_progress(Time now, const node::BundleStatus& bundle, const node::NodeStatus& peer);
   void announce_loss(Time now, const JsonFields& event);
+  void log_unless_repeated(Time now, const node::LogEvent& note);
   void log(const node::LogEvent& note);
   void draw(Time now);
   [[nodiscard]] JsonFields stamped(Time now, JsonFields fields) const;
@@ -28,6 +29,8 @@ class PeerReport final : public host::Observer {
   UnheardLosses unheard_;
   Diagnosis diagnosis_;
   Time started_at_, ticked_at_ = kLongAgo, logged_at_ = kLongAgo;
+  std::string last_message_;  // of the node's own
+  Time last_message_at_ = kLongAgo;
   node::NodeStatus status_;  // as of the last tick
   double sent_bytes_per_second_ = 0;
 };

@@ -16,14 +16,6 @@
 namespace kestrel::cli {
 namespace {
 
-Result<code::Overlap> parse_layout(std::string_view text) {
-  constexpr std::array<std::string_view, 5> kNames{"disjoint", "head-to-toe", "annex", "expander", "grid"};
-  static_assert(kNames.size() == static_cast<std::size_t>(code::Overlap::grid) + 1);
-  const auto* found = std::ranges::find(kNames, lower_case(trimmed(text)));
-  if (found == kNames.end()) return failure(Error::Kind::bad_input, "the layouts are {}", fmt::join(kNames, ", "));
-  return static_cast<code::Overlap>(found - kNames.begin());
-}
-
 class Publish final : public Command {
  public:
   Publish() : Command("publish", "Sign a file or folder as the next version of a bundle") {}
@@ -42,15 +34,6 @@ class Publish final : public Command {
     options.flag("skip-outside-links", request_.build.skip_outside_links,
                  "Leave out symbolic links that could lead outside PATH, and name them");
     options.json(json_);
-
-    // For measurements.
-    code::Geometry& geometry = request_.build.geometry;
-    options.value("layout", "NAME", geometry.overlap, parse_layout, "How groups overlap").hidden = true;
-    options.value("group-size", "N", geometry.own, parse_count, "Symbols that a group owns").hidden = true;
-    options.value("borrowed", "N", geometry.borrowed, parse_count, "Symbols that a group borrows").hidden = true;
-    options.value("symbol-bytes", "N", geometry.symbol_bytes, parse_count, "A symbol's size").hidden = true;
-    options.value("segment-groups", "N", request_.build.segment_groups, parse_count, "A segment's groups").hidden =
-        true;
   }
 
   Result<Exit> run() override {
@@ -62,6 +45,7 @@ class Publish final : public Command {
 
     Screen screen(json_);
     request_.secrets = {key_path_, fleet_path_};
+    request_.fleet_secret = fleet.secret;
     request_.build.compress = !no_compress_;
     request_.build.parallel = host::parallel_for;
     request_.build.progress = screen.progress_bar("Reading");

@@ -96,7 +96,9 @@ class Run final : public Command, private host::Observer {
     host::notify_service_manager("STOPPING=1");
     hook_.reset();  // while the state folder is still locked
     daemon_.reset();
-    return exit_when_complete_ && !finish_->complete() ? Exit::incomplete : Exit::done;
+    // With contacts that never answered, what is complete here may be out of date.
+    const bool current = finish_->heard_the_fleet() || config_.contacts.empty();
+    return !exit_when_complete_ || (finish_->complete() && current) ? Exit::done : Exit::incomplete;
   }
 
  private:

@@ -1,4 +1,5 @@
 #include "cli/commands.hpp"
+#include "cli/fleet_file.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
 #include "host/posix_file_system.hpp"
@@ -43,6 +44,7 @@ class ShowStatus final : public Command {
   ShowStatus() : Command("status", "Show this machine's bundles and progress, whether or not its peer is running") {}
 
   void describe(Options& options) override {
+    options.fleet(fleet_path_);
     options.state(state_);
     options.json(json_);
   }
@@ -53,7 +55,8 @@ class ShowStatus final : public Command {
       return failure(found.error().kind, "{}. Give the peer's --state, or use sudo for the service's",
                      found.error().message);
     }
-    const auto bundles = KESTREL_TRY(store::read_bundles(disk, state_));
+    const auto publisher = KESTREL_TRY(choose_publisher(disk));
+    const auto bundles = KESTREL_TRY(store::read_bundles(disk, state_, publisher));
     const bool running = store::peer_is_running(disk, state_);
     Screen screen(json_);
     for (const store::BundleStatus& bundle : bundles) show(screen, bundle, running);
@@ -64,7 +67,16 @@ class ShowStatus final : public Command {
   }
 
  private:
-  std::string state_;
+  // Only a machine that has been in several fleets needs the fleet file, to tell which records still count.
+  Result<std::optional<crypto::PublicKey>> choose_publisher(disk::FileSystem& disk) const {
+    if (!KESTREL_TRY(store::has_several_publishers(disk, state_))) return std::nullopt;
+    const Result<Fleet> fleet = Fleet::read(fleet_path_);
+    if (fleet) return fleet->publisher;
+    return failure(fleet.error().kind, "{} has the bundles of several fleets, so give the present one's --fleet: {}",
+                   state_, fleet.error().message);
+  }
+
+  std::string fleet_path_, state_;
   bool json_ = false;
 };
 

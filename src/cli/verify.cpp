@@ -47,7 +47,8 @@ class Verify final : public Command {
   void describe(Options& options) override {
     options.fleet(fleet_path_);
     options.state(request_.state);
-    options.out(request_.out);
+    options.path("out", "DIR", request_.out, "Where bundles are installed (default: where the peer put them)")
+        .configurable = true;
     options.value("name", "NAME", request_.name, parse_text, "Only this bundle");
     options.json(json_);
   }

@@ -22,7 +22,7 @@ Status write_roster(const std::string& path, ByteView saved) {
   out.raw(saved);
   host::PosixFileSystem disk;
   KESTREL_TRY(disk::make_folders(disk, disk::parent_of(path)));
-  return disk::replace_file(disk, path, bytes);
+  return disk::replace_file(disk, path, bytes, disk::Access::create_private);
 }
 
 SavedRoster::SavedRoster(const std::string& path) {

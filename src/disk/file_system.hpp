@@ -121,6 +121,8 @@ class FileSystem {
   // Both fail with `exists` if anything has that name. The parent must exist.
   virtual Status make_folder(const std::string& path) = 0;
   virtual Status make_link(const std::string& path, const std::string& target) = 0;
+  // As make_folder, with mode 0700 in place of 0755.
+  virtual Status make_private_folder(const std::string& path) { return make_folder(path); }
   // Removes a file, a link or an empty folder.
   virtual Status remove(const std::string& path) = 0;
   // Replaces a file, link or empty folder at `to`, as POSIX does. Across file systems it is bad_input.

@@ -23,7 +23,7 @@ Status write_addresses(disk::FileSystem& disk, const std::string& state, Address
                        const std::vector<link::Address>& addresses) {
   std::string text(kFirstLine);
   for (const link::Address& address : addresses) text += address.text() + '\n';
-  return disk::replace_file(disk, path_of(state, file), as_bytes(text));
+  return disk::replace_file(disk, path_of(state, file), as_bytes(text), disk::Access::create_private);
 }
 
 std::vector<link::Address> parse_addresses(std::string_view text) {

@@ -253,6 +253,10 @@ Status PosixFileSystem::make_folder(const std::string& path) {
   return check(::mkdir(path.c_str(), 0755), "make the folder", path);
 }
 
+Status PosixFileSystem::make_private_folder(const std::string& path) {
+  return check(::mkdir(path.c_str(), 0700), "make the folder", path);
+}
+
 Status PosixFileSystem::make_link(const std::string& path, const std::string& target) {
   if (::symlink(target.c_str(), path.c_str()) == 0) return {};
   // EPERM is how a file system without links, such as FAT32, refuses one.

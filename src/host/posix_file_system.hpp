@@ -19,6 +19,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Result<std::vector<disk::Entry>> list(const std::string& folder) override;
   Result<std::string> read_link(const std::string& path) override;
   Status make_folder(const std::string& path) override;
+  Status make_private_folder(const std::string& path) override;
   Status make_link(const std::string& path, const std::string& target) override;
   Status remove(const std::string& path) override;
   Status rename(const std::string& from, const std::string& to) override;

@@ -1,8 +1,10 @@
 #include "release/publish.hpp"
 
 #include "bundle/names.hpp"
+#include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "release/novelty.hpp"
+#include "store/paths.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::release {
@@ -10,8 +12,13 @@ namespace {
 
 using bundle::shown;
 
-bool is_within(const std::string& path, const std::string& top) {
-  return path == top || path.starts_with(top.ends_with('/') ? top : top + '/');
+// A key file or a fleet file is a few hundred bytes.
+constexpr std::uint64_t kSecretFileBytesMax = 2048;
+
+tl::unexpected<Error> would_leak(const std::string& top, const std::string& path) {
+  return failure(Error::Kind::bad_input,
+                 "publishing {} would give the secret in {} to the whole fleet: keep it elsewhere", shown(top),
+                 shown(path));
 }
 
 // Everyone in the fleet gets what is published, and the state folder holds this peer's own key.
@@ -20,12 +27,29 @@ Status check_nothing_secret(disk::FileSystem& disk, const PublishRequest& reques
   secrets.push_back(request.state);
   for (const std::string& secret : secrets) {
     const Result<std::string> path = disk.resolve(secret);
-    if (path && is_within(*path, top)) {
-      return failure(Error::Kind::bad_input, "publishing {} would give {} to the whole fleet: keep it elsewhere",
-                     shown(top), shown(*path));
-    }
+    if (path && store::paths::within(*path, top)) return would_leak(top, *path);
   }
   return {};
+}
+
+// A backup of the key or of the fleet file is as secret as the original, whatever its name.
+Status check_no_copy_of_a_secret(disk::FileSystem& disk, const PublishRequest& request, const std::string& top,
+                                 const bundle::Tree& tree) {
+  std::vector<std::string> secrets{to_hex(request.key)};
+  if (request.fleet_secret) secrets.push_back(to_hex(*request.fleet_secret));
+  return bundle::for_each(request.build.parallel, tree.entries().size(), [&](std::size_t at) -> Status {
+    const auto entry = static_cast<std::uint32_t>(at);
+    const std::uint64_t size = tree.entries()[entry].size;
+    if (size < secrets[0].size() || size > kSecretFileBytesMax) return {};
+    Bytes content(size);
+    const auto file = KESTREL_TRY(bundle::open_entry(disk, top, tree, entry, disk::Access::read));
+    KESTREL_TRY(file->read(0, content));
+    const auto holds = [&](const std::string& secret) {
+      return !std::ranges::search(content, as_bytes(secret)).empty();
+    };
+    if (!std::ranges::any_of(secrets, holds)) return {};
+    return would_leak(top, disk::join(top, tree.path(entry)));
+  });
 }
 
 // One publisher at a time for each name, or two could take the same number.
@@ -96,6 +120,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request)
   }
   options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
   bundle::Built built = KESTREL_TRY(bundle::build_version(disk, top, options));
+  KESTREL_TRY(check_no_copy_of_a_secret(disk, request, top, built.index.tree));
 
   // A running peer may have heard of a newer version while the files were read.
   const std::optional<bundle::SignedHead> newest = KESTREL_TRY(newest_head(disk, request));

@@ -15,6 +15,8 @@ struct PublishRequest {
   std::optional<std::uint64_t> number;
   // Files that must not be published by mistake, such as the key and the fleet file.
   std::vector<std::string> secrets;
+  // No small file may hold this or the key, as a copy of those files would.
+  std::optional<crypto::Secret> fleet_secret;
   bundle::BuildOptions build;  // `previous_target` and `on_segment` are set by publish()
 };
 

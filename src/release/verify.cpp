@@ -78,6 +78,11 @@ class Comparison {
         std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {
       return failure(Error::Kind::damaged, "it is {}, and should be {}", describe(found), describe(wanted));
     }
+    if (wanted.kind == Entry::Kind::file) {
+      // The system's cache may hold right bytes that the medium has lost.
+      const auto file = bundle::open_entry(disk_, top_, index_.tree, i, disk::Access::read);
+      if (file) (*file)->drop_cache(0, wanted.size);
+    }
     if (wanted.kind != Entry::Kind::folder) return {};
     const std::string relative = i == 0 ? "" : index_.tree.path(i) + '/';
     for (const disk::Entry& child : KESTREL_TRY(disk_.list(path))) {

@@ -55,7 +55,7 @@ Result<std::string> Aside::place_for(const std::string& relative) {
   KESTREL_TRY(disk.sync_folder(context_.config.out));  // whoever made it may have been killed before its sync
   for (std::uint64_t number = 1;; ++number) {
     const std::string batch = disk::join(folder, fmt::format("{}-{}", bundle_name_, number));
-    const Status made = disk.make_folder(batch);
+    const Status made = disk.make_private_folder(batch);  // as the folder that the files leave may have been
     if (!made && made.error().kind == Error::Kind::exists) continue;
     KESTREL_TRY(Status(made));
     KESTREL_TRY(disk.sync_folder(folder));

@@ -12,7 +12,8 @@
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kCommitDelay = 600ms;
+constexpr Duration kCommitDelay = 600ms;  // progress is reported once a second, and only after a commit
+// Bounds the unwritten cache, and so how long one sync holds up a slow disk.
 constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
 
 }  // namespace
@@ -26,6 +27,7 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       index_(*location_->index),
       files_(context, *location_, ledger_),
       packets_(context.disk, account.version().folder(), account.id(), index_),
+      patrol_(context.disk, index_),
       held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
   if (!copies.empty() && !held_.all())
@@ -109,13 +111,22 @@ void Download::lose(const std::vector<std::uint32_t>& segments, const std::strin
   for (const std::uint32_t segment : segments) {
     if (!held_.set(segment, false)) continue;
     held_bytes_ -= bytes_of(segment);
-    if (ledger_.held.set(segment, false)) account_.discard(bytes_of(segment), reason);
     lost.segments.push_back(segment);
+    if (!ledger_.held.set(segment, false)) continue;
+    account_.discard(bytes_of(segment), reason);
+    // A failure may have the ledger saved before the next commit.
+    ledger_.decoded_bytes -= std::min(ledger_.decoded_bytes, bytes_of(segment));
+    ledger_.saved_bytes -= std::min(ledger_.saved_bytes, bytes_of(segment));
   }
   if (lost.segments.empty()) return;
   unsaved_ = true;
   ledger_.complete = completed_ = false;
   context_.outputs.notify(std::move(lost));
+}
+
+void Download::withdraw_completion() {
+  if (completed_) context_.outputs.notify(Lost{account_.id()});
+  ledger_.complete = completed_ = false;
 }
 
 // ---- Commits ----
@@ -170,8 +181,10 @@ Result<Time> Download::step(Time now) {
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
   Time next = std::min(commit_at_, salvage_ ? salvage_->poll(now) : kNever);
   if (next <= now || (salvage_ && salvage_->step())) return now;
-  for (const auto task : {&Download::copy_local, &Download::watch, &Download::check_suspect}) {
-    next = std::min(next, KESTREL_TRY((this->*task)(now)));
+  for (const auto task : {&Download::copy_local, &Download::watch, &Download::check_suspect, &Download::patrol}) {
+    const Result<Time> due = (this->*task)(now);
+    if (!due) withdraw_completion();  // it may have found a fault that it cannot mend, such as in a read-only folder
+    next = std::min(next, KESTREL_TRY(Result<Time>(due)));
     if (next <= now) break;
   }
   return next;
@@ -267,6 +280,10 @@ Result<Time> Download::watch(Time now) {
   surveyed_ = true;
   watch_at_ = now + files_.survey().pause();
   return now;
+}
+
+Result<Time> Download::patrol(Time now) {
+  return completed_ ? patrol_.step(now, location_->top, files_.proof()) : kNever;
 }
 
 Status Download::follow_removal() {

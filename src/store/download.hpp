@@ -6,6 +6,7 @@
 
 #include "store/account.hpp"
 #include "store/packet_log.hpp"
+#include "store/patrol.hpp"
 #include "store/salvage.hpp"
 #include "store/tree_writer.hpp"
 
@@ -43,6 +44,7 @@ class Download final : public Holding {
   Result<Time> copy_local(Time now);
   Result<Time> watch(Time now);
   Result<Time> check_suspect(Time now);
+  Result<Time> patrol(Time now);
   Status finish();
   Status install();
   // If the installed files have been removed, the version goes back to being staged.
@@ -50,6 +52,7 @@ class Download final : public Holding {
 
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
   void lose(const std::vector<std::uint32_t>& segments, const std::string& reason);
+  void withdraw_completion();
   Status commit_discards();
   Status sync_data();
   [[nodiscard]] std::uint64_t bytes_of(std::uint32_t segment) const { return index_.segments[segment].plain.bytes; }
@@ -61,6 +64,7 @@ class Download final : public Holding {
   const bundle::Index& index_;
   TreeWriter files_;
   PacketLog packets_;
+  Patrol patrol_;
   std::optional<Salvage> salvage_;
 
   Bitmap held_;

@@ -89,8 +89,11 @@ Time Keeper::step(Time now) {
     if (now < retry_at_) return retry_at_;
     unblocked_at_ = now;
     retry_at_ = kNever;
-    const Status recovered = recover();
-    recovered ? unblock() : note(recovered);
+    if (const Status recovered = recover()) {
+      unblock();
+    } else {
+      note(recovered);
+    }
     return now;
   }
   const Result<Time> next = advance(now);
@@ -183,6 +186,13 @@ Status Keeper::download() {
                    "version {} of {} cannot be installed at {}, which holds files that were published or given as a "
                    "seed, and those are never changed: use another output folder",
                    newest()->number, newest()->name, bundle::shown(target));
+  }
+  if (paths::within(paths::versions(context_.config.state), target)) {
+    return failure(
+        Error::Kind::bad_input,
+        "version {} of {} cannot be installed at {}, which holds this peer's own records: use another output "
+        "folder",
+        newest()->number, newest()->name, bundle::shown(target));
   }
   const bool installed = ledger.place == Place::installed && ledger.path == target;
   if (!installed) {

@@ -126,7 +126,7 @@ SavedVersion::SavedVersion(disk::FileSystem& disk, const std::string& state, Led
 Status SavedVersion::make_folder() {
   if (folder_durable_ && disk_.stat(folder_)) return {};
   KESTREL_TRY(disk::make_folders(disk_, disk::parent_of(folder_)));
-  Status made = disk_.make_folder(folder_);
+  Status made = disk_.make_private_folder(folder_);  // it will hold the bundle's names and some of its bytes
   if (!made && made.error().kind != Error::Kind::exists) return made;
   if (made) {
     close();

@@ -101,6 +101,7 @@ struct Held {
 // These held, local or just put segments are not there after all, and must be fetched. A holder that may not write
 // (a publisher, a seed) gives `fetch` = false: it only stops offering them. They may still have saved packets, so
 // Recall each before fetching it: SavePackets must raise the rank of all that is saved.
+// Any Lost ends a Completed. One with no segments says only that: a name, size or mode is wrong, or cannot be checked.
 struct Lost {
   VersionId version;
   std::vector<std::uint32_t> segments;

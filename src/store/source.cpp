@@ -56,6 +56,7 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
       place_(place),
       proof_(index_),
       survey_(context.disk, index_.tree, *this),
+      patrol_(context.disk, index_),
       held_(static_cast<std::uint32_t>(index_.segments.size())),
       unannounced_(held_) {
   const Bitmap none = held_;
@@ -83,8 +84,10 @@ Result<Time> Source::step(Time now) {
   } else if (unsaved_) {
     KESTREL_TRY(commit());
   } else if (now < watch_at_) {
-    return std::min({finish_at, watch_at_, retry_failed(now)});
-  } else if (survey_.step(location_->top).value_or(true)) {
+    const Time patrol_at = completed_ ? patrol_.step(now, location_->top, proof_) : kNever;
+    return std::min({finish_at, watch_at_, patrol_at, retry_failed(now)});
+  } else if (const Result<bool> round_done = survey_.step(location_->top); round_done.value_or(true)) {
+    if (!round_done) withdraw_completion();
     surveyed_ = true;
     watch_at_ = now + survey_.pause();
   }
@@ -123,8 +126,12 @@ Status Source::check(std::uint32_t segment) {
   return {};
 }
 
+void Source::withdraw_completion() {
+  if (std::exchange(completed_, false)) context_.outputs.notify(Lost{account_.id(), {}, false});
+}
+
 void Source::complain(const std::string& damage) {
-  completed_ = false;
+  withdraw_completion();
   if (damage == complaint_) return;
   complaint_ = damage;
   unsaved_ = unsaved_ || account_.ledger().place == place_;
@@ -172,13 +179,14 @@ Status Source::commit() {
 
 Status Source::on_file(std::uint32_t entry, const disk::Stat& stat) {
   proof_.observe(entry, stat);
-  if (completed_ && stat.size != index_.tree.entries()[entry].size) completed_ = false;  // and finish() says why
+  const bundle::Entry& wanted = index_.tree.entries()[entry];
+  if (stat.size != wanted.size || !mode_agrees(wanted, stat)) withdraw_completion();  // and finish() says why
   return {};
 }
 
 Status Source::on_missing(std::uint32_t entry) {
   proof_.observe(entry, {});
-  completed_ = false;
+  withdraw_completion();
   return {};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/account.hpp"
+#include "store/patrol.hpp"
 #include "store/proof.hpp"
 #include "store/server.hpp"
 #include "store/survey.hpp"
@@ -35,6 +36,7 @@ class Source final : public Holding, private Survey::Visitor {
   Status check(std::uint32_t segment);
   Time retry_failed(Time now);
   Status finish();
+  void withdraw_completion();
   void complain(const std::string& damage);
 
   const Context& context_;
@@ -44,6 +46,7 @@ class Source final : public Holding, private Survey::Visitor {
   Place place_;
   Proof proof_;
   Survey survey_;
+  Patrol patrol_;
   Bitmap held_, unannounced_;
   std::string complaint_;  // the last one made
   bool unsaved_ = false;

@@ -8,11 +8,11 @@ namespace kestrel::store {
 namespace {
 
 // Newest first.
-Result<std::vector<VersionStatus>> read_versions(disk::FileSystem& disk, const std::string& state,
-                                                 const std::optional<crypto::PublicKey>& publisher) {
+Result<std::vector<Ledger>> read_versions(disk::FileSystem& disk, const std::string& state,
+                                          const std::optional<crypto::PublicKey>& publisher) {
   KESTREL_TRY(disk.resolve(state));
   KESTREL_TRY(check_state_format(disk, state));
-  std::vector<VersionStatus> versions;
+  std::vector<Ledger> versions;
   const auto folders = disk.list(paths::versions(state));
   if (!folders && folders.error().kind == Error::Kind::not_found) return versions;
   if (!folders) return tl::unexpected(folders.error());
@@ -53,6 +53,11 @@ Result<std::vector<BundleStatus>> read_bundles(disk::FileSystem& disk, const std
   }
   std::ranges::sort(bundles, {}, [](const BundleStatus& status) { return status.newest.head->name; });
   return bundles;
+}
+
+Result<bool> has_several_publishers(disk::FileSystem& disk, const std::string& state) {
+  const std::vector<Ledger> versions = KESTREL_TRY(read_versions(disk, state, std::nullopt));
+  return std::ranges::adjacent_find(versions, std::ranges::not_equal_to{}, &Ledger::publisher) != versions.end();
 }
 
 bool peer_is_running(disk::FileSystem& disk, const std::string& state) {

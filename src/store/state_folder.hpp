@@ -33,6 +33,9 @@ struct BundleStatus {
 Result<std::vector<BundleStatus>> read_bundles(disk::FileSystem& disk, const std::string& state,
                                                const std::optional<crypto::PublicKey>& publisher = std::nullopt);
 
+// True of a machine that has moved to a new fleet. Numbers of different publishers cannot be compared.
+Result<bool> has_several_publishers(disk::FileSystem& disk, const std::string& state);
+
 // Whether a Store has the folder open.
 bool peer_is_running(disk::FileSystem& disk, const std::string& state);
 bool peer_has_run(disk::FileSystem& disk, const std::string& state);

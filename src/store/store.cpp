@@ -84,7 +84,9 @@ class Store::Parts {
     }
     if (unreadable_since_ != kNever) return look_at_;
     for (auto& [name, keeper] : keepers_) {
-      if (!keeper.opened()) return keeper.step(now), now;
+      if (keeper.opened()) continue;
+      keeper.step(now);
+      return now;
     }
     for (const Server::Doubt& doubt : server_.take_doubts()) {
       if (Keeper* keeper = keeper_of(doubt.version)) keeper->doubt(doubt.segment);

@@ -1,12 +1,16 @@
 """Other programs and people change a peer's files in ways that are easy to miss."""
 
 import mmap
+import os
+import shutil
 import signal
+import subprocess
 import tempfile
+import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import Fleet, snapshot, wait_until, write_random
+from harness import Fleet, kestrel, snapshot, wait_until, write_random, write_tree
 
 
 def bytes_read(machine):
@@ -47,6 +51,139 @@ def test_a_staged_file_on_tmpfs_is_repaired_after_a_write_through_a_mapping(flee
         memory[next(at for at in range(len(memory)) if memory[at])] ^= 1
     peer.wait_for("complete")
     assert snapshot(peer.out / "maps") == snapshot(path)
+
+
+def test_a_change_that_leaves_no_trace_in_a_files_times_is_found_unasked(fleet_on_tmpfs, tmp_path):
+    path = write_random(tmp_path / "maps", 300_000)
+    source = fleet_on_tmpfs.source(path)
+    seed = write_random(fleet_on_tmpfs.folder / "seed", 300_000)
+    peer = fleet_on_tmpfs.machine().start(peers=[source])
+    seeder = fleet_on_tmpfs.machine().start("--seed-from", seed, peers=[source])
+    for machine, copy in ((peer, peer.out / "maps"), (seeder, seed)):
+        machine.wait_for("complete")
+        with copy.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            memory[1000] ^= 1
+    for machine in (peer, seeder):
+        machine.wait_for("discarded")
+    assert not seeder.status()[0]["complete"]
+    wait_until(lambda: len(peer.events("complete")) == 2)
+    assert snapshot(peer.out / "maps") == snapshot(path)
+
+
+@pytest.fixture
+def volume(tmp_path):
+    """A file system, and the image beneath it, whose bytes can change unseen by the system's cache."""
+    folder, image = tmp_path / "volume", tmp_path / "image"
+    folder.mkdir()
+    image.touch()
+    os.truncate(image, 32 << 20)
+    for command in (["mkfs.ext4", "-q", image], ["mount", "-o", "loop", image, folder]):
+        if not shutil.which(command[0]) or subprocess.run(command, check=False).returncode != 0:
+            pytest.skip("it needs root and a loop device")
+    yield folder, image
+    subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_wrong_bytes_on_the_medium_are_found_though_the_cache_has_the_right_ones(volume, fleet, tmp_path):
+    folder, image = volume
+    path = write_random(tmp_path / "maps", 5_000_000)
+    signed = path.read_bytes()
+    peer = fleet.machine()
+    peer.out = folder / "out"
+
+    def decay(offset):
+        with image.open("r+b") as file, mmap.mmap(file.fileno(), 0) as medium:
+            medium[medium.find(signed[offset : offset + 16])] ^= 1
+
+    peer.start(peers=[fleet.source(path)]).wait_for("complete")
+    decay(3_000_000)
+    peer.wait_for("discarded")
+    wait_until(lambda: len(peer.events("complete")) == 2)
+    peer.stop()
+    peer.verify()
+    decay(1_000_000)
+    assert "differs" in peer.verify(code=1).stdout
+
+
+def verified(machine):
+    """What the running peer says of itself, to the fleet's view too."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(machine.wait_for("http")["url"] + "metrics") as page:
+        return b'kestrel_bundle_complete{bundle="maps"} 1' in page.read()
+
+
+def append_to(path):
+    with path.open("a") as file:
+        file.write("more")
+
+
+def start_unprivileged(machine, *options, peers):
+    """Modes do not bind root, unless it gives up the capabilities that pass them."""
+    limits = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    machine.launch([*limits, *machine.command(*options, peers=peers)])
+    return machine
+
+
+@pytest.mark.parametrize(
+    ("change", "locked"),
+    [
+        (lambda top: append_to(top / "notes.txt"), "notes.txt"),
+        (lambda top: (top / "maps/north.bin").unlink(), "maps"),
+        (lambda top: write_random(top / "tool", 5000, seed=9), "tool"),
+    ],
+    ids=["grown", "removed", "rewritten"],
+)
+def test_a_copy_that_cannot_be_repaired_is_no_longer_complete(fleet, tmp_path, change, locked):
+    tree = write_tree(tmp_path / "tree")
+    peer = start_unprivileged(fleet.machine(), "--http", "0", peers=[fleet.source(tree)])
+    peer.wait_for("complete")
+    wait_until(lambda: verified(peer))
+    top = peer.out / "maps"
+    mode = (top / locked).stat().st_mode
+    peer.process.send_signal(signal.SIGSTOP)
+    change(top)
+    (top / locked).chmod(mode & ~0o222)
+    peer.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: "Permission denied" in (peer.status()[0]["problem"] or ""))
+    assert not peer.status()[0]["complete"]
+    wait_until(lambda: not verified(peer))
+
+    (top / locked).chmod(mode)
+    wait_until(lambda: len(peer.events("complete")) == 2)
+    assert snapshot(top) == snapshot(tree)
+    assert all("damaged or missing" not in loss["reason"] for loss in peer.events("discarded")), "announced twice"
+
+
+def test_a_read_only_copy_holds_up_its_update_and_is_named_once(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    peer = start_unprivileged(fleet.machine(), peers=[source])
+    peer.wait_for("complete")
+    (peer.out / "maps").chmod(0o555)
+    source.publish(write_tree(tmp_path / "v2", seed=5))
+    peer.wait_for_log("Permission denied")
+    peer.wait_for_log("is stuck")  # which takes several retries
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
+    (peer.out / "maps").chmod(0o755)
+    peer.wait_for("complete", version=2)
+    assert peer.log().count("cannot swap") == 1
+    kestrel("verify", *peer.places[:6])  # with no --out, it looks where the peer installed
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda top: append_to(top / "notes.txt"),
+        lambda top: (top / "empty").unlink(),
+        lambda top: (top / "tool").chmod(0o644),
+    ],
+    ids=["grown", "an empty file removed", "no longer executable"],
+)
+def test_a_source_is_no_longer_verified_after_a_change_that_spoils_no_segment(fleet, tmp_path, change):
+    tree = write_tree(tmp_path / "tree")
+    source = fleet.source(tree, "--http", "0")
+    wait_until(lambda: verified(source))
+    change(tree)
+    wait_until(lambda: not verified(source) and not source.status()[0]["complete"])
 
 
 def test_a_peer_starts_again_after_its_seed_has_gone(fleet, tmp_path):

@@ -31,6 +31,39 @@ def test_exit_when_complete_gives_1_if_stopped_early(fleet):
     assert fleet.machine().start("--exit-when-complete").stop() == 1
 
 
+def test_exit_when_complete_gives_1_if_no_contact_could_say_what_is_newest(fleet, source):
+    peer = fleet.machine()
+    assert peer.start("--exit-when-complete", peers=[source]).wait_for_exit() == 0
+    source.stop()
+    source.start("--exit-when-complete")  # with no contact, it has nobody to wait for
+    with socket.socket(type=socket.SOCK_DGRAM) as silent:
+        silent.bind(("127.0.0.1", 0))
+        (peer.state / "contacts").unlink(missing_ok=True)
+        peer.start("--exit-when-complete", peers=[f"127.0.0.1:{silent.getsockname()[1]}"], listen="127.0.0.2:0")
+        assert peer.wait_for_exit() == 1
+    assert peer.events("complete")
+    assert "no peer answered" in peer.log()
+    assert source.wait_for_exit() == 0
+
+
+def test_on_complete_skips_a_version_that_was_replaced_while_it_waited(fleet, source, tmp_path):
+    calls, gate = tmp_path / "calls", tmp_path / "gate"
+    os.mkfifo(gate)
+    held = os.open(gate, os.O_RDWR)
+    hook = f'exec < {gate}; echo "$KESTREL_VERSION" >> {calls}; read -r _'
+    try:
+        peer = fleet.machine().start("--on-complete", hook, peers=[source])
+        wait_until(calls.exists)
+        for version in (2, 3):
+            source.publish(write_random(tmp_path / f"v{version}", 1000, seed=version))
+            peer.wait_for("complete", version=version)
+        os.write(held, b"\n" * 3)
+        assert peer.stop() == 0
+    finally:
+        os.close(held)
+    assert calls.read_text().split() == ["1", "3"]
+
+
 def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, tmp_path):
     calls = tmp_path / "calls"
     hook = ("--on-complete", f'echo noise; echo "$KESTREL_NAME $KESTREL_VERSION $KESTREL_PATH" >> {calls}; exit 3')

@@ -179,3 +179,11 @@ def test_a_pipe_is_refused_by_name(fleet, tmp_path):
 
 def test_the_publishers_key_is_never_published(fleet):
     assert "publisher.key" in refused(fleet, fleet.key.parent)
+
+
+@pytest.mark.parametrize("secret", ["key", "file"])
+def test_nor_is_a_copy_of_the_key_or_of_the_fleet_file(fleet, tmp_path, secret):
+    tree = write_tree(tmp_path / "tree")
+    (tree / "maps/backup.txt").write_text(getattr(fleet, secret).read_text(), newline="\r\n")
+    assert "maps/backup.txt" in refused(fleet, tree)
+    assert "maps/backup.txt" in refused(fleet, tree / "maps/backup.txt")

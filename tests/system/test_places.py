@@ -1,0 +1,65 @@
+"""Who can read a peer's folders, and what happens when they are shared, nested or taken over by a new fleet."""
+
+import os
+import shutil
+
+from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
+
+
+def readable_by_others(path):
+    """The files with content beneath `path` that another user could open."""
+    if not path.stat().st_mode & 0o044:
+        return []
+    if path.is_dir():
+        return [found for child in path.iterdir() for found in readable_by_others(child)]
+    return [path] if path.stat().st_size else []
+
+
+def test_other_users_can_read_installed_bundles_but_no_records_and_nothing_set_aside(fleet, tmp_path):
+    source, peer = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
+    diary = write_random(peer.out / "maps/diary", 100)
+    diary.parent.chmod(0o700)
+    peer.start(peers=[source], umask=0o022).wait_for("complete")
+    wait_until(lambda: list(peer.out.glob("_aside/*/diary")))
+    cache = tmp_path / "cache"
+    places = [*peer.places[:6], "--expect", "2", "--wait"]
+    kestrel("fleet", *places, env={**os.environ, "XDG_CACHE_HOME": str(cache)}, umask=0o022)
+    peer.stop()
+
+    assert list(cache.glob("kestrel/roster-*"))
+    assert [path for folder in (peer.state, peer.out / "_aside", cache) for path in readable_by_others(folder)] == []
+    assert peer.out / "maps/notes.txt" in readable_by_others(peer.out / "maps")
+
+
+def test_a_bundle_is_never_installed_over_the_state_folder(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "file", 1000), name="state"), fleet.machine()
+    peer.out = peer.folder
+    peer.start(peers=[source]).wait_for_log("holds this peer's own records")
+    assert (peer.state / "identity").is_file()
+    assert not peer.events("complete")
+
+
+def test_a_machine_that_moves_to_a_new_fleet_reports_that_fleets_version(make_fleet, tmp_path):
+    old, new = make_fleet(), make_fleet()
+    source, peer = old.machine(), old.machine()
+    source.publish(write_tree(tmp_path / "old"), "maps", "--number", "7")
+    peer.start(peers=[source.start()]).wait_for("complete")
+    peer.stop()
+
+    shutil.copy(new.file, old.file)
+    peer.start(peers=[new.source(write_tree(tmp_path / "new", seed=5))]).wait_for("complete", version=1)
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "new")
+    peer.stop()
+    status = ["status", "--json", "--config", "/dev/null", "--state", peer.state, "--fleet"]
+    assert [event["version"] for event in events_in(kestrel(*status, new.file).stdout)] == [1]
+    assert "several fleets" in kestrel(*status, tmp_path / "missing.toml", code=2).stderr
+
+
+def test_there_is_no_go_while_this_machines_own_records_cannot_be_read(fleet, tmp_path):
+    source, publisher = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
+    publisher.publish(write_random(tmp_path / "v2", 2000), "maps", "--number", "2")
+    ledger = next(publisher.state.glob("versions/*/ledger"))
+    ledger.write_bytes(ledger.read_bytes().replace(b"KSR\x01", b"KSR\x02"))
+    asked = [*publisher.places[:6], "--peer", source.address, "--expect", "1"]
+    environment = {**os.environ, "XDG_CACHE_HOME": str(tmp_path)}
+    assert "upgrade" in kestrel("fleet", *asked, code=2, env=environment).stderr
