@@ -60,8 +60,9 @@ def store():
         peer.wait_for("progress", lambda now: 0 < now["decoded_bytes"] < now["saved_bytes"] - 30_000, name="unfinished")
         peer.kill()
         publisher.stop()
+        kestrel("export", HOME / "stick", "--name", "finished", *peer.places[:6])
         with tarfile.open(archive, "x:gz") as stored:
-            for folder in ("keys", "publisher/state", "peer/state", "peer/out"):
+            for folder in ("keys", "publisher/state", "peer/state", "peer/out", "stick"):
                 stored.add(HOME / folder, folder, filter=worth_storing)
 
 

@@ -9,7 +9,7 @@ SYMBOL_BYTES_MIN = 1100
 
 @pytest.mark.parametrize("release", ["0.1.0"])
 def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
-    with fleet_at_home() as (_, publisher, peer):
+    with fleet_at_home() as (fleet, publisher, peer):
         restore(STATES / f"{release}.tar.gz")
         identity = (peer.state / "identity").read_bytes()
         finished, unfinished = peer.status()
@@ -22,6 +22,8 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         assert peer.start("--on-complete", hook, "--exit-when-complete", peers=[publisher]).wait_for_exit() == 0
 
         assert not peer.events("discarded") + publisher.events("discarded")
+        assert not (peer.out / "_aside").exists()
+        assert not any(event["packets_received"] for event in peer.events("progress") if event["name"] == "finished")
         assert snapshot(peer.out / "finished") == snapshot(HOME / "files/finished")
         assert snapshot(peer.out / "unfinished") == snapshot(HOME / "files/unfinished")
         progress = [event for event in peer.events("progress") if event["name"] == "unfinished"]
@@ -30,7 +32,16 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         assert fetched_bytes <= UNFINISHED_BYTES - unfinished["saved_bytes"], "the saved packets were not used"
         assert (tmp_path / "hooks").read_text() == "unfinished\n"
         assert (peer.state / "identity").read_bytes() == identity
-        assert publisher.publish(HOME / "files/finished", "unfinished")["version"] == 2
+
+        newcomer = fleet.machine()
+        kestrel("import", HOME / "stick", *newcomer.places)
+        assert snapshot(newcomer.out / "finished") == snapshot(HOME / "files/finished")
+
+        with (HOME / "files/unfinished").open("r+b") as file:
+            file.write(b"edit")
+        published = publisher.publish(HOME / "files/unfinished", "unfinished")
+        assert published["version"] == 2
+        assert 0 < published["new_bytes"] < 30_000, "the publisher's memo of chunks was not used"
 
 
 @pytest.mark.parametrize("record", ["identity", "versions/*/ledger"])
