@@ -3,8 +3,9 @@
 ## Problem
 
 A warning is no fix for a default that gives a wrong answer, loses data or leaks. Before the first release, every caveat
-in the README, `docs/`, `--help` and `packaging/` was read against the code, with the comments of `src/store`,
-`src/release` and `src/cli`. The program was also used from the README alone, as a user other than root, on loopback.
+in the README, the operator's pages, `--help` and `packaging/` was read against the code, with the comments of
+`src/store`, `src/release` and `src/cli`. Other pages and comments were searched for warnings. The program was also used
+as a newcomer would, as a user other than root, on loopback.
 
 ## Defaults that were wrong
 
@@ -52,6 +53,7 @@ option would add to it, and is the next thing to build if disks that store wrong
 | A failed `--on-complete` is not run again | A command that reboots would loop. The log says how to repeat it |
 | A peer that verified and went silent still counts | A packed laptop is the normal case, and its row says so |
 | `status` exits with 0 when incomplete | It answers a question. `verify` and `fleet` give verdicts |
+| More than one copy may cross a site's link | It costs time or airtime, and no data |
 | False syncs, a lost state folder, hostile members, a leaked secret | Each costs time or needs a fault outside the program. None installs a wrong byte |
 | No key can be changed; nothing is encrypted at rest | Missing features, stated in the README or the guarantees |
 
