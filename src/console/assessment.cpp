@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <set>
 
 namespace kestrel::console {
 namespace {
@@ -10,7 +11,25 @@ namespace {
 // A link is slow if its peer gets under this share of the median rate, and will be long about it.
 constexpr double kSlowShare = 1.0 / 3, kSlowSecondsMin = 60;
 
-std::vector<Version> list_versions(const std::vector<census::Row>& rows, const Goal& goal) {
+// A machine that has lost its state folder comes back with a new key, and its old row stays. It must not count twice,
+// or for a copy that it no longer has. So of the rows with one name and site, only those that are heard now are
+// believed, or else the latest.
+std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
+  std::map<std::pair<std::string_view, std::string_view>, const census::Row*> latest;
+  for (const census::Row& row : rows) {
+    const census::Row*& known = latest[{row.status.name, row.status.site}];
+    if (known == nullptr || row.unheard_for < known->unheard_for) known = &row;
+  }
+  std::set<link::PeerId> replaced;
+  for (const census::Row& row : rows) {
+    if (row.unheard_for > 0s && latest.at({row.status.name, row.status.site}) != &row) replaced.insert(row.id);
+  }
+  return replaced;
+}
+
+std::vector<Version> list_versions(const std::vector<census::Row>& rows, const std::set<link::PeerId>& replaced,
+                                   const Goal& goal) {
+  // The complements put the newest first.
   std::map<std::tuple<std::string_view, std::uint64_t, std::uint64_t>, Version> found;
   for (const Version& known : goal.known) {
     if (goal.bundle.empty() || known.bundle == goal.bundle) found[{known.bundle, ~known.number, ~known.id}] = known;
@@ -19,10 +38,11 @@ std::vector<Version> list_versions(const std::vector<census::Row>& rows, const G
     for (const census::Holding& holding : row.status.holdings) {
       if (!goal.bundle.empty() && holding.bundle != goal.bundle) continue;
       Version& version = found[{holding.bundle, ~holding.number, ~holding.version_id}];
-      version = {
-          holding.bundle, holding.number,   holding.version_id, std::max(version.total_bytes, holding.total_bytes),
-          false,          version.verified, version.fetching};
-      ++(holding.verified ? version.verified : version.fetching);
+      version.bundle = holding.bundle;
+      version.number = holding.number;
+      version.id = holding.version_id;
+      version.total_bytes = std::max(version.total_bytes, holding.total_bytes);
+      if (!replaced.contains(row.id)) ++(holding.verified ? version.verified : version.fetching);
     }
   }
   std::vector<Version> versions;
@@ -51,7 +71,7 @@ struct Targets {
   double bytes = 0;  // each counts one more than its size, so that an empty bundle has a weight
 };
 
-Peer assess_peer(census::Row row, const Targets& targets) {
+Peer assess_peer(census::Row row, bool replaced, const Targets& targets) {
   State state = State::verified;
   std::map<const Version*, bool> current;  // false where it has only another version
   double done = 0;
@@ -69,7 +89,7 @@ Peer assess_peer(census::Row row, const Targets& targets) {
   }
   if (current.empty() || current.size() < targets.by_name.size()) state = std::min(state, State::no_bundle);
   for (const auto& [target, is_current] : current) state = is_current ? state : std::min(state, State::old_version);
-  if (row.silent() && state != State::verified) state = State::silent;
+  if (replaced || (row.silent() && state != State::verified)) state = State::silent;
 
   Tally tally{.peers = 1, .progress = targets.bytes > 0 ? done / targets.bytes : 0};
   if (state == State::verified) {
@@ -128,6 +148,11 @@ std::pair<Verdict, std::string> decide(const Assessment& all, bool settled) {
   if (std::ranges::any_of(all.versions, [](const Version& v) { return v.newest && v.verified + v.fetching == 0; })) {
     summary += " No peer has heard of it: is the publisher's peer running?";
   }
+  if (all.replaced > 0 && all.fleet.verified < needed) {
+    summary += fmt::format(
+        " Not counted, since a later peer has the same name and site: {}. Each machine needs a --name of its own.",
+        all.replaced);
+  }
   if (!all.reached) summary += " No peer is answering now.";
   if (all.fleet.verified < needed) return {Verdict::no_go, summary};
   if (all.expected > 0) return {Verdict::go, summary};
@@ -174,7 +199,11 @@ std::string_view name_of(Verdict verdict) {
 
 Assessment assess(census::View view, const Goal& goal) {
   std::erase_if(view.rows, [&](const census::Row& row) { return row.silent() && row.unheard_for > goal.forget_after; });
-  Assessment all{.expected = goal.expected, .reached = view.reached, .versions = list_versions(view.rows, goal)};
+  const std::set<link::PeerId> replaced = find_replaced(view.rows);
+  Assessment all{.expected = goal.expected,
+                 .replaced = replaced.size(),
+                 .reached = view.reached,
+                 .versions = list_versions(view.rows, replaced, goal)};
   Targets targets;
   for (const Version& version : all.versions) {
     if (!version.newest) continue;
@@ -183,7 +212,10 @@ Assessment assess(census::View view, const Goal& goal) {
   }
 
   all.peers.reserve(view.rows.size());
-  for (census::Row& row : view.rows) all.peers.push_back(assess_peer(std::move(row), targets));
+  for (census::Row& row : view.rows) {
+    const bool is_replaced = replaced.contains(row.id);
+    all.peers.push_back(assess_peer(std::move(row), is_replaced, targets));
+  }
   mark_slow_links(all.peers);
   std::ranges::sort(all.peers, {}, [](const Peer& peer) {
     return std::tie(peer.state, peer.tally.progress, peer.row.status.site, peer.row.status.name, peer.row.id);

@@ -76,6 +76,7 @@ struct Assessment {
   Verdict verdict = Verdict::counting;
   std::string summary;  // one sentence that gives the verdict's reason. It holds no text from peers
   std::size_t expected = 0;
+  std::size_t replaced = 0;  // rows that may be a machine's earlier key. They are listed as silent
   bool reached = false;
   Tally fleet;
   std::array<std::size_t, kStateCount> states{};

@@ -44,6 +44,29 @@ TEST(Verdict, APeerCountsOnceWhateverItLists) {
             Verdict::no_go);
 }
 
+TEST(Verdict, AMachineWithANewKeyCountsOnceAndForWhatItNowHolds) {
+  for (const Duration unheard : std::array<Duration, 3>{3s, 1min, 24h}) {
+    const census::Row old = peer("wiped", {verified()}, unheard);
+    const Assessment all = assess(settled({old, peer("wiped", {verified()})}), {.expected = 2});
+    EXPECT_EQ(all.verdict, Verdict::no_go);
+    EXPECT_THAT(all.summary, testing::HasSubstr("the same name and site: 1."));
+    EXPECT_EQ(all.versions.at(0).verified, 1);
+    EXPECT_EQ(all.peers.at(0).row.id, old.id);
+    EXPECT_EQ(all.peers.at(0).state, State::silent);
+
+    EXPECT_EQ(verdict({old, peer("wiped", {verified()})}, {.expected = 1}), Verdict::go);
+    EXPECT_EQ(verdict({old, peer("wiped", {fetching(0.1, 1e4)})}, {.expected = 1}), Verdict::no_go);
+    EXPECT_EQ(verdict({old, peer("wiped", {fetching(0.1, 1e4)}, unheard - 1s)}, {.expected = 1}), Verdict::no_go);
+    EXPECT_EQ(verdict({old, peer("wiped", {verified()}, unheard)}, {.expected = 2}), Verdict::no_go);
+  }
+}
+
+TEST(Verdict, MachinesWithOneNameCountWhileAllAreHeardOrIfTheirSitesDiffer) {
+  EXPECT_EQ(verdict({peer("pc", {verified()}), peer("pc", {verified()})}, {.expected = 2}), Verdict::go);
+  EXPECT_EQ(verdict({peer("pc", {verified()}, 1h, "east"), peer("pc", {verified()}, 0s, "west")}, {.expected = 2}),
+            Verdict::go);
+}
+
 TEST(Verdict, OfTwoVersionsWithOneNumberOnlyTheWinnerCounts) {
   census::Holding winner = verified();
   winner.version_id = 9;

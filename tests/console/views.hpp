@@ -2,6 +2,7 @@
 #pragma once
 
 #include "console/assessment.hpp"
+#include "crypto/hash.hpp"
 
 namespace kestrel::console {
 
@@ -20,7 +21,10 @@ inline census::Holding fetching(double progress, double rate, node::Phase phase 
 
 inline census::Row peer(std::string name, std::vector<census::Holding> holdings, Duration unheard_for = 0s,
                         std::string site = "camp") {
-  return {.status = {std::move(name), std::move(site), std::move(holdings)}, .unheard_for = unheard_for};
+  static std::uint32_t made = 0;
+  return {.id = crypto::sha256(as_bytes(std::to_string(++made))),
+          .status = {std::move(name), std::move(site), std::move(holdings)},
+          .unheard_for = unheard_for};
 }
 
 inline census::View settled(std::vector<census::Row> rows) { return {std::move(rows), true, true}; }
