@@ -14,7 +14,7 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                         [&](const store::Opened& opened) {
                           std::erase_if(records_,
                                         [&](const auto& r) { return swarm_.state().transfer(r.first) == nullptr; });
-                          records_[swarm_.state().transfer(opened.head.id())->slot] = {};
+                          records_[swarm_.state().transfer(opened.head.id())->slot] = {.opened_at = now};
                           return true;
                         },
                         [&](const store::Remark& remark) {
@@ -69,17 +69,22 @@ Time Progress::poll(Time now) {
 }
 
 Phase Progress::phase(Time now, const swarm::Transfer& transfer) const {
-  if (records_.at(transfer.slot).complete) return Phase::complete;
+  const Record& record = records_.at(transfer.slot);
+  if (record.complete) return Phase::complete;
   if (transfer.blocked) return transfer.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
   if (!transfer.wanting()) return Phase::checking;
   if (swarm_.state().neighbours.empty()) return Phase::no_peers;
-  if (!transfer.segments) return transfer.stage == swarm::Stage::head ? Phase::indexing : Phase::checking;
+  if (transfer.stage == swarm::Stage::head) {
+    const Duration quiet = now - std::max(record.opened_at, transfer.gained_at);
+    return !transfer.pages.empty() && quiet >= kParentsTrustedFor ? Phase::no_holder : Phase::indexing;
+  }
+  if (!transfer.segments) return Phase::checking;
   if (now - swarm_.gatherer().failed_at() < kBadDataShownFor) return Phase::bad_data;
   if (swarm_.gatherer().disk_behind()) return Phase::disk_slow;
   if (now - transfer.gained_at < kStalledAfter) return Phase::receiving;
   // It may be waiting its turn. But having parents proves little: they may be dead, or as stuck as this peer.
-  const bool any_gains = std::ranges::any_of(records_, [&](const auto& record) {
-    return now - swarm_.state().transfer(record.first)->gained_at < kParentsTrustedFor;
+  const bool any_gains = std::ranges::any_of(records_, [&](const auto& other) {
+    return now - swarm_.state().transfer(other.first)->gained_at < kParentsTrustedFor;
   });
   return any_gains && swarm_.parents() > 0 ? Phase::receiving : Phase::no_holder;
 }

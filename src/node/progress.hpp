@@ -18,6 +18,7 @@ class Progress {
 
  private:
   struct Record {
+    Time opened_at = kLongAgo;
     std::optional<store::Progress> durable;  // nothing is reported before the store has said what it has
     bool complete = false;
     double bytes_per_second = 0;

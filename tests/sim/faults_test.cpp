@@ -142,6 +142,21 @@ TEST(NoHolderLeft, PeersWhoseHoldingsJustSpanTheBundleFinishByRecoding) {
   for (const std::uint32_t peer : trial.honest()) EXPECT_GT(trial.fleet.host(peer).tally().packets.recoded, 0);
 }
 
+TEST(NoHolderLeft, APeerThatCannotGetTheIndexSaysThatItIsStuck) {
+  Trial trial(small_fleet(1, 1));
+  trial.begin();
+  run_until_share(trial, 1, 0.5);
+  trial.fleet.publish();
+  const auto bundles = [&] { return trial.fleet.host(1).status().bundles; };
+  for (int step = 0; step < 10'000 && bundles().at(0).head->number == 1; ++step) trial.fleet.run_for(1ms);
+  trial.fleet.apply({.action = Action::cut, .for_s = 20, .hosts = {0}});
+  trial.fleet.run_for(5s);
+  EXPECT_EQ(bundles().at(0).phase, node::Phase::indexing);
+  trial.fleet.run_for(10s);
+  EXPECT_EQ(bundles().at(0).phase, node::Phase::no_holder);
+  expect_settles(trial);
+}
+
 TEST(Versions, APeerThatReturnsWithAnOldHeadRollsNobodyBack) {
   Trial trial(small_fleet(1, 3));
   trial.begin();
