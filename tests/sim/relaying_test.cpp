@@ -64,13 +64,45 @@ TEST(Tail, IsShortEvenIfAParentDiesOrSlowsToATrickle) {
   }
 }
 
+// Runs a scenario, and adds to each peer's row the percentage of a core that its datagrams cost until it completed.
+Json run_with_cpu(const Scenario& scenario) {
+  Simulation fleet(scenario);
+  EXPECT_TRUE(fleet.prime());
+  std::map<std::uint32_t, double> datagrams;
+  const auto count = [&](std::uint32_t host) {
+    const Network::Access& access = fleet.network().access(host);
+    const double kept = 1 - scenario.hosts[host].link.loss_percent / 100;
+    return access.up.traffic.packets + kept * access.down.traffic.packets;
+  };
+  const std::vector<std::uint32_t> peers = scenario.hosts_with(Role::peer);
+  EXPECT_TRUE(fleet.run_until(fleet.now() + 5min, [&] {
+    for (const std::uint32_t host : peers) {
+      if (fleet.host(host).reached.completed != kNever) datagrams.emplace(host, count(host));
+    }
+    return datagrams.size() == peers.size();
+  }));
+  Json result = summarise(fleet);
+  result["hosts"] = describe_hosts(fleet);
+  for (const auto& [host, handled] : datagrams) {
+    Json& row = result["hosts"][host];
+    row["cpu_percent"] = handled * scenario.datagram_cpu_us / 1e4 / row["completed_s"].get<double>();
+  }
+  return result;
+}
+
 TEST(StarvedPeers, AskForLessServeLessAndDoNotHoldBackTheRest) {
+  constexpr double kCpuPercent = 0.7;
   Scenario scenario = flat_fleet(3, 10, 20, 48);
-  const double unstarved = mean(run_to_end(scenario), "completed_s", 3, 11);
-  for (HostSpec& host : std::span(scenario.hosts).last(2)) host.cpu_percent = 0.7;
-  const Json result = run_to_end(scenario);
+  const Json usual = run_with_cpu(scenario);
+  const double unstarved = mean(usual, "completed_s", 3, 11);
+  for (HostSpec& host : std::span(scenario.hosts).last(2)) host.cpu_percent = kCpuPercent;
+  const Json result = run_with_cpu(scenario);
+  // They would use far more than they are given, use nearly all of that, and are slowed.
+  EXPECT_GT(mean(usual, "cpu_percent", 11, 13), 1.5 * kCpuPercent);
+  EXPECT_GT(mean(result, "cpu_percent", 11, 13), 0.9 * kCpuPercent);
+  EXPECT_GT(mean(result, "completed_s", 11, 13), 1.2 * unstarved);
+
   EXPECT_LE(mean(result, "completed_s", 3, 11), 1.15 * unstarved);
-  EXPECT_GT(mean(result, "completed_s", 11, 13), 1.05 * unstarved);
   EXPECT_LT(mean(result, "copies_out", 11, 13), mean(result, "copies_out", 3, 11));
   EXPECT_LE(mean(result, "useless_share", 11, 13), 0.02);
   EXPECT_EQ(result["socket_drops"], 0);
