@@ -61,7 +61,9 @@ bool Planner::is_behind_site(Time now, Picker& picker) const {
   const double seconds = now - selectors_.near.full_at() > 3s ? 3 : 8;
   const double segment_bytes = picker.transfer().segment_bytes_mean();
   const double backlog = picker.backlog_inside(site_.is_gateway()) * segment_bytes;
-  return backlog > std::max(2 * segment_bytes, seconds * receiver_.through());
+  // At the end the link is idle, and even one segment that only a slow member holds keeps the whole site waiting.
+  const bool link_idle = site_.is_gateway() && picker.transfer().unopened.count() == 0;
+  return backlog > std::max(link_idle ? 0 : 2 * segment_bytes, seconds * receiver_.through());
 }
 
 void Planner::plan_side(Time now, bool near) {
