@@ -15,7 +15,7 @@ bool Trials::review(Time now, const Reading& reading) {
   if (now < due_) return false;
   if (trying_) return judge(now, reading), false;
   if (!reading.behind) return false;
-  if (!helped_ || now - due_ >= 2 * reading.patience) return true;
+  if (!helped_ || now - due_ >= reading.patience) return true;
   // It caught up by a trial and soon fell behind again. Its rate has not settled, so the old one stays the yardstick.
   keeps_on_for_ = std::max(kPatiencesAfterRelapse * reading.patience, 2 * keeps_on_for_);
   keeps_on_until_ = now + keeps_on_for_;
