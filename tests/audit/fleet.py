@@ -119,6 +119,7 @@ class Fleet:
     def cut_power(self, machine: Machine, volume: Volume) -> None:
         """The peer freezes first, so that it never sees its disk go."""
         self.pause(machine)
+        self.listen()
         volume.cut_power()
         self.note("power cut", machine)
         self._end(machine, signal.SIGKILL)
@@ -235,6 +236,7 @@ class Fleet:
                 self._read(key)
 
     def _end(self, machine: Machine, how: signal.Signals) -> None:
+        self.listen()  # so that what was said before the signal is recorded before it
         if machine.process is None:
             return
         self.note("signal", machine, signal=how.name)

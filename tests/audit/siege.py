@@ -106,5 +106,6 @@ class Siege(Storm):
         self._crash(machine, random)
 
     def _finish(self) -> None:
-        self._desk.wait_for_go()
+        if self._fleet.records[-1]["in_time"]:
+            self._desk.wait_for_go()
         super()._finish()
