@@ -76,11 +76,63 @@ With 0.5 Mbit/s uplinks, a laptop's queue hid how close its mates were, and a si
 A neighbour that is thought to be outside gets no news, so its round trip was never measured again. Measuring again did not
 help alone, since the queue stayed. Taking another member's word for it did.
 
+## Labels on peers that share no link
+
+300 peers, each behind 10 Mbit/s with 30% loss and 100 ms from every other, fetched 32 MB from three sources. One seed each:
+
+| | Flat | Unlabelled | Sites of 20 | Of 100 | Of 20 to 200 |
+|---|---|---|---|---|---|
+| Another member's word is enough | 1.23 | 1.24 | 1.58 to 1.61 | 1.56 to 1.70 | 1.55 to 1.57 |
+| It counts once this peer has itself measured a member as close (53e51ef) | | | 1.23 | 1.24 | |
+| The same, at 3614a55 | | 1.24 | 1.26 | 1.23 | 1.24 |
+
+The median was the same throughout. A peer whose only round trip to an outsider is over 300 ms takes its mates for a site,
+and its lists then bound them for good. Fleets of up to 160 did not show it, probably because a contact with room keeps a
+newcomer and is measured again, where a full one refers it on. My first test, of 60 peers, passed without the fix, so the
+test now gives one member a distant outsider. At 128 MB labels cost 1.169 against 1.160, and with 1,200 peers in sites of 20 to
+600, at 16 MB, 1.379 and 1.385 against 1.373.
+
+## A trial that catches up
+
+Four close peers with 0.5 Mbit/s up and 5 down (*thin*) took 1.31 to 1.63. We had put that down to starting as a site. A
+trace showed another cause. A trial that caught up was never judged. The member stopped, fell behind within a second or two,
+and began a trial whose yardstick was the rate that the last one had raised. *Relay* is seven laptops with the same uplinks
+and a relay box, behind a real 4 Mbit/s link. Of these, only the last was committed:
+
+| Eight seeds | Thin | Relay |
+|---|---|---|
+| As it was | 1.31 to 1.63 | 1.09 to 1.37 |
+| Judge every trial, and go on for good if it helped | 1.15 to 1.25 | 1.09 to 2.68 |
+| Go on for good only after falling behind again | 1.16 to 1.25 | 1.09 to 1.37 |
+| The same, but stop after four patiences, then eight (eafed18) | 1.18 to 1.26 | 1.09 to 1.37 |
+
+Going on for good is a trap: a yardstick from the first seconds is always beaten, so the member halves the gateway's rate
+for the rest of the download. Stopping now and then costs thin about 2%.
+
+| Sixty seeds: mean, worst, and how many over 1.35 | Thin | Relay | Relay's copies: mean, worst |
+|---|---|---|---|
+| As it was | 1.41, 1.63, 48 | 1.23, 2.35, 12 | 1.15, 2.17 |
+| Behind again within two patiences | 1.22, 1.41, 1 | 1.26, 1.86, 13 | 1.20, 1.78 |
+| Within one (3614a55) | 1.22, 1.41, 1 | 1.23, 1.76, 12 | 1.18, 1.68 |
+
+Camps and 15 uneven fleets, over three seeds each, were no slower with eafed18. Uneven 11 went from 1.29-1.44 to 1.20-1.33,
+and its worst site's copies from 3.5-5.7 to 5.7-6.6.
+
+Two ideas gained nothing. Making members step forward sooner the longer they have waited moved a site of twenty thin peers
+either way. Asking for a gain of 2 or 3, not 1.4, took a shared radio channel from 3.70 copies only to 3.66 and 3.58.
+
+## The last segment
+
+In some slow runs of relay, only one copy crossed the link. Everyone stood at 99% for 14 s while a laptop passed the last
+segment through its uplink, and the gateway did not count as behind, since that takes over two segments. A gateway with nothing
+left to start now needs only one (97b7d45). Three seeds of 24 went from 1.24, 1.26 and 1.63 to at most 1.13, and the rest stayed.
+
 ## Still open
 
-- With laptop uplinks of 0.5 or 1 Mbit/s and a relay box, one seed in six takes 1.9 times the bound.
+- In relay, one seed in five takes 1.35 to 1.76. A member that has never sent scores 150 kB/s, so a laptop that has sent more
+  can hold the job for seconds beside an idle relay box.
 - On a shared radio channel a trial succeeds by taking airtime from the others, so two to six copies cross the link.
-- Close peers with thin uplinks and no shared link take 1.35 to 1.63, since they start as a site and stay some seconds behind.
+- Twenty close peers with 1 Mbit/s up and no shared link take about 1.6. Some trials bring nothing, and the pause after is long.
 - Uneven 10 stays near 1.8. Its bound leaves out the 25 to 30% that the sites lose of what the one thin source sends, so
   no design can beat 1.33 there.
 - Uneven 14 varies from 1.36 to 1.51 between commits, and of eight seeds that nothing was tuned on, three took 1.36 to 1.55.
