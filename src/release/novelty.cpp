@@ -6,6 +6,7 @@ namespace kestrel::release {
 namespace {
 
 constexpr std::uint8_t kFormat = 1;
+constexpr std::size_t kWriteBytes = 64 << 10;
 
 }  // namespace
 
@@ -27,12 +28,19 @@ void Novelty::add(const bundle::Segment& segment, ByteView chunk_list) {
   }
 }
 
-Bytes Novelty::memo(const bundle::VersionId& id) const {
+Status Novelty::write_memo(disk::File& file, const bundle::VersionId& id) const {
   Bytes bytes{kFormat};
   Writer out(bytes);
   out.raw(id);
-  for (const std::uint64_t key : chunks_) out.fixed(key);
-  return bytes;
+  std::uint64_t offset = 0;
+  for (const std::uint64_t key : chunks_) {
+    out.fixed(key);
+    if (bytes.size() < kWriteBytes) continue;
+    KESTREL_TRY(file.write(offset, bytes));
+    offset += bytes.size();
+    bytes.clear();
+  }
+  return file.write(offset, bytes);
 }
 
 }  // namespace kestrel::release

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "bundle/index.hpp"
+#include "disk/file_system.hpp"
 
 namespace kestrel::release {
 
@@ -18,8 +19,8 @@ class Novelty {
   void add(const bundle::Segment& segment, ByteView chunk_list);
 
   [[nodiscard]] std::uint64_t new_bytes() const { return new_bytes_; }
-  // For the next version.
-  [[nodiscard]] Bytes memo(const bundle::VersionId& id) const;
+  // For the next version, into an empty file.
+  Status write_memo(disk::File& file, const bundle::VersionId& id) const;
 
   static constexpr std::size_t kChunksMax = 1 << 24;  // about 60 GB. Past that, whole segments are counted
   static constexpr std::size_t kMemoBytesMax = 1 + sizeof(bundle::VersionId) + kChunksMax * sizeof(std::uint64_t);

@@ -130,7 +130,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request)
   Published published{.head = head, .path = top};
   KESTREL_TRY(store::record_publication(disk, request.state, crypto::public_key(request.key), published.head,
                                         built.index, top));
-  std::ignore = disk::replace_file(disk, memo, novelty.memo(published.head.id()));
+  std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, head.id()); });
 
   if (previous) published.previous_number = (*previous)->number;
   published.left_out = std::move(built.left_out);
