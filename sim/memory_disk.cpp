@@ -266,12 +266,15 @@ Status MemoryDisk::sync_all(const std::string& folder) {
     if (device_->running) device_->image.flush_files(device_->draw_share(), device_->random);
     return status;
   }
+  if (outside_ && !device_->options.whole_syncs) return {};
   device_->image.flush_all(1, device_->random);
   if (outside_ && std::exchange(device_->writeback_failed, false)) {
     return failure(io, "an earlier write beneath {} has failed", folder);
   }
   return {};
 }
+
+bool MemoryDisk::can_sync_all(const std::string& /*folder*/) { return device_->options.whole_syncs; }
 
 Result<std::uint64_t> MemoryDisk::free_bytes(const std::string& folder) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::look, folder));

@@ -17,6 +17,7 @@ class MemoryDisk final : public disk::FileSystem {
     std::uint64_t capacity_bytes = std::uint64_t{1} << 42;
     bool reflinks = true;
     bool exchanges = true;
+    bool whole_syncs = true;    // otherwise sync_all succeeds and keeps nothing, as on FUSE
     bool leases = true;         // granted to a file's only handle. Nobody waits for one
     Duration clock_tick = 1ms;  // the grain of file times. Each changing call moves the clock on by 1 ms
     // The chance that a call of each sort fails with `io`.
@@ -85,6 +86,7 @@ class MemoryDisk final : public disk::FileSystem {
   Status exchange(const std::string& first, const std::string& second) override;
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
+  bool can_sync_all(const std::string& folder) override;
   Result<std::uint64_t> free_bytes(const std::string& folder) override;
 
  private:

@@ -7,7 +7,7 @@
 // - sync_folder keeps all earlier changes to the names directly in that folder: creations (of links too, with their
 //   targets), removals, renames and exchanges. It does not keep the folder's own name, nor any file's content.
 // - A rename or an exchange happens whole or not at all. Syncing either folder keeps it.
-// - sync_all keeps everything on that file system.
+// - sync_all keeps everything on that file system, if can_sync_all says so. Otherwise it promises nothing.
 // - After a failed sync, what it should have kept may be lost for good, although reads still show it and a later sync
 //   succeeds. Only writing those bytes again, then a successful sync, makes them durable.
 // - After a failed write, any part of it may have happened.
@@ -134,6 +134,8 @@ class FileSystem {
   // Syncs the whole file system that holds `folder`, and fails if any write to it has failed since the last such call,
   // whoever made that.
   virtual Status sync_all(const std::string& folder) = 0;
+  // Whether sync_all is known to do all that for `folder`.
+  [[nodiscard]] virtual bool can_sync_all(const std::string& /*folder*/) { return false; }
   // The bytes that this process may still write to the file system that holds `folder`. UINT64_MAX if unknown.
   virtual Result<std::uint64_t> free_bytes(const std::string& folder) = 0;
 };

@@ -11,12 +11,15 @@
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <climits>
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 
 #include "disk/files.hpp"
 
@@ -293,6 +296,19 @@ Status PosixFileSystem::sync_all(const std::string& folder) {
   }
   // Only fsync flushes the drive's cache on FAT and exFAT, or reports that ext4 has shut down under Linux 6.1.
   return sync_folder(folder);
+}
+
+bool PosixFileSystem::can_sync_all(const std::string& folder) {
+  // FUSE does not pass syncfs on to its driver, and an overlay does not report the failed writes of the layer beneath.
+  constexpr std::array<std::uint32_t, 7> kKnown{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,   BTRFS_SUPER_MAGIC,
+                                                F2FS_SUPER_MAGIC, MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC,
+                                                TMPFS_MAGIC};
+  utsname system{};
+  struct statfs found {};
+  return ::uname(&system) == 0 &&
+         ::strverscmp(std::data(system.release), "5.8") >= 0 &&  // which made it report failures
+         ::statfs(folder.c_str(), &found) == 0 &&
+         std::ranges::count(kKnown, static_cast<std::uint32_t>(found.f_type)) > 0;
 }
 
 Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {

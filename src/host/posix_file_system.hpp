@@ -26,6 +26,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Status exchange(const std::string& first, const std::string& second) override;
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
+  bool can_sync_all(const std::string& folder) override;
   Result<std::uint64_t> free_bytes(const std::string& folder) override;
 
  private:

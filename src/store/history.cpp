@@ -119,6 +119,7 @@ Result<bool> History::prune_replaced_step(const Ledger& newest, const std::share
   if (top == tops.end()) return true;
 
   // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
+  // Where this sync promises nothing, the Pruner syncs each folder.
   if (KESTREL_TRY(exists(context_.disk, paths::aside(out)))) KESTREL_TRY(context_.whole_sync.sync(out));
   const bundle::SignedHead* successor = &newest.head;
   for (const auto& version : versions_) {

@@ -72,6 +72,8 @@ Status Pruner::remove(std::uint32_t entry) {
   bool keep = kept_.test(entry);
   if (found->kind == disk::Kind::file) keep = keep || !proof_.as_last_seen(entry, *found);
   if (found->kind == disk::Kind::folder) keep = !KESTREL_TRY(disk_.list(path)).empty();
+  // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
+  if (found->kind == disk::Kind::folder && !disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
   return keep ? aside_.move(top_, relative) : disk_.remove(path);
 }
 

@@ -10,7 +10,7 @@ namespace {
 using bundle::Entry;
 
 // Up to this many files or folders are synced one by one. More get one sync of the whole file system, which is far
-// cheaper for each but also waits for other programs' writes.
+// cheaper for each but also waits for other programs' writes. Where that cannot be trusted, all are synced one by one.
 constexpr std::size_t kSyncsMax = 32;
 constexpr std::size_t kWritebackBytesMin = 64 << 10;  // smaller writes are left for the sync to gather
 constexpr std::uint64_t kPresizeBytesMin = 1 << 30;   // so that a limit on the size of files shows at once
@@ -36,6 +36,7 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Ledger& ledge
       proof_(index_),
       survey_(context.disk, index_.tree, *this),
       aside_(context, ledger.head->name),
+      can_sync_all_(context.disk.can_sync_all(context.config.out)),
       failures_seen_(context.whole_sync.failures()) {
   proof_.set_stamp(ledger.stamp_ns);
   // The last process may have been killed after a sync that failed.
@@ -143,27 +144,46 @@ Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
 // A handle that stays open until the sync is sure to hear of a write that failed in the background.
 disk::File& TreeWriter::keep_open(std::uint32_t entry, std::unique_ptr<disk::File> file) {
   dirty_ = true;
-  if (dirty_files_.size() == kSyncsMax) {
-    too_many_ = true;
-    dirty_files_.clear();
-  }
+  if (dirty_files_.size() == kSyncsMax) close_files();
   return *(dirty_files_[entry] = std::move(file));
+}
+
+void TreeWriter::close_files() {
+  too_many_ = can_sync_all_;
+  if (!can_sync_all_) sync_files();
+  dirty_files_.clear();
+}
+
+void TreeWriter::sync_files() {
+  // With all their writes under way, the files can share one commit of the file system's journal.
+  for (const auto& [entry, file] : dirty_files_) file->start_writeback(0, index_.tree.entries()[entry].size);
+  for (const auto& [entry, file] : dirty_files_) {
+    if (files_synced_) files_synced_ = file->sync();
+  }
+}
+
+void TreeWriter::mark_folder(std::uint32_t entry) {
+  if (can_sync_all_ && dirty_folders_.size() >= kSyncsMax && !dirty_folders_.contains(entry)) {
+    too_many_ = true;
+  } else {
+    dirty_folders_.insert(entry);
+  }
 }
 
 Status TreeWriter::sync() {
   if (!dirty_) return {};
   // An earlier process may have made names, and been killed before it synced them.
   const auto& entries = index_.tree.entries();
-  for (std::uint32_t at = 0; !synced_once_ && at < entries.size() && dirty_folders_.size() <= kSyncsMax; ++at) {
-    if (entries[at].kind == Entry::Kind::folder) dirty_folders_.insert(at);
+  for (std::uint32_t at = 0; !synced_once_ && at < entries.size(); ++at) {
+    if (entries[at].kind == Entry::Kind::folder) mark_folder(at);
   }
-  too_many_ = too_many_ || dirty_folders_.size() > kSyncsMax;
   Status synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
   dirty_files_.clear();
   if (!synced) to_reshape_.merge(shaped_);
   shaped_.clear();
   if (!synced) return synced;
   dirty_folders_.clear();
+  replaced_.clear();
   dirty_ = too_many_ = false;
   synced_once_ = true;
   failures_seen_ = context_.whole_sync.failures();
@@ -171,7 +191,13 @@ Status TreeWriter::sync() {
 }
 
 Status TreeWriter::sync_each() {
-  for (const auto& [entry, file] : dirty_files_) KESTREL_TRY(file->sync());
+  sync_files();
+  KESTREL_TRY(std::exchange(files_synced_, {}));
+  for (const std::uint32_t entry : replaced_) {
+    const auto file = bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read);
+    if (!file && !means_absent(file.error())) return tl::unexpected(file.error());
+    if (file) KESTREL_TRY((*file)->sync());
+  }
   for (const std::uint32_t folder : dirty_folders_) {
     Status synced = context_.disk.sync_folder(disk::join(location_.top, index_.tree.path(folder)));
     if (!synced && !means_absent(synced.error())) return synced;  // the survey deals with a folder that has gone
@@ -192,7 +218,11 @@ Status TreeWriter::survey_run() {
 
 Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
   const Entry& wanted = index_.tree.entries()[entry];
-  if (!proof_.as_last_seen(entry, stat) && dirty_files_.erase(entry) != 0) too_many_ = true;  // it may be another file
+  if (!proof_.as_last_seen(entry, stat) && dirty_files_.contains(entry)) {  // it may be another file
+    close_files();
+    replaced_.insert(entry);
+    if (entry != 0) mark_folder(wanted.parent);
+  }
   proof_.observe(entry, stat);
   const bool misshapen = stat.size > wanted.size || (modes_work_ && !mode_agrees(wanted, stat));
   if (!misshapen && !to_reshape_.contains(entry)) return {};
@@ -224,8 +254,8 @@ Status TreeWriter::on_missing(std::uint32_t entry) {
   dirty_ = true;
   if (entry == 0) {
     synced_once_ = false;
-  } else if (dirty_folders_.size() <= kSyncsMax) {
-    dirty_folders_.insert(wanted.parent);
+  } else {
+    mark_folder(wanted.parent);
   }
   if (wanted.kind == Entry::Kind::folder) KESTREL_TRY(context_.disk.make_folder(path));
   if (wanted.kind == Entry::Kind::link) KESTREL_TRY(context_.disk.make_link(path, wanted.target));
@@ -237,8 +267,11 @@ Status TreeWriter::on_missing(std::uint32_t entry) {
 Status TreeWriter::make_file(std::uint32_t entry) {
   const Entry& wanted = index_.tree.entries()[entry];
   auto made = bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::create_new);
-  disk::File& file = keep_open(entry, KESTREL_TRY(std::move(made)));
+  if (!made) return tl::unexpected(made.error());
   proof_.observe(entry, {});
+  // Its first write will bring a sync, so one now would double the cost of syncing each file.
+  if (!can_sync_all_ && !wanted.executable && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
+  disk::File& file = keep_open(entry, std::move(*made));
   if (wanted.executable && modes_work_) KESTREL_TRY(shape(entry, file));
   if (wanted.size < kPresizeBytesMin) return {};
   Status sized = modify(entry, file, [&] { return file.resize(wanted.size); });

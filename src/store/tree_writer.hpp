@@ -55,7 +55,11 @@ class TreeWriter : private Survey::Visitor {
   Result<bool> write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin);
   Status modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change);
   [[nodiscard]] bool changed_by_user(std::uint32_t entry, const disk::Stat& stat) const;
+  // Closes the open files. What was written to them becomes durable now, or with the next sync of the file system.
+  void close_files();
+  void sync_files();
   Status sync_each();
+  void mark_folder(std::uint32_t entry);
 
   const Context& context_;
   Location& location_;
@@ -69,12 +73,15 @@ class TreeWriter : private Survey::Visitor {
   bool dates_work_ = true;  // false once a file could not be finely dated, after which only reading proves a segment
   std::map<std::uint32_t, std::uint64_t> repaired_;  // installed files as the store left them, by digest
 
+  const bool can_sync_all_;
   bool dirty_ = false;
   bool too_many_ = false;  // more has changed than is worth syncing one by one
+  Status files_synced_;    // the first failure of sync_files, which the next sync reports
   bool synced_once_ = false;
   std::uint64_t failures_seen_;  // of syncs of the whole file system
   std::map<std::uint32_t, std::unique_ptr<disk::File>> dirty_files_;
   std::set<std::uint32_t> dirty_folders_;
+  std::set<std::uint32_t> replaced_;    // dirty files whose names may now lead to other files
   std::set<std::uint32_t> shaped_;      // files given a mode or a size since the last sync
   std::set<std::uint32_t> to_reshape_;  // files whose mode or size may look right and yet not be durable
 };

@@ -14,7 +14,18 @@ struct Job {
   const Release& (*from)();  // null for a first install
   const Release& (*to)();
   bool plain_disk = false;  // without reflinks or exchanges
+  bool whole_syncs = true;
 };
+
+// More files and more folders than are synced one by one where there is a choice.
+const Release& many_files() {
+  static const Release release = [] {
+    Files files;
+    for (std::uint64_t i = 0; i < 40; ++i) files[fmt::format("{}/tile", i)] = noise(2000, i);
+    return Release::make(files);
+  }();
+  return release;
+}
 
 void PrintTo(const Job& job, std::ostream* out) { *out << job.name; }  // NOLINT(readability-identifier-naming)
 
@@ -26,6 +37,7 @@ class EveryOperation : public testing::TestWithParam<Job> {
     const Release& release = job.to();
     Peer peer(operation);
     peer.disk.options().reflinks = peer.disk.options().exchanges = !job.plain_disk;
+    peer.disk.options().whole_syncs = job.whole_syncs;
     must(peer.start());
     Listing before;
     if (job.from != nullptr) {
@@ -99,7 +111,9 @@ TEST_P(EveryOperation, FailureThenPowerCutAfterCompleted) { sweep(Fault::failure
 INSTANTIATE_TEST_SUITE_P(Store, EveryOperation,
                          testing::Values(Job{"NewFolder", nullptr, folder_v1}, Job{"NewFile", nullptr, file_v1},
                                          Job{"FolderUpdate", folder_v1, folder_v2}, Job{"FileUpdate", file_v1, file_v2},
-                                         Job{"UpdateOnAPlainDisk", folder_v1, folder_v2, true}),
+                                         Job{"UpdateOnAPlainDisk", folder_v1, folder_v2, true},
+                                         Job{"ManyFilesWithoutWholeSyncs", nullptr, many_files, true, false},
+                                         Job{"UpdateWithoutWholeSyncs", folder_v1, folder_v2, true, false}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace
