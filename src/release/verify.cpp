@@ -8,6 +8,7 @@
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "release/select.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -22,10 +23,21 @@ std::string describe(const Entry& entry) {
   return fmt::format("{} file of {} bytes", entry.executable ? "an executable" : "a", entry.size);
 }
 
+// NTFS and exFAT usually show every file as executable, even the lock that a peer made beside its installed copies.
+bool all_seem_executable(disk::FileSystem& disk, const std::string& top) {
+  const auto lock = disk.stat(store::paths::lock(store::paths::workshop(disk::parent_of(top))));
+  const auto copy = disk.stat(top);
+  return lock && copy && lock->device == copy->device && (lock->mode & 0100) != 0;
+}
+
 class Comparison {
  public:
   Comparison(disk::FileSystem& disk, const std::string& top, const bundle::Index& index)
-      : disk_(disk), top_(top), index_(index), named_(static_cast<std::uint32_t>(index.tree.entries().size())) {}
+      : disk_(disk),
+        top_(top),
+        index_(index),
+        all_seem_executable_(all_seem_executable(disk, top)),
+        named_(static_cast<std::uint32_t>(index.tree.entries().size())) {}
 
   // In order of the entries, so that nothing is looked at through a folder that has become a link.
   void check_names() {
@@ -73,7 +85,8 @@ class Comparison {
     const Entry& wanted = index_.tree.entries()[i];
     const std::string path = path_of(i);
     const disk::Stat stat = KESTREL_TRY(disk_.stat(path));
-    const Entry found = KESTREL_TRY(bundle::entry_at(disk_, path, stat));
+    Entry found = KESTREL_TRY(bundle::entry_at(disk_, path, stat));
+    if (all_seem_executable_ && found.executable) found.executable = wanted.executable;
     if (std::tie(found.kind, found.executable, found.size, found.target) !=
         std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {
       return failure(Error::Kind::damaged, "it is {}, and should be {}", describe(found), describe(wanted));
@@ -96,6 +109,7 @@ class Comparison {
   disk::FileSystem& disk_;
   const std::string& top_;
   const bundle::Index& index_;
+  const bool all_seem_executable_;
   std::mutex mutex_;
   Bitmap named_;  // entries that a difference names, and all beneath them
   std::vector<Difference> differences_;

@@ -29,6 +29,18 @@ TEST_F(Verify, NamesExactlyTheFilesThatDifferAreMissingOrAreExtra) {
                           "missing /in/zeros"));
 }
 
+TEST_F(Verify, AcceptsAnExecutableBitOnlyWhereTheFileSystemGivesEveryFileOne) {
+  disk.put("/ntfs/maps/notes", noise(50, 1));
+  const bundle::Built built = must(bundle::build_version(disk, "/ntfs/maps"));
+  disk.put("/ntfs/maps/notes", noise(50, 1), 0777);
+  disk.put("/ntfs/.kestrel/lock", {});
+  EXPECT_THAT(lines(compare(disk, "/ntfs/maps", built.index)), ElementsAre("differs /ntfs/maps/notes"));
+  disk.put("/ntfs/.kestrel/lock", {}, 0777);
+  EXPECT_THAT(compare(disk, "/ntfs/maps", built.index), testing::IsEmpty());
+  disk.flip("/ntfs/maps/notes", 3);
+  EXPECT_THAT(lines(compare(disk, "/ntfs/maps", built.index)), ElementsAre("differs /ntfs/maps/notes"));
+}
+
 TEST_F(Verify, DoesNotAcceptALinkInPlaceOfAFolder) {
   must(publish(disk, request()));
   must(disk.rename("/in/maps", "/elsewhere"));
