@@ -43,7 +43,6 @@ class Writer {
   void varint(std::uint64_t value);  // LEB128
   void raw(ByteView bytes);
   void sized(ByteView bytes);  // a varint length, then the bytes
-  [[nodiscard]] std::size_t size() const { return out_.size(); }
 
  private:
   Bytes& out_;

@@ -25,9 +25,8 @@ class Decoder {
 
   [[nodiscard]] const Layout& layout() const { return *layout_; }
   [[nodiscard]] std::uint32_t rank() const { return kept_.size(); }
-  [[nodiscard]] std::uint32_t rank(std::uint32_t group) const {
-    return kept_.size(group);
-  }  // packets kept of that group
+  // The packets kept of that group.
+  [[nodiscard]] std::uint32_t rank(std::uint32_t group) const { return kept_.size(group); }
   [[nodiscard]] bool full() const { return rank() == layout_->symbols(); }
   // The i-th packet kept, i < rank(). Valid until the next add.
   [[nodiscard]] PacketView packet(std::uint32_t i) const { return kept_.packet(i); }

@@ -24,6 +24,14 @@ struct Debt {
   Bytes factors;           // a row for each output and then each spare equation, a column for each input
 };
 
+// The parts of a group's tableau, once its unknowns have been exchanged for its mixes.
+struct Plan {
+  Indices rows;                              // one for each output, and then for each spare equation
+  Indices known_columns;                     // mixes and settled symbols
+  std::vector<const std::uint8_t*> sources;  // their payloads
+  Indices owed_columns;                      // the debt's inputs
+};
+
 // Equally long rows in one buffer.
 class Rows {
  public:
@@ -106,18 +114,35 @@ class Solver {
   void solve_group(std::uint32_t group) {
     const std::vector<PacketView>& mixes = mixes_[group];
     if (mixes.empty()) return;  // its unknowns are all links, which other groups will solve
-    const auto members = layout_.members(group);
-    Tableau tableau(mixes.size(), members.size());
+    Tableau tableau(mixes.size(), layout_.members(group).size());
     for (std::uint32_t i = 0; i < mixes.size(); ++i) std::ranges::copy(mixes[i].coefficients, tableau.row(i));
 
     Debt debt;
-    Indices rows;
-    Indices known_columns;
-    Indices owed_columns;
-    std::vector<const std::uint8_t*> sources;
-    for (Indices* list : {&rows, &known_columns, &owed_columns, &debt.inputs, &debt.outputs})
+    Plan plan = exchange_unknowns(group, tableau, debt);
+    for (const std::uint32_t symbol : debt.outputs)
+      mark(group, symbol, debt.inputs.empty() ? State::settled : State::pending);
+
+    const std::size_t first_residue = residues_.size();
+    for (const std::uint32_t row : tableau.spare_rows()) {
+      plan.rows.push_back(row);
+      residues_.append(mixes[row].payload);
+      ++debt.spares;
+    }
+    std::vector<std::uint8_t*> targets = rows_of(debt.outputs);
+    for (std::size_t i = 0; i < debt.spares; ++i) targets.push_back(residues_[first_residue + i]);
+    add_payloads(tableau.cells(plan.rows, plan.known_columns).data(), plan.sources, targets);
+    if (debt.inputs.empty()) return;
+    debt.factors = tableau.cells(plan.rows, plan.owed_columns);
+    debts_.push_back(std::move(debt));
+  }
+
+  // Gives each unknown member a row, or else inactivates it. Fills in the debt's inputs and outputs.
+  Plan exchange_unknowns(std::uint32_t group, Tableau& tableau, Debt& debt) {
+    const auto members = layout_.members(group);
+    Plan plan;
+    for (Indices* list : {&plan.rows, &plan.known_columns, &plan.owed_columns, &debt.inputs, &debt.outputs})
       list->reserve(members.size());
-    sources.reserve(members.size());
+    plan.sources.reserve(members.size());
     // Links go last, so that only they can be left without a row.
     for (const bool links : {false, true}) {
       for (std::uint32_t column = 0; column < members.size(); ++column) {
@@ -125,34 +150,20 @@ class Solver {
         if ((link_of_[symbol] != Layout::kNoLink) != links) continue;
         const std::uint32_t row = states_[symbol] == State::unknown ? tableau.exchange(column) : Tableau::kNoRow;
         if (row != Tableau::kNoRow) {
-          rows.push_back(row);
+          plan.rows.push_back(row);
           debt.outputs.push_back(symbol);
           debt.link_outputs += links ? 1 : 0;
         } else if (states_[symbol] != State::settled) {
           if (states_[symbol] == State::unknown) inactivate(group, symbol);
-          owed_columns.push_back(column);
+          plan.owed_columns.push_back(column);
           debt.inputs.push_back(symbol);
           continue;
         }
-        known_columns.push_back(column);
-        sources.push_back(row != Tableau::kNoRow ? mixes[row].payload.data() : symbols_[symbol]);
+        plan.known_columns.push_back(column);
+        plan.sources.push_back(row != Tableau::kNoRow ? mixes_[group][row].payload.data() : symbols_[symbol]);
       }
     }
-    for (const std::uint32_t symbol : debt.outputs)
-      mark(group, symbol, debt.inputs.empty() ? State::settled : State::pending);
-
-    const std::size_t first_residue = residues_.size();
-    for (const std::uint32_t row : tableau.spare_rows()) {
-      rows.push_back(row);
-      residues_.append(mixes[row].payload);
-      ++debt.spares;
-    }
-    std::vector<std::uint8_t*> targets = rows_of(debt.outputs);
-    for (std::size_t i = 0; i < debt.spares; ++i) targets.push_back(residues_[first_residue + i]);
-    add_payloads(tableau.cells(rows, known_columns).data(), sources, targets);
-    if (debt.inputs.empty()) return;
-    debt.factors = tableau.cells(rows, owed_columns);
-    debts_.push_back(std::move(debt));
+    return plan;
   }
 
   void inactivate(std::uint32_t group, std::uint32_t symbol) {

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace kestrel::link {
 namespace {
 
 constexpr std::size_t kV4Offset = 12;
+constexpr std::array<std::uint8_t, kV4Offset> kV4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
 // As in RFC 5952: the first longest run of two or more zero groups becomes "::".
 std::string v6_text(const std::array<std::uint8_t, 16>& ip) {
@@ -26,12 +28,12 @@ std::string v6_text(const std::array<std::uint8_t, 16>& ip) {
 
 Address Address::v4(std::uint32_t ip, std::uint16_t port) {
   Address address{.port = port};
-  address.ip[kV4Offset - 2] = address.ip[kV4Offset - 1] = 0xff;
+  std::ranges::copy(kV4Prefix, address.ip.begin());
   for (std::size_t i = 0; i < 4; ++i) address.ip[kV4Offset + i] = static_cast<std::uint8_t>(ip >> (24 - 8 * i));
   return address;
 }
 
-bool Address::is_v4() const { return std::equal(ip.begin(), ip.begin() + kV4Offset, v4(0, 0).ip.begin()); }
+bool Address::is_v4() const { return std::memcmp(ip.data(), kV4Prefix.data(), kV4Offset) == 0; }
 
 bool Address::is_loopback() const {
   return is_v4() ? ip[kV4Offset] == 127

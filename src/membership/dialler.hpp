@@ -54,7 +54,6 @@ class Dialler {
 
   // The dials that may well still succeed.
   [[nodiscard]] Tally hopeful(Time now) const;
-  [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Time due(Time now) const;
 
  private:

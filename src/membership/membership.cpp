@@ -194,7 +194,11 @@ void Membership::set_standing(link::ConnectionId connection, Standing standing) 
 
 void Membership::set_post(Time now, Post post) {
   if (std::exchange(post_, post) == post) return;
-  if (post == Post::gateway) dialler_.insist_on_contacts(now), insist_.restart(now), ask_.restart(now);
+  if (post == Post::gateway) {
+    dialler_.insist_on_contacts(now);
+    insist_.restart(now);
+    ask_.restart(now);
+  }
   review_at_ = now;
 }
 
@@ -249,37 +253,22 @@ void Membership::keep_gate(Time now) {
   }
 }
 
+Membership::Aim Membership::aim(Time now) const {
+  const bool settled = now >= settled_at_, refused = refusals_ >= kRefusalsMax;
+  const std::size_t target = settled ? kTarget : kFirstTarget;
+  const std::size_t near = Tally::shares_of(target).near;
+  if (post_ == Post::sheltered) return {.sides = {near, settled ? kFarOfSheltered : 0}, .total = 0};
+  // A site that holds most of the fleet would swamp the peers outside it, and learns so from their refusals.
+  if (refused) return {.sides = {near, kFarMin}, .total = target};
+  return {.sides = {near, post_ == Post::gateway ? kFarOfGateway : target - near}, .total = target};
+}
+
 // Dials spares while either side of the site's edge is short, and asks for more when they run out.
 void Membership::fill(Time now, Tally tally) {
-  const std::uint8_t note =
-      (tally.total() < kTooFew || tally.far < kFarMin) && refusals_ >= kRefusalsMax ? kInsists : 0;
-  const std::size_t target = now < settled_at_ ? kFirstTarget : kTarget;
-  Tally shares = Tally::shares_of(target);
-  // A site that holds most of the fleet would swamp the peers outside it, and learns so from their refusals.
-  if (refusals_ >= kRefusalsMax) shares.far = kFarMin;
-  if (post_ == Post::gateway && refusals_ < kRefusalsMax) shares.far = kFarOfGateway;
-  if (post_ == Post::sheltered) shares.far = now < settled_at_ ? 0 : kFarOfSheltered;
-  const std::size_t total = post_ == Post::sheltered ? 0 : target;  // to be made up from outside
-  const Tally hopeful = dialler_.hopeful(now);
-  Tally expected{tally.near + hopeful.near, tally.far + hopeful.far};
-  std::size_t unproven =
-      std::ranges::count_if(neighbours_.all(), [](const Neighbour& n) { return n.said_near && !n.near(); });
-  if (site_.empty()) unproven += hopeful.near;
-  const auto dial = [&](bool near, bool wanted) {
-    if (!wanted || expected.total() >= (near || post_ == Post::gateway ? kLimit : kFull) ||
-        !dialler_.dial_spare(now, near, note))
-      return false;
-    expected.add(near);
-    if (near && site_.empty()) ++unproven;
-    return true;
-  };
-  while (dial(true, expected.near < shares.near && unproven < kUnprovenMax) ||
-         dial(false, expected.far < shares.far || expected.total() < total) ||
-         dial(true, post_ == Post::alone && expected.total() < target)) {
-  }
-
-  const bool too_few = expected.total() < total || expected.far < shares.far;
-  const bool too_few_near = tally.near > 0 && expected.near < shares.near;
+  const Aim wanted = aim(now);
+  const Tally expected = dial_spares(now, tally, wanted);
+  const bool too_few = expected.total() < wanted.total || expected.far < wanted.sides.far;
+  const bool too_few_near = tally.near > 0 && expected.near < wanted.sides.near;
   if (!too_few && !too_few_near) return;
   if (ask_.fire(now, kQuietGap, random_)) {
     const Neighbour* asked = neighbours_.pick(
@@ -287,6 +276,29 @@ void Membership::fill(Time now, Tally tally) {
     if (asked != nullptr) tell(now, *asked, Gossip::Kind::ask);
   }
   review_at_ = std::min(review_at_, ask_.due());
+}
+
+Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
+  const bool insists = (tally.total() < kTooFew || tally.far < kFarMin) && refusals_ >= kRefusalsMax;
+  const Tally hopeful = dialler_.hopeful(now);
+  Tally expected{tally.near + hopeful.near, tally.far + hopeful.far};
+  std::size_t unproven =
+      std::ranges::count_if(neighbours_.all(), [](const Neighbour& n) { return n.said_near && !n.near(); });
+  if (site_.empty()) unproven += hopeful.near;
+  const auto dial = [&](bool near) {
+    const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
+    if (expected.total() >= limit || !dialler_.dial_spare(now, near, insists ? kInsists : 0)) return false;
+    expected.add(near);
+    if (near && site_.empty()) ++unproven;
+    return true;
+  };
+  for (;;) {
+    const bool short_in_all = expected.total() < wanted.total;
+    if (expected.near < wanted.sides.near && unproven < kUnprovenMax && dial(true)) continue;
+    if ((expected.far < wanted.sides.far || short_in_all) && dial(false)) continue;
+    if (post_ == Post::alone && short_in_all && dial(true)) continue;
+    return expected;
+  }
 }
 
 void Membership::thin(Time now, Tally tally) {

@@ -55,6 +55,11 @@ class Membership {
     link::ConnectionId visitor;
     Duration gap;
   };
+  // How many neighbours to dial for: on each side of the site's edge, and in all.
+  struct Aim {
+    Tally sides;
+    std::size_t total;
+  };
 
   bool make_room(Time now, const link::Remote& remote, bool near);
   void refer(Time now, Farewell farewell);
@@ -66,7 +71,10 @@ class Membership {
 
   void review(Time now);
   void keep_gate(Time now);
+  [[nodiscard]] Aim aim(Time now) const;
   void fill(Time now, Tally tally);
+  // Returns the neighbours that it will have if its dials succeed.
+  Tally dial_spares(Time now, Tally tally, Aim wanted);
   void thin(Time now, Tally tally);
   void explore(Time now, Tally tally);
   void announce_reachable(Time now);

@@ -90,7 +90,9 @@ class Node::Parts final : link::Listener, swarm::Surroundings {
   void accuse(Time now, const link::PeerId& peer, const link::Address& address, std::string reason,
               std::optional<Time> until) override {
     ports_.emit(CulpritEvent{peer, address, std::move(reason)});
-    if (until) membership_.shun(now, peer, *until), ++shunned_;
+    if (!until) return;
+    membership_.shun(now, peer, *until);
+    ++shunned_;
   }
 
   void seek(Time now, const link::PeerId& peer, const link::Address& address) override {

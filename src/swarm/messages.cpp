@@ -69,7 +69,10 @@ void write_ask(Writer& out, const Ask& ask, int previous_id) {
   out.varint(ask.id - previous_id - 1);
   out.varint(ask.slot);
   if (ask.segment) out.varint(*ask.segment);
-  if (ask.page) out.raw(ask.page->hash), out.varint(ask.page->bytes);
+  if (ask.page) {
+    out.raw(ask.page->hash);
+    out.varint(ask.page->bytes);
+  }
   write_counts(out, ask.need);
   write_counts(out, ask.ranks);
 }
@@ -168,7 +171,10 @@ Bytes Report::encode(std::size_t bytes_max) const {
   if (echo) out.fixed(*echo);
   out.u8(static_cast<std::uint8_t>(std::clamp(8 * std::log2(1 + child_rate), 0.0, 255.0)));
   out.u8(notes_received);
-  if (!notes.empty()) out.u8(first_note), out.sized(notes);
+  if (!notes.empty()) {
+    out.u8(first_note);
+    out.sized(notes);
+  }
   if (!feedback) return message;
 
   write_feedback(out, *feedback);
@@ -189,13 +195,18 @@ std::optional<Report> Report::parse(ByteView message) {
   Report report;
   in.u8();
   const std::uint8_t flags = in.u8();
-  report.busy = has(flags, 1), report.wants_news = has(flags, 2), report.more_asks = has(flags, 5);
+  report.busy = has(flags, 1);
+  report.wants_news = has(flags, 2);
+  report.more_asks = has(flags, 5);
   report.serial = in.fixed<std::uint16_t>();
   report.stamp = in.fixed<rate::Stamp>();
   if (has(flags, 0)) report.echo = in.fixed<rate::Stamp>();
   report.child_rate = std::exp2(in.u8() / 8.0);
   report.notes_received = in.u8();
-  if (has(flags, 3)) report.first_note = in.u8(), report.notes = to_bytes(in.sized());
+  if (has(flags, 3)) {
+    report.first_note = in.u8();
+    report.notes = to_bytes(in.sized());
+  }
   if (has(flags, 4)) report.feedback = read_feedback(in);
   while (report.feedback && in.left() > 0 && report.asks.size() < kAsksMax) {
     report.asks.push_back(read_ask(in, report.asks.empty() ? -1 : report.asks.back().id));

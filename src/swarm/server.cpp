@@ -162,7 +162,7 @@ void Server::serve_round(Time now) {
 Time Server::serve(Time now, Neighbour& neighbour) {
   Child& child = neighbour.child;
   if (child.drained || !listening(neighbour, now) || child.in_flight.size() > kInFlightMax) return kNever;
-  const Sender::Burst burst = sender_.next_burst(now, neighbour);
+  const Transmitter::Burst burst = transmitter_.next_burst(now, neighbour);
   if (burst.ready_at > now) return burst.ready_at;
   const int sent = work_through(now, neighbour, burst.packets);
   if (sent >= rate::kTrainPackets) child.trains = std::min(child.trains + 1, rate::kTrainsPerFlow);
@@ -182,7 +182,7 @@ int Server::work_through(Time now, Neighbour& neighbour, int packets_max) {
       refuse(neighbour, duty.ask.id, RefuseNote::Reason::lacking);
       return true;
     }
-    sent += sender_.send(now, neighbour, duty, packets_max - sent);
+    sent += transmitter_.send(now, neighbour, duty, packets_max - sent);
     if (duty.bytes || duty.reading) {
       blob_bytes += duty.blob.bytes;
       bytes_ahead += std::max(0.0, 1.0 * duty.need_total - duty.in_flight_total) * rate::kPacketBytes;

@@ -1,7 +1,7 @@
-// Serves children: takes their asks as duties, and gives each child its turn with the Sender.
+// Serves children: takes their asks as duties, and gives each child its turn with the Transmitter.
 #pragma once
 
-#include "swarm/sender.hpp"
+#include "swarm/transmitter.hpp"
 
 namespace kestrel::swarm {
 
@@ -18,7 +18,7 @@ class Server {
   void forget(const Transfer& transfer);
   void forget(const Neighbour& neighbour) { std::erase(turns_, &neighbour); }
   // Counts other traffic against --up.
-  void charge(const Neighbour& neighbour, double bytes) { sender_.charge(neighbour, bytes); }
+  void charge(const Neighbour& neighbour, double bytes) { transmitter_.charge(neighbour, bytes); }
 
   Time poll(Time now);
 
@@ -39,7 +39,7 @@ class Server {
 
   State& state_;
   Admission admission_{state_.settings};
-  Sender sender_{state_, admission_};
+  Transmitter transmitter_{state_, admission_};
   std::vector<Neighbour*> turns_;  // the children, least recently served first
   bool serving_ = false;           // from the first duty until take_stock finds no child
   Time next_send_ = kNever;

@@ -6,14 +6,14 @@
 
 namespace kestrel::swarm {
 
-class Sender {
+class Transmitter {
  public:
   struct Burst {
     Time ready_at;
     int packets;
   };
 
-  Sender(State& state, Admission& admission) : state_(state), admission_(admission) {}
+  Transmitter(State& state, Admission& admission) : state_(state), admission_(admission) {}
 
   // When this child may next be sent something, and how much at once.
   Burst next_burst(Time now, Neighbour& neighbour);

@@ -1,4 +1,4 @@
-#include "swarm/sender.hpp"
+#include "swarm/transmitter.hpp"
 
 #include "code/encoder.hpp"
 #include "swarm/duties.hpp"
@@ -15,7 +15,7 @@ constexpr Duration kSpareLasts = 20ms;
 
 }  // namespace
 
-Sender::Burst Sender::next_burst(Time now, Neighbour& neighbour) {
+Transmitter::Burst Transmitter::next_burst(Time now, Neighbour& neighbour) {
   Child& child = neighbour.child;
   rate::Outlet& outlet = admission_.outlet(neighbour.near);
   const double grant = child.feedback.grant, cap = state_.settings.up_cap;
@@ -35,11 +35,11 @@ Sender::Burst Sender::next_burst(Time now, Neighbour& neighbour) {
   return {ready_at, packets};
 }
 
-void Sender::charge(const Neighbour& neighbour, double bytes) {
+void Transmitter::charge(const Neighbour& neighbour, double bytes) {
   if (state_.settings.caps_apply(neighbour.near)) cap_bucket_.spend(bytes);
 }
 
-int Sender::send(Time now, Neighbour& neighbour, Duty& duty, int packets_max) {
+int Transmitter::send(Time now, Neighbour& neighbour, Duty& duty, int packets_max) {
   if (packets_max == 0) return 0;
   const code::Decoder* unfinished = unfinished_of(duty);
   if (!duty.bytes && unfinished == nullptr) return 0;
@@ -54,7 +54,7 @@ int Sender::send(Time now, Neighbour& neighbour, Duty& duty, int packets_max) {
   return sent;
 }
 
-void Sender::send_mixes(Time now, Neighbour& neighbour, Duty& duty, Quota quota, const code::Decoder* unfinished) {
+void Transmitter::send_mixes(Time now, Neighbour& neighbour, Duty& duty, Quota quota, const code::Decoder* unfinished) {
   const std::size_t width = duty.layout->members(quota.group).size();
   const std::size_t length = state_.settings.payloads ? duty.layout->symbol_bytes() : 0;
   coefficients_.resize(quota.packets * width);
@@ -76,7 +76,7 @@ void Sender::send_mixes(Time now, Neighbour& neighbour, Duty& duty, Quota quota,
   }
 }
 
-void Sender::transmit(Time now, Neighbour& neighbour, Duty& duty, code::PacketView packet) {
+void Transmitter::transmit(Time now, Neighbour& neighbour, Duty& duty, code::PacketView packet) {
   Child& child = neighbour.child;
   const DataHeader header{.recoded = !packet.coefficients.empty(),
                           .spare = now - child.spilled_at < kSpareLasts,
