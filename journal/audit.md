@@ -45,6 +45,58 @@ races gave 1.43. Trying the documents' other claims on the real program found th
 - **Left open, each seen once.** With the gateway killed at 35%, 1.48 copies crossed the link. And `kestrel fleet` showed
   that dead peer as `checking` before it counted as silent. The verdict was right.
 
+## The third audit
+
+The promises were listed again from the documents before the harness was read. Twenty more storms passed, as before. But
+the harness only ever ran `run`, `publish`, `verify`, and `status` on a stopped peer, and trusted the peers' own packet
+counts. Every new finding came from outside that.
+
+### What is promised, and how it is checked
+
+[The audit's page](../tests/audit/README.md) names the check for each promise that it covers.
+
+| Promise | Where it is checked |
+|---|---|
+| 1, `complete` is right; `verify` agrees | Every scenario, by the recorder's own hashes |
+| 2, progress is durable | Storm and siege, with power cuts: events, `status` of stopped and live peers, and around `import` |
+| 3, no mixing | Storm, siege and stall, with versions and rival heads published among the faults. Only its effects show: a failed hash, a culprit or wrong bytes |
+| 4, resuming | Stall: the peer must really have stalled, and the kernel counts what it then takes in. Also outage |
+| 5, the cost of loss | Race and satellite. Only 8 Mbit/s and nine peers |
+| One atomic switch; numbers never go back; one head wins | Storm and siege |
+| Damage is named and repaired; sources are untouched; users' files are kept; lost folders are survived | Storm and siege |
+| A full disk clears by itself; a new address does no harm | Storm and siege. The log's count of bytes needed is not checked |
+| The log says why a download is stuck | Stall, for cuts only, and not how soon |
+| A site takes one copy; it shares while cut off, and resumes | Meter, stall and siege. The link is not really shared, and takeover times are not measured |
+| `--up`, `--down`, `--exempt-site` | Meter |
+| An update reuses an unfinished version | Stall with an odd seed, when little has changed. What an update costs is a benchmark's job |
+| The verdict, states and exit code of `fleet`; silent peers stay listed | Roll call and siege. The page and metrics are left to `tests/system` |
+| `--on-complete` | Siege |
+| `export` and `import` | Siege, on ext4 and XFS. Not on FAT32, whose power cannot be cut this way |
+| Strangers, liars, forged indexes, failed reads and writes, wrong clocks, decay that leaves no trace | Not here: they need a changed peer, disk or clock. The fault suite and unit tests |
+| NAT, LAN discovery, DNS, a path's MTU, yielding to TCP | Not here: the fleet is on one loopback |
+| Options, messages, refusals by `publish`, `--exit-when-complete`, slow readers, locks, `demo`, packages | Not here: no fault is involved. `tests/system` and `tests/install` |
+| Speed, memory and limits of size | Not here: benchmarks and the simulator |
+
+### What it found
+
+Sieges ran with `--seconds 40`.
+
+| Finding | How | Fix |
+|---|---|---|
+| A false go. A machine that had lost its state folder had two verified rows, and stood in for one that was still receiving | Roll calls 5101 to 5103 | be1f3b8 |
+| A peer that could hear but not be heard waited 100 s for an index, and logged nothing | Stalls 5101 and 5103 | a72c684 |
+| `import` found damage in saved data and never said so, so progress fell unannounced | Sieges 5231 on ext4, 5434 and 5447 on XFS | Open |
+| `import` of one bundle made `status` show another, held by `--seed-from`, as mostly missing | Sieges 5408, 5410 and 5416 on ext4, 5315, 5323 and 5428 on XFS | Open |
+| A peer with no state folder yet exits with 2 on a full disk, and does not wait | Sieges 5422 on ext4, 5207 on XFS | Open |
+| An honest peer was named as a culprit 1.4 s after a user had replaced its file | Siege 5311 on ext4 | Open |
+
+No wrong byte was ever called complete. Promise 5 gave 1.45 and 1.46 in races, and 1.45 and 1.39 by satellite.
+
+The recorder was wrong twice, in new checks. It took a peer that could still hear, and had turned to the next version,
+for one that had not stalled: the check now looks at the version that it was fetching. And while busy with another
+machine it read a command's last line only after the kill that followed, and so took the command for cut short: it now
+reads everything before it signals.
+
 ## Two tests of the codec
 
 **The chain.** A bound of 1.5 times n / 0.7 packets had been guessed, failed at 1.63, and given way to "three times
