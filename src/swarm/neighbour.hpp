@@ -62,6 +62,8 @@ struct Parent {
   int broken_claims = 0;  // times that it answered but did not deliver what it offers, less times that it did
   bool ever_sent = false;
   int failures = 0;                  // stalls and refusals since its latest packet, while it surely heard this peer
+  Time failing_since = kNever;       // the first of those
+  bool named = false;                // for them
   Time questioned_until = kLongAgo;  // a stall or refusal is a failure if it has confirmed all notes by then
   Time busy_until = kLongAgo;
   double promised_rate = 3e5;  // what it last said that one more child would get
@@ -72,6 +74,8 @@ struct Parent {
   }
   void forgive() {
     failures = 0;
+    failing_since = kNever;
+    named = false;
     questioned_until = kLongAgo;
   }
   // The connection must then end, since an id may not be used twice on it.

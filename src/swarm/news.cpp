@@ -113,6 +113,7 @@ void take_news(const State& state, Neighbour& neighbour, const MarkNote& note) {
   Offer* offer = offer_in(neighbour, note.slot);
   if (offer == nullptr || std::uint64_t{note.first} + note.count > offer->marks[note.mark].size()) return;
   apply(offer->marks, note);
+  if (note.mark == Mark::held && !note.value) neighbour.parent.forgive();  // it has owned up to a loss
   const std::uint32_t end = note.first + note.count;
   if (note.mark == Mark::started && !note.value) {
     if (offer->retracted.size() == 0) offer->retracted = Bitmap(offer->marks[note.mark].size());

@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kFailuresToName = 2;    // twice as many for a parent that has sent data before, or honest ones get named
 constexpr Duration kAnswerTime = 8s;  // for a parent to show that it hears this peer
+constexpr Duration kWithdrawTime = 3s;   // for an honest one to notice that its copy has been changed, and say so
 constexpr double kTellingPackets = 32;   // fewer may all be lost by chance
 constexpr double kControlShare = 0.012;  // of a capped downlink, left for reports
 constexpr int kUselessMax = 200;         // so that the count fits its byte
@@ -110,9 +111,14 @@ void Receiver::on_refusal(Time now, Neighbour& parent, const RefuseNote& refusal
 // Names a parent that surely hears this peer, and yet does not send what it offers.
 void Receiver::count_failures(Time now, Neighbour& parent) {
   Parent& from = parent.parent;
-  if (now >= from.questioned_until || parent.notes.unconfirmed()) return;
-  from.questioned_until = kLongAgo;
-  if (++from.failures != (from.ever_sent ? 2 * kFailuresToName : kFailuresToName)) return;
+  if (now < from.questioned_until && !parent.notes.unconfirmed()) {
+    from.questioned_until = kLongAgo;
+    from.failing_since = std::min(from.failing_since, now);
+    ++from.failures;
+  }
+  if (from.named || from.failures < (from.ever_sent ? 2 * kFailuresToName : kFailuresToName)) return;
+  if (now - from.failing_since < kWithdrawTime) return;
+  from.named = true;
   state_.surroundings.accuse(now, parent.remote.id, parent.remote.address, "offers data that it does not deliver",
                              std::nullopt);
 }

@@ -50,7 +50,7 @@ class Subject : public link::testing::Station, Surroundings {
       : Station(network, link::testing::address_of(0), link::testing::config_of(0, 0, false)),
         swarm({.publisher = crypto::public_key(kPublisherKey), .payloads = payloads}, endpoint, *this) {}
 
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings, accusations;
 
   void notify(const store::Notice& notice) { swarm.notify(net.now, notice), attend(); }
   void open(const Version& version, const store::Planned& plan) {
@@ -86,8 +86,10 @@ class Subject : public link::testing::Station, Surroundings {
   void on_closed(Time /*now*/, link::ConnectionId connection) override { swarm.on_closed(connection); }
   void submit(store::Request request) override { requests.push_back(std::move(request)); }
   void warn(std::string message) override { warnings.push_back(std::move(message)); }
-  void accuse(Time /*now*/, const link::PeerId& /*peer*/, const link::Address& /*address*/, std::string /*reason*/,
-              std::optional<Time> /*until*/) override {}
+  void accuse(Time /*now*/, const link::PeerId& /*peer*/, const link::Address& /*address*/, std::string reason,
+              std::optional<Time> /*until*/) override {
+    accusations.push_back(std::move(reason));
+  }
   void seek(Time /*now*/, const link::PeerId& /*peer*/, const link::Address& /*address*/) override {}
 };
 

@@ -182,6 +182,28 @@ std::vector<Ask> asks_for_one_packet_each(std::uint32_t first, std::uint32_t cou
   return asks;
 }
 
+// Returns how often a parent is named that offers everything, and for `lasting` refuses every ask.
+std::size_t times_named(Duration lasting, bool then_withdraws) {
+  Rig rig;
+  const Version version(100, kLongSegment);
+  rig.a.offer(version);
+  rig.subject.open(version, version.plan());
+  for (const Time end = rig.net.now + lasting; rig.net.now < end;) {
+    std::vector<Note> refusals;
+    refusals.reserve(rig.a.asks.size());
+    for (const Ask& ask : rig.a.asks) refusals.emplace_back(RefuseNote{ask.id, RefuseNote::Reason::lacking});
+    rig.a.tell(refusals);
+  }
+  if (then_withdraws) rig.a.tell({MarkNote{0, Mark::held, false, 0, 100}});
+  for (int i = 0; i < 500; ++i) rig.a.tell({});
+  return rig.subject.accusations.size();
+}
+
+TEST(Receiver, NamesAParentThatKeepsRefusingButNotOneThatSoonFindsItsCopyGone) {
+  EXPECT_EQ(times_named(20s, false), 1);
+  EXPECT_EQ(times_named(2500ms, true), 0);
+}
+
 TEST(Server, AChildThatKeepsChangingItsAsksCannotFloodTheDiskOrKeepOthersOut) {
   Rig rig;
   open_held(rig, Version(1000, kLongSegment));
