@@ -85,3 +85,19 @@ they held different segments, and went on trading at nearly full rate. So this r
 Sparse files would compress to nothing, so the bundle was ten hard-linked copies of a random 12 GB tree. That keeps the
 number of files and segments true, which is what memory depends on: 93 MB for a receiving peer, against about 60 MB. But
 equal content can share index pages, so it says little about the index's size. Only the first 2.5 GB were transferred.
+
+The second try used unrepeated data. Sparse files with a few random bytes would not do, since a chunk is about one disk
+block. So `bench/growth` preloads a library that makes up file content on reading, and checks and drops it on writing. At
+12 GB it gave 16,186 segments and 3,309,462 chunks, against 16,159 and 3,307,891 for random bytes on a real disk.
+
+| One source and one receiver, the whole transfer | 12 GB, 10,000 files | 120 GB, 100,000 files |
+|---|---|---|
+| Index; segments | 0.889 MB; 16,186 | 8.90 MB; 161,875 |
+| Publishing: CPU, peak memory | 53 s, 147 MB | 547 s, 415 MB |
+| Peak memory: source, receiver | 59 MB, 51 MB | 109 MB, 146 MB |
+| Receiving again after a kill at 10% and at 90% | by its first report, at 1.0 s | the same |
+
+Nothing grows faster than the bundle. The receiver's peak came in its first process, which fetches the index: later ones
+took 117 MB at most. Most of the publisher's memory was its memo of chunks, held twice, which stops growing at 60 GB. These runs
+(ef05dd8) say nothing about a disk's speed. The first script read peaks from `wait4`, which can report the parent's memory
+from before `exec`, so peers' peaks now come from `/proc`.
