@@ -63,6 +63,9 @@ class File {
 
   // Fills `out`, unless the file ends first. Returns the count. Holes read as zeros.
   virtual Result<std::size_t> read(std::uint64_t offset, ByteSpan out) = 0;
+  // As read, but past the system's cache, so that the medium answers for all that has been synced. The handle must be
+  // for reading, and not in use by another thread.
+  virtual Result<std::size_t> read_medium(std::uint64_t offset, ByteSpan out) { return read(offset, out); }
   // Writes all of `bytes`. Writing past the end leaves a hole, which takes no space where the file system allows.
   virtual Status write(std::uint64_t offset, ByteView bytes) = 0;
   virtual Status resize(std::uint64_t size) = 0;

@@ -19,7 +19,9 @@
 #include <climits>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
+#include <optional>
 
 #include "disk/files.hpp"
 
@@ -59,6 +61,8 @@ Status check(long result, std::string_view action, std::string_view subject) {
 
 off_t as_offset(std::uint64_t value) { return static_cast<off_t>(value); }
 
+std::uint64_t round_up(std::uint64_t value, std::uint64_t unit) { return (value + unit - 1) / unit * unit; }
+
 class PosixFile final : public disk::File {
  public:
   PosixFile(Fd fd, std::string path) : fd_(std::move(fd)), path_(std::move(path)) {}
@@ -73,6 +77,15 @@ class PosixFile final : public disk::File {
       done += static_cast<std::size_t>(count);
     }
     return done;
+  }
+
+  Result<std::size_t> read_medium(std::uint64_t offset, ByteSpan out) override {
+    if (const auto count = read_direct(offset, out)) return *count;
+    // The system caches a file in aligned runs of up to this size, and drops only whole ones.
+    constexpr std::uint64_t kRunBytes = 2 << 20;
+    const std::uint64_t start = offset / kRunBytes * kRunBytes;
+    drop_cache(start, round_up(offset + out.size(), kRunBytes) - start);
+    return read(offset, out);
   }
 
   Status write(std::uint64_t offset, ByteView bytes) override {
@@ -149,6 +162,22 @@ class PosixFile final : public disk::File {
   }
 
  private:
+  // Leaves the cache as it is, for serving. Nothing if it fails, as on a file system without direct reads.
+  std::optional<std::size_t> read_direct(std::uint64_t offset, ByteSpan out) {
+    constexpr std::size_t kBlockBytes = 4096;
+    const std::size_t lead = offset % kBlockBytes, size = round_up(lead + out.size(), kBlockBytes);
+    const std::unique_ptr<std::uint8_t, decltype(&std::free)> memory(
+        static_cast<std::uint8_t*>(std::aligned_alloc(kBlockBytes, size)), &std::free);
+    const int flags = ::fcntl(fd_.get(), F_GETFL);
+    if (!memory || ::fcntl(fd_.get(), F_SETFL, flags | O_DIRECT) < 0) return std::nullopt;
+    const ssize_t count =
+        uninterrupted([&] { return ::pread(fd_.get(), memory.get(), size, as_offset(offset - lead)); });
+    ::fcntl(fd_.get(), F_SETFL, flags);
+    if (count < 0 || static_cast<std::size_t>(count) < lead + out.size()) return std::nullopt;
+    std::ranges::copy(ByteView(memory.get(), size).subspan(lead, out.size()), out.begin());
+    return out.size();
+  }
+
   [[nodiscard]] std::uint32_t file_system_type() const {
     struct statfs found {};
     return ::fstatfs(fd_.get(), &found) == 0 ? static_cast<std::uint32_t>(found.f_type) : 0;

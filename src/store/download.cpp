@@ -91,10 +91,6 @@ void Download::doubt(std::uint32_t segment) {
 // ---- Holding and losing segments ----
 
 Status Download::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
-  // The Node has checked the blob too. Every proof starts from here, so it must not rest on that alone.
-  if (origin == nullptr && !index_.segments[segment].plain.matches(plain)) {
-    return failure(Error::Kind::damaged, "a segment changed in memory after it had passed its hash");
-  }
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
   KESTREL_TRY(files_.write(segment, plain, origin));
   held_.set(segment);
@@ -134,6 +130,9 @@ void Download::withdraw_completion() {
 Status Download::sync_data() {
   Status synced = files_.sync();
   if (!synced) lose(unsynced_, synced.error().message);
+  if (synced && files_.dates_work()) {
+    for (const std::uint32_t segment : unsynced_) doubt(segment);
+  }
   unsynced_.clear();
   unsynced_bytes_ = 0;
   return synced;
@@ -168,6 +167,7 @@ Result<Time> Download::step(Time now) {
     prepared_ = true;
     return now;
   }
+  if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
   if (!completed_ && held_.all() && files_.proof().proven().all()) {
     KESTREL_TRY(finish());
     return now;

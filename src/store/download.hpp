@@ -1,7 +1,7 @@
 // A version that this peer fetches into its own files: staged, then installed, and repaired there if need be.
 //
-// A segment is held once it has been written and read back, and counts as decoded after the next commit, which syncs
-// the data, then the ledger, and then reports.
+// A segment is held once it has been written, and counts as decoded after the next commit, which syncs
+// the data, then the ledger, and then reports. After that it is proven, by a read from the medium.
 #pragma once
 
 #include "store/account.hpp"

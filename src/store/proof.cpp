@@ -24,7 +24,9 @@ Result<bool> read_slice(disk::FileSystem& disk, const std::string& top, const bu
   if (!file) return false;
   (*file)->expose_mapped_writes(slice.file_offset, slice.size);
   proof.observe(slice.entry, KESTREL_TRY((*file)->stat()));
-  const auto read = read_patiently(**file, slice.file_offset, plain.subspan(slice.range_offset, slice.size));
+  const ByteSpan part = plain.subspan(slice.range_offset, slice.size);
+  auto read = (*file)->read_medium(slice.file_offset, part);
+  if (!read) read = read_patiently(**file, slice.file_offset, part);
   if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
   return read && *read == slice.size;
 }
