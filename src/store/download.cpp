@@ -91,6 +91,11 @@ void Download::doubt(std::uint32_t segment) {
 // ---- Holding and losing segments ----
 
 Status Download::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
+  // The Node has checked the blob too. A proof from the cache starts from here, so it must not rest on that alone.
+  if (origin == nullptr && reading_for(index_, segment) == Reading::cached &&
+      !index_.segments[segment].plain.matches(plain)) {
+    return failure(Error::Kind::damaged, "a segment changed in memory after it had passed its hash");
+  }
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
   KESTREL_TRY(files_.write(segment, plain, origin));
   held_.set(segment);
@@ -130,8 +135,9 @@ void Download::withdraw_completion() {
 Status Download::sync_data() {
   Status synced = files_.sync();
   if (!synced) lose(unsynced_, synced.error().message);
-  if (synced && files_.dates_work()) {
-    for (const std::uint32_t segment : unsynced_) doubt(segment);
+  for (const std::uint32_t segment : unsynced_) {
+    const bool waiting = !files_.proof().proven().test(segment) && reading_for(index_, segment) == Reading::from_medium;
+    if (waiting && files_.dates_work()) doubt(segment);
   }
   unsynced_.clear();
   unsynced_bytes_ = 0;
@@ -167,11 +173,11 @@ Result<Time> Download::step(Time now) {
     prepared_ = true;
     return now;
   }
-  if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
   if (!completed_ && held_.all() && files_.proof().proven().all()) {
     KESTREL_TRY(finish());
     return now;
   }
+  if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
   if (commit_at_ == kNever && (unsaved_ || files_.dirty())) commit_at_ = now + kCommitDelay;
   if (now >= commit_at_ || unsynced_bytes_ >= kUnsyncedBytesMax) {
     commit_at_ = kNever;
@@ -263,7 +269,8 @@ Result<Time> Download::check_suspect(Time now) {
   for (; next && !held_.test(*next); next = proof.next_suspect()) proof.settle(*next, false);
   if (!next && !completed_ && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
   if (!next) return kNever;
-  const auto blamed = KESTREL_TRY(check_segment(context_.disk, location_->top, index_, *next, proof));
+  const auto blamed =
+      KESTREL_TRY(check_segment(context_.disk, location_->top, index_, *next, proof, reading_for(index_, *next)));
   if (blamed.empty()) return now;
   proof.suspect(*next);  // until it is lost, in case of a failure on the way
   // The checks that place the blame are short, so it may have missed a file.

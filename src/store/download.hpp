@@ -1,7 +1,8 @@
 // A version that this peer fetches into its own files: staged, then installed, and repaired there if need be.
 //
-// A segment is held once it has been written, and counts as decoded after the next commit, which syncs
-// the data, then the ledger, and then reports. After that it is proven, by a read from the medium.
+// A segment is held once it has been written, and counts as decoded after the next commit, which syncs the data, then
+// the ledger, and then reports. It is proven by a read from the medium after that sync or, if it holds many small
+// files or is copied from local ones, by a read from the cache as it is written.
 #pragma once
 
 #include "store/account.hpp"

@@ -11,6 +11,7 @@
 #include "base/time.hpp"
 #include "bundle/index.hpp"
 #include "disk/file_system.hpp"
+#include "store/records.hpp"
 
 namespace kestrel::store {
 
@@ -61,10 +62,14 @@ class Proof {
   Time steady_at_ = kLongAgo;
 };
 
+// How a download proves a segment. The medium costs a seek for each file, so it is spared runs of small files.
+Reading reading_for(const bundle::Index& index, std::uint32_t segment);
+
 // Reads a segment of the copy at `top`, and tells `proof`. Returns the entries whose bytes are wrong, missing or
 // unreadable, so none if it passes.
 Result<std::vector<std::uint32_t>> check_segment(disk::FileSystem& disk, const std::string& top,
-                                                 const bundle::Index& index, std::uint32_t segment, Proof& proof);
+                                                 const bundle::Index& index, std::uint32_t segment, Proof& proof,
+                                                 Reading reading = Reading::cached);
 
 // Names the entries that made a segment fail its check.
 std::string describe_damage(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,

@@ -67,9 +67,9 @@ class Window {
 
 }  // namespace
 
-Result<std::size_t> read_patiently(disk::File& file, std::uint64_t offset, ByteSpan out) {
+Result<std::size_t> read_patiently(disk::File& file, std::uint64_t offset, ByteSpan out, Reading reading) {
   for (int attempt = 1;; ++attempt) {
-    auto read = file.read(offset, out);
+    auto read = reading == Reading::cached ? file.read(offset, out) : file.read_medium(offset, out);
     if (read) return read;
     KESTREL_TRY(file.stat());
     if (attempt == kReadAttempts) return failure(Error::Kind::damaged, "{}", read.error().message);

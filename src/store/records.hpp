@@ -12,8 +12,12 @@ namespace kestrel::store {
 // One of this many copies of a record outlives damage in any eight places.
 constexpr std::size_t kSturdyCopies = 9;
 
-// Reads like File::read, but tries a few times. Fails with `damaged` if the file answers and these bytes do not.
-Result<std::size_t> read_patiently(disk::File& file, std::uint64_t offset, ByteSpan out);
+enum class Reading : std::uint8_t { cached, from_medium };
+
+// Reads like File::read or read_medium, but tries a few times. Fails with `damaged` if the file answers and these bytes
+// do not.
+Result<std::size_t> read_patiently(disk::File& file, std::uint64_t offset, ByteSpan out,
+                                   Reading reading = Reading::cached);
 
 // What to do about bytes that the disk cannot read. The fault may pass, so a file whose loss would be felt should fail
 // with `io` for a while before it settles for the rest.

@@ -35,6 +35,20 @@ TEST_F(Posix, HolesReadAsZerosAndAReadStopsAtTheEnd) {
   EXPECT_EQ(read, (Bytes{0, 0, 'x', 'y', 1, 1}));
 }
 
+TEST_F(Posix, AReadOfTheMediumGivesWhatAnyReadWould) {
+  Bytes content(20'001);
+  for (std::size_t i = 0; i < content.size(); ++i) content[i] = static_cast<std::uint8_t>(i % 251);
+  ASSERT_TRUE(disk::replace_file(disk, path("a"), content));
+  const auto file = disk.open(path("a"), Access::read).value();
+  for (const std::uint64_t offset : {0, 1, 4095, 4096, 20'000, 20'001, 30'000}) {
+    for (const std::size_t size : {1, 4096, 4097, 20'001}) {
+      Bytes found(size), wanted(size);
+      EXPECT_EQ(file->read_medium(offset, found).value(), file->read(offset, wanted).value());
+      EXPECT_EQ(found, wanted);
+    }
+  }
+}
+
 TEST_F(Posix, ErrorsHaveTheirKindsAndNameThePath) {
   put("file", "x");
   ASSERT_EQ(::mkfifo(path("pipe").c_str(), 0600), 0);

@@ -69,6 +69,26 @@ TEST(Damage, FlipsInEveryFileAreRepairedKeepingWhatIsSound) {
   }
 }
 
+TEST(Damage, AByteThatGoesWrongBetweenItsWriteAndItsSyncIsFoundBeforeCompleted) {
+  const Release& release = file_v1();
+  for (const bundle::Segment& segment : release.index.segments) {
+    SCOPED_TRACE(segment.offset);
+    Peer peer;
+    bool flipped = false;
+    peer.between_steps = [&] {
+      const auto staged = peer.disk.outside().stat(staged_top(peer));
+      if (flipped || !staged || staged->size < segment.end()) return;
+      peer.disk.flip(staged_top(peer), segment.offset);
+      flipped = true;
+    };
+    peer.offer(release);
+    must(peer.start());
+    EXPECT_TRUE(peer.complete(release));
+    EXPECT_EQ(peer.lost, 1);
+    EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release.listing);
+  }
+}
+
 void edit_between_any_two_steps(Duration clock_tick, bool forge_time) {
   for (const Release* release : {&file_v1(), &folder_v1()}) {
     for (int step = 0, edits = 1; step < 30 || edits > 0; ++step) {

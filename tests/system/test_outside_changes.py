@@ -105,6 +105,22 @@ def test_wrong_bytes_on_the_medium_are_found_though_the_cache_has_the_right_ones
     assert "differs" in peer.verify(code=1).stdout
 
 
+def test_complete_rests_on_the_medium_and_not_on_the_cache(volume, fleet, tmp_path):
+    folder, image = volume
+    path = write_random(tmp_path / "maps", 5_000_000)
+    source, peer = fleet.source(path), fleet.machine()
+    peer.out = folder / "out"
+    peer.start(peers=[source]).wait_for("complete")
+    peer.stop()
+    assert (peer.out / "maps").read_bytes() == path.read_bytes()  # so the cache has the right bytes
+    with image.open("r+b") as file, mmap.mmap(file.fileno(), 0) as medium:
+        medium[medium.find(path.read_bytes()[3_000_000:3_000_016])] ^= 1
+    peer.start(peers=[source]).wait_for("complete")
+    kinds = [event["event"] for event in peer.events()]
+    assert "discarded" in kinds[: kinds.index("complete")]
+    peer.verify()
+
+
 def verified(machine):
     """What the running peer says of itself, to the fleet's view too."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
