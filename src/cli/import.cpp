@@ -30,6 +30,10 @@ class Import final : public Command {
     Screen screen(json_);
     request_.fresh_identity = host::random_secret();
     request_.progress = screen.progress_bar("Installing");
+    request_.discarded = [&](const bundle::Head& head, std::uint64_t bytes, const std::string& reason) {
+      screen.result(version_event("discarded", head, {{"bytes", bytes}, {"reason", reason}}), "");
+      screen.warn(fmt::format("{}: discarded {}: {}", version_text(head), size_text(bytes), reason));
+    };
     const auto imported = release::import_bundles(disk, request_);
     if (!imported && imported.error().kind == Error::Kind::damaged) {
       screen.warn(imported.error().message);

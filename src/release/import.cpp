@@ -86,13 +86,15 @@ class Importer {
         request_(request),
         parcel_(parcel),
         contents_(std::move(contents)),
+        inbox_(request),
         puts_(contents_.segments.size()) {}
 
   Result<Carried> run() {
     const store::Config config{.state = request_.state,
                                .out = request_.out,
                                .publisher = request_.publisher,
-                               .fresh_identity = request_.fresh_identity};
+                               .fresh_identity = request_.fresh_identity,
+                               .only_name = parcel_.head->name};
     auto opened = store::Store::open(disk_, config, inbox_);
     if (!opened && opened.error().kind == Error::Kind::busy) {
       return failure(Error::Kind::busy, "a peer is running on {}: stop it, import, and start it again",
@@ -108,8 +110,18 @@ class Importer {
 
  private:
   struct Inbox : store::Outputs {
-    void notify(store::Notice notice) override { notices.push_back(std::move(notice)); }
+    explicit Inbox(const ImportRequest& import) : request(import) {}
+    // A loss is passed on at once, since the store saves the lower totals as soon as this returns.
+    void notify(store::Notice notice) override {
+      if (const auto* opened = std::get_if<store::Opened>(&notice)) heads.emplace(opened->head.id(), opened->head);
+      if (const auto* loss = std::get_if<store::Discarded>(&notice); loss != nullptr && request.discarded) {
+        request.discarded(*heads.at(loss->version), loss->bytes, loss->reason);
+      }
+      notices.push_back(std::move(notice));
+    }
     void wake(store::Lane /*lane*/) override { woken = true; }
+    const ImportRequest& request;
+    std::map<bundle::VersionId, bundle::SignedHead> heads;
     std::deque<store::Notice> notices;
     bool woken = false;
   };

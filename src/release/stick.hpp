@@ -2,6 +2,8 @@
 // and installs it. See docs/formats/export.md.
 #pragma once
 
+#include <functional>
+
 #include "bundle/head.hpp"
 #include "bundle/work.hpp"
 #include "disk/file_system.hpp"
@@ -24,6 +26,8 @@ struct ImportRequest {
   crypto::PublicKey publisher{};
   crypto::Secret fresh_identity{};  // random bytes, as for store::Config
   bundle::OnProgress progress;      // starts again for each bundle
+  // Told before the saved progress of a version falls, even if the import then fails.
+  std::function<void(const bundle::Head& head, std::uint64_t bytes, const std::string& reason)> discarded;
 };
 
 struct Carried {

@@ -117,7 +117,8 @@ class Store::Parts {
       auto ledger = read_ledger(context_.disk, config_.state, folder.name, unreadable);
       if (ledger) {
         known_.insert(folder.name);
-        if (ledger->publisher == config_.publisher) add(std::move(*ledger));
+        const bool wanted = config_.only_name.empty() || ledger->head->name == config_.only_name;
+        if (wanted && ledger->publisher == config_.publisher) add(std::move(*ledger));
       } else if (ledger.error().kind == Error::Kind::io && unreadable == Unreadable::fail) {
         all = false;
       } else if (ledger.error().kind != Error::Kind::not_found) {  // which may be a publication that is under way

@@ -36,6 +36,7 @@ struct Config {
   std::vector<std::string> seed_from;  // files or folders that may hold a bundle, or parts of one. Never modified
   crypto::Secret fresh_identity{};     // random bytes, which become the identity if the state folder has none
   Duration publish_poll = 50ms;        // between looks for a version published here. Longer before the first
+  std::string only_name;               // if set, the records and files of all other bundles are left alone
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import KESTREL, kestrel, snapshot, wait_until, write_random, write_tree
+from harness import KESTREL, events_in, kestrel, snapshot, wait_until, write_random, write_tree
 
 SLOW = ("--link-rate", "8mbit")
 
@@ -183,3 +183,20 @@ def test_a_bundle_comes_off_a_fat32_stick_as_it_went_on(fleet, tmp_path, fat32):
     kestrel("export", fat32, "--fleet", fleet.file, "--state", publisher.state)
     kestrel("import", fat32, *carrier.places)
     assert snapshot(carrier.out / "maps") == snapshot(tree)
+
+
+def test_an_import_leaves_other_bundles_alone_and_announces_its_own_losses(fleet, tmp_path):
+    maps, meds = write_random(tmp_path / "maps", 300_000), write_random(tmp_path / "meds", 200_000)
+    carrier, publisher = fleet.machine(), fleet.machine()
+    carrier.start("--seed-from", maps, peers=[fleet.source(maps)]).wait_for("complete")
+    carrier.stop()
+    before = carrier.status()
+    publisher.publish(meds, "meds")
+    kestrel("export", tmp_path / "stick", "--fleet", fleet.file, "--state", publisher.state)
+    kestrel("import", tmp_path / "stick", *carrier.places)
+    assert carrier.status()[:1] == before
+
+    (carrier.out / "meds").write_bytes(b"")
+    events = events_in(kestrel("import", tmp_path / "stick", *carrier.places, "--json").stdout)
+    assert [event["event"] for event in events][-1] == "complete"
+    assert sum(event["bytes"] for event in events if event["event"] == "discarded") == 200_000
