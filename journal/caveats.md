@@ -25,6 +25,8 @@ Each has a test through the real binary that failed before the change, except wh
 | "What a user adds moves to `_aside`" | Nothing stopped a bundle named `state`, with `--out .`, from taking the state folder's place | Refused |
 | `--on-complete` "once for each version" | A command that waited its turn got version 2's number and version 3's files | Skipped |
 | "A stopping peer waits for it" | By its default, systemd signals every process of a service, so a stop would end the command and record it as done (from the unit; not tested) | `KillMode=mixed` |
+| Promise 2 excused "a bundle of many files on a FUSE file system", and Linux before 5.8 | It rested on `syncfs` (tested on the simulated disk) | [Each file is synced there](commits.md#where-the-whole-sync-cannot-be-trusted) |
+| `import` on a machine with other bundles | It opened them all, without their seeds, and printed no `discarded`, so their progress could fall unannounced. The audit found it | It opens only its own, and announces losses |
 
 Three slips cost no data. `verify --state S` looked in the default output folder. A read-only copy logged the same line
 at every retry. And a loss whose repair failed was announced twice.
@@ -35,11 +37,11 @@ at every retry. And a loss whose repair failed was announced twice.
 |---|---|---|
 | Leave it to the next read | None | No bound on how long |
 | Hash everything again before `complete` | [Six minutes for 12 GB](final-check.md) on a slow disk | Whatever changes behind that pass, for good |
-| Read each commit back from the medium before `complete` (not built) | A second read and hash of every byte during the download, and one more wait at its end | Later decay, and the forged dates, for good. It would catch a disk that stores wrong bytes before the report |
+| Read each commit back from the medium before `complete` (chosen too, [except for small files and local copies](final-check.md#reading-back-from-the-medium)) | A read of those bytes during the download, and one more wait at its end | Later decay, and the forged dates, for good |
 | A slow patrol after `complete`, then daily (chosen) | 4 MB/s, from 10 s after the report | A wrong `complete` can stand for one round: 50 minutes for 12 GB |
 
 No check before the report can rule out a change after the check, so only the patrol bounds all three cases. The third
-option would add to it, and is the next thing to build if disks that store wrong bytes are met.
+option adds to it, by catching a disk that stores wrong bytes before the report.
 
 ## Caveats that stand
 

@@ -24,6 +24,29 @@ On an ext4 image of its own, at 100 Mbit/s, the device saw 77 writes and flushes
 files, and 1.03 and 1.06 times the bundle in bytes. 100,000 files of 1,280 bytes took 4 times their size, since each fills
 a block, in 600 operations a second.
 
+## Where the whole sync cannot be trusted
+
+FUSE does not pass `syncfs` to its driver, and Linux before 5.8 reports no errors from it. So it is used only on a list of
+file systems, and from that kernel on. Elsewhere each 32 files are synced before they are closed, and every changed folder
+at the commit. A file that is made before its first write is not synced while still empty.
+
+`bench-store` with 128 MB at 100 Mbit/s, which takes 10.24 s, on loop devices at a load of about 40. Two runs each.
+
+| Whole time | ntfs-3g, 2,000 files | ntfs-3g, 10,000 | exfat-fuse, 2,000 | exfat-fuse, 10,000 |
+|---|---|---|---|---|
+| `syncfs` and one folder's `fsync` | 10.3, 10.3 s | 10.6, 10.8 s | 12.7, 13.7 s | 14.0, 15.3 s |
+| Each file (chosen) | 10.3, 10.6 s | 10.8, 11.1 s | 12.8, 13.0 s | 18.7, 25.3 s |
+
+A real disk's flushes cost more than a loop device's, and no kernel before 5.8 was at hand.
+
+On both drivers, a peer and its driver were killed four times during a download of 2,000 files, and the image was copied
+without what the loop device had cached. Nothing was discarded, before the change or after it. Probably both drivers
+flush their whole device for the one folder's `fsync`, which FUSE does not promise. On a simulated disk whose whole
+sync keeps nothing, the old rule fails all four sweeps of `power_cut_test.cpp`, and the new one none.
+
+The trial found another fault: both show every file as executable, so `kestrel verify` failed a sound copy. It now
+accepts the bit where the peer's own lock file has it too.
+
 ## The last commit
 
 An ordinary commit syncs the data and then the ledger, and an install adds a sync of the output folder. The ledger holds

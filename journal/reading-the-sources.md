@@ -91,8 +91,8 @@ OpenSSL refuses points of small order, which section 12.1 allows but discourages
 - Keys are not wiped from freed memory, and a virtual machine that is resumed twice repeats the nonces of its open connections.
 - No test drives a connection to its limit of 2^28 datagrams.
 - On tmpfs, a mapped write to a source's file after its last pass is not seen. Nothing in the file's times shows it.
-- syncfs reports no errors before Linux 5.8, and `fuse_sync_fs` does nothing unless the connection enables it. Both are in
-  [the guarantees](../docs/guarantees.md).
+- syncfs reports no errors before Linux 5.8, and `fuse_sync_fs` does nothing unless the connection enables it. So
+  [each file is synced there](commits.md#where-the-whole-sync-cannot-be-trusted).
 - A differing `--seed-from` is read whole at each start until the bundle is complete. It costs time only, and avoiding it
   needs a stored index of the seed.
 - `--exit-when-complete` exits with 0 and a warning if no peer answers. Its copy is verified, but may not be the newest.
