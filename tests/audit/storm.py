@@ -261,6 +261,8 @@ class Storm:
             )
 
         def settled() -> bool:
+            for machine in self._fleet.machines:
+                self._start(machine)  # as its service would. The checker judges why it had exited
             self._fleet.wait(0.5)
             return all(map(agree, self._versions))
 

@@ -120,6 +120,7 @@ def metered(count, **caps):
 
 OFFICE = record("start", "office")
 LISTENING = record("listening")
+NO_ROOM = [damage(how="fill", place="disk"), record("log", text="No space left on device"), record("exit", code=2)]
 HOOKED = record("start", arguments=["--on-complete"])
 BILL = record("bill", None, site="camp", loss=0)
 RESTART = [record("signal", signal="SIGKILL"), record("exit", code=-9), record("start")]
@@ -183,6 +184,8 @@ CASES = [
     ),
     ("peers_keep_running", RESTART, [record("exit", code=-9)]),
     ("peers_keep_running", RESTART, [record("signal", signal="SIGTERM"), record("exit", code=-11)]),
+    ("peers_keep_running", NO_ROOM, [LISTENING, *NO_ROOM]),
+    ("peers_keep_running", NO_ROOM, NO_ROOM[1:]),
     ("loss_costs_little", race(14.9), race(15.1)),
     ("sources_are_untouched", [source(ONE, True), source(TWO, True)], [source(ONE, True), source(TWO, False)]),
     (
