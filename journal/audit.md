@@ -85,17 +85,20 @@ Sieges ran with `--seconds 40`.
 |---|---|---|
 | A false go. A machine that had lost its state folder had two verified rows, and stood in for one that was still receiving | Roll calls 5101 to 5103 | be1f3b8 |
 | A peer that could hear but not be heard waited 100 s for an index, and logged nothing | Stalls 5101 and 5103 | a72c684 |
-| `import` found damage in saved data and never said so, so progress fell unannounced | Sieges 5231 on ext4, 5434 and 5447 on XFS | Open |
-| `import` of one bundle made `status` show another, held by `--seed-from`, as mostly missing | Sieges 5408, 5410 and 5416 on ext4, 5315, 5323 and 5428 on XFS | Open |
-| A peer with no state folder yet exits with 2 on a full disk, and does not wait | Sieges 5422 on ext4, 5207 on XFS | Open |
-| An honest peer was named as a culprit 1.4 s after a user had replaced its file | Siege 5311 on ext4 | Open |
+| `import` found damage in saved data and never said so, so progress fell unannounced | Sieges 5231 on ext4, 5434 and 5447 on XFS | d80a5af |
+| `import` of one bundle made `status` show another, held by `--seed-from`, as mostly missing | Sieges 5408, 5410 and 5416 on ext4, 5315, 5323 and 5428 on XFS | d80a5af |
+| A peer with no state folder yet exits with 2 on a full disk, and does not wait | Sieges 5422 on ext4, 5207 on XFS | Documented; the service retries. The check now excuses just this exit, and the peer must still finish |
+| An honest peer was named as a culprit 1.4 s after a user had replaced its file | Siege 5311 on ext4 | cca18f3 |
 
 No wrong byte was ever called complete. Promise 5 gave 1.45 and 1.46 in races, and 1.45 and 1.39 by satellite.
+In 13 meters, the busiest 10 s used 1.05 times a cap, and 1.07 to 1.10 copies entered the site. A seed does not repeat a
+run exactly, so passing the seeds above again shows less than that the 36 new sieges after the fixes had none of these.
 
-The recorder was wrong twice, in new checks. It took a peer that could still hear, and had turned to the next version,
+The recorder was wrong three times, in new checks. It took a peer that could still hear, and had turned to the next version,
 for one that had not stalled: the check now looks at the version that it was fetching. And while busy with another
 machine it read a command's last line only after the kill that followed, and so took the command for cut short: it now
-reads everything before it signals.
+reads everything before it signals. And in two sieges its snapshot of a copy took 0.8 s, so that the command seemed to
+come before `complete`: that is now timed by the peer's own clock.
 
 ## Two tests of the codec
 

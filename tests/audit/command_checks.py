@@ -114,12 +114,20 @@ def _interrupted(history: History, record: Record, until: float) -> bool:
     )
 
 
+def _printed_by(history: History, claim: Record) -> float:
+    """By the peer's own clock, set by its most promptly recorded event. A claim's `at` includes its snapshot."""
+    began = history.before(claim, "start")[-1]["at"]
+    events = [r for r in history.before(claim, "listening", "progress", "complete") if r["at"] >= began]
+    return float(min(event["at"] - event["uptime_s"] for event in events) + claim["uptime_s"])
+
+
 def hooks_follow_completions(history: History) -> Findings:
     """A command runs for each completed version and no other, unless a crash and a later version came between."""
     ends = _hooks(history, "ends")
     for hook in _hooks(history, "begins"):
         history.tally["hooks"] += 1
-        claims = history.before({**hook, "at": hook["at"] + PRINT_LAG_S}, "complete")
+        claims = [c for c in history.of("complete") if _same(c, hook, "machine", "name")]
+        claims = [claim for claim in claims if _printed_by(history, claim) <= hook["at"] + PRINT_LAG_S]
         announced = any(_same(claim, hook, "name", "version", "content_hash", "path") for claim in claims)
         if not announced and not _interrupted(history, hook, hook["at"] + PRINT_LAG_S):
             yield hook, f"ran the command for {hook['name']} {hook['version']} at {hook['path']}, which is not complete"
