@@ -90,9 +90,9 @@ Sieges ran with `--seconds 40`.
 | A peer with no state folder yet exits with 2 on a full disk, and does not wait | Sieges 5422 on ext4, 5207 on XFS | Documented; the service retries. The check now excuses just this exit, and the peer must still finish |
 | An honest peer was named as a culprit 1.4 s after a user had replaced its file | Siege 5311 on ext4 | cca18f3 |
 
-No wrong byte was ever called complete. Promise 5 gave 1.45 and 1.46 in races, and 1.45 and 1.39 by satellite.
+No wrong byte was ever called complete. Promise 5 gave 1.41 to 1.46 in three races, and 1.38 to 1.45 in three by satellite.
 In 13 meters, the busiest 10 s used 1.05 times a cap, and 1.07 to 1.10 copies entered the site. A seed does not repeat a
-run exactly, so passing the seeds above again shows less than that the 36 new sieges after the fixes had none of these.
+run exactly, so passing the seeds above again shows less than that the 56 new sieges after the fixes had none of these.
 
 The recorder was wrong three times, in new checks. It took a peer that could still hear, and had turned to the next version,
 for one that had not stalled: the check now looks at the version that it was fetching. And while busy with another
