@@ -37,7 +37,7 @@ The read-back above came from the cache, so a disk that stores wrong bytes got a
 the store's one hash from before the write to after the commit, and gives it a direct read (`O_DIRECT`), which leaves the
 cache for serving. It was built for every segment (bb6add4), and then narrowed (3b3dda4).
 
-All on ext4, at a load of 20 to 50. The ranges are of all runs. The slow disk is a loop device, capped by the kernel's
+All on ext4, at a load of 20 to 50 unless stated. The ranges are of all runs. The slow disk is a loop device, capped by the kernel's
 throttle. That caps reads and writes separately and misses background writeback, so the halved caps stand for a disk that
 shares 35 MB/s and 400 operations a second between the two.
 
@@ -47,7 +47,8 @@ shares 35 MB/s and 400 operations a second between the two.
 | One pair on loopback, 1 GB, 4 or 5 runs: time | 3.5 to 8.1 s | 4.1 to 7.7 s | 4.6 to 8.0 s |
 | The receiver's CPU for each MB | 4.6 to 5.8 ms | 4.7 to 5.6 ms | 5.0 to 5.5 ms |
 | Read from the disk while fetching, and while serving it on | 0, 0 | 1,033 MB, 0 | 1,033 MB, 0 |
-| The pair with 100,000 files of 1,280 bytes | 7.5 to 12.8 s | 19.1 to 26.6 s | 7.6 s |
+| The pair with 100,000 files of 1,280 bytes, in turn, at loads of up to 116 | 7.5 to 12.8 s | 19.1 to 26.6 s | 7.6 to 31.8 s |
+| The same side by side, each on a fresh file system, 3 runs | 10.9 to 11.3 s | | 10.8 to 11.7 s |
 | Slow disk, 128 MB at 100 Mbit/s (10.24 s), 3 runs: one file | 10.25 to 10.26 s | 10.27 to 10.38 s | 10.26 to 10.37 s |
 | One file, halved caps | | 10.5 to 10.7 s | 10.5 to 10.7 s |
 | 640 files | 10.27 to 10.29 s | | 10.4 to 10.5 s (10.5 to 10.7 s halved) |
