@@ -72,6 +72,58 @@ alone was worse with a thin source (1.28 against 1.21). The cost is more drops i
 1 Mbit/s, and 5.7 against 3.4% on uneven seed 206. Declaring overflow at 1.5 deviations took those back, but gave
 stragglers again (1.19, and 1.33 with 10 ms queues).
 
+## A share beside TCP
+
+Steering by delay yields to bulk TCP. With no floor, beside one Reno flow in `neighbour.toml` (20 MB, 100 and 1,000 ms
+queues), the bundle took 16 to 25 times the bound or did not finish. A floor of a quarter of the known capacity did nothing
+until the guards stood back near it, and then left three faults. It ignored trains that came after the budget had met a
+queue. It gave way during TCP's slow start and never came back. And the guards, which stood back only while the queue grew
+slowly, cut the flows to nothing during that slow start. Reporting the queue less its excused part, and regrowing the floor
+slowly, each changed little alone.
+
+"Share" is the bundle's part of the link over a whole transfer of 40 MB, in 72 runs: TCP 15 s before, with or 5 s after the
+peers, both queues, one or three sources, six seeds. "Crowd" is the median queueing delay in ms with no TCP, when 3, 8 and 30
+unlabelled peers fetch over that link (30 ms from it, with 0.5 Mbit/s uplinks; four seeds).
+
+| Floor | Share: least, median | Runs under 24% | Least for TCP | Crowd |
+|---|---|---|---|---|
+| As it was | 1%, 21% | 47 | 49% | 21, 33, 104 |
+| A. 36% of any train; halves when the queue rises fast, and every 20 rounds as a test; regrows while the queue stands | 2%, 30% | 21 | 49% | |
+| A at 40%, with repeated trains | 20%, 33% | 1 | 18% | 74, 102, 164 |
+| B. Starts at 25%; gives way on a shortfall; rises in steps, less readily after each failure | 9%, 32% | 10 | 56% | 22, 53, 118 |
+| B, rising only while it is in force | 1%, 31% | 13 | 57% | 22, 30, 92 |
+| B, rising only on a queue over 50 ms | 8%, 32% | 7 | 56% | 22, 30, 94 |
+| That, rising sooner, and taking delay for the path's only after the last rise | 26%, 33% | 0 | 58% | 33, 33, 92 |
+| That, with guards that stand back only while the queue grows slowly | 18%, 32% | 12 | 51% | 24, 27, 108 |
+| That test of growth only on lossy links, or under a fifth of the floor (kept) | 23%, 33% | 1 | 51% | 21, 30, 102 |
+
+Six other seeds gave the kept design 21%, 34% and 55% for TCP. A and the variants of B were not committed. Beside real
+Cubic and Reno (`bench/tcp-share`, either first, both queues) a peer kept 5.4 to 7.7 Mbit/s of 20, and TCP 11.4 to 13.9.
+
+- **No rule for the floor helps if the link's rate is unknown.** A's worst runs had no usable train, or had trains from
+  several senders that interleaved and read a half or a third of the link. Hence the repeats, at the cost of a new part.
+- **A later train must be timed by what arrives.** Counting its gaps, as an opening train does, read 50 Mbit/s on a link of
+  20 when the queue overflowed. That is A's 18% for TCP.
+- **The queue's slope is a poor sign of overload.** A threshold that lets TCP make room for us also lets a crowd overload
+  the link by a third. The shortfall sees 15%.
+- **A longer path looks like TCP.** When the camp's delay went from 20 to 80 ms, the old floor held four runs of six at a
+  quarter of the link for good (3.5 times the bound), and A all six at 2.5. Accepting any flat delay cured that, but hid TCP's
+  queue from a sender whose floor was still low: that is B's 8 and 9%. Accepting it only when the last rise has not moved it
+  gives 1.13 to 1.15.
+- **Wrong guess:** that the guards' test of slow growth could go. `starved.toml` was no slower without it, but the test of
+  starved peers dropped 13,475 datagrams at their sockets. A host short of CPU reads a train all at once and times it at
+  1 Gbit/s on a link of 20 Mbit/s. Its budget then never binds, so the floor is never put to the test, and only the guards
+  hold the queue. Trains that quick now count only at the start, and the test of growth stays for flows far below the floor.
+  On a clean link such peers still overflow their sockets: up to 14,000 datagrams in seven runs of eight, against up to
+  17,000 in five before.
+- **The cost** is in crowds. Five peers see a median of 55 ms, not 27, and eight at a 600 ms round trip 98, not 52. The 95th
+  percentiles are 209 against 172, and 721 against 786.
+- **Still short of a quarter:** 20 MB from one source through a queue of a second, with TCP starting at the same moment,
+  takes 4.1 to 8.5 times the bound. With three sources or a 100 ms queue it takes 3.0 to 3.9.
+
+Not built: a mode that competes by loss, as TCP does. Reno's windows even out by a packet each round trip, which is
+many minutes on a queue of a second.
+
 ## What did not help
 
 Each was tried on `field.toml` at 32 MB with two seeds, against 1.243: a 25 ms target (1.25, with 45 ms of delay), a
@@ -91,9 +143,3 @@ eager endgame (1.245), and more parents for each late segment (1.24 and 1.27). D
 - With one thin source, the last peer takes 1.19 to 1.33 of the bound, partly because stalled followers go back to the
   source for a segment that it is already sending. Keeping them away from a busy sole holder gave 1.17 to 1.25 there,
   and was no better or worse on three uneven seeds (1.42 to 1.54 became 1.45 to 1.55 on one), so it was not kept.
-- Steering by delay yields to bulk TCP: beside one Reno flow in `neighbour.toml` (20 MB, 100 and 1,000 ms queues, two
-  seeds each) the bundle took 16 to 25 times the bound or did not finish. A floor of a quarter of the known capacity
-  brought two of the four runs to 4.5 and 5.7. In the other two the TCP flow was there first, the link's capacity was
-  never seen, and nothing changed. The floor alone did nothing until the flows' guards also stood back near it.
-  That in turn let a peer short of CPU overflow its socket, so they now stand back only while the queue grows slowly.
-  With that, six of eight runs take 3.8 to 7.6 times the bound, and two do not finish in 25.

@@ -1,5 +1,8 @@
 #include "rate/budget.hpp"
 
+#include "rate/loss.hpp"
+#include "rate/train.hpp"
+
 namespace kestrel::rate {
 namespace {
 
@@ -7,14 +10,13 @@ constexpr double kRateMin = 8 * kPacketBytes;
 constexpr double kCalmShare = 0.4, kEmptyShare = 0.35;  // of the target
 constexpr double kProbeGain = 0.02;                     // times the square of the calm rounds
 constexpr double kCutPerFullRound = 0.1, kCutWhenSpilling = 0.02, kCutMax = 0.5;
-constexpr double kSuspectLoss = 0.42;
 
 }  // namespace
 
 void Budget::suggest(double rate) {
+  if (starting_ || rate < kTrainPackets * kPacketBytes / kTrainSecondsSure) floor_.note_train(rate);
   if (!starting_ || rate <= capacity_) return;
   rate_ = capacity_ = rate;
-  floor_.note_capacity(rate);
   calm_rounds_ = 1;
 }
 
@@ -41,11 +43,18 @@ void Budget::update(double elapsed, Reading reading) {
   calm_ = !spilling && queue_mean_ < reading.noise + kCalmShare * target_.above_noise();
 
   track_capacity(elapsed, reading, spilling);
-  if (reading.queue < 2 * target()) floor_.note_capacity(capacity_);
   const double wanted = std::max(kRateMin, capacity_ * gain(rounds, reading, spilling));
-  // The lag of a reading includes the queue that it sat in.
-  rate_ = floor_.apply(reading.binding ? elapsed / (reading.lag + reading.queue) : 0, wanted, reading.through,
-                       spilling && reading.loss > kSuspectLoss);
+  floor_.update({.elapsed = elapsed,
+                 .lag = reading.lag,
+                 .queue = reading.queue,
+                 .target = target(),
+                 .wanted = wanted,
+                 .through = reading.through,
+                 .capacity = capacity_,
+                 .loss = reading.loss,
+                 .binding = reading.binding,
+                 .overflowing = reading.overflowing});
+  rate_ = std::max(wanted, floor_.value());
   drain_if_suspect(rounds, reading.loss);
 }
 

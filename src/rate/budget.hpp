@@ -23,7 +23,7 @@ class Budget {
   };
 
   void update(double elapsed, Reading reading);
-  // A train of packets crossed at this rate. It counts until the budget has met a queue.
+  // A train of packets crossed at this rate. Once the budget has met a queue, it counts only for the floor.
   void suggest(double rate);
 
   [[nodiscard]] double rate() const { return rate_; }
@@ -33,7 +33,8 @@ class Budget {
   [[nodiscard]] double empty_below() const;
   [[nodiscard]] bool calm() const { return calm_; }
   // What it keeps against a queue that is not its own.
-  [[nodiscard]] double floor() const { return floor_.value(); }
+  [[nodiscard]] const FairFloor& floor() const { return floor_; }
+  std::optional<double> take_lasting_delay() { return floor_.take_lasting_delay(); }
   [[nodiscard]] bool starting() const { return starting_; }
 
  private:

@@ -1,9 +1,13 @@
 // The share that a budget keeps when someone else holds the queue full.
 //
-// Steering by delay alone would yield the whole link to one bulk TCP flow. If all that is sent at a quarter of the
-// link's known capacity arrives, and the queue stays, then the queue is not ours. If less arrives, the link itself has
-// slowed or is shared with other peers, and the floor gives way.
+// Steering by delay alone would yield the whole link to one bulk TCP flow, so the rate stays above a floor, which
+// starts at a quarter of the link. What happens at the floor shows whose the queue is:
+// - If less arrives than is sent, the link has slowed or is shared with other peers, and the floor gives way.
+// - If a long queue stands still, it is not ours, since peers that steer by delay would drain it. The floor rises.
+// - If the queue takes no notice of that either, it is no queue: the path has become longer.
 #pragma once
+
+#include <optional>
 
 #include "rate/filters.hpp"
 
@@ -11,23 +15,36 @@ namespace kestrel::rate {
 
 class FairFloor {
  public:
-  // The link has carried this much with no long queue.
-  void note_capacity(double rate) { floor_ = std::max(floor_, kShare * rate); }
-  // Returns the rate to use in place of `wanted`.
-  double apply(double rounds, double wanted, double through, bool spilling) {
-    const bool holding = wanted < floor_;
-    held_rounds_ = holding ? held_rounds_ + rounds : 0;
-    // Until the floor has been in force for a while, throughput says nothing about it.
-    arriving_ = held_rounds_ < 1 ? floor_ : arriving_ + (through - arriving_) * std::min(1.0, rounds / 2);
-    if (holding && (spilling || arriving_ < kShortfall * floor_))
-      floor_ = std::min(floor_, through) / 2, held_rounds_ = 0;
-    return std::max(wanted, floor_);
-  }
-  [[nodiscard]] double value() const { return floor_; }
+  struct Reading {
+    double elapsed, lag;
+    double queue, target;
+    double wanted;  // the rate by delay alone
+    double through, capacity, loss;
+    bool binding, overflowing;
+  };
+
+  // A train of packets crossed at this rate, which is the link's even if others fill it.
+  void note_train(double rate);
+  void update(const Reading& reading);
+
+  [[nodiscard]] double value() const;
+  // Whether the queue may be TCP's.
+  [[nodiscard]] bool contested() const { return contested_; }
+  // Delay that has turned out to belong to the path. Each is returned once.
+  std::optional<double> take_lasting_delay() { return std::exchange(lasting_delay_, std::nullopt); }
 
  private:
-  static constexpr double kShare = 0.25, kShortfall = 0.85;
-  double floor_ = 0, held_rounds_ = 0, arriving_ = 0;
+  void follow_link(const Reading& reading);
+  void give_way_if_overloaded(double rounds, const Reading& reading);
+  void rise_if_queue_stands(double rounds, const Reading& reading);
+
+  double link_ = 0, claim_ = 0;
+  double arriving_ = 1;  // as a share of the floor
+  double queue_trend_ = 0;
+  double held_rounds_ = 0, spilling_rounds_ = 0, standing_rounds_ = 0;
+  double patience_ = 1;  // grows each time that a rise has to be taken back
+  std::optional<double> queue_at_rise_, lasting_delay_;
+  bool timed_ = false, gave_way_ = false, contested_ = false;
 };
 
 }  // namespace kestrel::rate

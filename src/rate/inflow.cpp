@@ -11,7 +11,7 @@ constexpr double kGuardAtTargets = 2.5;  // both ends' standing queues, and some
 
 double Inflow::on_data(Time now, const Arrival& arrival, double empty_below, LossMeter& shared_loss) {
   const int step = gaps_.add(arrival.sequence);
-  train_.add(now, arrival.sequence, arrival.stamp, arrival.bytes);
+  train_.add(now, arrival.sequence, arrival.stamp, arrival.bytes, arrival.queue > kLongQueue && !gaps_.reordering());
   queue_.add(now, arrival.queue);
   queue_peak_ = std::max(queue_peak_, queue_.value());
   spare_ += ((arrival.spare ? 1 : 0) - spare_) / 8;
@@ -50,17 +50,17 @@ void Inflow::measure(double elapsed, const Path& path, const Shared& shared) {
   shared_queue_ = shared.queue;
 }
 
-void Inflow::guard(Time now, double elapsed, Path& path, double target, double excused) {
+void Inflow::guard(Time now, double elapsed, Path& path, const Allowance& allowance) {
   const double slack = queue_.noise(path.jitter()) + kPacketBytes / std::max(through(), 4 * kGrantMin);
   const auto lasting = guard_.update(elapsed, {.queue = fresh_queue(now),
-                                               .limit = excused + kGuardAtTargets * target + slack,
-                                               .target = target,
+                                               .limit = allowance.excused + kGuardAtTargets * allowance.target + slack,
+                                               .target = allowance.target,
                                                .through = through(),
                                                .through_peak = through_peak_,
                                                .grant = grant_,
                                                .lag = to_seconds(path.rtt_min()) + kFeedbackDelay,
                                                .overflowing = overflowing_});
-  if (lasting) path.accept_as_base(*lasting);
+  if (lasting && !allowance.contested) path.accept_as_base(*lasting);
 }
 
 std::optional<double> Inflow::fresh_queue(Time now) const {

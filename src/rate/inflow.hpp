@@ -38,12 +38,17 @@ class Inflow {
     bool overflowing;
     double queue;
   };
+  // The queue that a flow may meet before its guard steps in.
+  struct Allowance {
+    double target;
+    double excused;  // what the receiver's budget is already dealing with
+    bool contested;  // the queue may be TCP's, so it is not taken for part of the path
+  };
 
   // A queue under `empty_below` drops nothing. Returns the bytes that the bottleneck carried since the last arrival.
   double on_data(Time now, const Arrival& arrival, double empty_below, LossMeter& shared_loss);
   void measure(double elapsed, const Path& path, const Shared& shared);
-  // `excused` is queue that the receiver's budget is already dealing with.
-  void guard(Time now, double elapsed, Path& path, double target, double excused);
+  void guard(Time now, double elapsed, Path& path, const Allowance& allowance);
   void set_grant(double rate) { grant_ = std::max(kGrantMin, std::min(rate, guard_.rate())); }
   // The flow begins again after a rest.
   void restart() { flowing_ = false, spare_ = 0; }

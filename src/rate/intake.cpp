@@ -1,16 +1,21 @@
 #include "rate/intake.hpp"
 
-#include <vector>
-
 namespace kestrel::rate {
 namespace {
 
 constexpr std::size_t kFlowsToBeSure = 7, kFlowsToExcuse = 3;
 constexpr double kExcusedShare = 0.75;
 constexpr double kChanceOfNewFlow = 0.5;  // its parent may refuse
-constexpr double kTrendSeconds = 1,
-                 kForeignGrowthMax = 0.03;  // TCP fills a queue by far less than 3% of the time passing
+constexpr double kTrendSeconds = 1, kFarBelowFloor = 0.2;
+constexpr double kForeignGrowthMax = 0.03;  // past its slow start, TCP fills a queue by less of the time passing
 constexpr double kRoomToSpeedUp = 1.25;
+
+// A queue at this end delays every flow alike. Where a few flows disagree, even the least may be a sender's.
+double disagreement(std::vector<double>& queues, double noise) {
+  if (queues.empty() || queues.size() >= kFlowsToBeSure) return 0;
+  std::ranges::sort(queues);
+  return std::max(0.0, queues[queues.size() / 2] - queues.front() - noise);
+}
 
 }  // namespace
 
@@ -29,43 +34,59 @@ void Intake::measure(Time now, double elapsed, std::span<const Flow> flows) {
   through_.update(elapsed, rate_);
   const Loss natural = loss_.natural({});
   const Inflow::Shared shared{natural, loss_.overflowing(natural), queue_.known(now) ? queue_.value() : 0};
-  std::vector<double> queues;
-  double taken = 0, weight = 0, weighted_lag = 0, weighted_jitter = 0;
-  for (const auto& [in, path] : flows) {
-    in->measure(elapsed, *path, shared);
-    budget_.suggest(in->train());
-    if (const auto queue = in->fresh_queue(now)) queues.push_back(*queue);
-    if (in->flowing()) taken += in->taken();
-    weight += in->through();
-    weighted_lag += in->through() * (to_seconds(path->rtt_min()) + kFeedbackDelay);
-    weighted_jitter += in->through() * path->jitter();
-  }
-  loss_.age(elapsed, weighted_lag / kPacketBytes);
+  Sums sums = measure_flows(now, elapsed, flows, shared);
+  loss_.age(elapsed, sums.lag_times_through / kPacketBytes);
 
-  // A queue at this end delays every flow alike. Where a few flows disagree, even the least may be a sender's.
-  const double noise = queue_.noise(weighted_jitter / std::max(weight, 1.0));
-  double queue = shared.queue;
-  if (!queues.empty() && queues.size() < kFlowsToBeSure) {
-    std::ranges::sort(queues);
-    queue = std::max(0.0, queue - std::max(0.0, queues[queues.size() / 2] - queues.front() - noise));
-  }
-  double excused = queues.size() >= kFlowsToExcuse && saturated_ ? kExcusedShare * queue : 0;
-  // Near the floor, a queue that every flow meets is someone else's, unless it keeps growing fast.
-  smooth(queue_trend_, shared.queue, elapsed, kTrendSeconds);
-  if (through() < 1.3 * budget_.floor())
-    excused = shared.queue < queue_trend_ + kForeignGrowthMax * kTrendSeconds ? shared.queue : 0;
-  for (const auto& [in, path] : flows) in->guard(now, elapsed, *path, budget_.target(), excused);
+  const double noise = queue_.noise(sums.jitter_times_through / std::max(sums.through, 1.0));
+  const double queue = std::max(0.0, shared.queue - disagreement(sums.queues, noise));
+  const Inflow::Allowance allowance = allow(elapsed, shared.queue, sums.queues.size() >= kFlowsToExcuse ? queue : 0);
+  for (const auto& [in, path] : flows) in->guard(now, elapsed, *path, allowance);
+  track_hunger(elapsed);
 
-  const bool room = !saturated_ && (budget_.calm() || through() < 0.9 * budget_.capacity());
-  smooth(hunger_, room ? 1 : 0, elapsed, std::max(0.1, 60 * kPacketBytes / rate_));
-  if (weight <= 0 || !queue_.fresh(now, rate_)) return;
+  if (sums.through <= 0 || !queue_.fresh(now, rate_)) return;
+  const bool binding = saturated_ && sums.taken > 0.85 * rate_ && rate_ >= budget_.rate();
   budget_.update(std::min(elapsed, kStepMax), {.through = through(),
                                                .queue = queue,
                                                .noise = noise,
-                                               .lag = weighted_lag / weight,
-                                               .binding = saturated_ && taken > 0.85 * rate_ && rate_ >= budget_.rate(),
+                                               .lag = sums.lag_times_through / sums.through,
+                                               .binding = binding,
                                                .loss = loss().share,
                                                .overflowing = shared.overflowing});
+  if (const auto delay = budget_.take_lasting_delay()) {
+    for (const Flow& flow : flows) flow.path->accept_as_base(*delay);
+  }
+}
+
+Intake::Sums Intake::measure_flows(Time now, double elapsed, std::span<const Flow> flows,
+                                   const Inflow::Shared& shared) {
+  Sums sums;
+  for (const auto& [in, path] : flows) {
+    in->measure(elapsed, *path, shared);
+    budget_.suggest(in->train());
+    if (const auto queue = in->fresh_queue(now)) sums.queues.push_back(*queue);
+    if (in->flowing()) sums.taken += in->taken();
+    sums.through += in->through();
+    sums.lag_times_through += in->through() * (to_seconds(path->rtt_min()) + kFeedbackDelay);
+    sums.jitter_times_through += in->through() * path->jitter();
+  }
+  return sums;
+}
+
+Inflow::Allowance Intake::allow(double elapsed, double least_queue, double agreed_queue) {
+  const FairFloor& floor = budget_.floor();
+  double excused = saturated_ ? kExcusedShare * agreed_queue : 0;
+  // Near the floor, it is for the floor to find out whose the queue is. Flows far below it tell it nothing, and it may
+  // rest on a mistimed train, so they stand back only from a queue that grows slowly.
+  smooth(queue_trend_, least_queue, elapsed, kTrendSeconds);
+  const bool testing_floor = through() > kFarBelowFloor * floor.value() && loss().share < kTcpLossMax;
+  const bool slow = least_queue < queue_trend_ + kForeignGrowthMax * kTrendSeconds;
+  if (through() < 1.3 * floor.value()) excused = testing_floor || slow ? least_queue : 0;
+  return {.target = budget_.target(), .excused = excused, .contested = floor.contested()};
+}
+
+void Intake::track_hunger(double elapsed) {
+  const bool room = !saturated_ && (budget_.calm() || through() < 0.9 * budget_.capacity());
+  smooth(hunger_, room ? 1 : 0, elapsed, std::max(0.1, 60 * kPacketBytes / rate_));
 }
 
 // Max-min shares. What a held-back flow leaves goes to the others, but it keeps some room to speed up.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "rate/budget.hpp"
 #include "rate/inflow.hpp"
@@ -29,8 +30,16 @@ class Intake {
   [[nodiscard]] Loss loss() const { return loss_.expected(loss_.natural({})); }
 
  private:
-  void measure(Time now, double elapsed, std::span<const Flow> flows);
+  struct Sums {
+    std::vector<double> queues;  // of the flows that are running
+    double taken = 0, through = 0, lag_times_through = 0, jitter_times_through = 0;
+  };
 
+  void measure(Time now, double elapsed, std::span<const Flow> flows);
+  Sums measure_flows(Time now, double elapsed, std::span<const Flow> flows, const Inflow::Shared& shared);
+  // `agreed_queue` is what enough flows show to be at this end.
+  Inflow::Allowance allow(double elapsed, double least_queue, double agreed_queue);
+  void track_hunger(double elapsed);
   void share_out(std::span<const Flow> flows);
 
   Budget budget_;

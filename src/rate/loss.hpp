@@ -10,6 +10,9 @@
 
 namespace kestrel::rate {
 
+constexpr double kTcpLossMax = 0.15;   // TCP fills no queue on a link that loses more
+constexpr double kSuspectLoss = 0.42;  // more is likelier a full queue's than the link's own
+
 struct Loss {
   double share = 0.2;
   double run = 1.25;  // mean length of a run of losses

@@ -1,6 +1,7 @@
 // All that this peer knows of one neighbour: what it holds, and the data flowing each way.
 #pragma once
 
+#include "rate/train_schedule.hpp"
 #include "swarm/note_stream.hpp"
 #include "swarm/transfer.hpp"
 
@@ -107,7 +108,8 @@ struct Child {
   std::vector<Sent> in_flight;
   std::vector<bundle::BlobRef> reads;  // asked of the store for this child, and not answered yet
   std::uint16_t next_sequence = 0;
-  int highest_ask = -1, trains = 0;
+  int highest_ask = -1;
+  rate::TrainSchedule trains;
   rate::Feedback feedback;
   rate::Bucket bucket;
   Time asked_at = kLongAgo, sent_at = kLongAgo, spilled_at = kLongAgo, admitted_at = kLongAgo;

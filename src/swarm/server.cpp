@@ -165,8 +165,7 @@ Time Server::serve(Time now, Neighbour& neighbour) {
   const Transmitter::Burst burst = transmitter_.next_burst(now, neighbour);
   if (burst.ready_at > now) return burst.ready_at;
   const int sent = work_through(now, neighbour, burst.packets);
-  if (sent >= rate::kTrainPackets) child.trains = std::min(child.trains + 1, rate::kTrainsPerFlow);
-  if (child.next_sequence >= rate::kTrainSequenceEnd) child.trains = rate::kTrainsPerFlow;
+  child.trains.on_burst(now, sent, child.next_sequence);
   child.drained = sent < burst.packets;
   return child.drained ? kNever : now;
 }

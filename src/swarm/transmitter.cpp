@@ -6,7 +6,6 @@
 namespace kestrel::swarm {
 namespace {
 
-constexpr double kTrainRateMin = 45e3;      // a link known to be thinner has no room in its queue for a train
 constexpr double kBurstSecondsMax = 0.012;  // at the child's grant
 // How much of their rates the buckets hold. A child's is deep enough to ride out the loop's rest and waiting for a
 // turn.
@@ -20,8 +19,7 @@ Transmitter::Burst Transmitter::next_burst(Time now, Neighbour& neighbour) {
   rate::Outlet& outlet = admission_.outlet(neighbour.near);
   const double grant = child.feedback.grant, cap = state_.settings.up_cap;
   int packets = std::clamp(static_cast<int>(kBurstSecondsMax * grant / rate::kPacketBytes), 1, outlet.burst_packets());
-  if (child.trains < rate::kTrainsPerFlow && std::min(grant, outlet.rate() / 4) > kTrainRateMin)
-    packets = std::max(packets, rate::kTrainPackets);
+  if (child.trains.due(now, child.feedback, outlet.rate())) packets = std::max(packets, rate::kTrainPackets);
 
   // If the bucket spills, the grant is not what limits this flow.
   const double depth = std::max(kChildBucketSeconds * grant, 2 * packets * rate::kPacketBytes);

@@ -6,6 +6,7 @@
 #include "rate/budget.hpp"
 #include "rate/inflow.hpp"
 #include "rate/path.hpp"
+#include "rate/train_schedule.hpp"
 
 namespace kestrel::rate {
 namespace {
@@ -75,6 +76,32 @@ TEST(Path, FindsTheRoundTripAndAQueueWhateverTheClocksDo) {
     EXPECT_NEAR(here.on_data(now + 50ms, stamp_of(far_clock(now)), 1e9), 0, 0.002);
     EXPECT_NEAR(here.on_data(now + 180ms, stamp_of(far_clock(now + 100ms)), 1e9), 0.03, 0.002);
   }
+}
+
+TEST(TrainMeter, TimesALaterTrainOnlyThroughAQueueAndByWhatArrived) {
+  for (const bool queued : {false, true}) {
+    TrainMeter meter;
+    for (int i = 0; i < kTrainPackets; ++i) meter.add(Time{i * 2ms}, i, 0, 1000, false);
+    EXPECT_NEAR(meter.rate(), 500e3, 10e3);
+    // A full queue has dropped every other packet, and those took no time on the link.
+    for (int i = 0; i < kTrainPackets / 2; ++i) meter.add(Time{1s + i * 1ms}, 500 + 2 * i, 4000, 1000, queued);
+    EXPECT_NEAR(meter.rate(), queued ? 1e6 : 500e3, 50e3);
+  }
+}
+
+TEST(TrainSchedule, RepeatsTrainsOnlyThroughALongQueueOnACleanLink) {
+  const auto trains_in_a_minute = [](double queue, double loss) {
+    const Feedback feedback{.grant = 1e6, .train = 2e6, .queue = queue, .loss = {.share = loss}};
+    TrainSchedule schedule;
+    int trains = 0;
+    for (Time now{}; now < Time{1min}; now += 10ms) {
+      if (schedule.due(now, feedback, 1e6)) schedule.on_burst(now, kTrainPackets, 0), ++trains;
+    }
+    return trains;
+  };
+  EXPECT_EQ(trains_in_a_minute(0.015, 0), kTrainsPerFlow);
+  EXPECT_EQ(trains_in_a_minute(0.2, 0.3), kTrainsPerFlow);
+  EXPECT_EQ(trains_in_a_minute(0.2, 0), kTrainsPerFlow + 10);
 }
 
 // A link with a deep queue, as a fluid. Readings reach the budget one lag late.

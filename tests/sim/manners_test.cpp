@@ -68,6 +68,48 @@ TEST(Neighbourliness, ATcpFlowKeepsAThirdOfACleanLink) {
   }
 }
 
+// Sources outside, then a peer and a bystander behind a clean 20 Mbit/s link, then a bystander outside.
+Scenario camp_with_bystanders(std::uint32_t sources, double queue_ms) {
+  Scenario scenario = flat_fleet(sources, 1, 100, 200, 0);
+  scenario.sites.push_back(
+      {.name = "camp", .link = {.up_mbit = 10, .down_mbit = 20, .delay_ms = 20, .queue_ms = queue_ms}});
+  scenario.add_hosts(2, {.group = "other", .role = Role::bystander, .link = scenario.hosts[0].link});
+  for (HostSpec& host : scenario.hosts) host.link.delay_ms = 2;
+  scenario.hosts[sources].site = scenario.hosts[sources + 1].site = 1;
+  return scenario;
+}
+
+// Sources, the queue in ms, and how many seconds after the peer TCP starts.
+class BesideTcp : public testing::TestWithParam<std::tuple<std::uint32_t, double, double>> {};
+
+TEST_P(BesideTcp, APeerKeepsAQuarterOfTheLinkAndLeavesAThird) {
+  const auto [sources, queue_ms, later_s] = GetParam();
+  const std::uint32_t peer = sources, browser = sources + 1;
+  Scenario scenario = camp_with_bystanders(sources, queue_ms);
+  scenario.hosts[peer].start_s = std::max(0.0, -later_s);
+  scenario.flows = {{.from = browser + 1, .to = browser, .start_s = std::max(0.0, later_s)}};
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(30s);
+  EXPECT_GT(mbit_over(fleet, fleet.network().access(peer).down, 30s), 20.0 / 4);
+  EXPECT_GT(mbit_over(fleet, fleet.network().access(browser).down, 30s), 20.0 / 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, BesideTcp,
+                         testing::Combine(testing::Values(1U, 3U), testing::Values(100.0, 1000.0),
+                                          testing::Values(-10.0, 0.0, 5.0)));
+
+TEST(Recovery, APathThatBecomesLongerIsNotTakenForTcpsQueue) {
+  for (const double delay_ms : {80.0, 300.0}) {
+    Simulation fleet(camp_with_bystanders(1, 1000));
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(5s);
+    fleet.apply({.action = Action::set, .hosts = {0}, .to = {{&LinkSpec::delay_ms, delay_ms}}});
+    fleet.run_for(20s);
+    EXPECT_GT(mbit_over(fleet, fleet.network().access(1).down, 10s), 18) << delay_ms;
+  }
+}
+
 TEST(Neighbourliness, AFinishedFleetIsNearlySilentYetHearsOfANewVersionWithinTenSeconds) {
   Simulation fleet(flat_fleet(3, 70, 10, 0.5));
   ASSERT_TRUE(fleet.prime() && fleet.finish());
