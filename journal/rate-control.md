@@ -119,7 +119,9 @@ Cubic and Reno (`bench/tcp-share`, either first, both queues) a peer kept 5.4 to
 - **The cost** is in crowds. Five peers see a median of 55 ms, not 27, and eight at a 600 ms round trip 98, not 52. The 95th
   percentiles are 209 against 172, and 721 against 786.
 - **Still short of a quarter:** 20 MB from one source through a queue of a second, with TCP starting at the same moment,
-  takes 4.1 to 8.5 times the bound. With three sources or a 100 ms queue it takes 3.0 to 3.9.
+  takes 4.1 to 8.5 times the bound. With three sources or a 100 ms queue it takes 3.0 to 3.9. In seed 3 the flow
+  fell under a fifth of the floor, and its guard held it there for 20 s. In seed 4 most of TCP's queue had passed for the
+  path's own delay, and the sender held the flow near 2.5 Mbit/s until the rest had grown past 50 ms.
 
 Not built: a mode that competes by loss, as TCP does. Reno's windows even out by a packet each round trip, which is
 many minutes on a queue of a second.
