@@ -91,8 +91,8 @@ def progress_never_falls(history: History) -> Findings:
 
 
 def losses_have_a_cause(history: History) -> Findings:
-    for loss in history.of("discarded"):
-        if not history.before(loss, "damage", "reset"):
+    for loss in _reports(history):
+        if loss["kind"] == "discarded" and not history.before(loss, "damage", "reset"):
             yield loss, f"discarded {loss['bytes']} bytes from a sound disk: {loss['reason']}"
 
 
@@ -118,7 +118,7 @@ def decodings_are_clean(history: History) -> Findings:
     """No member lies, so a decoding can be wrong only if versions were mixed or damaged bytes were served."""
     for record in history.of("culprit"):
         yield record, f"an honest member was blamed: {record['reason']}"
-    for record in history.of("discarded", "progress"):
+    for record in (report for report in _reports(history) if report["kind"] in ("discarded", "progress")):
         if "failed its hash" in record.get("reason", "") or record.get("phase") == "bad data":
             yield record, f"a segment of {record['name']} {record['version']} decoded wrongly"
 
@@ -153,6 +153,8 @@ def versions_never_go_back(history: History) -> Findings:
 def everyone_finishes(history: History) -> Findings:
     """Once the faults stop, all hold the same newest version of each bundle."""
     for calm, settled in zip(history.of("calm"), history.of("settled"), strict=False):
+        if not settled["in_time"]:
+            yield settled, "had not finished when the wait ran out"
         held = {(r["machine"], r["name"]): r for r in history.of("holds") if calm["at"] <= r["at"] <= settled["at"]}
         for name in sorted({version["name"] for version in history.of("published")}):
             number = max(version["version"] for version in history.published(name))
@@ -174,8 +176,10 @@ def _had_no_room_to_begin(history: History, ended: Record) -> bool:
     """A first start, with no state yet, may refuse a full disk."""
     began = history.before(ended, "start")[-1]["at"]
     said = any("No space left" in line["text"] for line in history.before(ended, "log") if line["at"] >= began)
-    filled = any(harm["how"] == "fill" for harm in history.before(ended, "damage"))
-    past = [r for r in history.before(ended, "listening", "reset") if r.get("place") != "out"]
+    freed_at = max((room["at"] for room in history.before(ended, "room") if room["at"] < began), default=0)
+    filled = any(harm["how"] == "fill" and harm["at"] > freed_at for harm in history.before(ended, "damage"))
+    past = [r for r in history.before(ended, "listening", "reset", "stick") if r.get("place") != "out"]
+    past = [r for r in past if r["kind"] != "stick" or r["claims"]]  # an import stores an identity too
     return ended["code"] == 2 and said and filled and (not past or past[-1].get("how") == "wiped")
 
 

@@ -86,8 +86,6 @@ def steady_views_are_exact(history: History) -> Findings:
             states = {row["state"] for row in view["peers"] if row["name"] == machine}
             life = history.before(moment, "start", "exit")[-1:]
             dead = any(r["kind"] == "exit" and view["began"] - r["at"] > SILENT_AFTER_S + 5 for r in life)
-            if history.before(moment, "reset"):  # it has a row for each key that it has had
-                continue
             if holds != ("verified" in states) or (dead and not holds and states != {"silent"}):
                 yield moment, f"is shown as {sorted(states)}, but {'holds' if holds else 'lacks'} the newest versions"
         if (view["verdict"] == "go") != (holders >= view["expected"]):

@@ -137,12 +137,13 @@ class Storm:
         if machine.volume:
             self._fleet.note("damage", machine, place="disk", how="fill", top=str(machine.folder), entry="ballast")
             machine.volume.fill()
-            self._soon(random, machine.volume.make_room)
+            self._soon(random, partial(self._make_room, machine))
 
     def _make_room(self, machine: Machine) -> None:
-        """For the recorder's own writes."""
+        """Also for the recorder's own writes."""
         if machine.volume:
             machine.volume.make_room()
+            self._fleet.note("room", machine)
 
     def _pause(self, machine: Machine, random: Random) -> None:
         self._fleet.pause(machine)

@@ -39,13 +39,17 @@ def discarded(count, reason="a differs"):
     return record("discarded", name="maps", version=2, bytes=count, reason=reason)
 
 
+def imported(event):
+    return record("command", code=0, events=[{**event, "event": event["kind"]}])
+
+
 def verdict(ok, snapshot):
     return record("verdict", **version(2), ok=ok, differences=int(not ok), snapshot=snapshot)
 
 
-def settled(**held):
+def settled(in_time=True, **held):
     holds = [record("holds", machine, name="maps", snapshot=snapshot) for machine, snapshot in held.items()]
-    return [record("calm", None), *holds, record("settled", None)]
+    return [record("calm", None), *holds, record("settled", None, in_time=in_time)]
 
 
 def race(slow_s):
@@ -69,7 +73,7 @@ def broken_checks(*records):
     """Records are a second apart unless they have a time. The peer starts at 2 s."""
     published = [record("published", "office", **version(n), snapshot=s) for n, s in [(1, ONE), (2, TWO)]]
     timed = [{"at": i, **r} for i, r in enumerate([*published, record("start"), *records, record("end", None)])]
-    return {violation.check for violation in judge([{**r, "uptime_s": r["at"] - 2} for r in timed])[0]}
+    return {violation.check for violation in judge([{"uptime_s": r["at"] - 2, **r} for r in timed])[0]}
 
 
 def glance(decoded, running=True, snapshot=None):
@@ -120,6 +124,7 @@ def metered(count, **caps):
 
 OFFICE = record("start", "office")
 LISTENING = record("listening")
+WIPED = record("reset", place="state", how="wiped")
 NO_ROOM = [damage(how="fill", place="disk"), record("log", text="No space left on device"), record("exit", code=2)]
 HOOKED = record("start", arguments=["--on-complete"])
 BILL = record("bill", None, site="camp", loss=0)
@@ -186,6 +191,10 @@ CASES = [
     ("peers_keep_running", RESTART, [record("signal", signal="SIGTERM"), record("exit", code=-11)]),
     ("peers_keep_running", NO_ROOM, [LISTENING, *NO_ROOM]),
     ("peers_keep_running", NO_ROOM, NO_ROOM[1:]),
+    ("peers_keep_running", NO_ROOM, [NO_ROOM[0], record("room"), *RESTART, *NO_ROOM[1:]]),
+    ("peers_keep_running", [stick(sound=False), *NO_ROOM], [stick(TWO), *NO_ROOM]),
+    ("losses_have_a_cause", [damage(), imported(discarded(1))], [imported(discarded(1))]),
+    ("everyone_finishes", settled(peer=TWO), settled(in_time=False, peer=TWO)),
     ("loss_costs_little", race(14.9), race(15.1)),
     ("sources_are_untouched", [source(ONE, True), source(TWO, True)], [source(ONE, True), source(TWO, False)]),
     (
@@ -218,7 +227,17 @@ CASES = [
         [*RESTART[:2], view("no_go", "silent", steady=True)],
         [*RESTART[:2], view("no_go", "receiving", steady=True)],
     ),
+    (
+        "steady_views_are_exact",
+        [complete(TWO), WIPED, progress(1), view("no_go", "silent", "receiving", steady=True)],
+        [complete(TWO), WIPED, progress(1), view("no_go", "verified", "receiving", steady=True)],
+    ),
     ("hooks_follow_completions", [complete(TWO), *hook("begins")], [*hook("begins"), complete(TWO)]),
+    (
+        "hooks_follow_completions",
+        [LISTENING, *hook("begins"), complete(TWO, uptime_s=2.4)],
+        [LISTENING, *hook("begins"), complete(TWO, uptime_s=2.6)],
+    ),
     (
         "hooks_follow_completions",
         [HOOKED, complete(TWO), *hook("begins"), *RESTART, *hook("begins", "ends")],
@@ -234,6 +253,7 @@ CASES = [
     ("sticks_carry_versions", [stick(sound=False)], [stick()]),
     ("sticks_carry_versions", [stick(knew=3)], [stick(TWO, knew=3)]),
     ("stalls_are_real", [progress(1), stalled()], [progress(TOTAL), stalled()]),
+    ("stalls_are_real", [progress(1), stalled()], [progress(1), complete(TWO), stalled()]),
     (
         "stalls_are_explained",
         [progress(1), record("log", text="maps v2 is stuck"), stalled(paused=False)],

@@ -30,6 +30,8 @@ def stalls_are_real(history: History) -> Findings:
         last = _last_report(history, stalled)
         if not 0 < last["saved_bytes"] < last["total_bytes"]:
             yield stalled, f"did not stall part of the way, but at {last['saved_bytes']} bytes"
+        if any(claim["at"] > stalled["since"] for claim in history.before(stalled, "complete")):
+            yield stalled, "completed a version during its stall"
 
 
 def stalls_are_explained(history: History) -> Findings:
