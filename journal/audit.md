@@ -100,6 +100,54 @@ machine it read a command's last line only after the kill that followed, and so 
 reads everything before it signals. And in two sieges its snapshot of a copy took 0.8 s, so that the command seemed to
 come before `complete`: that is now timed by the peer's own clock.
 
+## The fourth audit
+
+At 59837b1, on new seeds and a busy machine: 48 storms, 50 sieges, four each of stalls, outages, roll calls and meters,
+two races and two by satellite. They had 3,847 completions and 1,727 power cuts, and no wrong byte was called complete.
+Promise 5 gave 1.43 and 1.42, and 1.38 and 1.40 by satellite. One meter failed, and so did four sieges once a check had
+been repaired.
+
+### Promises that the list lacked
+
+All were tried by hand on the real program, once each unless a test is named.
+
+| Promise | Result |
+|---|---|
+| The patrol finds decay beneath a sound cache, and it is mended with no copy aside | Three bytes flipped in an ext4 image, in a small file and a large one, were found 13 to 23 s after `complete`. Also `tests/system`. The daily round was not tried |
+| `complete` and `verify` rest on the medium | `tests/system` |
+| Progress is durable on FUSE | On ntfs-3g and exfat-fuse, an image copied at a kill resumed with nothing discarded, and then took an update. That shows that the driver wrote, not that a drive flushed. On exFAT, untouched files were set aside beside an edited one |
+| `import` touches no other bundle, and discards only damage | Siege. Broken: see below |
+| A machine with a new key counts once, and only for what it now holds | Roll call and siege. Broken by a wrong date |
+| `publish` refuses a copy of the key or the fleet file | Broken |
+| `verify` excuses executable bits only where the file system has no modes | Broken |
+| Other users cannot read the records | `status` and `verify` exit with 2 for another user |
+| A peer keeps its share beside TCP | `bench/tcp-share`: 7.6 of 20 Mbit/s when the peer starts first, and 6.0 when TCP does |
+
+### What it found
+
+| Finding | How |
+|---|---|
+| A false go. A machine was wiped, fetched a tenth and was switched off. With the watcher's date set back an hour, its old, verified key seemed the later one | Reading how a saved list gets its ages, then a direct trial |
+| `--up` was exceeded, 1.12 times over 10 s at 300 kbit/s, and 1.85 times at 32 kbit/s. A burst of 48 packets took no notice of the cap | Meter 6064, then a direct trial |
+| After `chmod -R 755` on the output folder, `verify` took ext4 for NTFS and passed wrong executable bits | Reading, then a direct trial |
+| A copy of a fleet file of 2,110 bytes was published: only files up to 2,048 were searched | Reading, then a direct trial |
+| `import` of a version that a sound seed held announced all of it as discarded, and installed a second copy | Sieges 6008 on ext4, and 6040, 6047 and 6050 on XFS |
+
+### Tests that were changed after they had failed
+
+| Change | Judgement |
+|---|---|
+| 07dec09, a first start may refuse a full disk | Weaker, since the promise itself was narrowed. It also excused a disk that had room again, and a machine that had imported before. It no longer does |
+| 0b1990e, reading before a signal | Right. But it also skipped the last view when the fleet had not settled, and no check failed a wait that ran out. One now does |
+| b7c9a18, timing by the peer's clock | Right, and as strict: the estimate cannot be earlier than the peer's own time. It had no test, and now has |
+| a073f86, the stalled version | Right, but a peer that completed the next version during its stall would have passed. It now fails |
+| a073f86, `discarded` from `import` | It lowered the floor of progress, and needed no cause. It now does, which showed the last finding |
+| 6026383, starved peers | Stricter: 1.2 in place of 1.05, on the same workload |
+| eafed18, close peers | Stricter: 1.35 on five seeds in place of 1.65 on one |
+| d5d9fee and 4e7c237, the handshake's vector and the stored state | They follow changes of the product, and assert at least as much |
+
+The check of steady views also passed over any machine that had lost a folder. It no longer does.
+
 ## Two tests of the codec
 
 **The chain.** A bound of 1.5 times n / 0.7 packets had been guessed, failed at 1.63, and given way to "three times
