@@ -146,7 +146,8 @@ All were tried by hand on the real program, once each unless a test is named.
 | eafed18, close peers | Stricter: 1.35 on five seeds in place of 1.65 on one |
 | d5d9fee and 4e7c237, the handshake's vector and the stored state | They follow changes of the product, and assert at least as much |
 
-The check of steady views also passed over any machine that had lost a folder. It no longer does.
+The check of steady views also passed over any machine that had lost a folder. It no longer does. With the repaired
+checks, 23 of 24 more storms and sieges passed; siege 6107 showed the `import` finding again.
 
 ## Two tests of the codec
 
