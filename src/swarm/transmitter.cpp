@@ -6,7 +6,8 @@
 namespace kestrel::swarm {
 namespace {
 
-constexpr double kBurstSecondsMax = 0.012;  // at the child's grant
+constexpr double kBurstSecondsMax = 0.012;      // at the child's grant
+constexpr double kCappedBurstSecondsMax = 0.1;  // at the --up rate, which a burst overdraws. Trains count too
 // How much of their rates the buckets hold. A child's is deep enough to ride out the loop's rest and waiting for a
 // turn.
 constexpr double kChildBucketSeconds = 0.006, kCapBucketSeconds = 0.02;
@@ -20,13 +21,16 @@ Transmitter::Burst Transmitter::next_burst(Time now, Neighbour& neighbour) {
   const double grant = child.feedback.grant, cap = state_.settings.up_cap;
   int packets = std::clamp(static_cast<int>(kBurstSecondsMax * grant / rate::kPacketBytes), 1, outlet.burst_packets());
   if (child.trains.due(now, child.feedback, outlet.rate())) packets = std::max(packets, rate::kTrainPackets);
+  const bool capped = cap != rate::kUnlimited && state_.settings.caps_apply(neighbour.near);
+  if (capped)
+    packets = static_cast<int>(std::clamp<double>(kCappedBurstSecondsMax * cap / rate::kPacketBytes, 1, packets));
 
   // If the bucket spills, the grant is not what limits this flow.
   const double depth = std::max(kChildBucketSeconds * grant, 2 * packets * rate::kPacketBytes);
   if (child.bucket.fill(now, grant, depth)) child.spilled_at = now;
   Time ready_at = outlet.ready_at(now);
   if (child.bucket.credit() < 0) ready_at = std::max(ready_at, child.bucket.reaches(0, grant));
-  if (cap != rate::kUnlimited && state_.settings.caps_apply(neighbour.near)) {
+  if (capped) {
     cap_bucket_.fill(now, cap, kCapBucketSeconds * cap);
     if (cap_bucket_.credit() < 0) ready_at = std::max(ready_at, cap_bucket_.reaches(0, cap));
   }

@@ -39,6 +39,21 @@ TEST_P(Caps, DownHoldsWithinTwoPercent) {
 
 INSTANTIATE_TEST_SUITE_P(Rates, Caps, testing::Combine(testing::Values(1.0, 5.0), testing::Values(0.0, 30.0)));
 
+TEST(CapsOnAFastLink, HoldOverEveryTenSecondsHoweverLow) {
+  for (const double cap : {0.032, 0.3, 3.0}) {
+    Scenario scenario = flat_fleet(1, 1, 1000, 40 * cap, 0);
+    for (HostSpec& host : scenario.hosts) host.link.delay_ms = 0.1;
+    scenario.hosts[0].up_cap_mbit = cap;
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    const double grain = 2 * link::kDatagramBytesMax * 8e-6 / 10;  // a whole datagram at each end of the 10 s
+    for (int i = 0; i < 6; ++i) {
+      EXPECT_LE(mbit_over(fleet, fleet.network().access(0).up, 10s), 1.02 * cap + grain) << cap;
+    }
+    EXPECT_GT(mbit_over(fleet, fleet.network().access(0).up, 60s), 0.95 * cap) << cap;
+  }
+}
+
 TEST(CapsInASite, LeaveItsOwnTrafficAloneOnRequest) {
   for (const bool exempt : {false, true}) {
     Scenario scenario = flat_fleet(1, 1, 40, 60);
