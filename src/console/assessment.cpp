@@ -5,27 +5,13 @@
 #include <map>
 #include <set>
 
+#include "console/replaced.hpp"
+
 namespace kestrel::console {
 namespace {
 
 // A link is slow if its peer gets under this share of the median rate, and will be long about it.
 constexpr double kSlowShare = 1.0 / 3, kSlowSecondsMin = 60;
-
-// A machine that has lost its state folder comes back with a new key, and its old row stays. It must not count twice,
-// or for a copy that it no longer has. So of the rows with one name and site, only those that are heard now are
-// believed, or else the latest.
-std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
-  std::map<std::pair<std::string_view, std::string_view>, const census::Row*> latest;
-  for (const census::Row& row : rows) {
-    const census::Row*& known = latest[{row.status.name, row.status.site}];
-    if (known == nullptr || row.unheard_for < known->unheard_for) known = &row;
-  }
-  std::set<link::PeerId> replaced;
-  for (const census::Row& row : rows) {
-    if (row.unheard_for > 0s && latest.at({row.status.name, row.status.site}) != &row) replaced.insert(row.id);
-  }
-  return replaced;
-}
 
 std::vector<Version> list_versions(const std::vector<census::Row>& rows, const std::set<link::PeerId>& replaced,
                                    const Goal& goal) {
@@ -150,7 +136,7 @@ std::pair<Verdict, std::string> decide(const Assessment& all, bool settled) {
   }
   if (all.replaced > 0 && all.fleet.verified < needed) {
     summary += fmt::format(
-        " Not counted, since a later peer has the same name and site: {}. Each machine needs a --name of its own.",
+        " Not counted, since another peer has the same name and site: {}. Each machine needs a --name of its own.",
         all.replaced);
   }
   if (!all.reached) summary += " No peer is answering now.";

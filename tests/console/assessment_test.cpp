@@ -61,6 +61,15 @@ TEST(Verdict, AMachineWithANewKeyCountsOnceAndForWhatItNowHolds) {
   }
 }
 
+TEST(Verdict, DoesNotRestOnWhichOfAMachinesSilentRowsSeemsTheLater) {
+  const census::Row done = peer("wiped", {verified()}, 1min);
+  EXPECT_EQ(verdict({done, peer("wiped", {fetching(0.1, 1e4)}, 1h)}, {.expected = 1}), Verdict::no_go);
+  EXPECT_EQ(verdict({done, peer("wiped", {}, 1h)}, {.expected = 1}), Verdict::no_go);
+  EXPECT_EQ(verdict({done, peer("wiped", {verified()}, 1h)}, {.expected = 1}), Verdict::go);
+  EXPECT_EQ(verdict({done, peer("wiped", {verified(1)}, 1h)}, {.expected = 1}), Verdict::go);
+  EXPECT_EQ(verdict({peer("wiped", {verified()}), peer("wiped", {}, 1h)}, {.expected = 1}), Verdict::go);
+}
+
 TEST(Verdict, MachinesWithOneNameCountWhileAllAreHeardOrIfTheirSitesDiffer) {
   EXPECT_EQ(verdict({peer("pc", {verified()}), peer("pc", {verified()})}, {.expected = 2}), Verdict::go);
   EXPECT_EQ(verdict({peer("pc", {verified()}, 1h, "east"), peer("pc", {verified()}, 0s, "west")}, {.expected = 2}),
