@@ -276,6 +276,8 @@ Status MemoryDisk::sync_all(const std::string& folder) {
 
 bool MemoryDisk::can_sync_all(const std::string& /*folder*/) { return device_->options.whole_syncs; }
 
+bool MemoryDisk::may_lack_modes(const std::string& /*path*/) { return !device_->options.modes; }
+
 Result<std::uint64_t> MemoryDisk::free_bytes(const std::string& folder) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::look, folder));
   KESTREL_TRY(device_->find_folder(folder));

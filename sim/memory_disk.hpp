@@ -18,6 +18,7 @@ class MemoryDisk final : public disk::FileSystem {
     bool reflinks = true;
     bool exchanges = true;
     bool whole_syncs = true;    // otherwise sync_all succeeds and keeps nothing, as on FUSE
+    bool modes = true;          // otherwise it admits to showing modes that nobody set
     bool leases = true;         // granted to a file's only handle. Nobody waits for one
     Duration clock_tick = 1ms;  // the grain of file times. Each changing call moves the clock on by 1 ms
     // The chance that a call of each sort fails with `io`.
@@ -87,6 +88,7 @@ class MemoryDisk final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  bool may_lack_modes(const std::string& path) override;
   Result<std::uint64_t> free_bytes(const std::string& folder) override;
 
  private:

@@ -139,6 +139,8 @@ class FileSystem {
   virtual Status sync_all(const std::string& folder) = 0;
   // Whether sync_all is known to do all that for `folder`.
   [[nodiscard]] virtual bool can_sync_all(const std::string& /*folder*/) { return false; }
+  // Whether the file system that holds `path` is of a kind that may show modes which nobody set, as FAT and NTFS do.
+  [[nodiscard]] virtual bool may_lack_modes(const std::string& /*path*/) { return false; }
   // The bytes that this process may still write to the file system that holds `folder`. UINT64_MAX if unknown.
   virtual Result<std::uint64_t> free_bytes(const std::string& folder) = 0;
 };

@@ -217,6 +217,12 @@ Result<Fd> open_folder(const std::string& path, int flags) {
   return fd;
 }
 
+bool lies_on(const std::string& path, std::span<const std::uint32_t> file_system_types) {
+  struct statfs found {};
+  return ::statfs(path.c_str(), &found) == 0 &&
+         std::ranges::count(file_system_types, static_cast<std::uint32_t>(found.f_type)) > 0;
+}
+
 // What openat2 does in one call, for kernels before 5.6 and for sandboxes that hide it.
 Fd open_step_by_step(Fd folder, const std::string& relative, Access access) {
   std::size_t start = 0;
@@ -333,11 +339,16 @@ bool PosixFileSystem::can_sync_all(const std::string& folder) {
                                                 F2FS_SUPER_MAGIC, MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC,
                                                 TMPFS_MAGIC};
   utsname system{};
-  struct statfs found {};
   return ::uname(&system) == 0 &&
          ::strverscmp(std::data(system.release), "5.8") >= 0 &&  // which made it report failures
-         ::statfs(folder.c_str(), &found) == 0 &&
-         std::ranges::count(kKnown, static_cast<std::uint32_t>(found.f_type)) > 0;
+         lies_on(folder, kKnown);
+}
+
+bool PosixFileSystem::may_lack_modes(const std::string& path) {
+  constexpr std::uint32_t kNtfs = 0x5346544e, kNtfs3 = 0x7366746e;  // which <linux/magic.h> leaves out
+  constexpr std::array<std::uint32_t, 7> kKinds{MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC, kNtfs,           kNtfs3,
+                                                FUSE_SUPER_MAGIC,  CIFS_SUPER_MAGIC,  SMB2_SUPER_MAGIC};
+  return lies_on(path, kKinds);
 }
 
 Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {

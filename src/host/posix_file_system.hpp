@@ -27,6 +27,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  bool may_lack_modes(const std::string& path) override;
   Result<std::uint64_t> free_bytes(const std::string& folder) override;
 
  private:

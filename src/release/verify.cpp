@@ -27,7 +27,7 @@ std::string describe(const Entry& entry) {
 bool all_seem_executable(disk::FileSystem& disk, const std::string& top) {
   const auto lock = disk.stat(store::paths::lock(store::paths::workshop(disk::parent_of(top))));
   const auto copy = disk.stat(top);
-  return lock && copy && lock->device == copy->device && (lock->mode & 0100) != 0;
+  return disk.may_lack_modes(top) && lock && copy && lock->device == copy->device && (lock->mode & 0100) != 0;
 }
 
 class Comparison {

@@ -33,6 +33,9 @@ TEST_F(Verify, AcceptsAnExecutableBitOnlyWhereTheFileSystemGivesEveryFileOne) {
   disk.put("/ntfs/maps/notes", noise(50, 1));
   const bundle::Built built = must(bundle::build_version(disk, "/ntfs/maps"));
   disk.put("/ntfs/maps/notes", noise(50, 1), 0777);
+  disk.put("/ntfs/.kestrel/lock", {}, 0777);  // as after chmod -R
+  EXPECT_THAT(lines(compare(disk, "/ntfs/maps", built.index)), ElementsAre("differs /ntfs/maps/notes"));
+  disk.options().modes = false;
   disk.put("/ntfs/.kestrel/lock", {});
   EXPECT_THAT(lines(compare(disk, "/ntfs/maps", built.index)), ElementsAre("differs /ntfs/maps/notes"));
   disk.put("/ntfs/.kestrel/lock", {}, 0777);
