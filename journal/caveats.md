@@ -17,7 +17,7 @@ Each has a test through the real binary that failed before the change, except wh
 | A source is complete "only while it has exactly what was signed" | A grown file, a removed empty file or a lost executable bit spoils no segment, so the fleet still saw "verified" | Withdrawn likewise |
 | Decay and forged dates "can hide behind a `complete`" | For as long as the peer ran and nobody asked for those bytes | The patrol, below |
 | "To be sure now, run `kestrel verify`" | It read through the system's cache, which can hold right bytes above a wrong medium | It drops the cache first. Tested on a loop device; the old program failed that test at an earlier step |
-| "Keep a backup" of the key | Only the key's own path was refused. A copy in the published folder went to every machine | Files of up to 2 KiB are searched for the key and the fleet's secret |
+| "Keep a backup" of the key | Only the key's own path was refused. A copy in the published folder went to every machine | Files no larger than a fleet file may be, 32 KiB, are searched for the key and the fleet's secret |
 | `--exit-when-complete` "exits with 0 and a warning" if nobody answers | 1 of 24 peers, at 35% loss in bursts and 600 ms, exited with 0 and the old version while the source was up | It exits with 1 if it has first contacts. With none there is nobody to wait for |
 | "Create a new fleet" | `status` compared numbers across publishers, so the old fleet's version 7 hid the new one's version 1 (from the code) | With several publishers it reads the fleet file |
 | `fleet` counts what is published here | A state folder that it could not read counted as none, which allows a go for an older version | An error |

@@ -53,18 +53,32 @@ Result<std::vector<Parcel>> find_parcels(disk::FileSystem& disk, const ImportReq
   return parcels;
 }
 
-Status check_not_older(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+// The newest version of the parcel's bundle that this machine knows.
+std::optional<store::VersionStatus> known_version(disk::FileSystem& disk, const ImportRequest& request,
+                                                  const Parcel& parcel) {
   const auto bundles = store::read_bundles(disk, request.state, request.publisher);
   for (const store::BundleStatus& known : bundles.value_or(std::vector<store::BundleStatus>{})) {
-    const bundle::SignedHead& head = known.newest.head;
-    if (head->name == parcel.head->name && head.supersedes(parcel.head)) {
-      return failure(Error::Kind::bad_input,
-                     "this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
-                     "that folder to the peer with --seed-from",
-                     head->number, head->name, shown(parcel.folder));
-    }
+    if (known.newest.head->name == parcel.head->name) return known.newest;
   }
-  return {};
+  return std::nullopt;
+}
+
+Status check_not_older(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+  const auto known = known_version(disk, request, parcel);
+  if (!known || !known->head.supersedes(parcel.head)) return {};
+  return failure(Error::Kind::bad_input,
+                 "this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
+                 "that folder to the peer with --seed-from",
+                 known->head->number, known->head->name, shown(parcel.folder));
+}
+
+// Where the peer was serving this very version from, by --seed-from. A store that is not told of it takes that copy for
+// withdrawn.
+std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+  const auto known = known_version(disk, request, parcel);
+  if (!known || known->head.id() != parcel.head.id() || !known->complete) return {};
+  if (known->place != store::VersionStatus::Place::seed || !disk.stat(known->path)) return {};
+  return {known->path};
 }
 
 // The parcel's index, with its parts in place of the bundle's files.
@@ -93,6 +107,7 @@ class Importer {
     const store::Config config{.state = request_.state,
                                .out = request_.out,
                                .publisher = request_.publisher,
+                               .seed_from = seeds_in_use(disk_, request_, parcel_),
                                .fresh_identity = request_.fresh_identity,
                                .only_name = parcel_.head->name};
     auto opened = store::Store::open(disk_, config, inbox_);

@@ -12,9 +12,6 @@ namespace {
 
 using bundle::shown;
 
-// A key file or a fleet file is a few hundred bytes.
-constexpr std::uint64_t kSecretFileBytesMax = 2048;
-
 tl::unexpected<Error> would_leak(const std::string& top, const std::string& path) {
   return failure(Error::Kind::bad_input,
                  "publishing {} would give the secret in {} to the whole fleet: keep it elsewhere", shown(top),
@@ -44,9 +41,8 @@ Status check_no_copy_of_a_secret(disk::FileSystem& disk, const PublishRequest& r
     Bytes content(size);
     const auto file = KESTREL_TRY(bundle::open_entry(disk, top, tree, entry, disk::Access::read));
     KESTREL_TRY(file->read(0, content));
-    const auto holds = [&](const std::string& secret) {
-      return !std::ranges::search(content, as_bytes(secret)).empty();
-    };
+    const std::string text(content.begin(), content.end());
+    const auto holds = [&](const std::string& secret) { return text.find(secret) != std::string::npos; };
     if (!std::ranges::any_of(secrets, holds)) return {};
     return would_leak(top, disk::join(top, tree.path(entry)));
   });

@@ -5,6 +5,9 @@
 
 namespace kestrel::release {
 
+// No key file or fleet file is larger.
+constexpr std::size_t kSecretFileBytesMax = 32 << 10;
+
 struct PublishRequest {
   std::string path;
   std::string name;

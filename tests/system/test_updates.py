@@ -182,8 +182,30 @@ def test_the_publishers_key_is_never_published(fleet):
 
 
 @pytest.mark.parametrize("secret", ["key", "file"])
-def test_nor_is_a_copy_of_the_key_or_of_the_fleet_file(fleet, tmp_path, secret):
+@pytest.mark.parametrize("comments", [0, 1500])
+def test_nor_is_a_copy_of_the_key_or_of_the_fleet_file(fleet, tmp_path, secret, comments):
     tree = write_tree(tmp_path / "tree")
-    (tree / "maps/backup.txt").write_text(getattr(fleet, secret).read_text(), newline="\r\n")
+    (tree / "maps/backup.txt").write_text("# a relay's address\n" * comments + getattr(fleet, secret).read_text(), newline="\r\n")
     assert "maps/backup.txt" in refused(fleet, tree)
     assert "maps/backup.txt" in refused(fleet, tree / "maps/backup.txt")
+
+
+def test_import_leaves_a_seeded_copy_of_that_version_in_place(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "tree"))
+    peer = fleet.machine().start("--seed-from", write_tree(tmp_path / "seed"), peers=[source])
+    peer.wait_for("complete")
+    peer.stop()
+    kestrel("export", tmp_path / "stick", *source.places[:6])
+    assert "discarded" not in kestrel("import", tmp_path / "stick", *peer.places, "--json").stdout
+    assert [(bundle["complete"], bundle["place"]) for bundle in peer.status()] == [(True, "seed")]
+    assert not (peer.out / "maps").exists()
+
+
+def test_verify_finds_modes_that_were_changed_throughout_the_output_folder(fleet, tmp_path):
+    peer = fleet.machine().start(peers=[fleet.source(write_tree(tmp_path / "tree"))])
+    peer.wait_for("complete")
+    peer.stop()
+    for path in peer.out.rglob("*"):
+        if not path.is_symlink():
+            path.chmod(0o755)
+    assert "executable" in kestrel("verify", *peer.places, code=1).stdout
