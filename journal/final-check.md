@@ -74,3 +74,9 @@ and read in the ordinary way.
   Now a file system that keeps whole seconds gets the second pass (41818dd). The same forgery within a 10 ms tick remains
   possible, until [the patrol](caveats.md) reaches those bytes.
 - A source dropped a segment for good after a passing read error, since its file never changed. It now tries again.
+
+## The read-back's buffer
+
+Reading from the medium first took a fresh aligned block for each read. That fragmented the heap: eight peers with 64 MB
+peaked at 33.7 MB, against 29.7 before. A fixed `mmap` threshold gave 25.8 MB, but cost 8% more CPU. One buffer for each
+thread gave 29.2 MB at no cost, and was kept. One run each.

@@ -15,6 +15,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <climits>
 #include <csignal>
@@ -166,15 +167,18 @@ class PosixFile final : public disk::File {
   std::optional<std::size_t> read_direct(std::uint64_t offset, ByteSpan out) {
     constexpr std::size_t kBlockBytes = 4096;
     const std::size_t lead = offset % kBlockBytes, size = round_up(lead + out.size(), kBlockBytes);
-    const std::unique_ptr<std::uint8_t, decltype(&std::free)> memory(
-        static_cast<std::uint8_t*>(std::aligned_alloc(kBlockBytes, size)), &std::free);
+    // One buffer for each thread: aligned blocks of every size would fragment the heap, by several MB.
+    thread_local Bytes buffer;
+    std::size_t room = size + kBlockBytes;
+    if (buffer.size() < room) buffer = Bytes(std::bit_ceil(room));
+    void* memory = buffer.data();
+    std::align(kBlockBytes, size, memory, room);
     const int flags = ::fcntl(fd_.get(), F_GETFL);
-    if (!memory || ::fcntl(fd_.get(), F_SETFL, flags | O_DIRECT) < 0) return std::nullopt;
-    const ssize_t count =
-        uninterrupted([&] { return ::pread(fd_.get(), memory.get(), size, as_offset(offset - lead)); });
+    if (::fcntl(fd_.get(), F_SETFL, flags | O_DIRECT) < 0) return std::nullopt;
+    const ssize_t count = uninterrupted([&] { return ::pread(fd_.get(), memory, size, as_offset(offset - lead)); });
     ::fcntl(fd_.get(), F_SETFL, flags);
     if (count < 0 || static_cast<std::size_t>(count) < lead + out.size()) return std::nullopt;
-    std::ranges::copy(ByteView(memory.get(), size).subspan(lead, out.size()), out.begin());
+    std::ranges::copy(ByteView(static_cast<const std::uint8_t*>(memory), size).subspan(lead, out.size()), out.begin());
     return out.size();
   }
 
