@@ -5,9 +5,35 @@
 No test bed holds 5,000 copies of 12 GB. The plan was to run each axis for real: 5,000 peers on 250 machines with 128 MB,
 and 12 GB to 40 machines. [performance.md](../docs/performance.md) has the figures that stand.
 
-**Neither was run at that size.** Two requests, for 43 and for 19 virtual machines, found none free. Starting with 5 and
-adding more gave 35, so the runs are of 640 peers on 32 machines, and of 12 GB to 32 machines, with three sources each.
-Every figure here is from one run.
+The first round got only 35 machines, and ran 640 peers, and 12 GB to 32. It showed one fault that the simulator did not.
+The second round, with that fixed, reached the full sizes. Every figure here is from one run, with three sources.
+
+## At full size
+
+Each machine has 4 cores. Peers with 128 MB each sit behind 10 Mbit/s, 30% loss and 100 ms, and all start in the same second
+against three contacts. The bound is 146.3 s.
+
+| Peers | Machines for them | Commit | Median | 99th | Last | Busy inside: median, most |
+|---|---|---|---|---|---|---|
+| 80, with 64 MB (the rehearsal) | 4 | d80a5af | 1.13x | | 1.15x | 48%, 70% |
+| 3,600 | 180 | d80a5af | 1.17x | 1.20x | 1.22x | 71%, 85% |
+| 5,000 | 231 | 59837b1 | 1.18x | 1.23x | 1.25x | 71%, 90% |
+| 5,000 | 253 | 59837b1 | 1.17x | 1.20x | 1.24x | 68%, 89% |
+
+The tail now goes with the machine, not the peer. The same machine was last in both runs of 5,000, and was the busiest in
+both. Across machines, the last peer's time and the load correlate at 0.7. From outside, the median machine was 96 to 98%
+busy, so these figures include a shortage of processor time that 5,000 separate laptops would not have.
+
+12 GB in 10,000 files, one of 4.4 GB, went to 180 machines at f2435d4, with the network's own 200 Mbit/s, 30% loss and 100 ms.
+The median took 1.076x the bound, the second slowest 1.10x and the last 1.13x. The last ran at a steady 189 Mbit/s and saw
+33% loss, not 30%. It had been the slowest machine of the 3,600 too, so we take it that its tunnel dropped the rest, but did not
+confirm that. Peers peaked at 108 to 151 MB of memory, against 57 to 117 MB in the first round. Part of that was
+[a fragmenting buffer](final-check.md#the-read-backs-buffer), fixed since; how much is not known.
+
+Machines came slowly. Four requests to start a cluster found none free, and the 256 were gathered in three additions over
+35 minutes. Of 869 core-hours in all, 133 were fees for failed starts and about 150 went on the first large addition,
+during which nothing ran. After that we started a run before each request. The runs on 180 and 231 machines exist because those were
+what we held at the time.
 
 ## Where to impair the link
 
@@ -24,7 +50,7 @@ had taken 1.147x, with two dips of a few seconds. That made the target of 1.15x 
 The machines' network is a tunnel on their own cores. With 20 peers at 10 Mbit/s, four cores looked 76% busy from inside
 and 99% from outside, so 20 was the most that a machine could honestly carry.
 
-## Stragglers that the simulator does not show
+## Stragglers that the simulator did not show
 
 | 640 peers, 128 MB | Median | 99th | Last | Busy, inside |
 |---|---|---|---|---|
@@ -41,13 +67,14 @@ In the first run, lateness went with the loss that a peer reported. The true los
 | 27% | 2 | 199 s | 204 s |
 
 The slowest five sat on four machines, and reached full rate once the others had finished. A link's own loss is measured only
-while the queue reads empty. Our guess is that busy parents and a busy host make such readings rare and biased. In the
+while the queue reads empty. Our guess was that busy parents and a busy host make such readings rare and biased. In the
 traced run the slowest peers did put it at 27 to 29% and the fastest at 30%, but it cost them only 4%.
 
 No change between the two commits was aimed at this. Processor time fell by 8%, which may have helped, or the
 second run was lucky. In the fault run below, the last peer (1.29x) was again one that no fault had touched.
 The simulator showed no stragglers among 120 such peers, with 3 ms of jitter or with 3% of a core each.
-The cause is open.
+The cause was a biased sample, which showed once the simulator could stall a host's network:
+see [rate-control.md](rate-control.md#stragglers-on-busy-machines).
 
 ## A starved fleet wasted nine packets in ten
 
@@ -72,6 +99,23 @@ At 57fd457, a minute into the 640-peer run, we killed the publisher for good, cu
 5 machines off from the rest for 30 s. Every copy was exact, and none of the 80 restarted peers had less on disk than it
 had reported. The 100 peers that were cut off lost almost nothing (median 169.6 s, against 169.3 s for the untouched):
 they held different segments, and went on trading at nearly full rate. So this run does not show a stall and a resumption.
+
+The second round made the cut long enough. 5,000 peers on 231 machines carried 47 `--site` labels. At 40 s we killed the
+publisher for good, cut one site off for 58 s, and began to cut the power of 24 machines, which came back together 12 to
+30 s later.
+
+| Peers | Median | Last |
+|---|---|---|
+| 4,370 untouched | 172.7 s | 186.4 s |
+| 520 that lost power | 197.3 s | 206.0 s |
+| 110 of the site that was cut off | 210.4 s | 213.6 s (1.46x the bound) |
+
+All 5,000 copies were exact, no restarted peer had less on disk than it had reported, and each was receiving again within
+1.3 s. The site's slowest peer went on trading inside it for 20 s, stood still for 37 s, and was back at full rate within
+about 7 s of the link's return. The untouched peers' median was the same as with no faults.
+
+The labels nearly spoilt this run. Simulating it first showed that one inflated round trip could found a false site, at 1.55
+to 1.70x the bound. That was [fixed](sites.md) before any machine was paid for.
 
 ## What the checker missed at first
 
