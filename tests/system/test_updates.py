@@ -185,7 +185,8 @@ def test_the_publishers_key_is_never_published(fleet):
 @pytest.mark.parametrize("comments", [0, 1500])
 def test_nor_is_a_copy_of_the_key_or_of_the_fleet_file(fleet, tmp_path, secret, comments):
     tree = write_tree(tmp_path / "tree")
-    (tree / "maps/backup.txt").write_text("# a relay's address\n" * comments + getattr(fleet, secret).read_text(), newline="\r\n")
+    text = "# a relay's address\n" * comments + getattr(fleet, secret).read_text()
+    (tree / "maps/backup.txt").write_text(text, newline="\r\n")
     assert "maps/backup.txt" in refused(fleet, tree)
     assert "maps/backup.txt" in refused(fleet, tree / "maps/backup.txt")
 
