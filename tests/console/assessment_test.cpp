@@ -66,7 +66,10 @@ TEST(Verdict, DoesNotRestOnWhichOfAMachinesSilentRowsSeemsTheLater) {
   EXPECT_EQ(verdict({done, peer("wiped", {fetching(0.1, 1e4)}, 1h)}, {.expected = 1}), Verdict::no_go);
   EXPECT_EQ(verdict({done, peer("wiped", {}, 1h)}, {.expected = 1}), Verdict::no_go);
   EXPECT_EQ(verdict({done, peer("wiped", {verified()}, 1h)}, {.expected = 1}), Verdict::go);
-  EXPECT_EQ(verdict({done, peer("wiped", {verified(1)}, 1h)}, {.expected = 1}), Verdict::go);
+  EXPECT_EQ(verdict({done, peer("wiped", {verified(1)}, 1h)}, {.expected = 1}), Verdict::no_go);
+  const census::Row other_life = peer("wiped", {verified(1, "aid")}, 1s);
+  EXPECT_EQ(verdict({done, other_life}, {.expected = 1, .bundle = "maps"}), Verdict::no_go);
+  EXPECT_EQ(verdict({done, other_life}, {.expected = 1, .bundle = "aid"}), Verdict::no_go);
   EXPECT_EQ(verdict({peer("wiped", {verified()}), peer("wiped", {}, 1h)}, {.expected = 1}), Verdict::go);
 }
 
