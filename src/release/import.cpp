@@ -95,19 +95,19 @@ Result<bundle::Index> read_contents(disk::FileSystem& disk, const Parcel& parcel
 // Plays the swarm's part for a store, for one version.
 class Importer {
  public:
-  Importer(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel, bundle::Index contents)
+  Importer(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel, const bundle::Index& contents)
       : disk_(disk),
         request_(request),
         parcel_(parcel),
-        contents_(std::move(contents)),
+        contents_(contents),
         inbox_(request),
         puts_(contents_.segments.size()) {}
 
-  Result<Carried> run() {
+  Result<Carried> run(std::vector<std::string> seeds) {
     const store::Config config{.state = request_.state,
                                .out = request_.out,
                                .publisher = request_.publisher,
-                               .seed_from = seeds_in_use(disk_, request_, parcel_),
+                               .seed_from = std::move(seeds),
                                .fresh_identity = request_.fresh_identity,
                                .only_name = parcel_.head->name};
     auto opened = store::Store::open(disk_, config, inbox_);
@@ -221,7 +221,7 @@ class Importer {
   disk::FileSystem& disk_;
   const ImportRequest& request_;
   const Parcel& parcel_;
-  const bundle::Index contents_;
+  const bundle::Index& contents_;
   Inbox inbox_;
   std::unique_ptr<store::Store> store_;
   Time now_{};
@@ -235,6 +235,16 @@ class Importer {
   std::string remark_;  // the store's last
 };
 
+// A seed that still holds this version is left to serve. One that has changed gives way to the parcel.
+Result<Carried> import_parcel(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+  const bundle::Index contents = KESTREL_TRY(read_contents(disk, parcel));
+  if (std::vector<std::string> seeds = seeds_in_use(disk, request, parcel); !seeds.empty()) {
+    Result<Carried> kept = Importer(disk, request, parcel, contents).run(std::move(seeds));
+    if (kept || kept.error().kind != Error::Kind::exists) return kept;
+  }
+  return Importer(disk, request, parcel, contents).run({});
+}
+
 }  // namespace
 
 Result<std::vector<Carried>> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
@@ -242,8 +252,7 @@ Result<std::vector<Carried>> import_bundles(disk::FileSystem& disk, const Import
   for (const Parcel& parcel : parcels) KESTREL_TRY(check_not_older(disk, request, parcel));
   std::vector<Carried> imported;
   for (const Parcel& parcel : parcels) {
-    Importer importer(disk, request, parcel, KESTREL_TRY(read_contents(disk, parcel)));
-    imported.push_back(KESTREL_TRY(importer.run()));
+    imported.push_back(KESTREL_TRY(import_parcel(disk, request, parcel)));
   }
   return imported;
 }

@@ -201,6 +201,11 @@ def test_import_leaves_a_seeded_copy_of_that_version_in_place(fleet, tmp_path):
     assert [(bundle["complete"], bundle["place"]) for bundle in peer.status()] == [(True, "seed")]
     assert not (peer.out / "maps").exists()
 
+    with (tmp_path / "seed/maps/north.bin").open("r+b") as file:
+        file.write(b"edited")
+    kestrel("import", tmp_path / "stick", *peer.places)
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
+
 
 def test_verify_finds_modes_that_were_changed_throughout_the_output_folder(fleet, tmp_path):
     peer = fleet.machine().start(peers=[fleet.source(write_tree(tmp_path / "tree"))])
