@@ -7,6 +7,7 @@
 #include "cli/peer_report.hpp"
 #include "cli/places.hpp"
 #include "host/clock.hpp"
+#include "host/waiter.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::cli {
@@ -84,7 +85,8 @@ class Run final : public Command, private host::Observer {
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
     finish_.emplace(started_at);
     if (http_) KESTREL_TRY(check_http(*http_));
-    daemon_ = KESTREL_TRY(host::Daemon::open(config_, *this));
+    daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
+    if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
     if (!hook_command_.empty()) hook_.emplace(hook_command_, config_.store.state, *screen_);
 
     report_->on_listening(host::now(), daemon_->address(), fleet.fingerprint());
@@ -112,6 +114,18 @@ class Run final : public Command, private host::Observer {
                      folders.state);
     }
     return check_writable(disk, folders.out, "--out");
+  }
+
+  // A full disk may have no room for the peer's folders or its identity. Null if a signal came first.
+  Result<std::unique_ptr<host::Daemon>> open_once_there_is_room(host::StopSignals& signals) {
+    host::Waiter waiter;
+    waiter.add(signals.fd());
+    for (bool said = false; !signals.take(); waiter.wait(host::now() + 1s)) {
+      auto opened = host::Daemon::open(config_, *this);
+      if (opened || opened.error().kind != Error::Kind::no_space) return opened;
+      if (!std::exchange(said, true)) screen_->warn(fmt::format("{}. Waiting for room", opened.error().message));
+    }
+    return nullptr;
   }
 
   // At the first start a missing seed is most likely a typing mistake. Later it is a stick that has been unplugged,

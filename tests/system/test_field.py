@@ -49,6 +49,21 @@ def test_a_full_disk_keeps_the_old_version_and_carries_on_once_there_is_room(fle
     assert snapshot(out / "maps") == snapshot(new)
 
 
+@pytest.mark.parametrize("place", ["state", "out"])
+def test_a_peer_that_starts_on_a_full_disk_waits_for_room(fleet, tmp_path, place):
+    if not shutil.which("unshare") or subprocess.run(["unshare", "--mount", "true"], check=False).returncode:
+        pytest.skip("needs the privilege to mount")
+    source, peer = fleet.source(write_random(tmp_path / "v1", 100_000)), fleet.machine()
+    folder = getattr(peer, place)
+    folder.mkdir()
+    fill = 'mount -t tmpfs -o nr_inodes=100 none "$0" && (cd "$0"; mkdir ballast; touch $(seq -f ballast/%g 100); true)'
+    full_disk = ["unshare", "--mount", "sh", "-c", fill + ' 2>/dev/null && exec "$@"', folder]
+    peer.launch([*full_disk, *peer.command(peers=[source])])
+    peer.wait_for_log("Waiting for room")
+    shutil.rmtree(f"/proc/{peer.process.pid}/root{folder}/ballast")
+    peer.wait_for("complete")
+
+
 def test_tiny_files_cost_few_packets_more_than_their_bytes(fleet, tmp_path):
     tree = tmp_path / "tree"
     for i in range(10_000):
