@@ -1,5 +1,7 @@
 """Checks of what operators are told: by `status`, `fleet`, `import` and their `--on-complete` command."""
 
+import math
+
 from .evidence import TOTALS, Findings, History
 from .history import Record
 
@@ -119,8 +121,24 @@ def _printed_by(history: History, claim: Record) -> float:
     return float(min(event["at"] - event["uptime_s"] for event in events) + claim["uptime_s"])
 
 
+def _replaced_while_waiting(history: History, claim: Record) -> bool:
+    """The same process completed another version of that bundle while an earlier command was still running."""
+    began = history.before(claim, "start")[-1]["at"]
+    until = min((ended["at"] for ended in history.after(claim, "exit")), default=math.inf)
+    begins, ends = (
+        [hook for hook in _hooks(history, edge) if _same(hook, claim, "machine") and began <= hook["at"] <= until]
+        for edge in ("begins", "ends")
+    )
+    if any(_same(hook, claim, "name", "version", "content_hash") for hook in begins):
+        return False
+    later = [c for c in history.after(claim, "complete") if c["at"] <= until and _same(c, claim, "name")]
+    moments = [_printed_by(history, c) for c in later if not _same(c, claim, "version", "content_hash")]
+    runs = list(zip(begins, ends, strict=False))
+    return any(begin["at"] <= moment <= end["at"] for moment in moments[:1] for begin, end in runs)
+
+
 def hooks_follow_completions(history: History) -> Findings:
-    """A command runs for each completed version and no other, unless a crash and a later version came between."""
+    """A command runs for each completed version and no other, unless a later version came before its turn or rerun."""
     ends = _hooks(history, "ends")
     for hook in _hooks(history, "begins"):
         history.tally["hooks"] += 1
@@ -143,6 +161,8 @@ def hooks_follow_completions(history: History) -> Findings:
         killed = any(ended["code"] == -9 for ended in history.after(claim, "exit")[:1])
         if killed and any(end["at"] > claim["at"] for end in whole):
             history.tally["hooks overtaken after a crash"] += 1
+        elif _replaced_while_waiting(history, claim):
+            history.tally["hooks overtaken while waiting"] += 1
         else:
             yield claim, f"never ran the command to its end for {claim['name']} {claim['version']}"
 

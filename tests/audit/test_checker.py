@@ -86,8 +86,8 @@ def view(verdict, *states, expected=1, steady=False, number=2):
     return record("view", None, **about, peers=rows, versions=[{**version(number), "newest": True}])
 
 
-def hook(*edges):
-    return [record("log", text=f"hook {edge} maps 2 hash2 /peer/out/maps") for edge in edges]
+def hook(*edges, number=2, name="maps"):
+    return [record("log", text=f"hook {edge} {name} {number} hash{number} /peer/out/{name}") for edge in edges]
 
 
 def stick(snapshot=None, sound=True, knew=1):
@@ -127,6 +127,14 @@ LISTENING = record("listening")
 WIPED = record("reset", place="state", how="wiped")
 NO_ROOM = [damage(how="fill", place="disk"), record("log", text="No space left on device"), record("exit", code=2)]
 HOOKED = record("start", arguments=["--on-complete"])
+OTHER_RUNS = [
+    record("published", "office", **{**version(1), "name": "meds"}, snapshot=ONE),
+    HOOKED,
+    {**complete(ONE, 1), "name": "meds", "path": "/peer/out/meds"},
+    *hook("begins", number=1, name="meds"),
+]
+OTHER_ENDS = hook("ends", number=1, name="meds")
+SKIPPED = [*OTHER_RUNS, complete(ONE, 1), complete(TWO), *OTHER_ENDS, *hook("begins", "ends")]
 BILL = record("bill", None, site="camp", loss=0)
 RESTART = [record("signal", signal="SIGKILL"), record("exit", code=-9), record("start")]
 RIVAL = record("published", "spare", **version(2) | {"content_hash": "rival"}, snapshot=MIXED)
@@ -242,6 +250,13 @@ CASES = [
         "hooks_follow_completions",
         [HOOKED, complete(TWO), *hook("begins"), *RESTART, *hook("begins", "ends")],
         [HOOKED, complete(TWO), *hook("begins"), *RESTART],
+    ),
+    ("hooks_follow_completions", SKIPPED, SKIPPED[:-2]),
+    ("hooks_follow_completions", SKIPPED, [HOOKED, complete(ONE, 1), complete(TWO), *hook("begins", "ends")]),
+    (
+        "hooks_follow_completions",
+        SKIPPED,
+        [*OTHER_RUNS, complete(ONE, 1), *OTHER_ENDS, complete(TWO), *hook("begins", "ends")],
     ),
     (
         "hooks_run_once",
