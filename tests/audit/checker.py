@@ -172,23 +172,10 @@ def everyone_finishes(history: History) -> Findings:
         yield history.records[-1], "the history is cut short"
 
 
-def _had_no_room_to_begin(history: History, ended: Record) -> bool:
-    """A first start, with no state yet, may refuse a full disk."""
-    began = history.before(ended, "start")[-1]["at"]
-    said = any("No space left" in line["text"] for line in history.before(ended, "log") if line["at"] >= began)
-    freed_at = max((room["at"] for room in history.before(ended, "room") if room["at"] < began), default=0)
-    filled = any(harm["how"] == "fill" and harm["at"] > freed_at for harm in history.before(ended, "damage"))
-    past = [r for r in history.before(ended, "listening", "reset", "stick") if r.get("place") != "out"]
-    past = [r for r in past if r["kind"] != "stick" or r["claims"]]  # an import stores an identity too
-    return ended["code"] == 2 and said and filled and (not past or past[-1].get("how") == "wiped")
-
-
 def peers_keep_running(history: History) -> Findings:
     for ended in history.of("exit"):
         asked = history.before(ended, "start", "signal")[-1].get("signal", "no signal")
-        if _had_no_room_to_begin(history, ended):
-            history.tally["first starts on a full disk"] += 1
-        elif ended["code"] not in EXIT_CODES.get(asked, []):
+        if ended["code"] not in EXIT_CODES.get(asked, []):
             yield ended, f"exited with {ended['code']} after {asked}"
 
 
