@@ -87,7 +87,7 @@ Sieges ran with `--seconds 40`.
 | A peer that could hear but not be heard waited 100 s for an index, and logged nothing | Stalls 5101 and 5103 | a72c684 |
 | `import` found damage in saved data and never said so, so progress fell unannounced | Sieges 5231 on ext4, 5434 and 5447 on XFS | d80a5af |
 | `import` of one bundle made `status` show another, held by `--seed-from`, as mostly missing | Sieges 5408, 5410 and 5416 on ext4, 5315, 5323 and 5428 on XFS | d80a5af |
-| A peer with no state folder yet exits with 2 on a full disk, and does not wait | Sieges 5422 on ext4, 5207 on XFS | Documented; the service retries. The check now excuses just this exit, and the peer must still finish |
+| A peer with no state folder yet exits with 2 on a full disk, and does not wait | Sieges 5422 on ext4, 5207 on XFS | At first only documented, and excused by the check. Fixed in 722642e |
 | An honest peer was named as a culprit 1.4 s after a user had replaced its file | Siege 5311 on ext4 | cca18f3 |
 
 No wrong byte was ever called complete. Promise 5 gave 1.41 to 1.46 in three races, and 1.38 to 1.45 in three by satellite.
@@ -125,13 +125,13 @@ All were tried by hand on the real program, once each unless a test is named.
 
 ### What it found
 
-| Finding | How |
-|---|---|
-| A false go. A machine was wiped, fetched a tenth and was switched off. With the watcher's date set back an hour, its old, verified key seemed the later one | Reading how a saved list gets its ages, then a direct trial |
-| `--up` was exceeded, 1.12 times over 10 s at 300 kbit/s, and 1.85 times at 32 kbit/s. A burst of 48 packets took no notice of the cap | Meter 6064, then a direct trial |
-| After `chmod -R 755` on the output folder, `verify` took ext4 for NTFS and passed wrong executable bits | Reading, then a direct trial |
-| A copy of a fleet file of 2,110 bytes was published: only files up to 2,048 were searched | Reading, then a direct trial |
-| `import` of a version that a sound seed held announced all of it as discarded, and installed a second copy | Sieges 6008 on ext4, and 6040, 6047 and 6050 on XFS |
+| Finding | How | Fix |
+|---|---|---|
+| A false go. A machine was wiped, fetched a tenth and was switched off. With the watcher's date set back an hour, its old, verified key seemed the later one | Reading how a saved list gets its ages, then a direct trial | 3feea82, after db1a43f fell short |
+| `--up` was exceeded, 1.12 times over 10 s at 300 kbit/s, and 1.85 times at 32 kbit/s. A burst of 48 packets took no notice of the cap | Meter 6064, then a direct trial | f6ca27b |
+| After `chmod -R 755` on the output folder, `verify` took ext4 for NTFS and passed wrong executable bits | Reading, then a direct trial | c4558e9 |
+| A copy of a fleet file of 2,110 bytes was published: only files up to 2,048 were searched | Reading, then a direct trial | c366f13 |
+| `import` of a version that a sound seed held announced all of it as discarded, and installed a second copy | Sieges 6008 on ext4, and 6040, 6047 and 6050 on XFS | c366f13 and 36e31e9 |
 
 ### Tests that were changed after they had failed
 
@@ -148,6 +148,55 @@ All were tried by hand on the real program, once each unless a test is named.
 
 The check of steady views also passed over any machine that had lost a folder. It no longer does. With the repaired
 checks, 23 of 24 more storms and sieges passed; siege 6107 showed the `import` finding again.
+
+## The fifth audit
+
+It ran twice on a busy machine: at 5d5636c, which had the fourth audit's fixes, and at 722642e, which had its own. Each
+time it took the seeds that had failed, and then new ones: 48 storms, 50 sieges, four each of stalls, outages, roll calls
+and meters, two races and two by satellite. No wrong byte was called complete.
+
+| | 5d5636c | 722642e |
+|---|---|---|
+| New seeds | 7001 to 7082 | 7101 to 7182 |
+| Fleets that passed | 123 of 125 | 127 of 127 |
+| Completions, and power cuts | 4,326 and 1,987 | 4,693 and 2,048 |
+| Promise 5 | 1.42 and 1.43; by satellite 1.40 twice | 1.43 and 1.42; by satellite 1.42 and 1.41 |
+| `--up 32kbit`, in the worst 10 s | 1.04 times the cap | 1.04 |
+
+The fourth audit's direct trials passed both times. On exFAT, untouched files are still set aside beside an edited one.
+
+### Promises that the list lacked
+
+| Promise | Where it is checked |
+|---|---|
+| A peer that starts on a full disk waits for room | Storm and siege. A direct trial on ext4 and XFS also stopped it while it waited |
+| A version that is replaced while its command waits for its turn is skipped | Siege |
+| A machine with several rows, none of them heard, counts only if all have its copies | Unit tests and three direct trials. No scenario sets a wrong date or gives `--bundle` to such a machine |
+| `import` leaves a sound seed of that version in place, and otherwise installs | Siege, `tests/system`, and direct trials with a seed that was edited, emptied, or had a file more or less |
+
+### What it found
+
+Three of the four were in the fourth audit's fixes, and came from reading them. None of those three showed in any fleet.
+
+| Finding | How | Fix |
+|---|---|---|
+| A false go with right clocks. A machine's first life had verified `maps` and its second only `forms`. The old row was believed because it disputed `forms`, and so `--bundle maps` counted a copy that was gone | Reading db1a43f, then a direct trial | 3feea82 |
+| A false go with the date set back, still. The second life had verified the version before, which was not taken to dispute the first. A unit test asserted that go | The same | 3feea82 |
+| `import` exited with 2 if a seed of that version had been edited, and installed when run again | Reading c366f13, then a direct trial | 36e31e9 |
+| A peer whose output folder had been wiped exited with 2 on a full disk. Only a first start was allowed to | Storm 7009 on ext4 | 722642e. Any start now waits, and the check excuses no such exit |
+
+**The checker was wrong once,** in siege 7052 on XFS. It demanded the command for a version that had been replaced while
+another bundle's command ran, which is documented as skipped. It now accepts that only if the command never began, and
+another was running when the same process completed the next version. That version's command is still demanded.
+
+### Changes to tests
+
+| Change | Judgement |
+|---|---|
+| fac8595, five gaps in the checks | Right. Each change only adds ways to fail |
+| c4558e9 and c366f13, `verify`, secrets and seeds | Right, and no assertion was lost. With the fixes undone, every new case fails |
+| f6ca27b, caps on a fast link. Its draft allowed 1.05 times the cap and failed at 1.059; it now allows 1.02 and two datagrams | Right, since one datagram is 3% of 10 s at 32 kbit/s. The bound is looser there, 1.08, and tighter at the other rates, 1.03 and 1.02. With the fix undone it fails at 1.46. Its six windows follow each other; the meter's slide |
+| 3feea82, a go that became a no-go | Stricter: the old assertion was the second finding |
 
 ## Two tests of the codec
 
