@@ -126,6 +126,20 @@ Cubic and Reno (`bench/tcp-share`, either first, both queues) a peer kept 5.4 to
 Not built: a mode that competes by loss, as TCP does. Reno's windows even out by a packet each round trip, which is
 many minutes on a queue of a second.
 
+### One in five thousand
+
+With that fix, 5,000 simulated peers at 40 Mbit/s gave 1.436: the second slowest took 42.5 s and the slowest 47.3. Its
+estimate was 27%, chance gave it a round of "overflow", and its target shrank to 5 ms for 20 s. Its parents' own queues
+were longer than that, so it ran at half its link. Eight of the 5,000 had shrunk their targets.
+
+No threshold rules chance out in so many peers, and raising it to 2.5 deviations cost drops (17.6% against 12.3% on uneven
+seed 208). So the mistake is now undone instead: a target that costs over 15% of the throughput is given up. That seed then
+gave 1.306, and two others 1.278 and 1.348. Drops on short queues moved by about a point, except on seed 206 (5.9 to 9.1%).
+
+The next slowest of that run are not of this kind. They are among the first to join, serve 1.6 copies each, and fetch from
+parents that are as busy. When every parent has a queue, the least of them passes for the peer's own, and it does not look for
+others. That is unfixed, and costs them about a tenth.
+
 ## What did not help
 
 Each was tried on `field.toml` at 32 MB with two seeds, against 1.243: a 25 ms target (1.25, with 45 ms of delay), a

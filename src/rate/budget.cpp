@@ -37,7 +37,7 @@ void Budget::update(double elapsed, Reading reading) {
   // It takes a hundred packets to learn anything about loss.
   overflowing_rounds_ =
       backed_off ? overflowing_rounds_ + std::min(rounds, elapsed * reading.through / kPacketBytes / 100) : 0;
-  target_.update({elapsed, rounds, reading.queue, reading.noise, packet_time, spilling, reading.loss});
+  target_.update({elapsed, rounds, reading.queue, reading.noise, packet_time, spilling, reading.loss, capacity_});
   // Jitter must not pass for a queue, so the more there is of it, the longer the look.
   smooth(queue_mean_, reading.queue, elapsed, reading.lag * std::min(1.0, (reading.noise + packet_time) / target()));
   calm_ = !spilling && queue_mean_ < reading.noise + kCalmShare * target_.above_noise();

@@ -13,6 +13,7 @@ class QueueTarget {
     double packet_time;
     bool spilling;  // the budget's own traffic overflows the queue
     double loss;
+    double capacity;
   };
   void update(const Reading& reading);
 
@@ -26,6 +27,7 @@ class QueueTarget {
   double noise_ = 0, above_noise_ = kUsual, peak_ = 0;
   double scale_ = 1;  // shrinks while the queue overflows
   double since_overflow_ = kUnlimited;
+  double capacity_before_ = 0;  // when the queue was last taken for a deep one
 };
 
 }  // namespace kestrel::rate

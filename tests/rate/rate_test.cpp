@@ -62,6 +62,18 @@ TEST(Inflow, LearnsTheLinksOwnLossFromBriefMomentsWithNoQueue) {
   EXPECT_NEAR(meter.natural({}).share, 0.3, 0.03);
 }
 
+TEST(QueueTarget, ShrinksAfterAnOverflowOnlyWhileThatCostsNoThroughput) {
+  QueueTarget target;
+  const auto run = [&](double seconds, bool spilling, double capacity) {
+    for (int step = 0; step < seconds * 100; ++step) target.update({0.01, 0.05, 0.018, 0, 0, spilling, 0.3, capacity});
+    return target.value();
+  };
+  const double usual = run(1, false, 5e6);
+  run(0.5, true, 5e6);
+  EXPECT_LT(run(5, false, 4.8e6), usual / 2);
+  EXPECT_EQ(run(0.1, false, 4e6), usual);
+}
+
 // Two ends, 50 ms apart, that trade reports every 100 ms for ten minutes. The far clock runs at another pace.
 TEST(Path, FindsTheRoundTripAndAQueueWhateverTheClocksDo) {
   for (const double drift : {0.0, 200e-6, -200e-6}) {
