@@ -135,6 +135,7 @@ were longer than that, so it ran at half its link. Eight of the 5,000 had shrunk
 No threshold rules chance out in so many peers, and raising it to 2.5 deviations cost drops (17.6% against 12.3% on uneven
 seed 208). So the mistake is now undone instead: a target that costs over 15% of the throughput is given up. That seed then
 gave 1.306, and two others 1.278 and 1.348. Drops on short queues moved by about a point, except on seed 206 (5.9 to 9.1%).
+At first the rule held on clean links too. There it took TCP's arrival for its own mistake, and left TCP under a third.
 
 The next slowest of that run are not of this kind. They are among the first to join, serve 1.6 copies each, and fetch from
 parents that are as busy. When every parent has a queue, the least of them passes for the peer's own, and it does not look for

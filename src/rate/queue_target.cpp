@@ -1,5 +1,7 @@
 #include "rate/queue_target.hpp"
 
+#include "rate/loss.hpp"
+
 namespace kestrel::rate {
 namespace {
 
@@ -23,8 +25,10 @@ void QueueTarget::update(const Reading& reading) {
   if (since_overflow_ >= kShallowMemory) capacity_before_ = capacity;
   since_overflow_ = spilling && scale_ < kScaleWhenSure ? 0 : since_overflow_ + elapsed;
   // A shallow queue that is a third full still keeps its link busy. If aiming at that costs throughput, the delay is
-  // that of the senders' own queues, and the overflow was chance.
-  if (!spilling && capacity < kCapacityKept * capacity_before_) since_overflow_ = kUnlimited, scale_ = 1;
+  // that of the senders' own queues, and the overflow was chance. On a clean link it is never chance, and it may be TCP
+  // that has taken the throughput.
+  if (!spilling && loss > kTcpLossMax && capacity < kCapacityKept * capacity_before_)
+    since_overflow_ = kUnlimited, scale_ = 1;
   const double room = since_overflow_ < kShallowMemory ? peak_ / 3 : kUnlimited;
   noise_ = noise;
   above_noise_ = std::max(kLeast + packet_time, scale_ * std::min(room, kUsual + 2 * packet_time));
