@@ -71,6 +71,22 @@ The first commit already filled its links once it was going. Nearly all the gain
 headers. In these three runs the last peer was within 0.4 s of the median, but stragglers still cost 2 s at 35% loss and 4.6 s in one
 run at 512 MB (1.11 times the bound), so they are not gone.
 
+We repeated the comparison before the release, again alternately, with seeds 1 to 3 for `bench/main-job` and 4 to 6 for
+`field`. One version of the script ran both programs.
+
+| Commit | `bench/main-job`: last peer, s | ms/MB | `field`: last/bound | Median peer, s | ms/MB | Start, % of the bound |
+|---|---|---|---|---|---|---|
+| 2817604 | 23.1, 21.9, 22.8 | 59, 47, 52 | 1.22, 1.26, 1.19 | 41.1, 42.5, 42.2 | 61, 55, 61 | 14, 18, 12 |
+| 59837b1 | 20.8, 20.8, 20.8 | 33, 31, 36 | 1.12, 1.12, 1.12 | 40.5, 40.5, 40.5 | 36, 37, 37 | 3, 3, 3 |
+
+The last peer takes 9% less time in both jobs, and a peer needs about 60% of the processor time. The median peer gains only 1% in
+`bench/main-job` and 4% on `field`. Memory got worse: the peak on `field` rose from 37 or 38 MB to between 39 and 42. 5d5636c
+then took about 5 MB off `churn`, `satellite` and `camps`.
+
+At 5d5636c, `camps` with no loss gave 1.60, 2.43 and 1.52 while `churn` ran beside it, with the cores under half busy but the
+virtual machine waiting for its host. Alone it gave 1.34, 1.28 and 1.29, and 30a56db gave 1.30, 1.34 and 1.28. We did not
+find out whether the waits or the shared disk caused that, or whether the older commit suffers as much.
+
 ## The pair is uneven
 
 One pair on loopback moved only 1.05 to 1.26 Gbit/s at f7f4d2c, and we suspected the longer rests. Run alternately, 1830731 gave
