@@ -35,6 +35,7 @@ DatagramPtr make_datagram(ByteView bytes, std::uint32_t wire_bytes);
 
 // Starts to fetch two cache lines: a Datagram, or most of a hollow one's bytes.
 inline void prefetch(const void* start) {
+  if (start == nullptr) return;  // the bytes of an empty one
   __builtin_prefetch(start, 1);
   __builtin_prefetch(static_cast<const char*>(start) + 64, 1);
 }
