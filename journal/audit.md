@@ -198,6 +198,29 @@ another was running when the same process completed the next version. That versi
 | f6ca27b, caps on a fast link. Its draft allowed 1.05 times the cap and failed at 1.059; it now allows 1.02 and two datagrams | Right, since one datagram is 3% of 10 s at 32 kbit/s. The bound is looser there, 1.08, and tighter at the other rates, 1.03 and 1.02. With the fix undone it fails at 1.46. Its six windows follow each other; the meter's slide |
 | 3feea82, a go that became a no-go | Stricter: the old assertion was the second finding |
 
+## The sixth audit
+
+At bf7b0fa, whose only change to the program since 722642e is that a short queue target is given up when it costs
+throughput on a lossy link. On a busy machine, with new seeds from 9001 to 9072, each run once: 32 storms and 32 sieges,
+half on ext4 and half on XFS, four each of stalls, outages, roll calls and meters, two races and two by satellite.
+
+All 84 fleets passed, with 2,903 completions and 1,308 power cuts. Promise 5 gave 1.42 twice, and 1.42 and 1.39 by
+satellite. In the meters, 1.09 to 1.10 copies entered the site. The earlier audits' direct trials were not repeated.
+
+The documents had changed in two lines. The one on `silent` rewords a promise that is listed. The other is new:
+
+| Promise | Where it is checked |
+|---|---|
+| A short queue target that costs over 15% of the throughput on a lossy link is given up | A unit test and the simulator, not here. No history shows the target, so these fleets may never have used the rule |
+
+The rule must leave TCP alone on a clean link, which its unit test does not try. So `bench/tcp-share` ran once in each
+case, on 20 Mbit/s. TCP kept over half each time:
+
+| Mbit/s for the peer, and for TCP | The peer starts first | TCP starts first |
+|---|---|---|
+| Cubic | 7.6 and 11.8 | 6.1 and 13.2 |
+| Reno | 6.2 and 13.1 | 4.9 and 14.4 |
+
 ## Two tests of the codec
 
 **The chain.** A bound of 1.5 times n / 0.7 packets had been guessed, failed at 1.63, and given way to "three times
