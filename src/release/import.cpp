@@ -251,6 +251,7 @@ Result<std::vector<Carried>> import_bundles(disk::FileSystem& disk, const Import
   const std::vector<Parcel> parcels = KESTREL_TRY(find_parcels(disk, request));
   for (const Parcel& parcel : parcels) KESTREL_TRY(check_not_older(disk, request, parcel));
   std::vector<Carried> imported;
+  imported.reserve(parcels.size());
   for (const Parcel& parcel : parcels) {
     imported.push_back(KESTREL_TRY(import_parcel(disk, request, parcel)));
   }
