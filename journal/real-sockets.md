@@ -83,6 +83,9 @@ The last peer takes 9% less time in both jobs, and a peer needs about 60% of the
 `bench/main-job` and 4% on `field`. Memory got worse: the peak on `field` rose from 37 or 38 MB to between 39 and 42. 5d5636c
 then took about 5 MB off `churn`, `satellite` and `camps`.
 
+The released code, 12cc072, gave 20.9, 20.7 and 20.7 s in `bench/main-job` on seeds 11 to 13, against 23.7, 22.1 and 22.2 s for
+2817604, and peaked at 32 MB against 33 to 36.
+
 At 5d5636c, `camps` with no loss gave 1.60, 2.43 and 1.52 while `churn` ran beside it, with the cores under half busy but the
 virtual machine waiting for its host. Alone it gave 1.34, 1.28 and 1.29, and 30a56db gave 1.30, 1.34 and 1.28. We did not
 find out whether the waits or the shared disk caused that, or whether the older commit suffers as much.
