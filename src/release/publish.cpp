@@ -41,8 +41,8 @@ Status check_no_copy_of_a_secret(disk::FileSystem& disk, const PublishRequest& r
     Bytes content(size);
     const auto file = KESTREL_TRY(bundle::open_entry(disk, top, tree, entry, disk::Access::read));
     KESTREL_TRY(file->read(0, content));
-    const std::string text(content.begin(), content.end());
-    const auto holds = [&](const std::string& secret) { return text.find(secret) != std::string::npos; };
+    const std::string_view text = as_text(content);
+    const auto holds = [&](const std::string& secret) { return text.find(secret) != std::string_view::npos; };
     if (!std::ranges::any_of(secrets, holds)) return {};
     return would_leak(top, disk::join(top, tree.path(entry)));
   });

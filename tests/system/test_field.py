@@ -29,9 +29,13 @@ def on_a_worse_machine(how):
     return {**os.environ, "LD_PRELOAD": str(shim), how: "1", "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
 
-def test_a_full_disk_keeps_the_old_version_and_carries_on_once_there_is_room(fleet, tmp_path):
+def skip_unless_able_to_mount():
     if not shutil.which("unshare") or subprocess.run(["unshare", "--mount", "true"], check=False).returncode:
         pytest.skip("needs the privilege to mount")
+
+
+def test_a_full_disk_keeps_the_old_version_and_carries_on_once_there_is_room(fleet, tmp_path):
+    skip_unless_able_to_mount()
     old, new = (write_random(tmp_path / f"v{version}", 2_000_000, seed=version) for version in (1, 2))
     source, peer = fleet.source(old), fleet.machine()
     peer.out.mkdir()
@@ -51,8 +55,7 @@ def test_a_full_disk_keeps_the_old_version_and_carries_on_once_there_is_room(fle
 
 @pytest.mark.parametrize("place", ["state", "out"])
 def test_a_peer_that_starts_on_a_full_disk_waits_for_room(fleet, tmp_path, place):
-    if not shutil.which("unshare") or subprocess.run(["unshare", "--mount", "true"], check=False).returncode:
-        pytest.skip("needs the privilege to mount")
+    skip_unless_able_to_mount()
     source, peer = fleet.source(write_random(tmp_path / "v1", 100_000)), fleet.machine()
     folder = getattr(peer, place)
     folder.mkdir()
