@@ -30,6 +30,11 @@ constexpr T divide_up(T count, std::type_identity_t<T> unit) {
   return (count + unit - 1) / unit;
 }
 
+template <std::integral T>
+constexpr T round_up(T count, std::type_identity_t<T> unit) {
+  return divide_up(count, unit) * unit;
+}
+
 // Appends to a buffer that the caller owns.
 class Writer {
  public:

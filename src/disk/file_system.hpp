@@ -56,6 +56,9 @@ enum class Access : std::uint8_t {
   create_private,  // as create_new, with mode 0600
 };
 
+// The system caches a file in aligned runs of up to this size, and File::drop_cache drops only whole ones.
+constexpr std::uint64_t kCacheRunBytes = 2 << 20;
+
 // An open regular file. It outlives its name, as on POSIX.
 class File {
  public:

@@ -62,8 +62,6 @@ Status check(long result, std::string_view action, std::string_view subject) {
 
 off_t as_offset(std::uint64_t value) { return static_cast<off_t>(value); }
 
-std::uint64_t round_up(std::uint64_t value, std::uint64_t unit) { return (value + unit - 1) / unit * unit; }
-
 class PosixFile final : public disk::File {
  public:
   PosixFile(Fd fd, std::string path) : fd_(std::move(fd)), path_(std::move(path)) {}
@@ -82,10 +80,8 @@ class PosixFile final : public disk::File {
 
   Result<std::size_t> read_medium(std::uint64_t offset, ByteSpan out) override {
     if (const auto count = read_direct(offset, out)) return *count;
-    // The system caches a file in aligned runs of up to this size, and drops only whole ones.
-    constexpr std::uint64_t kRunBytes = 2 << 20;
-    const std::uint64_t start = offset / kRunBytes * kRunBytes;
-    drop_cache(start, round_up(offset + out.size(), kRunBytes) - start);
+    const std::uint64_t start = offset / disk::kCacheRunBytes * disk::kCacheRunBytes;
+    drop_cache(start, round_up(offset + out.size(), disk::kCacheRunBytes) - start);
     return read(offset, out);
   }
 

@@ -9,11 +9,9 @@ constexpr Duration kFirstRoundAfter = 10s;  // the fleet's last peers are still 
 constexpr Duration kRest = 24h;
 // About a tenth of what a slow disk can do.
 constexpr std::int64_t kBytesPerSecond = 4'000'000, kFilesPerSecond = 40;
-// The system caches a file in aligned runs of up to this size, and drops only whole ones. Each run is dropped for the
-// segment that has its first byte.
-constexpr std::uint64_t kRunBytes = 2 << 20;
 
-std::uint64_t next_run(std::uint64_t offset) { return (offset + kRunBytes - 1) / kRunBytes * kRunBytes; }
+// Each run of the cache is dropped for the segment that has its first byte.
+std::uint64_t next_run(std::uint64_t offset) { return round_up(offset, disk::kCacheRunBytes); }
 
 }  // namespace
 

@@ -11,7 +11,8 @@ class Patrol {
   Patrol(disk::FileSystem& disk, const bundle::Index& index) : disk_(disk), index_(index) {}
 
   // Call while the copy at `top` is complete. When a segment is due, this drops it from the system's cache and makes
-  // it a suspect. Returns when to come back.
+  // it a suspect. Returns when to come back. A read past the cache would not do: it would leave sound bytes there for
+  // the next check to pass.
   Time step(Time now, const std::string& top, Proof& proof);
 
  private:
