@@ -21,7 +21,6 @@ void QueueTarget::update(const Reading& reading) {
   const bool spilling = overflowing || (loss > kDripMin && loss < kDripMax && queue > peak_ / 2);
   scale_ *= spilling ? 1 - kShrinkPerRound * std::min(rounds, 1.0) : 1 + elapsed / kScaleRecovery;
   scale_ = std::clamp(scale_, kScaleMin, 1.0);
-  // A queue that has overflowed has shown its whole depth. One that has not may just never have been filled.
   if (since_overflow_ >= kShallowMemory) capacity_before_ = capacity;
   since_overflow_ = spilling && scale_ < kScaleWhenSure ? 0 : since_overflow_ + elapsed;
   // A shallow queue that is a third full still keeps its link busy. If aiming at that costs throughput, the delay is
@@ -29,6 +28,7 @@ void QueueTarget::update(const Reading& reading) {
   // that has taken the throughput.
   if (!spilling && loss > kTcpLossMax && capacity < kCapacityKept * capacity_before_)
     since_overflow_ = kUnlimited, scale_ = 1;
+  // A queue that has overflowed has shown its whole depth. One that has not may just never have been filled.
   const double room = since_overflow_ < kShallowMemory ? peak_ / 3 : kUnlimited;
   noise_ = noise;
   above_noise_ = std::max(kLeast + packet_time, scale_ * std::min(room, kUsual + 2 * packet_time));

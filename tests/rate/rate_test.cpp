@@ -62,16 +62,20 @@ TEST(Inflow, LearnsTheLinksOwnLossFromBriefMomentsWithNoQueue) {
   EXPECT_NEAR(meter.natural({}).share, 0.3, 0.03);
 }
 
-TEST(QueueTarget, ShrinksAfterAnOverflowOnlyWhileThatCostsNoThroughput) {
-  QueueTarget target;
-  const auto run = [&](double seconds, bool spilling, double capacity) {
-    for (int step = 0; step < seconds * 100; ++step) target.update({0.01, 0.05, 0.018, 0, 0, spilling, 0.3, capacity});
-    return target.value();
-  };
-  const double usual = run(1, false, 5e6);
-  run(0.5, true, 5e6);
-  EXPECT_LT(run(5, false, 4.8e6), usual / 2);
-  EXPECT_EQ(run(0.1, false, 4e6), usual);
+TEST(QueueTarget, ShrinksAfterAnOverflowAndGivesThatUpOnlyIfItCostsThroughputOnALossyLink) {
+  for (const double loss : {0.3, 0.0}) {
+    QueueTarget target;
+    const auto run = [&](double seconds, bool spilling, double capacity) {
+      for (int step = 0; step < seconds * 100; ++step)
+        target.update({0.01, 0.05, 0.018, 0, 0, spilling, loss, capacity});
+      return target.value();
+    };
+    const double usual = run(1, false, 5e6);
+    run(0.5, true, 5e6);
+    EXPECT_LT(run(5, false, 4.8e6), usual / 2);
+    const double slowed = run(0.1, false, 4e6);
+    EXPECT_TRUE(loss > 0 ? slowed == usual : slowed < usual / 2) << loss << ": " << slowed;
+  }
 }
 
 // Two ends, 50 ms apart, that trade reports every 100 ms for ten minutes. The far clock runs at another pace.
