@@ -24,6 +24,7 @@ constexpr int kPutsMax = 3;                // of one segment
 struct Parcel {
   std::string folder;
   bundle::SignedHead head;
+  std::optional<store::VersionStatus> known;  // the newest version of this bundle that the machine knows
 };
 
 // The newest of each name.
@@ -47,24 +48,18 @@ Result<std::vector<Parcel>> find_parcels(disk::FileSystem& disk, const ImportReq
     const auto [known, first] = newest.emplace(parcel.head->name, parcel);
     if (parcel.head.supersedes(known->second.head)) known->second = parcel;
   }
+  const auto bundles = store::read_bundles(disk, request.state, request.publisher);
+  for (const store::BundleStatus& here : bundles.value_or(std::vector<store::BundleStatus>{})) {
+    if (const auto at = newest.find(here.newest.head->name); at != newest.end()) at->second.known = here.newest;
+  }
   std::vector<Parcel> parcels;
   parcels.reserve(newest.size());
   for (auto& [name, parcel] : newest) parcels.push_back(std::move(parcel));
   return parcels;
 }
 
-// The newest version of the parcel's bundle that this machine knows.
-std::optional<store::VersionStatus> known_version(disk::FileSystem& disk, const ImportRequest& request,
-                                                  const Parcel& parcel) {
-  const auto bundles = store::read_bundles(disk, request.state, request.publisher);
-  for (const store::BundleStatus& known : bundles.value_or(std::vector<store::BundleStatus>{})) {
-    if (known.newest.head->name == parcel.head->name) return known.newest;
-  }
-  return std::nullopt;
-}
-
-Status check_not_older(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
-  const auto known = known_version(disk, request, parcel);
+Status check_not_older(const Parcel& parcel) {
+  const auto& known = parcel.known;
   if (!known || !known->head.supersedes(parcel.head)) return {};
   return failure(Error::Kind::bad_input,
                  "this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
@@ -73,9 +68,9 @@ Status check_not_older(disk::FileSystem& disk, const ImportRequest& request, con
 }
 
 // Where the peer was serving this very version from, by --seed-from. A store that is not told of it takes that copy for
-// withdrawn.
-std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
-  const auto known = known_version(disk, request, parcel);
+// withdrawn. One that is told leaves it to serve, or falls back on a download if it has changed.
+std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const Parcel& parcel) {
+  const auto& known = parcel.known;
   if (!known || known->head.id() != parcel.head.id() || !known->complete) return {};
   if (known->place != store::VersionStatus::Place::seed || !disk.stat(known->path)) return {};
   return {known->path};
@@ -103,11 +98,11 @@ class Importer {
         inbox_(request),
         puts_(contents_.segments.size()) {}
 
-  Result<Carried> run(std::vector<std::string> seeds) {
+  Result<Carried> run() {
     const store::Config config{.state = request_.state,
                                .out = request_.out,
                                .publisher = request_.publisher,
-                               .seed_from = std::move(seeds),
+                               .seed_from = seeds_in_use(disk_, parcel_),
                                .fresh_identity = request_.fresh_identity,
                                .only_name = parcel_.head->name};
     auto opened = store::Store::open(disk_, config, inbox_);
@@ -181,10 +176,11 @@ class Importer {
     }
   }
   void take(const store::Lost& notice) {
-    if (!notice.fetch) {
+    if (notice.fetch) {
+      wanted_.insert(wanted_.end(), notice.segments.begin(), notice.segments.end());
+    } else if (parcel_.known && parcel_.known->place == store::VersionStatus::Place::published) {
       blocked_ = {Error::Kind::exists, "this machine serves that version in place, from files that have changed"};
     }
-    wanted_.insert(wanted_.end(), notice.segments.begin(), notice.segments.end());
   }
   void take(const store::Stored& /*notice*/) { storing_ = false; }
   void take(const store::Blocked& notice) { blocked_ = notice.reason; }
@@ -235,25 +231,16 @@ class Importer {
   std::string remark_;  // the store's last
 };
 
-// A seed that still holds this version is left to serve. One that has changed gives way to the parcel.
-Result<Carried> import_parcel(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
-  const bundle::Index contents = KESTREL_TRY(read_contents(disk, parcel));
-  if (std::vector<std::string> seeds = seeds_in_use(disk, request, parcel); !seeds.empty()) {
-    Result<Carried> kept = Importer(disk, request, parcel, contents).run(std::move(seeds));
-    if (kept || kept.error().kind != Error::Kind::exists) return kept;
-  }
-  return Importer(disk, request, parcel, contents).run({});
-}
-
 }  // namespace
 
 Result<std::vector<Carried>> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
   const std::vector<Parcel> parcels = KESTREL_TRY(find_parcels(disk, request));
-  for (const Parcel& parcel : parcels) KESTREL_TRY(check_not_older(disk, request, parcel));
+  for (const Parcel& parcel : parcels) KESTREL_TRY(check_not_older(parcel));
   std::vector<Carried> imported;
   imported.reserve(parcels.size());
   for (const Parcel& parcel : parcels) {
-    imported.push_back(KESTREL_TRY(import_parcel(disk, request, parcel)));
+    const bundle::Index contents = KESTREL_TRY(read_contents(disk, parcel));
+    imported.push_back(KESTREL_TRY(Importer(disk, request, parcel, contents).run()));
   }
   return imported;
 }
