@@ -44,20 +44,29 @@ Bytes describe(Segment& segment, const Tree& tree, ByteView plain, bool compress
   return chunk_list;
 }
 
+Status read_batch(disk::FileSystem& disk, const std::string& top, const Tree& tree, std::uint64_t start, ByteSpan batch,
+                  const BuildOptions& options) {
+  const auto for_each_range = [&](std::size_t overlap, const auto& task) {
+    return for_each(options.parallel, divide_up(batch.size(), kReadBytes), [&](std::size_t i) {
+      const std::size_t at = i * kReadBytes;
+      return task(tree, start + at, batch.subspan(at, std::min(kReadBytes + overlap, batch.size() - at)));
+    });
+  };
+  KESTREL_TRY(for_each_range(0, std::bind_front(read_stream, std::ref(disk), top)));
+  return options.inspect ? for_each_range(kInspectionOverlapBytes, options.inspect) : Status{};
+}
+
 // Reads, cuts and hashes the stream, a batch at a time.
 Status make_segments(disk::FileSystem& disk, const std::string& top, Index& index, const BuildOptions& options) {
   const std::uint64_t total = index.tree.total_bytes();
   const std::size_t longest = segment_bytes_max(index.segment_target);
-  Bytes buffer(std::min<std::uint64_t>(total, kBatchBytes + longest));
+  Bytes buffer(std::min<std::uint64_t>(total, kBatchBytes + longest + kInspectionOverlapBytes));
   for (std::uint64_t start = 0; start < total; start = index.segments.back().end()) {
     const ByteSpan batch = ByteSpan(buffer).first(std::min<std::uint64_t>(buffer.size(), total - start));
-    KESTREL_TRY(for_each(options.parallel, divide_up(batch.size(), kReadBytes), [&](std::size_t i) {
-      const std::size_t at = i * kReadBytes;
-      return read_stream(disk, top, index.tree, start + at, batch.subspan(at, std::min(kReadBytes, batch.size() - at)));
-    }));
-
-    const std::vector<ByteView> cut =
-        cut_segments(batch, index.segment_target, start + batch.size() == total, options.parallel);
+    KESTREL_TRY(read_batch(disk, top, index.tree, start, batch, options));
+    const bool to_end = start + batch.size() == total;
+    const std::vector<ByteView> cut = cut_segments(batch.first(batch.size() - (to_end ? 0 : kInspectionOverlapBytes)),
+                                                   index.segment_target, to_end, options.parallel);
     index.segments.resize(index.segments.size() + cut.size());
     const std::span<Segment> segments = std::span(index.segments).last(cut.size());
     std::vector<Bytes> chunk_lists(cut.size());

@@ -7,6 +7,8 @@
 
 namespace kestrel::bundle {
 
+constexpr std::size_t kInspectionOverlapBytes = 64;
+
 struct BuildOptions {
   code::Geometry geometry;
   std::uint32_t previous_target = 0;  // the segment_target of the last version of this name, if there is one
@@ -17,6 +19,9 @@ struct BuildOptions {
   OnProgress progress;
   // Shown each segment's list of chunks, in order, on the calling thread. May be empty.
   std::function<void(const Segment&, ByteView chunk_list)> on_segment;
+  // Shown the whole stream, in ranges that overlap by kInspectionOverlapBytes or more, on any thread. A failure ends
+  // the build. May be empty.
+  std::function<Status(const Tree&, std::uint64_t offset, ByteView bytes)> inspect;
 };
 
 struct Built {

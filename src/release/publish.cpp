@@ -1,7 +1,8 @@
 #include "release/publish.hpp"
 
+#include <cstring>
+
 #include "bundle/names.hpp"
-#include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "release/novelty.hpp"
 #include "store/paths.hpp"
@@ -29,23 +30,24 @@ Status check_nothing_secret(disk::FileSystem& disk, const PublishRequest& reques
   return {};
 }
 
-// A backup of the key or of the fleet file is as secret as the original, whatever its name.
-Status check_no_copy_of_a_secret(disk::FileSystem& disk, const PublishRequest& request, const std::string& top,
-                                 const bundle::Tree& tree) {
-  std::vector<std::string> secrets{to_hex(request.key)};
-  if (request.fleet_secret) secrets.push_back(to_hex(*request.fleet_secret));
-  return bundle::for_each(request.build.parallel, tree.entries().size(), [&](std::size_t at) -> Status {
-    const auto entry = static_cast<std::uint32_t>(at);
-    const std::uint64_t size = tree.entries()[entry].size;
-    if (size < secrets[0].size() || size > kSecretFileBytesMax) return {};
-    Bytes content(size);
-    const auto file = KESTREL_TRY(bundle::open_entry(disk, top, tree, entry, disk::Access::read));
-    KESTREL_TRY(file->read(0, content));
-    const std::string_view text = as_text(content);
-    const auto holds = [&](const std::string& secret) { return text.find(secret) != std::string_view::npos; };
-    if (!std::ranges::any_of(secrets, holds)) return {};
-    return would_leak(top, disk::join(top, tree.path(entry)));
-  });
+bool holds(ByteView bytes, const crypto::Secret& secret) {
+  static_assert(2 * sizeof secret <= bundle::kInspectionOverlapBytes);
+  const std::string hex = to_hex(secret);
+  return ::memmem(bytes.data(), bytes.size(), hex.data(), hex.size()) != nullptr;
+}
+
+// A backup of the key or of the fleet file is as secret as the original, whatever its name. A large file may hold the
+// fleet's secret on purpose, as a disk image for new machines would.
+Status check_no_copy_of_a_secret(const PublishRequest& request, const std::string& top, const bundle::Tree& tree,
+                                 std::uint64_t offset, ByteView bytes) {
+  for (const bundle::Slice& slice : tree.slices(offset, bytes.size())) {
+    const ByteView content = bytes.subspan(slice.range_offset, slice.size);
+    const bool small = tree.entries()[slice.entry].size <= kSecretFileBytesMax;
+    if (holds(content, request.key) || (small && request.fleet_secret && holds(content, *request.fleet_secret))) {
+      return would_leak(top, disk::join(top, tree.path(slice.entry)));
+    }
+  }
+  return {};
 }
 
 // One publisher at a time for each name, or two could take the same number.
@@ -115,8 +117,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request)
     }
   }
   options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
+  options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(request), top);
   bundle::Built built = KESTREL_TRY(bundle::build_version(disk, top, options));
-  KESTREL_TRY(check_no_copy_of_a_secret(disk, request, top, built.index.tree));
 
   // A running peer may have heard of a newer version while the files were read.
   const std::optional<bundle::SignedHead> newest = KESTREL_TRY(newest_head(disk, request));

@@ -18,9 +18,9 @@ struct PublishRequest {
   std::optional<std::uint64_t> number;
   // Files that must not be published by mistake, such as the key and the fleet file.
   std::vector<std::string> secrets;
-  // No small file may hold this or the key, as a copy of those files would.
+  // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
   std::optional<crypto::Secret> fleet_secret;
-  bundle::BuildOptions build;  // `previous_target` and `on_segment` are set by publish()
+  bundle::BuildOptions build;  // `previous_target`, `on_segment` and `inspect` are set by publish()
 };
 
 struct Published {

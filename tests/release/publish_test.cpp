@@ -65,6 +65,31 @@ TEST_F(Publish, RefusesToGiveAwayTheKeyOrTheStateFolder) {
   EXPECT_TRUE(publish(disk, leaky));
 }
 
+TEST_F(Publish, FindsTheKeyInAnArchiveEvenWhereTwoReadsMeet) {
+  constexpr std::size_t kMiB = 1 << 20;
+  const Bytes archive = noise(34 * kMiB, 3);
+  const std::string hex = to_hex(key);
+  // The first batch is 32 MiB and a longest segment.
+  const std::size_t batch_end = 32 * kMiB + bundle::segment_bytes_max(bundle::segment_target(archive.size(), {}, 0));
+  for (const std::size_t at : {kMiB - 1, batch_end - 1, batch_end + 1, archive.size() - hex.size()}) {
+    Bytes leaky = archive;
+    std::ranges::copy(hex, &leaky[at]);
+    disk.put("/backup.tar", leaky);
+    EXPECT_THAT(publish(disk, request("/backup.tar")), FailsWith("backup.tar\" to the whole fleet")) << at;
+  }
+}
+
+TEST_F(Publish, LetsOnlyALargeFileCarryTheFleetsSecret) {
+  PublishRequest with_secret = request();
+  with_secret.fleet_secret = crypto::Secret{9};
+  std::string image = to_hex(*with_secret.fleet_secret);
+  image.resize(kSecretFileBytesMax);
+  disk.put("/in/image", as_bytes(image));
+  EXPECT_THAT(publish(disk, with_secret), FailsWith("image"));
+  disk.put("/in/image", as_bytes(image + ' '));
+  EXPECT_TRUE(publish(disk, with_secret));
+}
+
 TEST_F(Publish, OnlyOneCommandAtATimeTakesANamesNextNumber) {
   PublishRequest outer = request();
   outer.build.progress = [&](std::uint64_t, std::uint64_t) {

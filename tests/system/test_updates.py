@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import tarfile
 
 import pytest
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
@@ -189,6 +190,15 @@ def test_nor_is_a_copy_of_the_key_or_of_the_fleet_file(fleet, tmp_path, secret, 
     (tree / "maps/backup.txt").write_text(text, newline="\r\n")
     assert "maps/backup.txt" in refused(fleet, tree)
     assert "maps/backup.txt" in refused(fleet, tree / "maps/backup.txt")
+
+
+def test_nor_is_an_archive_that_holds_the_key(fleet, tmp_path):
+    tree = write_tree(tmp_path / "tree")
+    with tarfile.open(tree / "maps/office.tar", "w") as archive:
+        archive.add(write_tree(tmp_path / "papers"), "papers")
+        archive.add(fleet.key, "publisher.key")
+    assert (tree / "maps/office.tar").stat().st_size > 32 << 10
+    assert "maps/office.tar" in refused(fleet, tree)
 
 
 def test_import_leaves_a_seeded_copy_of_that_version_in_place(fleet, tmp_path):
