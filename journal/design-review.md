@@ -57,8 +57,10 @@ The first showed when two expressions for one rate were merged. The audit found 
 - Most of the planner's thresholds now have a name and a purpose, but no sweep of their values is on record, so their
   comments claim none. Many short waits of the form "1 s and two round trips" stay where they are used.
 - The parts of `swarm` share one open `State`. Hiding its fields would add accessors and remove no coupling.
-- `store::Download` takes requests, commits, checks and installs. Its order of syncs carries the promises, and moving that
-  just before a release is more risk than gain.
+- `store::Download` takes requests, commits, checks and installs. Its order of syncs carries the promises, and is easiest
+  to check in one file. Only the reckoning of free space, which has no part in that order, moved out, to `store::Room`.
+- `Download` and `Source` each withdraw `complete` and call the patrol, in two or three lines. They differ in what they
+  save and announce, so a shared part would need a switch for each line.
 - `field::times` and the decoder's `memory_bytes` serve only tests and benchmarks.
 - `swarm` and `store` each have a `Server`, and `swarm` and `census` each an `Offer` and a `Report`. Renaming them would
   touch the format pages for little.

@@ -28,6 +28,7 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       files_(context, *location_, ledger_),
       packets_(context.disk, account.version().folder(), account.id(), index_),
       patrol_(context.disk, index_),
+      room_(context),
       held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
   if (!copies.empty() && !held_.all())
@@ -223,25 +224,7 @@ Status Download::recover() {
 
 Status Download::check_space() {
   if (ledger_.place != Place::staged) return {};
-  std::uint64_t needed = index_.tree.total_bytes() - held_bytes_;
-  const std::string& out = context_.config.out;
-  const std::uint64_t free = KESTREL_TRY(context_.disk.free_bytes(out));
-  if (free < needed && salvage_) {
-    const Bitmap& local = salvage_->local();
-    for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) {
-      if (const auto whole = shares_blocks_ ? std::nullopt : salvage_->read_whole(at)) {
-        const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
-        shares_blocks_ = can_share(context_.disk, disk::join(paths::workshop(out), "probe"), origin);
-      }
-      if (shares_blocks_.value_or(false)) needed -= bytes_of(at);
-    }
-  }
-  if (free >= needed) return {};
-  return failure(
-      Error::Kind::no_space,
-      "the disk is too full for {} version {}: it needs {} more bytes in {}, and {} are free. Free at least {} "
-      "bytes, and it will carry on by itself",
-      ledger_.head->name, ledger_.head->number, needed, bundle::shown(out), free, needed - free);
+  return room_.check(ledger_.head, index_, index_.tree.total_bytes() - held_bytes_, salvage_);
 }
 
 Result<Time> Download::copy_local(Time now) {
@@ -250,7 +233,7 @@ Result<Time> Download::copy_local(Time now) {
   if (const auto whole = salvage_->read_whole(segment)) {
     const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
     Status written = write(segment, *whole->plain, &origin);
-    if (!written && written.error().kind == Error::Kind::no_space) shares_blocks_ = false;
+    if (!written && written.error().kind == Error::Kind::no_space) room_.stop_counting_on_sharing();
     if (!written && written.error().kind != Error::Kind::damaged) return tl::unexpected(written.error());
   }
   salvage_->settle(segment);

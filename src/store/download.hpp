@@ -8,6 +8,7 @@
 #include "store/account.hpp"
 #include "store/packet_log.hpp"
 #include "store/patrol.hpp"
+#include "store/room.hpp"
 #include "store/salvage.hpp"
 #include "store/tree_writer.hpp"
 
@@ -66,6 +67,7 @@ class Download final : public Holding {
   TreeWriter files_;
   PacketLog packets_;
   Patrol patrol_;
+  Room room_;
   std::optional<Salvage> salvage_;
 
   Bitmap held_;
@@ -80,7 +82,6 @@ class Download final : public Holding {
   bool unsaved_ = true;    // the ledger is behind
   bool findable_ = false;  // the saved ledger has all that a restart needs to notice an install
   bool completed_ = false;
-  std::optional<bool> shares_blocks_;
   Time commit_at_ = kNever;
   bool surveyed_ = false;  // once
   Time watch_at_ = kLongAgo;
