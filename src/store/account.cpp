@@ -21,6 +21,14 @@ void Account::discard(std::uint64_t bytes, const std::string& reason) {
   if (discarded_.reason.empty()) discarded_.reason = reason;
 }
 
+void Account::lose(std::uint32_t segment, std::uint64_t bytes, const std::string& reason) {
+  if (!ledger().held.set(segment, false)) return;
+  discard(bytes, reason);
+  ledger().decoded_bytes = fall(ledger().decoded_bytes, bytes);
+  ledger().saved_bytes = fall(ledger().saved_bytes, bytes);
+  ledger().complete = false;
+}
+
 Status Account::save() {
   const std::uint64_t fallen =
       std::max(fall(saved_bytes_, ledger().saved_bytes), fall(decoded_bytes_, ledger().decoded_bytes));

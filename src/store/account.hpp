@@ -16,6 +16,8 @@ class Account {
 
   // These bytes are gone. The next save announces that, with the first reason given.
   void discard(std::uint64_t bytes, const std::string& reason);
+  // Discards a segment if the ledger counts it. The ledger changes at once, since a failure may have it saved.
+  void lose(std::uint32_t segment, std::uint64_t bytes, const std::string& reason);
   [[nodiscard]] bool has_unannounced_discard() const { return discarded_.bytes != 0; }
   // Saves the ledger, then reports its totals. A total that falls is announced first, whatever the cause.
   Status save();

@@ -114,11 +114,7 @@ void Download::lose(const std::vector<std::uint32_t>& segments, const std::strin
     if (!held_.set(segment, false)) continue;
     held_bytes_ -= bytes_of(segment);
     lost.segments.push_back(segment);
-    if (!ledger_.held.set(segment, false)) continue;
-    account_.discard(bytes_of(segment), reason);
-    // A failure may have the ledger saved before the next commit.
-    ledger_.decoded_bytes -= std::min(ledger_.decoded_bytes, bytes_of(segment));
-    ledger_.saved_bytes -= std::min(ledger_.saved_bytes, bytes_of(segment));
+    account_.lose(segment, bytes_of(segment), reason);
   }
   if (lost.segments.empty()) return;
   unsaved_ = true;

@@ -180,6 +180,7 @@ std::shared_ptr<Location> Keeper::offer(const std::string& top) {
 
 Status Keeper::download() {
   Ledger& ledger = version_->ledger();
+  if (ledger.place == Place::seed) ledger.complete = false;  // even if it cannot be replaced
   const std::string target = paths::installed(context_.config.out, newest());
   if (history_.protects(target)) {
     return failure(Error::Kind::bad_input,

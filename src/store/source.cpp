@@ -122,7 +122,7 @@ Status Source::check(std::uint32_t segment) {
   }
   context_.outputs.notify(Lost{account_.id(), {segment}, false});
   complain(describe_damage(context_.disk, location_->top, index_.tree, blamed));
-  if (changed) account_.discard(index_.segments[segment].plain.bytes, complaint_);
+  if (changed) account_.lose(segment, index_.segments[segment].plain.bytes, complaint_);
   return {};
 }
 
