@@ -18,7 +18,7 @@ Each has a test through the real binary that failed before the change, except wh
 | Decay and forged dates "can hide behind a `complete`" | For as long as the peer ran and nobody asked for those bytes | The patrol, below |
 | "To be sure now, run `kestrel verify`" | It read through the system's cache, which can hold right bytes above a wrong medium | It drops the cache first. Tested on a loop device; the old program failed that test at an earlier step |
 | "Keep a backup" of the key | Only the key's own path was refused. A copy in the published folder went to every machine | Files no larger than a fleet file may be, 32 KiB, are searched for the key and the fleet's secret |
-| "A copy of either is refused" | That search passed over a `tar` of the office's folder, and read every small file twice | The hashing pass searches every file for the key, for 5 to 11% more processor time (200 MB, three runs) and the same content hash. The fleet's secret is still sought only in small files, since a disk image may carry it on purpose |
+| "A copy of either is refused" | That search passed over a `tar` of the office's folder, and read every small file twice | The hashing pass searches every file for the key, in either letter case, and gives the same content hash. It looks at every 64th byte first, since a key is 64 hex digits. Two `memmem` passes had cost 5 to 11% more processor time, and missed upper case. The fleet's secret is still sought only in small files, since a disk image may carry it on purpose |
 | `--exit-when-complete` "exits with 0 and a warning" if nobody answers | 1 of 24 peers, at 35% loss in bursts and 600 ms, exited with 0 and the old version while the source was up | It exits with 1 if it has first contacts. With none there is nobody to wait for |
 | "Create a new fleet" | `status` compared numbers across publishers, so the old fleet's version 7 hid the new one's version 1 (from the code) | With several publishers it reads the fleet file |
 | `fleet` counts what is published here | A state folder that it could not read counted as none, which allows a go for an older version | An error |

@@ -1,6 +1,6 @@
 #include "release/publish.hpp"
 
-#include <cstring>
+#include <cctype>
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
@@ -30,10 +30,18 @@ Status check_nothing_secret(disk::FileSystem& disk, const PublishRequest& reques
   return {};
 }
 
+// In either letter case, as the files may have it.
 bool holds(ByteView bytes, const crypto::Secret& secret) {
   static_assert(2 * sizeof secret <= bundle::kInspectionOverlapBytes);
   const std::string hex = to_hex(secret);
-  return ::memmem(bytes.data(), bytes.size(), hex.data(), hex.size()) != nullptr;
+  const auto same = [](std::uint8_t byte, char digit) { return (byte | 0x20) == digit; };
+  // A copy covers one of these places, and few of them hold a hex digit.
+  for (std::size_t place = hex.size() - 1; place < bytes.size(); place += hex.size()) {
+    if (std::isxdigit(bytes[place]) == 0) continue;
+    const ByteView from = bytes.subspan(place + 1 - hex.size());
+    if (std::ranges::search(from.first(std::min(from.size(), 2 * hex.size() - 1)), hex, same)) return true;
+  }
+  return false;
 }
 
 // A backup of the key or of the fleet file is as secret as the original, whatever its name. A large file may hold the

@@ -79,6 +79,18 @@ TEST_F(Publish, FindsTheKeyInAnArchiveEvenWhereTwoReadsMeet) {
   }
 }
 
+TEST_F(Publish, FindsTheKeyAtEveryOffsetAndInEitherCase) {
+  PublishRequest lettered = request("/notes");
+  std::ranges::copy(noise(lettered.key.size(), 4), lettered.key.begin());
+  std::string hex = to_hex(lettered.key);
+  for (std::size_t at = 0; at < 2 * hex.size(); ++at) {
+    char& digit = hex[at % hex.size()];
+    if (digit > '9') digit ^= 0x20;
+    disk.put("/notes", as_bytes(std::string(at, 'f') + hex));
+    EXPECT_THAT(publish(disk, lettered), FailsWith("to the whole fleet")) << at;
+  }
+}
+
 TEST_F(Publish, LetsOnlyALargeFileCarryTheFleetsSecret) {
   PublishRequest with_secret = request();
   with_secret.fleet_secret = crypto::Secret{9};

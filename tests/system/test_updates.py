@@ -6,7 +6,7 @@ import shutil
 import tarfile
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random, write_tree
+from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
 
 SIZE = 6_000_000
 SYMBOL = 1152
@@ -192,6 +192,13 @@ def test_nor_is_a_copy_of_the_key_or_of_the_fleet_file(fleet, tmp_path, secret, 
     assert "maps/backup.txt" in refused(fleet, tree / "maps/backup.txt")
 
 
+@pytest.mark.parametrize("secret", ["key", "file"])
+def test_nor_is_a_copy_in_upper_case(fleet, tmp_path, secret):
+    tree = write_tree(tmp_path / "tree")
+    (tree / "maps/backup.txt").write_text(getattr(fleet, secret).read_text().upper())
+    assert "maps/backup.txt" in refused(fleet, tree)
+
+
 def test_nor_is_an_archive_that_holds_the_key(fleet, tmp_path):
     tree = write_tree(tmp_path / "tree")
     with tarfile.open(tree / "maps/office.tar", "w") as archive:
@@ -213,8 +220,26 @@ def test_import_leaves_a_seeded_copy_of_that_version_in_place(fleet, tmp_path):
 
     with (tmp_path / "seed/maps/north.bin").open("r+b") as file:
         file.write(b"edited")
-    kestrel("import", tmp_path / "stick", *peer.places)
+    [before] = peer.status()
+    events = events_in(kestrel("import", tmp_path / "stick", *peer.places, "--json").stdout)
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
+    assert sum(event["bytes"] for event in events if event["event"] == "discarded") == before["decoded_bytes"]
+
+
+@pytest.mark.parametrize("size", [None, 1000])
+def test_a_changed_seed_that_cannot_be_replaced_stops_counting_as_complete(fleet, tmp_path, size):
+    source = fleet.source(write_tree(tmp_path / "tree"))
+    peer = fleet.machine()
+    seed = write_tree(peer.out / "maps")
+    peer.start("--seed-from", seed, peers=[source]).wait_for("complete")
+    peer.stop()
+    with (seed / "maps/north.bin").open("r+b") as file:
+        file.write(b"edited")
+        if size:
+            file.truncate(size)
+    peer.start("--seed-from", seed, peers=[source])
+    wait_until(lambda: "cannot be installed" in (peer.status()[0]["problem"] or ""), "the refusal")
+    assert not peer.status()[0]["complete"]
 
 
 def test_verify_finds_modes_that_were_changed_throughout_the_output_folder(fleet, tmp_path):
