@@ -38,7 +38,11 @@ Status CompletionHook::run_once(const node::CompleteEvent& event) {
        .environment = {"KESTREL_NAME=" + head.name, fmt::format("KESTREL_VERSION={}", head.number),
                        "KESTREL_PATH=" + event.path, "KESTREL_CONTENT_HASH=" + content_hash(head)}}));
   const int code = child.wait().code;
-  KESTREL_TRY(disk::make_folders(disk_, records_));
+  if (!disk_.stat(records_)) {
+    KESTREL_TRY(disk::make_folders(disk_, disk::parent_of(records_)));
+    KESTREL_TRY(disk_.make_private_folder(records_));  // its files' names are those of the bundles
+    KESTREL_TRY(disk_.sync_folder(disk::parent_of(records_)));
+  }
   KESTREL_TRY(disk::replace_file(disk_, path, record));
   if (code != 0)
     return failure(Error::Kind::io, "the command exited with {}. To run it again, delete {} and restart", code, path);

@@ -50,7 +50,9 @@ void UnheardLosses::settle() {
     std::ignore = disk_.remove(path_);
     lock.lock();
     lines_.erase(0, lines.size());
-  } else if (const Status kept = disk::replace_file(disk_, path_, as_bytes(std::string(kFirstLine) + lines)); !kept) {
+  } else if (const Status kept = disk::replace_file(disk_, path_, as_bytes(std::string(kFirstLine) + lines),
+                                                    disk::Access::create_private);
+             !kept) {
     screen_.warn(fmt::format("standard output is not being read, and {}", kept.error().message));
   }
 }

@@ -37,7 +37,8 @@ struct NodeStatus {
   link::PeerId id{};
   std::vector<BundleStatus> bundles;
   std::uint32_t neighbours = 0, parents = 0, children = 0;
-  double loss = 0;  // share of data packets lost on their way here
+  std::uint32_t bundles_agreed = 0;  // of which some neighbour has named the same version
+  double loss = 0;                   // share of data packets lost on their way here
   std::uint64_t data_bytes_sent = 0, control_bytes_sent = 0, bytes_received = 0;  // with IP and UDP headers
   std::uint64_t datagrams_dropped = 0;                                            // not authentic, or malformed
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret

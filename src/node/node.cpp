@@ -29,6 +29,12 @@ membership::Post post_of(const swarm::Site& site, Time now) {
   return site.shares_link() || !site.may_fetch_outside(now) ? membership::Post::sheltered : membership::Post::alone;
 }
 
+std::uint32_t count_agreed(const swarm::State& state) {
+  return static_cast<std::uint32_t>(std::ranges::count_if(state.transfers, [&](const auto& transfer) {
+    return std::ranges::any_of(state.neighbours, [&](const auto& n) { return n->offer(*transfer) != nullptr; });
+  }));
+}
+
 }  // namespace
 
 class Node::Parts final : link::Listener, swarm::Surroundings {
@@ -175,6 +181,7 @@ NodeStatus Node::status(Time now) const {
           .neighbours = static_cast<std::uint32_t>(swarm.state().neighbours.size()),
           .parents = swarm.parents(),
           .children = swarm.server().admission().children(),
+          .bundles_agreed = count_agreed(swarm.state()),
           .loss = swarm.state().data_bytes_received > 0 ? swarm.receiver().loss().share : 0,
           .data_bytes_sent = counters.data_bytes_sent,
           .control_bytes_sent = counters.control_bytes_sent,

@@ -59,6 +59,19 @@ TEST(FinishLine, AnOldCopyWaitsForTheFleetsNews) {
   EXPECT_FALSE(line.crossed(start + 1h));
 }
 
+TEST(FinishLine, ListensUntilEachBundleHasBeenNamedAndNoMoreCome) {
+  const Time start{1h};
+  FinishLine line(start);
+  node::NodeStatus peer{.bundles = std::vector(3, bundle_in(node::Phase::complete)), .neighbours = 1};
+  for (peer.bundles_agreed = 1; peer.bundles_agreed <= 3; ++peer.bundles_agreed) {
+    const Time now = start + peer.bundles_agreed * 9s;
+    line.observe(now, peer);
+    EXPECT_FALSE(line.crossed(now + 1s));
+    EXPECT_EQ(line.crossed(now + 9s), peer.bundles_agreed == 3);
+    EXPECT_TRUE(line.crossed(now + FinishLine::kSearchFor));
+  }
+}
+
 TEST(DemoJob, TheBoundIsTheTightestCut) {
   DemoJob job{.peers = 9,
               .link = {.up_bits_per_second = 8e6, .down_bits_per_second = 8e6, .loss = 0.5},

@@ -114,6 +114,19 @@ def test_a_cap_holds(fleet, tmp_path, side):
     assert peer.wait_for("complete")["uptime_s"] > 1.6
 
 
+def test_exit_when_complete_hears_of_every_bundle_over_a_long_round_trip(fleet, tmp_path):
+    source, peer = fleet.machine(), fleet.machine()
+    small = write_random(tmp_path / "small", 100)
+    for i in range(24):
+        source.publish(small, f"bundle{i:02}")
+    assert peer.start("--exit-when-complete", peers=[source.start()]).wait_for_exit() == 0
+    source.publish(write_random(tmp_path / "newer", 100, seed=2), "bundle00")
+    source.wait_for("complete", version=2)
+
+    assert peer.start("--exit-when-complete", "--link-rtt", "600", peers=[source]).wait_for_exit() == 0
+    assert snapshot(peer.out / "bundle00") == snapshot(tmp_path / "newer")
+
+
 def full_pipe():
     reading, writing = os.pipe()
     os.write(writing, b"\n" * fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096))
@@ -131,6 +144,7 @@ def test_a_loss_that_nobody_read_is_repeated_after_a_kill(fleet, source):
     wait_until(lambda: peer.status()[0]["decoded_bytes"] == 0)
     peer.kill()
     os.close(reading)
+    assert (peer.state / "unheard").stat().st_mode & 0o077 == 0
 
     peer.start().wait_for("progress")
     first = next(event for event in peer.events() if event["event"] in ("discarded", "progress"))
