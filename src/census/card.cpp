@@ -8,7 +8,8 @@ namespace {
 constexpr std::uint8_t kCardVersion = 1;
 constexpr std::string_view kSignatureContext = "kestrel census card";
 constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
-constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + 4 + 10 + kSignatureBytes;
+constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + 4 + 10 + 1 + kSignatureBytes;
+constexpr std::uint8_t kHasMore = 0;  // the one byte that may follow the holdings
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
@@ -51,6 +52,13 @@ void append_pulse_unit(Bytes& pulse, const Holding& holding, std::uint8_t rate_s
   out.u8(rate_step);
 }
 
+// An older version of a bundle that is listed does not count.
+bool leaves_out_a_bundle(std::span<const Holding> holdings, std::size_t listed) {
+  return std::ranges::any_of(holdings.subspan(listed), [&](const Holding& holding) {
+    return std::ranges::count(holdings.first(listed), holding.bundle, &Holding::bundle) == 0;
+  });
+}
+
 }  // namespace
 
 std::optional<Card> Card::parse(ByteView bytes) {
@@ -61,7 +69,9 @@ std::optional<Card> Card::parse(ByteView bytes) {
             .run = in.fixed<std::uint32_t>(),
             .serial = in.varint(),
             .status = {.name = read_label(in), .site = read_label(in)}};
-  while (in.left() > 0 && card.status.holdings.size() < kHoldingsMax) card.status.holdings.push_back(read_holding(in));
+  while (in.left() > 1 && card.status.holdings.size() < kHoldingsMax) card.status.holdings.push_back(read_holding(in));
+  card.status.has_more = in.left() > 0;
+  if (card.status.has_more && in.u8() != kHasMore) return std::nullopt;
   if (!in.done()) return std::nullopt;
   return card;
 }
@@ -109,7 +119,9 @@ Entry CardSigner::describe(const PeerStatus& status) {
   Writer out(statement);
   out.sized(label(status.name));
   out.sized(label(status.site));
-  for (const Holding& holding : std::span(status.holdings).first(std::min(status.holdings.size(), kHoldingsMax))) {
+  std::size_t listed = 0;
+  for (; listed < std::min(status.holdings.size(), kHoldingsMax); ++listed) {
+    const Holding& holding = status.holdings[listed];
     const std::size_t before = statement.size();
     write_holding(out, holding);
     if (statement.size() > kCardBytesMax - kFrameBytesMax) {
@@ -118,6 +130,7 @@ Entry CardSigner::describe(const PeerStatus& status) {
     }
     if (!holding.verified) append_pulse_unit(pulse, holding, rate_step(pulse.size() / kPulseUnitBytes, holding));
   }
+  if (leaves_out_a_bundle(status.holdings, listed)) out.u8(kHasMore);
 
   if (statement != statement_) {
     statement_ = std::move(statement);

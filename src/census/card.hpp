@@ -7,7 +7,7 @@
 
 namespace kestrel::census {
 
-// A card and its pulse fit one message together. Holdings past either limit are left out.
+// A card and its pulse fit one message together. Holdings past either limit are left out, and the card says so.
 constexpr std::size_t kCardBytesMax = 1000;
 constexpr std::size_t kHoldingsMax = 48;
 constexpr std::size_t kLabelBytesMax = 64;  // longer names are cut

@@ -27,6 +27,7 @@ struct Holding {
 struct PeerStatus {
   std::string name, site;
   std::vector<Holding> holdings;
+  bool has_more = false;  // bundles, for which its card had no room
 
   bool operator==(const PeerStatus&) const = default;
 };

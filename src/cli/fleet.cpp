@@ -2,6 +2,7 @@
 #include "cli/fleet_file.hpp"
 #include "cli/fleet_service.hpp"
 #include "cli/fleet_table.hpp"
+#include "cli/places.hpp"
 #include "cli/screen.hpp"
 #include "console/json.hpp"
 #include "console/onlooker.hpp"
@@ -20,16 +21,10 @@ constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
 
 Result<link::Address> parse_listen(std::string_view text) { return parse_local_address(text, "::", 0); }
 
-// Not in the state folder: this machine may have none, or it may be the service's.
-std::string cache_folder() {
-  const std::string set = host::environment("XDG_CACHE_HOME");
-  return (set.starts_with('/') ? set : host::environment("HOME") + "/.cache") + "/kestrel";
-}
-
 // What was published here counts from that moment, and not only once a peer has passed it on.
-Result<std::vector<console::Version>> versions_in(const std::string& state, const Fleet& fleet) {
+Result<std::vector<console::Version>> versions_in(const std::string& state, const crypto::PublicKey& publisher) {
   host::PosixFileSystem disk;
-  const auto bundles = store::read_bundles(disk, state, fleet.publisher);
+  const auto bundles = store::read_bundles(disk, state, publisher);
   std::vector<console::Version> versions;
   if (!bundles && bundles.error().kind == Error::Kind::not_found) return versions;  // a machine that only watches
   if (!bundles) return tl::unexpected(bundles.error());  // a go might be for an older version than is published here
@@ -71,17 +66,19 @@ class ShowFleet final : public Command {
     }
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     KESTREL_TRY(gather_contacts(fleet));
-    goal_.known = KESTREL_TRY(versions_in(state_, fleet));
+    publisher_ = fleet.publisher;
+    goal_.known = KESTREL_TRY(versions_in(state_, publisher_));
     host::StopSignals signals;
     Screen screen(json_);
     console::Onlooker onlooker(KESTREL_TRY(host::UdpSocket::open(listen_.value_or(own_address()))), fleet.secret,
                                contacts_, [&](const std::string& message) { screen.warn(message); });
-    roster_path_ = roster_path(cache_folder(), fleet);
+    // Not in the state folder: this machine may have none, or it may be the service's.
+    roster_path_ = roster_path(default_places().cache, fleet);
     for (const std::string& path : {roster_path(state_, fleet), roster_path_}) {
       console::SavedRoster(path).restore_to(onlooker.census(), host::now());
     }
 
-    const console::Assessment last = watch(onlooker, signals, screen);
+    const console::Assessment last = KESTREL_TRY(watch(onlooker, signals, screen));
     screen.show({});
     if (json_) {
       print_json(last, SIZE_MAX);
@@ -113,14 +110,14 @@ class ShowFleet final : public Command {
     return local ? own : link::Address{};
   }
 
-  console::Assessment watch(console::Onlooker& onlooker, host::StopSignals& signals, Screen& screen) const {
+  Result<console::Assessment> watch(console::Onlooker& onlooker, host::StopSignals& signals, Screen& screen) {
     const Time started_at = host::now();
     Time printed_at = started_at;
     Time saved_at = started_at;
     for (bool warned = false;;) {
       const bool interrupted = !onlooker.run_until(host::now() + kLookEvery, signals);
       const Time now = host::now();
-      console::Assessment fleet = assess(onlooker.census().view(now));
+      console::Assessment fleet = KESTREL_TRY(assess(onlooker.census(), now));
       const bool counting = fleet.verdict == console::Verdict::counting;
       const bool over = interrupted || now - started_at >= timeout_;
       const bool alone = counting && !fleet.reached && (over || now - started_at >= kSearchFor);
@@ -144,7 +141,14 @@ class ShowFleet final : public Command {
     }
   }
 
-  [[nodiscard]] console::Assessment assess(census::View view) const { return console::assess(std::move(view), goal_); }
+  // A version may have been published here since the watch began, so a go takes a fresh look at the state folder.
+  Result<console::Assessment> assess(const census::Census& census, Time now) {
+    console::Assessment fleet = console::assess(census.view(now), goal_);
+    if (fleet.verdict != console::Verdict::go) return fleet;
+    goal_.known = KESTREL_TRY(versions_in(state_, publisher_));
+    return console::assess(census.view(now), goal_);
+  }
+
   Status save(console::Onlooker& onlooker) const {
     return console::write_roster(roster_path_, onlooker.census().save(host::now()));
   }
@@ -155,6 +159,7 @@ class ShowFleet final : public Command {
   std::string fleet_path_, state_, roster_path_;
   std::vector<host::HostPort> contacts_;
   std::optional<link::Address> listen_;
+  crypto::PublicKey publisher_{};
   console::Goal goal_;
   Duration timeout_ = Duration::max();
   bool wait_ = false, all_ = false, json_ = false;

@@ -19,13 +19,14 @@ std::string nearest_existing(disk::FileSystem& disk, std::string path) {
 }  // namespace
 
 Places default_places() {
+  const std::string cache = xdg_folder("XDG_CACHE_HOME", "/.cache");
   if (host::is_administrator()) {
     return {"/etc/kestrel/kestrel.toml", "/etc/kestrel/fleet.toml", "/var/lib/kestrel/state",
-            "/var/lib/kestrel/bundles"};
+            "/var/lib/kestrel/bundles", cache};
   }
   const std::string settings = xdg_folder("XDG_CONFIG_HOME", "/.config");
   return {settings + "/kestrel.toml", settings + "/fleet.toml", xdg_folder("XDG_STATE_HOME", "/.local/state"),
-          xdg_folder("XDG_DATA_HOME", "/.local/share")};
+          xdg_folder("XDG_DATA_HOME", "/.local/share"), cache};
 }
 
 Status check_writable(disk::FileSystem& disk, const std::string& folder, std::string_view option) {

@@ -8,7 +8,7 @@
 namespace kestrel::cli {
 
 struct Places {
-  std::string configuration, fleet, state, out;
+  std::string configuration, fleet, state, out, cache;
 };
 
 // The service's for root, and XDG folders for anyone else.

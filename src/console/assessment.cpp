@@ -51,14 +51,19 @@ State held_state(const census::Holding& holding) {
   return std::min(state_of(static_cast<node::Phase>(holding.phase)), State::checking);
 }
 
+// If so, nobody can tell from the rows which version is the newest, or even which bundles there are.
+bool leaves_out(const census::PeerStatus& status, const Goal& goal) {
+  return status.has_more && std::ranges::count(status.holdings, goal.bundle, &census::Holding::bundle) == 0;
+}
+
 // The newest version of each bundle in the goal.
 struct Targets {
   std::map<std::string_view, const Version*> by_name;
   double bytes = 0;  // each counts one more than its size, so that an empty bundle has a weight
 };
 
-Peer assess_peer(census::Row row, bool replaced, const Targets& targets) {
-  State state = State::verified;
+Peer assess_peer(census::Row row, bool replaced, bool unlisted, const Targets& targets) {
+  State state = unlisted ? State::no_bundle : State::verified;
   std::map<const Version*, bool> current;  // false where it has only another version
   double done = 0;
   double rate = 0;
@@ -120,6 +125,12 @@ std::pair<Verdict, std::string> decide(const Assessment& all, bool settled) {
   // Until the fleet has answered, the list is only what was true when someone last looked.
   if (!settled) {
     return {Verdict::counting, all.reached ? "The fleet is still answering." : "No other peer has answered yet."};
+  }
+  if (all.unlisted > 0) {
+    return {Verdict::no_go,
+            fmt::format("Peers that have more bundles than their status has room for: {}. Ask about a listed bundle "
+                        "alone, or run kestrel verify on each machine.",
+                        all.unlisted)};
   }
   if (all.versions.empty()) return {Verdict::no_go, "No peer has the bundle, or knows of it."};
 
@@ -200,7 +211,9 @@ Assessment assess(census::View view, const Goal& goal) {
   all.peers.reserve(view.rows.size());
   for (census::Row& row : view.rows) {
     const bool is_replaced = replaced.contains(row.id);
-    all.peers.push_back(assess_peer(std::move(row), is_replaced, targets));
+    const bool unlisted = leaves_out(row.status, goal);
+    all.unlisted += unlisted ? 1 : 0;
+    all.peers.push_back(assess_peer(std::move(row), is_replaced, unlisted, targets));
   }
   mark_slow_links(all.peers);
   std::ranges::sort(all.peers, {}, [](const Peer& peer) {

@@ -77,6 +77,7 @@ struct Assessment {
   std::string summary;  // one sentence that gives the verdict's reason. It holds no text from peers
   std::size_t expected = 0;
   std::size_t replaced = 0;  // rows that may be a machine's earlier key. They are listed as silent
+  std::size_t unlisted = 0;  // rows that may hold a version in the goal for which their card had no room
   bool reached = false;
   Tally fleet;
   std::array<std::size_t, kStateCount> states{};

@@ -40,7 +40,9 @@ std::string_view or_empty(const char* text) { return text != nullptr ? text : ""
 Request read_request(const evhttp_uri* uri) {
   Request request{.path = std::string(or_empty(evhttp_uri_get_path(uri)))};
   evkeyvalq pairs{};
-  evhttp_parse_query_str(evhttp_uri_get_query(uri), &pairs);
+  // The library drops every pair if one is malformed. As a single name, the query gets refused and not passed over.
+  const char* query = evhttp_uri_get_query(uri);
+  if (evhttp_parse_query_str(query, &pairs) != 0) request.query[query] = "";
   for (const evkeyval* pair = pairs.tqh_first; pair != nullptr; pair = pair->next.tqe_next) {
     request.query[pair->key] = pair->value;
   }

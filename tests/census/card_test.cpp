@@ -53,6 +53,22 @@ TEST(Card, TheLargestStatusStillFitsOneMessage) {
   }
 }
 
+TEST(Card, SaysWhenItHasNoRoomForABundle) {
+  for (const std::size_t name_bytes : {2, 64}) {
+    PeerStatus held{"laptop", "camp"};
+    for (std::size_t count = 1; count < 60; ++count) {
+      held.holdings.push_back({.bundle = std::to_string(count), .number = 2});
+      held.holdings.back().bundle.resize(name_bytes, 'b');
+      PeerStatus updating = held;
+      updating.holdings.push_back({.bundle = held.holdings[0].bundle, .number = 1, .verified = true});
+      for (const PeerStatus& given : {held, updating}) {
+        const PeerStatus shown = Card::parse(*signer(1).describe(given).card).value().status;
+        EXPECT_EQ(shown.has_more, shown.holdings.size() < count) << count << " bundles";
+      }
+    }
+  }
+}
+
 TEST(Roster, NoAlteredCardGetsIn) {
   const Bytes card = *signer(1).describe(status(false)).card;
   Watcher watcher;

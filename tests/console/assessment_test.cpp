@@ -27,6 +27,14 @@ TEST(Verdict, IsNeverGoWithNothingToHold) {
   EXPECT_EQ(verdict({peer("a", {verified()})}, {.bundle = "mpas"}), Verdict::no_go);
 }
 
+TEST(Verdict, IsNeverGoWhileAnyRowMayHideANewerVersion) {
+  std::vector rows{peer("a", {verified(), verified(1, "forms")}), peer("publisher", {verified()})};
+  rows[1].status.has_more = true;
+  EXPECT_EQ(verdict(rows, {.expected = 1}), Verdict::no_go);
+  EXPECT_EQ(verdict(rows, {.expected = 1, .bundle = "forms"}), Verdict::no_go);
+  EXPECT_EQ(verdict(rows, {.expected = 2, .bundle = "maps"}), Verdict::go);
+}
+
 TEST(Verdict, WaitsForTheFleetToAnswer) {
   EXPECT_EQ(assess({.rows = {peer("a", {verified()})}}, {.expected = 1}).verdict, Verdict::counting);
 }

@@ -114,6 +114,39 @@ def test_a_version_that_was_published_here_counts_before_any_peer_has_it(fleet, 
     assert "is the publisher's peer running?" in table
 
 
+def test_a_version_that_is_published_here_during_the_wait_counts_too(fleet, bundle):
+    source = fleet.source(bundle)
+    laptop = join(fleet, source, "laptop")
+    laptop.wait_for("complete")
+    source.stop()
+    places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", source.state]
+    watcher = fleet.machine()
+    watcher.launch([KESTREL, "fleet", *places, "--peer", laptop.address, "--expect", "3", "--wait", "--json"])
+    watcher.wait_for("fleet", verdict="no_go")
+
+    source.publish(write_tree(bundle.with_name("second"), seed=2))
+    join(fleet, laptop, "third").wait_for("complete", version=1)
+    watcher.wait_for("fleet", lambda view: view["versions"][0]["version"] == 2, verdict="no_go")
+    source.start(peers=[laptop])
+    assert watcher.wait_for_exit() == 0
+    assert watcher.events()[-1]["versions"][0]["verified"] == 3
+
+
+def test_bundles_that_no_status_has_room_for_prevent_a_go(fleet, tmp_path):
+    names = [f"{i:02}".ljust(64, "x") for i in range(14)]
+    source, small = fleet.machine(), write_random(tmp_path / "small", 100)
+    for name in names:
+        source.publish(small, name)
+    laptop = join(fleet, source.start("--name", "hq"), "laptop", "--down", "200kbit")
+    for name in names:
+        laptop.wait_for("complete", name=name)
+    assert "more bundles than" in ask_json(fleet, source, "--expect", "2", code=1)["summary"]
+
+    source.publish(write_random(tmp_path / "large", 20_000_000), names[0])
+    laptop.wait_for("progress", version=2)
+    assert ask_json(fleet, source, "--expect", "2", code=1)["verdict"] == "no_go"
+
+
 def test_a_laptop_keeps_its_row_at_a_new_address_and_after_a_restart(fleet, tmp_path, lab):
     office, away = lab.namespace(), lab.namespace()
     office.add_switch("lan", "10.9.0.1/24")
@@ -179,7 +212,11 @@ def test_the_server_is_on_loopback_and_refuses_foreign_names(fleet, bundle):
     url = source.wait_for("http")["url"]
     assert url.startswith("http://127.0.0.1:")
     assert not re.search(r"(src|href)=\"(\w+:)?//", get(source, "", Host="localhost"))
-    for path, headers, status in [("fleet.json", {"Host": "rebound.example"}, 403), ("../etc/passwd", {}, 404)]:
+    for path, headers, status in [
+        ("fleet.json", {"Host": "rebound.example"}, 403),
+        ("../etc/passwd", {}, 404),
+        ("fleet.json?expect=2&version", {}, 400),
+    ]:
         with pytest.raises(urllib.error.HTTPError) as refusal:
             get(source, path, **headers)
         assert refusal.value.code == status
