@@ -64,3 +64,25 @@ The first showed when two expressions for one rate were merged. The audit found 
 - `field::times` and the decoder's `memory_bytes` serve only tests and benchmarks.
 - `swarm` and `store` each have a `Server`, and `swarm` and `census` each an `Offer` and a `Report`. Renaming them would
   touch the format pages for little.
+
+## A last reading
+
+A reviewer who had not written them read every file of `node`, `census`, `console`, `cli`, `link`, `crypto`, `host`,
+`swarm` and `membership`. Six audits under load had passed this code. The reading still found six faults, all in what an
+operator is told, and none in the bytes delivered. They need many bundles, or a slow first exchange, or a wrong date,
+which no scenario had.
+
+| Fault | Now |
+|---|---|
+| A card holds about 30 bundles, and dropped the one updated last. Every peer dropped it, so nobody seemed to lack it: a false go | One byte says that a bundle is left out, which prevents a go |
+| `fleet --wait` read the state folder once, and missed a version published during the wait: a false go | It reads it again before a go |
+| `--exit-when-complete` exited with 0 and an old version, in 10 of 10 runs with 24 bundles at 600 ms | It listens until each bundle has been named |
+| Other users could read the hook's records | Private |
+| The page passed over a malformed query | 400 |
+| With the watcher's date set back, a saved "verified" beat a keeper's card from a later run that had lost the copy | Below |
+
+For the last, three rules were weighed. Ignoring the calendar gives a no-go for an ordinary laptop that restarted, since
+keepers go on speaking for its earlier run. A count of starts in the card needs a write at each start, fails on a full
+disk, and runs backward with a restored backup. The chosen rule saves the runs that the watcher has heard to be earlier,
+and lets any other run deny a saved copy. The date still decides between the page's list and the command's, and whether
+a run that is new to the watcher may add a copy.

@@ -8,8 +8,7 @@ namespace {
 
 constexpr std::chrono::seconds kAgeMax = 24h * 3650;
 
-// Only the calendar spans a reboot. If it is wrong, so is "since when" for peers that stay silent. That also orders a
-// saved card against a keeper's card from another run of the same peer.
+// Only the calendar spans a reboot. If it is wrong, so is "since when" for peers that stay silent.
 std::uint64_t calendar_seconds() {
   return std::max<std::int64_t>(std::chrono::system_clock::now().time_since_epoch() / 1s, 0);
 }

@@ -111,6 +111,46 @@ TEST(Roster, HearsayOfAnEarlierRunLosesToThePresentOne) {
   EXPECT_FALSE(watcher.roster.rows(kNow + 1s).at(0).silent());
 }
 
+// The saved list is ten hours old, and the run that a keeper tells of ended `ended` ago.
+bool verified_after_restoring(const Bytes& saved, Duration by_calendar, Entry hearsay, Duration ended) {
+  Watcher watcher;
+  watcher.roster.restore(kNow, saved, by_calendar);
+  hearsay.gone_since = kNow - ended;
+  watcher.hear(kNow, 0, hearsay);
+  return watcher.only().verified;
+}
+
+TEST(Roster, ALaterRunThatLostItsCopyBeatsASavedOneWhateverTheDate) {
+  Watcher first;
+  first.hear(kNow, 0, signer(1, 1).describe(status(true)));
+  for (const Duration by_calendar : {0h, 1h, 10h, 1000h}) {
+    EXPECT_FALSE(
+        verified_after_restoring(first.roster.save(kNow), by_calendar, signer(1, 2).describe(status(false)), 5h));
+  }
+}
+
+TEST(Roster, ARunThatWasSeenToBeEarlierStaysSoWhateverTheDate) {
+  for (const bool verified : {false, true}) {
+    for (const bool hearsay_first : {false, true}) {
+      Entry earlier = signer(1, 1).describe(status(!verified));
+      earlier.gone_since = kNow - 1h;
+      Watcher first;
+      if (hearsay_first) first.hear(kNow, 1, earlier);
+      first.hear(kNow, 0, signer(1, 2).describe(status(verified)));
+      if (!hearsay_first) first.hear(kNow, 1, earlier);
+      for (const Duration by_calendar : {0h, 10h, 1000h}) {
+        EXPECT_EQ(verified_after_restoring(first.roster.save(kNow), by_calendar, earlier, 11h), verified);
+      }
+    }
+  }
+}
+
+TEST(Roster, ALaptopThatRestartedFinishedAndWasPackedSinceTheSaveCounts) {
+  Watcher first;
+  first.hear(kNow, 0, signer(1, 1).describe(status(false)));
+  EXPECT_TRUE(verified_after_restoring(first.roster.save(kNow), 10h, signer(1, 2).describe(status(true)), 5h));
+}
+
 TEST(Roster, ADamagedSaveNeverShowsAFalseCopy) {
   Watcher watcher;
   watcher.hear(kNow, 0, signer(1).describe(status(false)));
