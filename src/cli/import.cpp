@@ -31,7 +31,7 @@ class Import final : public Command {
     request_.fresh_identity = host::random_secret();
     request_.progress = screen.progress_bar("Installing");
     request_.discarded = [&](const bundle::Head& head, std::uint64_t bytes, const std::string& reason) {
-      screen.result(version_event("discarded", head, {{"bytes", bytes}, {"reason", reason}}), "");
+      screen.result(discarded_event(head, bytes, reason), "");
       screen.warn(fmt::format("{}: discarded {}: {}", version_text(head), size_text(bytes), reason));
     };
     const auto imported = release::import_bundles(disk, request_);

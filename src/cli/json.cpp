@@ -42,6 +42,10 @@ JsonFields version_event(std::string event, const bundle::Head& head, const Json
   return fields;
 }
 
+JsonFields discarded_event(const bundle::Head& head, std::uint64_t bytes, const std::string& reason) {
+  return version_event("discarded", head, {{"bytes", bytes}, {"reason", reason}});
+}
+
 JsonFields complete_event(const bundle::Head& head, const std::string& path) {
   return version_event("complete", head, {{"content_hash", content_hash(head)}, {"path", path}});
 }

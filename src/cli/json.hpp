@@ -17,6 +17,7 @@ using JsonFields = std::vector<std::pair<std::string, JsonValue>>;
 std::string json_text(const JsonFields& fields);
 // {"event", "name", "version"}, then `more`.
 JsonFields version_event(std::string event, const bundle::Head& head, const JsonFields& more);
+JsonFields discarded_event(const bundle::Head& head, std::uint64_t bytes, const std::string& reason);
 JsonFields complete_event(const bundle::Head& head, const std::string& path);
 std::string content_hash(const bundle::Head& head);
 

@@ -40,7 +40,7 @@ void PeerReport::announce_loss(Time now, const JsonFields& event) {
 
 void PeerReport::on_event(Time now, const node::Event& event, const node::NodeStatus& status) {
   const auto discarded = [&](const node::DiscardedEvent& loss) {
-    announce_loss(now, version_event("discarded", *loss.head, {{"bytes", loss.bytes}, {"reason", loss.reason}}));
+    announce_loss(now, discarded_event(*loss.head, loss.bytes, loss.reason));
     screen_.warn(fmt::format("{}: discarded {}: {}", version_text(*loss.head), size_text(loss.bytes), loss.reason));
   };
   const auto complete = [&](const node::CompleteEvent& done) {
