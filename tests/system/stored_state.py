@@ -41,6 +41,12 @@ def restore(archive):
         stored.extractall(HOME)
 
 
+def wait_for_both(publisher):
+    """Until the watcher, whose roster is in HOME, counts two copies of the finished bundle."""
+    goal = ["--bundle", "finished", "--expect", "2", "--wait"]
+    kestrel("fleet", *publisher.places[:6], *goal, env={**os.environ, "XDG_CACHE_HOME": str(HOME / "cache")})
+
+
 def worth_storing(member):
     member.uid = member.gid = 0
     member.uname = member.gname = ""
@@ -54,15 +60,17 @@ def store():
         for file in (fleet.file, fleet.key):
             file.write_text(WARNING + file.read_text())
         publisher.publish(HOME / "files/finished", "finished")
-        publisher.start().wait_for("complete")
-        peer.start("--on-complete", "true", "--link-rate", "100kbit", peers=[publisher]).wait_for("complete")
+        publisher.start("--name", "office").wait_for("complete")
+        options = ["--name", "laptop", "--on-complete", "true", "--link-rate", "100kbit"]
+        peer.start(*options, peers=[publisher]).wait_for("complete")
+        wait_for_both(publisher)
         publisher.publish(HOME / "files/unfinished", "unfinished")
         peer.wait_for("progress", lambda now: 0 < now["decoded_bytes"] < now["saved_bytes"] - 30_000, name="unfinished")
         peer.kill()
         publisher.stop()
         kestrel("export", HOME / "stick", "--name", "finished", *peer.places[:6])
         with tarfile.open(archive, "x:gz") as stored:
-            for folder in ("keys", "publisher/state", "peer/state", "peer/out", "stick"):
+            for folder in ("keys", "publisher/state", "peer/state", "peer/out", "stick", "cache"):
                 stored.add(HOME / folder, folder, filter=worth_storing)
 
 

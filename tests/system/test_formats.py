@@ -2,7 +2,7 @@
 
 import pytest
 from harness import kestrel, snapshot, write_random
-from stored_state import HOME, STATES, UNFINISHED_BYTES, fleet_at_home, restore
+from stored_state import HOME, STATES, UNFINISHED_BYTES, fleet_at_home, restore, wait_for_both
 
 SYMBOL_BYTES_MIN = 1100
 
@@ -18,6 +18,7 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         peer.verify("--name", "finished")
 
         publisher.start().wait_for("complete", name="unfinished")
+        wait_for_both(publisher)  # only the roster knows of the peer
         hook = f'echo "$KESTREL_NAME" >> {tmp_path}/hooks'
         assert peer.start("--on-complete", hook, "--exit-when-complete", peers=[publisher]).wait_for_exit() == 0
 
