@@ -109,7 +109,9 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request)
   const std::string top = KESTREL_TRY(disk.resolve(request.path));
   KESTREL_TRY(check_nothing_secret(disk, request, top));
   const std::string folder = disk::join(request.state, "publisher");
-  KESTREL_TRY(disk::make_folders(disk, folder));
+  KESTREL_TRY(disk::make_folders(disk, request.state));
+  const Status made = disk.make_private_folder(folder);  // it will hold the bundles' names and hashes of their chunks
+  if (!made && made.error().kind != Error::Kind::exists) return tl::unexpected(made.error());
   KESTREL_TRY(check_nothing_secret(disk, request, top));  // again, since the state folder may be new
   const auto lock = KESTREL_TRY(lock_name(disk, folder, request.name));
 

@@ -50,6 +50,7 @@ class Holding {
   virtual void doubt(std::uint32_t segment) = 0;
   // Whether Completed has been sent, and still stands.
   [[nodiscard]] virtual bool completed() const = 0;
+  virtual void withdraw_completion() = 0;
 };
 
 }  // namespace kestrel::store

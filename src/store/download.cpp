@@ -297,15 +297,18 @@ Status Download::finish() {
     KESTREL_TRY(files_.prepare());
     if (ledger_.top_inode != saved_inode) findable_ = false;
   }
+  // The commit below must not tell `status` of a copy that is about to fail the last look again.
+  if (ledger_.place == Place::installed && !ledger_.complete) KESTREL_TRY(last_look());
   // The install itself can stand for the last commit, which spares a sync while the whole fleet waits. A loss
   // that is still to be announced cannot wait, or it would be heard after the Completed that made it good.
-  const bool shortcut = ledger_.place == Place::staged && findable_ && !account_.has_unannounced_discard();
+  const bool shortcut =
+      ledger_.place == Place::staged && findable_ && files_.dates_work() && !account_.has_unannounced_discard();
   unsaved_ = true;
   ledger_.complete = ledger_.place == Place::installed && held_.all();
   KESTREL_TRY(shortcut ? sync_data() : commit());
 
   // Nothing slow may come between this last look and the switch.
-  KESTREL_TRY(files_.survey_run());
+  KESTREL_TRY(last_look());
   if (files_.dirty() || !held_.all() || !files_.proof().proven().all()) return {};
   if (ledger_.place == Place::staged) KESTREL_TRY(install());
   if (!files_.proof().proven().all()) return {};
@@ -314,6 +317,12 @@ Status Download::finish() {
   context_.outputs.notify(Completed{account_.id(), location_->top});
   salvage_.reset();
   return commit();
+}
+
+Status Download::last_look() {
+  Status surveyed = files_.survey_run();
+  if (!surveyed) withdraw_completion();
+  return surveyed;
 }
 
 Status Download::install() {

@@ -32,6 +32,7 @@ class Download final : public Holding {
   Status commit() override;
   void doubt(std::uint32_t segment) override;
   [[nodiscard]] bool completed() const override { return completed_; }
+  void withdraw_completion() override;
 
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space();
@@ -48,13 +49,13 @@ class Download final : public Holding {
   Result<Time> check_suspect(Time now);
   Result<Time> patrol(Time now);
   Status finish();
+  Status last_look();
   Status install();
   // If the installed files have been removed, the version goes back to being staged.
   Status follow_removal();
 
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
   void lose(const std::vector<std::uint32_t>& segments, const std::string& reason);
-  void withdraw_completion();
   Status commit_discards();
   Status sync_data();
   [[nodiscard]] std::uint64_t bytes_of(std::uint32_t segment) const { return index_.segments[segment].plain.bytes; }

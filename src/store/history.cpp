@@ -55,14 +55,6 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest) const {
   return copies;
 }
 
-bool History::protects(const std::string& path) const {
-  const auto overlaps = [&](const std::string& top) { return paths::within(top, path) || paths::within(path, top); };
-  return std::ranges::any_of(context_.config.seed_from, overlaps) ||
-         std::ranges::any_of(versions_, [&](const auto& version) {
-           return version->ledger().place == Place::published && overlaps(version->ledger().path);
-         });
-}
-
 Status History::settle() {
   for (const auto& version : versions_) {
     const Place place = version->ledger().place;

@@ -19,8 +19,6 @@ class History {
   [[nodiscard]] std::vector<VersionId> ids() const;
   // All local files that may have bytes of `newest`, the likeliest first.
   [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest) const;
-  // Whether an install at `path` would move or change files that were published or given as a seed.
-  [[nodiscard]] bool protects(const std::string& path) const;
 
   // Ends the switches that a crash may have cut short.
   Status settle();

@@ -12,6 +12,22 @@ constexpr Duration kBackoffMax = 8s;
 constexpr Duration kBackoffMaxWhenFull = 1s;
 constexpr Duration kCalm = 3s;  // a failure this long after a recovery starts the backoff afresh
 
+// The seed or published path that a copy at `target` would move or change, if there is one. Files that were published
+// from an `installed` copy do not stop its upkeep.
+std::optional<std::string> in_the_way(const Context& context, const std::string& target, bool installed) {
+  const auto overlaps = [&](const std::string& top) {
+    return paths::within(top, target) || paths::within(target, top);
+  };
+  const auto remains = [&](const std::string& path) { return exists(context.disk, path).value_or(true); };
+  for (const std::string& seed : context.config.seed_from) {
+    if (overlaps(seed)) return seed;
+  }
+  for (const auto& [record, path] : context.publications) {
+    if (!installed && overlaps(path) && remains(record) && remains(path)) return path;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Keeper::add(Ledger ledger) {
@@ -92,6 +108,7 @@ Time Keeper::step(Time now) {
     if (const Status recovered = recover()) {
       unblock();
     } else {
+      if (holding() != nullptr) holding()->withdraw_completion();  // nothing watches its files meanwhile
       note(recovered);
     }
     return now;
@@ -178,16 +195,23 @@ std::shared_ptr<Location> Keeper::offer(const std::string& top) {
   return location;
 }
 
+Status Keeper::check_way(bool installed) const {
+  const std::string target = paths::installed(context_.config.out, newest());
+  if (const auto kept = in_the_way(context_, target, installed)) {
+    return failure(Error::Kind::bad_input,
+                   "version {} of {} cannot be installed at {}, since {} was published or given as a seed, and such "
+                   "files are never changed: move them, or use another output folder",
+                   newest()->number, newest()->name, bundle::shown(target), bundle::shown(*kept));
+  }
+  return {};
+}
+
 Status Keeper::download() {
   Ledger& ledger = version_->ledger();
   if (ledger.place == Place::seed) ledger.complete = false;  // even if it cannot be replaced
   const std::string target = paths::installed(context_.config.out, newest());
-  if (history_.protects(target)) {
-    return failure(Error::Kind::bad_input,
-                   "version {} of {} cannot be installed at {}, which holds files that were published or given as a "
-                   "seed, and those are never changed: use another output folder",
-                   newest()->number, newest()->name, bundle::shown(target));
-  }
+  const bool installed = ledger.place == Place::installed && ledger.path == target;
+  KESTREL_TRY(check_way(installed));
   if (paths::within(paths::versions(context_.config.state), target)) {
     return failure(
         Error::Kind::bad_input,
@@ -195,7 +219,6 @@ Status Keeper::download() {
         "folder",
         newest()->number, newest()->name, bundle::shown(target));
   }
-  const bool installed = ledger.place == Place::installed && ledger.path == target;
   if (!installed) {
     KESTREL_TRY(history_.settle());
     KESTREL_TRY(settle_switch(context_, newest(), false));
@@ -225,6 +248,7 @@ Result<Time> Keeper::step_holding(Time now) {
     if (saved_) account_->repeat();
   }
   if (holding() == nullptr) KESTREL_TRY(download());
+  if (staging()) KESTREL_TRY(check_way(false));  // another bundle may have been published from there meanwhile
   const Time next = KESTREL_TRY(holding()->step(now));
   if (!holding()->completed()) {
     pruned_ = false;
@@ -273,6 +297,7 @@ Status Keeper::recover() {
     if (!download_->copying()) KESTREL_TRY(history_.drop_unfinished(false));
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
+  if (staging()) KESTREL_TRY(check_way(false));
   if (stage_ == Stage::indexing && index_fetch_->done()) KESTREL_TRY(hold());
   return save_first();
 }

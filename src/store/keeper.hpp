@@ -41,7 +41,9 @@ class Keeper {
   Status save_first();
   Status hold();
   std::shared_ptr<Location> offer(const std::string& top);
+  [[nodiscard]] Status check_way(bool installed) const;
   Status download();
+  [[nodiscard]] bool staging() const { return download_ && version_->ledger().place == Place::staged; }
   Result<Time> step_holding(Time now);
   Status recover();
 

@@ -23,6 +23,7 @@ class Source final : public Holding, private Survey::Visitor {
   Status commit() override;
   void doubt(std::uint32_t segment) override { proof_.suspect(segment); }
   [[nodiscard]] bool completed() const override { return completed_; }
+  void withdraw_completion() override;
 
   // A seed that has not been whole since this process began is only good for its parts.
   [[nodiscard]] bool disappointed() const { return place_ == Place::seed && !was_whole_ && !complaint_.empty(); }
@@ -36,7 +37,6 @@ class Source final : public Holding, private Survey::Visitor {
   Status check(std::uint32_t segment);
   Time retry_failed(Time now);
   Status finish();
-  void withdraw_completion();
   void complain(const std::string& damage);
 
   const Context& context_;

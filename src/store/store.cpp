@@ -55,7 +55,7 @@ class Store::Parts {
         claim_(std::move(claim)),
         server_(disk, outputs),
         whole_sync_(disk),
-        context_{disk, config_, outputs, server_, whole_sync_} {}
+        context_{disk, config_, outputs, server_, whole_sync_, publications_} {}
 
   [[nodiscard]] const crypto::Secret& identity() const { return claim_.identity(); }
 
@@ -79,7 +79,7 @@ class Store::Parts {
       claim_.show_running();
       const bool patient = now - kUnreadablePatience < unreadable_since_;
       const bool all_read = look_for_versions(patient ? Unreadable::fail : Unreadable::skip);
-      look_at_ = now + config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor);
+      look_at_ = now + config_.publish_poll * (publications_.empty() ? kIdlePollFactor : 1);
       unreadable_since_ = all_read ? kNever : std::min(unreadable_since_, now);
     }
     if (unreadable_since_ != kNever) return look_at_;
@@ -117,8 +117,7 @@ class Store::Parts {
       auto ledger = read_ledger(context_.disk, config_.state, folder.name, unreadable);
       if (ledger) {
         known_.insert(folder.name);
-        const bool wanted = config_.only_name.empty() || ledger->head->name == config_.only_name;
-        if (wanted && ledger->publisher == config_.publisher) add(std::move(*ledger));
+        if (ledger->publisher == config_.publisher) add(std::move(*ledger));
       } else if (ledger.error().kind == Error::Kind::io && unreadable == Unreadable::fail) {
         all = false;
       } else if (ledger.error().kind != Error::Kind::not_found) {  // which may be a publication that is under way
@@ -131,8 +130,11 @@ class Store::Parts {
   }
 
   void add(Ledger ledger) {
-    has_published_ = has_published_ || ledger.place == Place::published;
+    if (ledger.place == Place::published) {
+      publications_.push_back({paths::version(config_.state, ledger.head.id()), ledger.path});
+    }
     const std::string name = ledger.head->name;
+    if (!config_.only_name.empty() && name != config_.only_name) return;
     keepers_.try_emplace(name, context_).first->second.add(std::move(ledger));
   }
 
@@ -168,13 +170,13 @@ class Store::Parts {
   Claim claim_;
   Server server_;
   WholeSync whole_sync_;
+  std::vector<Publication> publications_;
   Context context_;
   Inbox reads_, work_;
 
   // The work lane's own.
   std::map<std::string, Keeper> keepers_;
   std::set<std::string> known_, reported_;  // folders of versions
-  bool has_published_ = false;
   Time unreadable_since_ = kNever;
   Time look_at_ = kLongAgo;
   int requests_in_a_row_ = 0;

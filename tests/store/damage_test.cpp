@@ -289,6 +289,20 @@ TEST(Damage, FoldersThatAreRemovedUnderARunningPeerAreMadeAgain) {
   }
 }
 
+TEST(Damage, ACopyThatALastingFailureKeepsFromBeingWatchedIsNotComplete) {
+  Peer peer;
+  begin(peer, file_v1(), SIZE_MAX);
+  ASSERT_TRUE(peer.complete(file_v1()));
+  peer.disk.options().sync_failure = 1;
+  must(must(peer.disk.outside().open("/out/maps", disk::Access::write))->set_mode(0644));  // its repair needs a commit
+  peer.run(10s);
+  peer.disk.edit("/out/maps", 0, as_bytes("edited"));
+  peer.run(30s);
+  EXPECT_FALSE(peer.complete(file_v1(), 0s));
+  peer.disk.options().sync_failure = 0;
+  EXPECT_TRUE(peer.complete(file_v1()));
+}
+
 TEST(Damage, AnotherOutputFolderIsFilledFromTheFirst) {
   Peer peer;
   begin(peer, folder_v1(), SIZE_MAX);

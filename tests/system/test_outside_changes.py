@@ -170,6 +170,20 @@ def test_a_copy_that_cannot_be_repaired_is_no_longer_complete(fleet, tmp_path, c
     assert all("damaged or missing" not in loss["reason"] for loss in peer.events("discarded")), "announced twice"
 
 
+def test_a_copy_with_an_added_file_that_cannot_be_set_aside_is_not_complete(fleet, tmp_path):
+    peer = start_unprivileged(fleet.machine(), peers=[fleet.source(write_tree(tmp_path / "tree"))])
+    peer.wait_for("complete")
+    peer.stop()
+    write_random(peer.out / "maps/nothing/diary", 100).parent.chmod(0o555)
+    start_unprivileged(peer, peers=[])
+    wait_until(lambda: "Permission denied" in (peer.status()[0]["problem"] or ""))
+    assert not peer.status()[0]["complete"]
+
+    (peer.out / "maps/nothing").chmod(0o755)
+    peer.wait_for("complete")
+    assert peer.status()[0]["complete"]
+
+
 def test_a_read_only_copy_holds_up_its_update_and_is_named_once(fleet, tmp_path):
     source = fleet.source(write_tree(tmp_path / "v1"))
     peer = start_unprivileged(fleet.machine(), peers=[source])

@@ -3,6 +3,7 @@
 import os
 import shutil
 
+import pytest
 from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
 
 
@@ -17,6 +18,7 @@ def readable_by_others(path):
 
 def test_other_users_can_read_installed_bundles_but_no_records_and_nothing_set_aside(fleet, tmp_path):
     source, peer = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
+    assert readable_by_others(source.state) == []
     diary = write_random(peer.out / "maps/diary", 100)
     diary.parent.chmod(0o700)
     peer.start("--on-complete", "true", peers=[source], umask=0o022).wait_for("complete")
@@ -63,3 +65,51 @@ def test_there_is_no_go_while_this_machines_own_records_cannot_be_read(fleet, tm
     asked = [*publisher.places[:6], "--peer", source.address, "--expect", "1"]
     environment = {**os.environ, "XDG_CACHE_HOME": str(tmp_path)}
     assert "upgrade" in kestrel("fleet", *asked, code=2, env=environment).stderr
+
+
+@pytest.mark.parametrize("how", ["run", "import"])
+def test_a_bundle_is_never_installed_over_the_published_files_of_another(fleet, tmp_path, how):
+    source, office = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
+    forms = write_random(office.out / "maps/forms/leave", 5000).parent
+    office.publish(forms, "forms")
+    if how == "run":
+        office.start(peers=[source])
+        wait_until(lambda: "never changed" in office.log() or office.events("complete")[1:])
+    else:
+        kestrel("export", tmp_path / "stick", *source.places[:6], "--name", "maps")
+        assert "never changed" in kestrel("import", tmp_path / "stick", *office.places, code=2).stderr
+    office.verify("--name", "forms")
+
+
+def test_nor_over_files_that_are_published_during_its_download(fleet, tmp_path):
+    source, office = fleet.source(write_tree(tmp_path / "tree", 3_000_000)), fleet.machine()
+    office.start("--down", "4Mbit", peers=[source]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    office.publish(write_random(office.out / "maps/leave", 5000), "forms")
+    wait_until(lambda: "never changed" in office.log() or office.events("complete")[1:])
+    office.verify("--name", "forms")
+    (office.out / "maps/leave").rename(tmp_path / "leave")
+    office.wait_for("complete", name="maps")
+
+
+def test_an_install_goes_ahead_once_the_published_files_in_its_way_have_been_moved(fleet, tmp_path):
+    source, office = fleet.machine(), fleet.machine()
+    office.publish(write_tree(office.out / "maps"))
+    source.publish(write_tree(tmp_path / "tree", seed=5), "maps", "--number", "2")
+    kestrel("export", tmp_path / "stick", *source.places[:6])
+    assert "never changed" in kestrel("import", tmp_path / "stick", *office.places, code=2).stderr
+    (office.out / "maps").rename(tmp_path / "kept")
+    kestrel("import", tmp_path / "stick", *office.places)
+    assert snapshot(office.out / "maps") == snapshot(tmp_path / "tree")
+
+
+def test_a_users_file_with_the_inode_of_a_removed_download_is_not_taken_for_its_install(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "file", 4_000_000)), fleet.machine()
+    peer.start("--down", "4Mbit", peers=[source]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    peer.stop()
+    # A new file often gets the number of one that was just removed. This makes sure of it.
+    next(peer.out.glob(".kestrel/maps@*")).rename(peer.out / "maps")
+    (peer.out / "maps").write_text("diary")
+    assert [(status["complete"], status["place"]) for status in peer.status()] == [(False, "staged")]
+
+    peer.start(peers=[source]).wait_for("complete")
+    wait_until(lambda: [path.read_text() for path in peer.out.glob("_aside/*/maps")] == ["diary"])
