@@ -221,6 +221,31 @@ case, on 20 Mbit/s. TCP kept over half each time:
 | Cubic | 7.6 and 11.8 | 6.1 and 13.2 |
 | Reno | 6.2 and 13.1 | 4.9 and 14.4 |
 
+## The seventh audit
+
+Two auditors read the changes and tried them on the real program: one at 1cc368f, and one at 7de5680, which had the fixes
+for the first one's findings and for [a last reading](design-review.md#a-last-reading). The new promises are on
+[the audit's page](../tests/audit/README.md).
+
+| Finding | Fix |
+|---|---|
+| `publish` missed a copy of the key or the fleet file in upper case, or in UTF-16 | 8b83b44. UTF-16 still passes, and the promise was narrowed to say so |
+| `status` called a changed seed complete if it could not be replaced | dcdd762 |
+| `discarded` counted a changed seed's damaged segment twice | dcdd762 |
+| A false go with right clocks, new in 66c928a. An earlier run's card won since it lacked `forms`, and so brought back `maps`, which the saved run had lost | Open |
+| A lasting false no-go with right clocks, new in 66c928a. A laptop began at one site, finished at another and was counted. Once that site was packed, its first run denied the copy | Open |
+| A false go with the date an hour ahead, though one watch had heard both runs. A restart within 20 s was not noted as an order | Open |
+
+At 7de5680 the first auditor's 89 trials of seeds, imports, full disks, the patrol and secrets passed. With 11, 12, 30 and
+50 bundles, the verdict was never a false go. With 24 bundles at 600 ms and 20 or 35% loss, `--exit-when-complete` had
+the new version in eight runs of eight.
+
+| Changed test | Judgement |
+|---|---|
+| 47524a6, bf84016, 8b83b44 and 66c928a | Stricter: they add cases and assertions, and lose none. The cases of 66c928a have one bundle, and no keeper whose run the watcher never heard to be earlier |
+| 5be9273, the stored state of 0.1.0, made again before any release | Stricter: the same assertions, and the stored roster must be read too |
+| 39b4e02, the host's load in `bench/fleet/check` | As strict: it leaves out the load only where it would have divided by zero |
+
 ## Two tests of the codec
 
 **The chain.** A bound of 1.5 times n / 0.7 packets had been guessed, failed at 1.63, and given way to "three times

@@ -1,0 +1,81 @@
+"""Which of a silent laptop's two runs `kestrel fleet` believes, if it knows one only from its saved roster."""
+
+import signal
+import time
+
+import pytest
+from harness import events_in, kestrel, write_random
+
+HOUR_S = 3600
+SLOW = ["--down", "200kbit"]  # the bundle takes over two minutes
+
+
+@pytest.fixture
+def cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    return tmp_path / "cache/kestrel"
+
+
+@pytest.fixture
+def office(fleet, tmp_path, cache):
+    return fleet.source(write_random(tmp_path / "bundle", 4_000_000), "--name", "office")
+
+
+def laptop_counts(contact, *options, code):
+    places = ["--config", "/dev/null", "--fleet", contact.fleet.file, "--state", contact.fleet.folder / "none"]
+    view = events_in(kestrel("fleet", *places, "--peer", contact.address, "--json", *options, code=code).stdout)[-1]
+    [row] = [peer for peer in view["peers"] if peer["name"] == "laptop"]
+    return row["state"] == "verified"
+
+
+def move_the_date(cache, seconds):
+    """As if the watcher's date had jumped since it saved its roster, which starts with the date."""
+    [roster] = cache.glob("roster-*")
+    saved = roster.read_bytes()
+    roster.write_bytes((int.from_bytes(saved[:8], "little") - seconds).to_bytes(8, "little") + saved[8:])
+
+
+def start_unfinished(laptop, contact):
+    laptop.start("--name", "laptop", *SLOW, peers=[contact])
+    laptop.wait_for("progress", lambda event: event["packets_received"] > 50)
+
+
+@pytest.mark.parametrize("jump_s", [-HOUR_S, 0, HOUR_S])
+def test_a_later_run_that_lost_its_copy_prevents_a_go_whatever_the_date(fleet, office, cache, jump_s):
+    laptop = fleet.machine().start("--name", "laptop", peers=[office])
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+    (laptop.out / "maps").unlink()
+    start_unfinished(laptop, office)
+    laptop.stop()
+    time.sleep(3)  # with the date set back, the saved card seems new, so the keeper's must be older than that
+
+    move_the_date(cache, jump_s)
+    assert not laptop_counts(office, "--expect", "2", code=1)
+
+
+def test_a_laptop_that_restarted_finished_and_was_packed_since_the_save_counts(fleet, office):
+    laptop = fleet.machine()
+    start_unfinished(laptop, office)
+    assert not laptop_counts(office, "--expect", "2", code=1)
+    laptop.stop()
+    assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+
+    assert laptop_counts(office, "--expect", "2", code=0)
+
+
+def test_a_run_that_was_heard_to_be_earlier_stays_so_when_the_date_jumps_ahead(fleet, office, cache):
+    camp = fleet.machine().start("--name", "camp", peers=[office])
+    laptop = fleet.machine().start("--name", "laptop", peers=[office])
+    assert laptop_counts(office, "--expect", "3", "--wait", code=0)
+    laptop.stop()
+    (laptop.out / "maps").unlink()
+    office.process.send_signal(signal.SIGSTOP)  # so it goes on speaking for the first run
+    start_unfinished(laptop, camp)
+    assert not laptop_counts(camp, "--expect", "3", code=1)
+    laptop.stop()
+    camp.stop()
+    office.process.send_signal(signal.SIGCONT)
+
+    move_the_date(cache, HOUR_S)
+    assert not laptop_counts(office, "--expect", "3", code=1)
