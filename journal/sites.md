@@ -127,8 +127,49 @@ In some slow runs of relay, only one copy crossed the link. Everyone stood at 99
 segment through its uplink, and the gateway did not count as behind, since that takes over two segments. A gateway with nothing
 left to start now needs only one (97b7d45). Three seeds of 24 went from 1.24, 1.26 and 1.63 to at most 1.13, and the rest stayed.
 
+## Peers on their own among sites
+
+Uneven 303 took 1.7 to 3.3, and one site took over three copies. We read that as a gateway's fault, which was wrong: the
+site was `field`, seven distant peers that share no link. `site_copies_max` counts such a site too. They came last, at 106 to
+204 s where their links need 46. The three real camps took 1.1 to 1.4 copies, the last with 20% of loss on its laptops' links.
+
+A trace of their parents showed two causes:
+
+- The camps' 79 members reached the sources first, so the seven were referred on, and filled their places with members.
+  A gateway insists on its contacts, but a peer on its own went back only by chance. The first did after about 45 s.
+- A member told each new outside neighbour all that it held, since that news left before the poll that marks a neighbour
+  as redirected. So each of the seven had 12 to 20 parents behind uplinks of 1 to 3.5 Mbit/s, most giving under 20 kB/s.
+  Every flow showed a queue, which the peer took for its own, so it recruited nobody better.
+
+| | Seed 303 | Seed 1 | Seeds 2 to 5 |
+|---|---|---|---|
+| As it was (6af3142) | 1.77 | 3.28 | 1.70, 1.70, 1.94, 2.77 |
+| No news for a new outsider | 2.16 | 2.28 | |
+| A peer on its own that follows a redirect insists on its contacts | 1.28 | 1.51 | |
+| Both, which was committed | 1.23 | 1.52 | 1.34, 1.43, 1.35, 1.23 |
+
+I expected the first to be enough, but it leaves the seven with only the gateways' thin uplinks. With the second alone they
+took 74 and 80 s, and with both 65 to 67 s in all six runs. The last peers are now the camp of two that sets the bound, at
+76 to 95 s. It took 72 to 83 s before, with less competition for the sources. Counting a site's members as one parent was not built: it
+needs proof that they share a link, and a site that has finished gives none.
+
+| Fleets that nothing was tuned on | Before | After |
+|---|---|---|
+| 16 uneven fleets with sites, from 401 to 440, three seeds each: mean, worst | 1.190, 1.58 | 1.177, 1.36 |
+| Their worst camp's copies: mean | 1.82 | 1.76 |
+| The link bed's `camps.toml`, three seeds | 1.19 to 1.25 | 1.20 to 1.21 |
+| The same without labels | 1.22 | 1.19 to 1.21 |
+| 15 camps of 30 and 150 peers on their own, 12 MB, ten seeds: mean of the last peer, and of the median | 13.4 s, 10.8 s | 14.1 s, 10.8 s |
+
+The last row is a cost, and I did not find its cause. Either change alone gave 13.7 to 13.8 s, and seeds differ by over 2 s.
+Fleets without sites send the same bytes as before.
+
 ## Still open
 
+- Uneven 303 is over 1.35 in two seeds of six. In the worse, both laptops of the camp of two fetch from outside for much of the
+  second half, which looks like a trial that should have ended.
+- A peer whose parents are all behind other sites' full uplinks still takes their queues for its own. Members of a site that
+  has finished can put it there.
 - In relay, one seed in five takes 1.35 to 1.76. A member that has never sent scores 150 kB/s, so a laptop that has sent more
   can hold the job for seconds beside an idle relay box.
 - On a shared radio channel a trial succeeds by taking airtime from the others, so two to six copies cross the link.

@@ -207,6 +207,11 @@ void Membership::set_starved(bool starved) { starved_ = starved; }
 void Membership::seek(Time now, const link::PeerId& peer, const link::Address& address) {
   const auto is_it = [&](const Neighbour& neighbour) { return neighbour.remote->id == peer; };
   if (std::ranges::none_of(neighbours_.all(), is_it)) dialler_.dial(now, address, {.note = kInsists});
+  if (post_ != Post::alone) return;
+  // Among sites, most of its neighbours serve no outsiders and the rest do so through thin links. So it needs its
+  // contacts as much as a gateway does.
+  if (insist_.due() == kNever) insist_.restart(now);
+  if (insist_.fire(now, kQuietGap, random_)) dialler_.insist_on_contacts(now);
 }
 
 void Membership::shun(Time now, const link::PeerId& peer, Time until) {

@@ -43,7 +43,8 @@ class Membership {
   void set_post(Time now, Post post);
   // While true, no neighbour has what this peer needs, so it looks for other neighbours.
   void set_starved(bool starved);
-  // Connects to this peer even if there are enough neighbours.
+  // Connects to this member of a site even if there are enough neighbours. A peer that is alone does so when it is
+  // short of neighbours that will serve it, and then insists on its contacts too.
   void seek(Time now, const link::PeerId& peer, const link::Address& address);
   // Drops the peer and refuses it until then.
   void shun(Time now, const link::PeerId& peer, Time until);

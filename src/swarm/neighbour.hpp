@@ -128,10 +128,11 @@ struct Neighbour {
   link::ConnectionId connection;
   const link::Remote& remote;
   rate::Path path;
-  bool near = false;         // in this peer's site
-  bool vouched_for = false;  // it takes this peer for a member of its site, or members take it for one
-  bool redirected = false;   // an outsider that is sent to the gateway for what this peer is still fetching
-  bool redirects = false;    // it has sent this peer to its own gateway
+  bool near = false;            // in this peer's site
+  bool vouched_for = false;     // it takes this peer for a member of its site, or members take it for one
+  bool redirected = false;      // an outsider that is sent to the gateway for what this peer is still fetching
+  bool was_redirected = false;  // at the site's last poll
+  bool redirects = false;       // it has sent this peer to its own gateway
 
   std::vector<Offer> offers;
   std::vector<Told> told;  // for the first so many of State::transfers, in the same order

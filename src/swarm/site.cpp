@@ -55,6 +55,7 @@ void Site::on_connected(Time now, Neighbour& neighbour) {
   note_distance(neighbour);
   neighbour.near = is_near(neighbour);
   met_outside_ |= !neighbour.near;
+  neighbour.redirected = redirects(now, neighbour);  // its first news leaves before the next poll
   if (alone_from_ != kNever) return;
   const bool same_label = !state_.settings.site.empty() && state_.settings.site == neighbour.remote.site;
   alone_from_ =
@@ -116,10 +117,15 @@ void Site::follow_redirect(Time now, Neighbour& from, const Candidate& gateway) 
 }
 
 // Many members that each found the shared uplink's rate for themselves would keep its queue full.
+bool Site::redirects(Time now, const Neighbour& neighbour) const {
+  return !neighbour.near && wanting_ && !may_fetch_outside(now) && !best_.empty() &&
+         best_[0].id != state_.endpoint.id();
+}
+
 void Site::redirect(Time now) {
-  const bool sheltered = wanting_ && !may_fetch_outside(now) && !best_.empty() && best_[0].id != state_.endpoint.id();
   for (const auto& neighbour : state_.neighbours) {
-    const bool is_new = !std::exchange(neighbour->redirected, sheltered && !neighbour->near);
+    neighbour->redirected = redirects(now, *neighbour);
+    const bool is_new = !std::exchange(neighbour->was_redirected, neighbour->redirected);
     const bool due = is_new || state_.random.chance(kRedirectsPerPoll);
     if (neighbour->redirected && neighbour->wants_news && due &&
         best_[0].address.scope() >= neighbour->remote.address.scope())

@@ -59,6 +59,7 @@ class Site {
   bool steps_forward(Time now, double expected);
   void try_outside(Time now, double elapsed);
   void note_distance(const Neighbour& neighbour);
+  [[nodiscard]] bool redirects(Time now, const Neighbour& neighbour) const;
   void redirect(Time now);
   void follow_redirect(Time now, Neighbour& from, const Candidate& gateway);
   void gossip(Time now);

@@ -131,5 +131,40 @@ TEST(Sites, ServeEachOtherWhenTheSourceCanFeedOnlyOne) {
   EXPECT_LE(result["site_copies_max"], 1.15);
 }
 
+// The camp's members have filled the sources' places, so the newcomer is referred to them.
+TEST(Sites, APeerOnItsOwnFindsTheSourcesAmongACampsMembers) {
+  Scenario scenario = camp_fleet(60, 6);
+  scenario.sites[1].link.loss_percent = 0;
+  scenario.sites.push_back({.name = "elsewhere"});
+  scenario.add_hosts(
+      1, {.group = "loner", .site = 2, .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 150}, .start_s = 1});
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    // Its own link needs 5 s, and a copy through the camp's uplink 24.
+    EXPECT_TRUE(fleet.run_until(fleet.now() + 16s, [&] { return fleet.hosts().back().share() > 0.99; }))
+        << scenario.seed;
+  }
+}
+
+TEST(Sites, OnlyTheGatewayServesAnOutsiderThatHasJustConnected) {
+  Scenario scenario = camp_fleet(8, 10);
+  scenario.add_hosts(1, {.group = "latecomer", .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 50}, .start_s = 6});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  const std::uint32_t outsider = kSources + 8;
+  fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) {
+    return std::max(from, to) != outsider || std::min(from, to) >= kSources;
+  };
+  fleet.host(outsider).set_contacts({fleet.network().address(kSources)});
+  fleet.run_for(7s);
+  std::uint32_t parents = 0;
+  fleet.run_until(fleet.now() + 5s, [&] {
+    parents = std::max(parents, fleet.host(outsider).status().parents);
+    return false;
+  });
+  EXPECT_EQ(parents, 1);
+}
+
 }  // namespace
 }  // namespace kestrel::sim
