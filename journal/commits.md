@@ -50,9 +50,15 @@ accepts the bit where the peer's own lock file has it too.
 ## The last commit
 
 An ordinary commit syncs the data and then the ledger, and an install adds a sync of the output folder. The ledger holds
-the inode of the staged top, so a restart can see from the output folder that the install happened. The last ledger sync
-therefore comes after `Completed`, which leaves two syncs on the clock in place of three. The same inode tells which tree
-is which after an exchange, so there is no intent record.
+the inode of the staged top, so a restart can see from the output folder that the install happened. The same inode tells which tree
+is which after an exchange.
+
+At first the install stood for the last commit, which left two syncs on the clock in place of three. But ext4 gives a
+removed folder's number to the next one made, so a user's own `OUT/NAME` passed for a finished install, and `status` said
+complete. Demanding a file with the peer's date stamp (843fb28) closed that, and opened a way for progress to fall
+unannounced after an edit. Now the ledger is always committed first, with every segment held and a mark that the install
+follows. That is less code, and the sync that the shortcut spared does not show: with 16 stores on one ext4 disk, the
+slowest took 57 to 65 ms from its last segment to `Completed`, against 59 to 68 (`bench-store`, busy, three runs each).
 
 ## Two logs, not one
 

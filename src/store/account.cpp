@@ -41,14 +41,10 @@ Status Account::save() {
     decoded_bytes_ = std::min(decoded_bytes_, ledger().decoded_bytes);
   }
   KESTREL_TRY(version_.save());
-  report();
-  return {};
-}
-
-void Account::report() {
   saved_bytes_ = ledger().saved_bytes;
   decoded_bytes_ = ledger().decoded_bytes;
   repeat();
+  return {};
 }
 
 void Account::repeat() { context_.outputs.notify(Progress{id(), saved_bytes_, decoded_bytes_}); }

@@ -18,11 +18,8 @@ class Account {
   void discard(std::uint64_t bytes, const std::string& reason);
   // Discards a segment if the ledger counts it. The ledger changes at once, since a failure may have it saved.
   void lose(std::uint32_t segment, std::uint64_t bytes, const std::string& reason);
-  [[nodiscard]] bool has_unannounced_discard() const { return discarded_.bytes != 0; }
   // Saves the ledger, then reports its totals. A total that falls is announced first, whatever the cause.
   Status save();
-  // Reports the ledger's totals, which something other than a save has made durable.
-  void report();
   // Reports the last totals again.
   void repeat();
   // Leaves word for `status` of why the version is stuck, if the disk allows. Empty if it no longer is.

@@ -153,7 +153,6 @@ Status Download::commit() {
   ledger_.saved_bytes = held_bytes_ + packets_.saved_bytes(held_);
   KESTREL_TRY(account_.save());
   unsaved_ = false;
-  findable_ = ledger_.top_inode != 0;
   return packets_.compact(held_);
 }
 
@@ -283,7 +282,7 @@ Status Download::follow_removal() {
   gate.unlock();
   ledger_.place = Place::staged;
   ledger_.top_inode = 0;
-  ledger_.complete = completed_ = prepared_ = findable_ = false;
+  ledger_.complete = completed_ = prepared_ = false;
   unsaved_ = true;
   return files_.prepare();
 }
@@ -292,20 +291,15 @@ Status Download::follow_removal() {
 
 Status Download::finish() {
   KESTREL_TRY(follow_removal());
-  if (ledger_.place == Place::staged) {
-    const std::uint64_t saved_inode = ledger_.top_inode;
-    KESTREL_TRY(files_.prepare());
-    if (ledger_.top_inode != saved_inode) findable_ = false;
-  }
+  if (ledger_.place == Place::staged) KESTREL_TRY(files_.prepare());
   // The commit below must not tell `status` of a copy that is about to fail the last look again.
   if (ledger_.place == Place::installed && !ledger_.complete) KESTREL_TRY(last_look());
-  // The install itself can stand for the last commit, which spares a sync while the whole fleet waits. A loss
-  // that is still to be announced cannot wait, or it would be heard after the Completed that made it good.
-  const bool shortcut =
-      ledger_.place == Place::staged && findable_ && files_.dates_work() && !account_.has_unannounced_discard();
+  // This commit also tells a restart that an install may follow. Any later one that is still staged says otherwise.
   unsaved_ = true;
-  ledger_.complete = ledger_.place == Place::installed && held_.all();
-  KESTREL_TRY(shortcut ? sync_data() : commit());
+  ledger_.complete = held_.all();
+  const Status committed = commit();
+  if (ledger_.place == Place::staged) ledger_.complete = false;
+  KESTREL_TRY(committed);
 
   // Nothing slow may come between this last look and the switch.
   KESTREL_TRY(last_look());
@@ -338,10 +332,7 @@ Status Download::install() {
     ledger_.place = Place::installed;
     unsaved_ = true;
   }
-  KESTREL_TRY(std::move(switched));
-  ledger_.hold_all();
-  account_.report();
-  return {};
+  return switched;
 }
 
 }  // namespace kestrel::store

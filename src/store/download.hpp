@@ -81,7 +81,6 @@ class Download final : public Holding {
   bool planned_ = false;
   bool prepared_ = false;  // there is room, and a top to write beneath
   bool unsaved_ = true;    // the ledger is behind
-  bool findable_ = false;  // the saved ledger has all that a restart needs to notice an install
   bool completed_ = false;
   Time commit_at_ = kNever;
   bool surveyed_ = false;  // once

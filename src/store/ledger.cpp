@@ -44,25 +44,11 @@ Result<bool> has_inode(disk::FileSystem& disk, const std::string& path, std::uin
   return found && found->inode == inode;
 }
 
-Result<bool> has_stamped_file(disk::FileSystem& disk, const std::string& path, std::int64_t stamp_ns) {
-  const auto found = disk.stat(path);
-  if (!found && found.error().kind == Error::Kind::io) return tl::unexpected(found.error());
-  if (!found || found->kind != disk::Kind::folder) return found && found->modified_ns == stamp_ns;
-  const auto entries = disk.list(path);
-  if (!entries) return entries.error().kind == Error::Kind::io ? tl::unexpected(entries.error()) : Result<bool>(false);
-  for (const disk::Entry& entry : *entries) {
-    if (KESTREL_TRY(has_stamped_file(disk, disk::join(path, entry.name), stamp_ns))) return true;
-  }
-  return false;
-}
-
+// An inode's number is given out again once its file is removed, so alone it proves no install.
 Result<bool> switched_unrecorded(disk::FileSystem& disk, const Ledger& ledger) {
-  if (ledger.place != Place::staged || ledger.top_inode == 0) return false;
-  const std::string staged = paths::staged(disk::parent_of(ledger.path), ledger.head);
-  if (!KESTREL_TRY(has_inode(disk, ledger.path, ledger.top_inode))) return false;
-  if (KESTREL_TRY(has_inode(disk, staged, ledger.top_inode))) return false;
-  // An inode's number is given out again once its file is removed, and on FAT or FUSE at each mount.
-  return ledger.held.all() ? true : has_stamped_file(disk, ledger.path, ledger.stamp_ns);
+  if (ledger.place != Place::staged || ledger.top_inode == 0 || !ledger.held.all()) return false;
+  return KESTREL_TRY(has_inode(disk, ledger.path, ledger.top_inode)) &&
+         !KESTREL_TRY(has_inode(disk, paths::staged(disk::parent_of(ledger.path), ledger.head), ledger.top_inode));
 }
 
 }  // namespace
@@ -128,10 +114,9 @@ Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, con
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
   if (KESTREL_TRY(switched_unrecorded(disk, ledger))) {
     ledger.place = Place::installed;
-    ledger.complete = true;
     ledger.problem.clear();
-    ledger.hold_all();
   }
+  if (ledger.place == Place::staged) ledger.complete = false;  // the install that it foretold has not happened
   return ledger;
 }
 
