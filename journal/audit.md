@@ -232,9 +232,9 @@ for the first one's findings and for [a last reading](design-review.md#a-last-re
 | `publish` missed a copy of the key or the fleet file in upper case, or in UTF-16 | 8b83b44. UTF-16 still passes, and the promise was narrowed to say so |
 | `status` called a changed seed complete if it could not be replaced | dcdd762 |
 | `discarded` counted a changed seed's damaged segment twice | dcdd762 |
-| A false go with right clocks, new in 66c928a. An earlier run's card won since it lacked `forms`, and so brought back `maps`, which the saved run had lost | Open |
-| A lasting false no-go with right clocks, new in 66c928a. A laptop began at one site, finished at another and was counted. Once that site was packed, its first run denied the copy | Open |
-| A false go with the date an hour ahead, though one watch had heard both runs. A restart within 20 s was not noted as an order | Open |
+| A false go with right clocks, new in 66c928a. An earlier run's card won since it lacked `forms`, and so brought back `maps`, which the saved run had lost | [A count of starts](design-review.md#a-last-reading) replaced that rule |
+| A lasting false no-go with right clocks, new in 66c928a. A laptop began at one site, finished at another and was counted. Once that site was packed, its first run denied the copy | The same |
+| A false go with the date an hour ahead, though one watch had heard both runs. A restart within 20 s was not noted as an order | The same |
 
 At 7de5680 the first auditor's 89 trials of seeds, imports, full disks, the patrol and secrets passed. With 11, 12, 30 and
 50 bundles, the verdict was never a false go. With 24 bundles at 600 ms and 20 or 35% loss, `--exit-when-complete` had

@@ -81,8 +81,12 @@ which no scenario had.
 | The page passed over a malformed query | 400 |
 | With the watcher's date set back, a saved "verified" beat a keeper's card from a later run that had lost the copy | Below |
 
-For the last, three rules were weighed. Ignoring the calendar gives a no-go for an ordinary laptop that restarted, since
-keepers go on speaking for its earlier run. A count of starts in the card needs a write at each start, fails on a full
-disk, and runs backward with a restored backup. The chosen rule saves the runs that the watcher has heard to be earlier,
-and lets any other run deny a saved copy. The date still decides between the page's list and the command's, and whether
-a run that is new to the watcher may add a copy.
+For the last, two designs were built.
+
+| Design | Result |
+|---|---|
+| Save the runs that the watcher has heard to be earlier, and let any other run deny a saved copy (66c928a) | It needed nothing of the peers. The audit found a false go and a lasting false no-go in it, both with right clocks, which is worse than the fault it mended |
+| Each peer counts its starts, and its card carries the count (chosen) | One small write at each start. A count runs backward with a restored backup, so it is not trusted alone: where it and the calendar disagree, the run that claims less is believed. With right clocks and no backup they always agree, so nothing changes there |
+
+The count had been weighed first, and put aside for its write and its weakness to backups. The mistake was to look for one
+source of order that is always right, where two that fail for different reasons will do.

@@ -11,6 +11,15 @@ constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
 constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + 4 + 10 + 1 + kSignatureBytes;
 constexpr std::uint8_t kHasMore = 0;  // the one byte that may follow the holdings
 
+// A run's top bits count the starts, from 1 and round again. The rest are random, in case a count is lost.
+constexpr int kRandomRunBits = 20;
+constexpr std::uint32_t kStartsCycle = (1U << (32 - kRandomRunBits)) - 1;
+
+std::uint32_t run_of(std::uint32_t starts, std::uint32_t random) {
+  const std::uint32_t count = starts == 0 ? 0 : (starts - 1) % kStartsCycle + 1;
+  return count << kRandomRunBits | random % (1U << kRandomRunBits);
+}
+
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
 constexpr double kRateStepsPerDoubling = 4;
@@ -76,6 +85,12 @@ std::optional<Card> Card::parse(ByteView bytes) {
   return card;
 }
 
+std::optional<bool> started_later(std::uint32_t run, std::uint32_t other) {
+  const std::uint32_t count = run >> kRandomRunBits, other_count = other >> kRandomRunBits;
+  if (count == 0 || other_count == 0 || count == other_count) return std::nullopt;
+  return (count + kStartsCycle - other_count) % kStartsCycle <= kStartsCycle / 2;
+}
+
 bool signed_by_its_peer(ByteView card) {
   const auto parsed = Card::parse(card);
   return parsed && crypto::verify(parsed->id, with_context(card.first(card.size() - kSignatureBytes)),
@@ -109,8 +124,11 @@ void apply_pulse(ByteView pulse, PeerStatus& status) {
   }
 }
 
-CardSigner::CardSigner(const link::PeerId& id, const link::EndpointConfig& config, std::uint32_t run)
-    : id_(id), key_(config.ciphers ? std::optional(config.identity) : std::nullopt), run_(run), samples_(run) {}
+CardSigner::CardSigner(const link::PeerId& id, const link::EndpointConfig& config, std::uint32_t random)
+    : id_(id),
+      key_(config.ciphers ? std::optional(config.identity) : std::nullopt),
+      run_(run_of(config.starts, random)),
+      samples_(random) {}
 
 Entry CardSigner::describe(const PeerStatus& status) {
   ++samples_;

@@ -23,13 +23,16 @@ struct Entry {
 
 struct Card {
   link::PeerId id{};
-  std::uint32_t run = 0;     // random for each start
+  std::uint32_t run = 0;     // differs for each start
   std::uint64_t serial = 0;  // orders the cards of one run
   PeerStatus status;
 
   // Does not check the signature.
   static std::optional<Card> parse(ByteView bytes);
 };
+
+// Whether a peer's own count of its starts puts `run` after `other`. Nothing if the counts do not tell.
+[[nodiscard]] std::optional<bool> started_later(std::uint32_t run, std::uint32_t other);
 
 [[nodiscard]] bool signed_by_its_peer(ByteView card);
 
@@ -42,7 +45,7 @@ void apply_pulse(ByteView pulse, PeerStatus& status);
 // Turns this peer's statuses into entries, and signs only when a signed field has changed.
 class CardSigner {
  public:
-  CardSigner(const link::PeerId& id, const link::EndpointConfig& config, std::uint32_t run);
+  CardSigner(const link::PeerId& id, const link::EndpointConfig& config, std::uint32_t random);
 
   // The card is the same object as last time unless it has changed.
   Entry describe(const PeerStatus& status);

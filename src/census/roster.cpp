@@ -5,12 +5,19 @@ namespace {
 
 constexpr std::string_view kSavedMagic = "kestrel roster 1\n";
 constexpr Duration kPresentFor = 2s;  // after a roll call
-constexpr std::size_t kEarlierRunsMax = 8;
 
-bool lacks_a_copy_of(const PeerStatus& status, const PeerStatus& other) {
-  return std::ranges::any_of(other.holdings, [&](const Holding& copy) {
-    return copy.verified && std::ranges::count(status.holdings, copy) == 0;
+bool has_more_copies(const Card& card, const Card& other) {
+  return std::ranges::any_of(card.status.holdings, [&](const Holding& copy) {
+    return copy.verified && std::ranges::count(other.status.holdings, copy) == 0;
   });
+}
+
+// For two runs that only the calendar puts in order. That may be wrong, and so may the peer's count of its starts,
+// after a backup was restored. If they disagree, the run that claims less is the safe one to believe.
+bool beats_other_run(const Card& card, const Card& other, bool later_by_calendar) {
+  const bool later = started_later(card.run, other.run).value_or(later_by_calendar);
+  const bool more = has_more_copies(card, other), fewer = has_more_copies(other, card);
+  return later == later_by_calendar || more == fewer ? later : fewer;
 }
 
 }  // namespace
@@ -46,53 +53,35 @@ bool Roster::authentic(const Bytes& card) const {
   return !check_signatures_ || (known != known_.end() && *known->second.card == card) || signed_by_its_peer(card);
 }
 
-// Runs share no clock, so the one heard more lately is the later. But the calendar, which dates a saved card, may be
-// wrong: so a run that is new to this watcher also wins if it denies a saved copy.
-bool Roster::is_later_run(const Known& known, const Card& card, const Entry& entry, Time heard_at, Origin origin) {
-  if (!known.dated_by_calendar || origin == Origin::saved) return heard_at > known.heard_at;
-  if (!entry.gone_since) return true;
-  if (std::ranges::count(known.earlier_runs, card.run) > 0) return false;
-  return heard_at > known.heard_at || lacks_a_copy_of(card.status, Card::parse(*known.card).value_or(Card{}).status);
-}
-
-void Roster::note_earlier(Known& known, std::uint32_t run) {
-  std::erase(known.earlier_runs, run);
-  if (known.earlier_runs.size() == kEarlierRunsMax) known.earlier_runs.erase(known.earlier_runs.begin());
-  known.earlier_runs.push_back(run);
-}
-
-Roster::Known* Roster::note(Time now, const Entry& entry, Origin origin) {
+// Serials order the cards of one run. Between runs there is no common clock, so the one heard more lately wins.
+void Roster::note(Time now, const Entry& entry, Origin origin) {
   const auto card = Card::parse(*entry.card);
-  if (!card || (bytes_ > kRosterBytesMax && !known_.contains(card->id))) return nullptr;
+  if (!card || (bytes_ > kRosterBytesMax && !known_.contains(card->id))) return;
   Known& known = known_[card->id];
   const Time heard_at = entry.gone_since.value_or(now);
-  const bool absent = now - known.present_at > kSilentAfter;
-  if (!known.card || (!entry.gone_since && absent)) grew_at_ = now;
+  if (!known.card || (!entry.gone_since && now - known.present_at > kSilentAfter)) grew_at_ = now;
 
   const bool same_run = known.card && known.run == card->run;
-  const bool wins = same_run ? card->serial > known.serial : is_later_run(known, *card, entry, heard_at, origin);
-  // A branch may still speak for a run that has just ended, so only a run that is gone is surely the earlier.
-  const bool sure = origin != Origin::saved && (!known.dated_by_calendar || !entry.gone_since);
-  if (known.card && !same_run && sure && (wins ? absent : entry.gone_since.has_value())) {
-    note_earlier(known, wins ? known.run : card->run);
+  bool wins = same_run ? card->serial > known.serial : heard_at > known.heard_at;
+  if (known.card && !same_run && entry.gone_since && (known.dated_by_calendar || origin == Origin::saved)) {
+    wins = beats_other_run(*card, Card::parse(*known.card).value_or(Card{}), wins);
   }
   if (wins) {
     bytes_ += entry.card->size() - (known.card ? known.card->size() : 0);
-    known.card = entry.card;
-    known.pulse = entry.pulse;
-    known.run = card->run;
-    known.serial = card->serial;
-    known.heard_at = same_run ? std::max(heard_at, known.heard_at) : heard_at;
-    known.dated_by_calendar = origin == Origin::saved || (same_run && known.dated_by_calendar);
+    known = {.card = entry.card,
+             .pulse = entry.pulse,
+             .run = card->run,
+             .serial = card->serial,
+             .heard_at = same_run ? std::max(heard_at, known.heard_at) : heard_at,
+             .present_at = known.present_at,
+             .dated_by_calendar = origin == Origin::saved || (same_run && known.dated_by_calendar)};
   } else if (same_run && origin != Origin::roll_call) {
     known.heard_at = std::max(known.heard_at, heard_at);
     if (card->serial == known.serial && !entry.gone_since) known.pulse = entry.pulse;
   }
-  if (!entry.gone_since) {
-    known.present_at = now;
-    known.dated_by_calendar = false;
-  }
-  return known.run == card->run ? &known : nullptr;
+  if (entry.gone_since) return;
+  known.present_at = now;
+  known.dated_by_calendar = false;
 }
 
 Duration Roster::unheard_for(Time now, const Known& known) {
@@ -118,8 +107,6 @@ Bytes Roster::save(Time now) const {
     out.sized(*known.card);
     out.sized(known.pulse);
     out.varint(std::min<std::int64_t>(unheard_for(now, known) / 1s, UINT32_MAX));
-    out.varint(known.earlier_runs.size());
-    for (const std::uint32_t run : known.earlier_runs) out.fixed(run);
   }
   return saved;
 }
@@ -131,11 +118,7 @@ void Roster::restore(Time now, ByteView saved, Duration elapsed) {
     const Entry entry{.card = std::make_shared<const Bytes>(to_bytes(in.sized(kCardBytesMax))),
                       .pulse = to_bytes(in.sized(kPulseBytesMax)),
                       .gone_since = now - elapsed - std::chrono::seconds(in.varint32())};
-    Known* known = in.ok() && authentic(*entry.card) ? note(now, entry, Origin::saved) : nullptr;
-    for (std::uint64_t runs = in.varint(); runs > 0 && in.ok(); --runs) {
-      const auto run = in.fixed<std::uint32_t>();
-      if (known != nullptr && in.ok()) note_earlier(*known, run);
-    }
+    if (in.ok() && authentic(*entry.card)) note(now, entry, Origin::saved);
   }
 }
 

@@ -32,17 +32,13 @@ class Roster {
     std::uint32_t run = 0;
     std::uint64_t serial = 0;
     Time heard_at = kLongAgo;
-    Time present_at = kLongAgo;               // when some branch of the tree last had it
-    bool dated_by_calendar = false;           // restored, and not heard since
-    std::vector<std::uint32_t> earlier_runs;  // the last few that the fleet's own times have put before this one
+    Time present_at = kLongAgo;      // when some branch of the tree last had it
+    bool dated_by_calendar = false;  // restored, and not heard since
   };
   enum class Origin : std::uint8_t { news, roll_call, saved };
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
-  // Returns the peer's row if it now has a card of the entry's run.
-  Known* note(Time now, const Entry& entry, Origin origin);
-  static bool is_later_run(const Known& known, const Card& card, const Entry& entry, Time heard_at, Origin origin);
-  static void note_earlier(Known& known, std::uint32_t run);
+  void note(Time now, const Entry& entry, Origin origin);
   static Duration unheard_for(Time now, const Known& known);
 
   bool check_signatures_;

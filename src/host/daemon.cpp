@@ -4,6 +4,7 @@
 
 #include "census/census.hpp"
 #include "host/clock.hpp"
+#include "host/start_count.hpp"
 #include "host/waiter.hpp"
 
 namespace kestrel::host {
@@ -21,6 +22,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   daemon->store_ = KESTREL_TRY(StoreThreads::start(daemon->disk_, config.store, on_notice));
 
   config.node.link.identity = daemon->store_->store().identity();
+  config.node.link.starts = count_start(daemon->disk_, daemon->state_);
   config.node.link.entropy = random_secret();
   config.node.link.draw_secret = random_secret;
   config.node.seed = random_seed();

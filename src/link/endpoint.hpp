@@ -92,6 +92,7 @@ class Listener {
 struct EndpointConfig {
   crypto::Secret fleet_secret{};
   crypto::Secret identity{};  // this peer's lasting private key
+  std::uint32_t starts = 0;   // of this identity, with the present one. 0 if unknown
   crypto::Secret entropy{};   // fresh for each start: the static key derives from it
   // The system's generator, asked for each ephemeral key. Null only in simulations, where those derive from `entropy`.
   crypto::Secret (*draw_secret)() = nullptr;

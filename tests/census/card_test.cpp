@@ -7,8 +7,8 @@ namespace {
 
 constexpr Time kNow{1h};
 
-CardSigner signer(std::uint8_t key, std::uint32_t run = 1) {
-  const link::EndpointConfig config{.identity = {key}};
+CardSigner signer(std::uint8_t key, std::uint32_t run = 1, std::uint32_t starts = 0) {
+  const link::EndpointConfig config{.identity = {key}, .starts = starts};
   return {crypto::public_key(config.identity), config, run};
 }
 
@@ -111,44 +111,46 @@ TEST(Roster, HearsayOfAnEarlierRunLosesToThePresentOne) {
   EXPECT_FALSE(watcher.roster.rows(kNow + 1s).at(0).silent());
 }
 
-// The saved list is ten hours old, and the run that a keeper tells of ended `ended` ago.
-bool verified_after_restoring(const Bytes& saved, Duration by_calendar, Entry hearsay, Duration ended) {
-  Watcher watcher;
-  watcher.roster.restore(kNow, saved, by_calendar);
+// A watcher saved one run of a peer ten hours ago, and now a keeper tells of another, which ended `ended` ago.
+PeerStatus believed(const Entry& saved, Duration by_calendar, Entry hearsay, Duration ended) {
+  Watcher first, second;
+  first.hear(kNow, 0, saved);
+  second.roster.restore(kNow, first.roster.save(kNow), by_calendar);
   hearsay.gone_since = kNow - ended;
-  watcher.hear(kNow, 0, hearsay);
-  return watcher.only().verified;
+  second.hear(kNow, 0, hearsay);
+  return second.roster.rows(kNow).at(0).status;
 }
 
-TEST(Roster, ALaterRunThatLostItsCopyBeatsASavedOneWhateverTheDate) {
-  Watcher first;
-  first.hear(kNow, 0, signer(1, 1).describe(status(true)));
-  for (const Duration by_calendar : {0h, 1h, 10h, 1000h}) {
-    EXPECT_FALSE(
-        verified_after_restoring(first.roster.save(kNow), by_calendar, signer(1, 2).describe(status(false)), 5h));
+Entry run_with(std::uint32_t starts, bool maps, bool forms = false) {
+  PeerStatus both = status(maps);
+  both.holdings.push_back({"forms", 1, 78, 10, forms});
+  return signer(1, starts, starts).describe(both);
+}
+
+TEST(Roster, WithARightDateTheLaterRunIsBelieved) {
+  for (const bool had : {false, true}) {
+    EXPECT_EQ(believed(run_with(7, had), 10h, run_with(8, !had), 5h).holdings[0].verified, !had);
+    EXPECT_EQ(believed(run_with(8, !had), 10h, run_with(7, had), 11h).holdings[0].verified, !had);
   }
 }
 
-TEST(Roster, ARunThatWasSeenToBeEarlierStaysSoWhateverTheDate) {
-  for (const bool verified : {false, true}) {
-    for (const bool hearsay_first : {false, true}) {
-      Entry earlier = signer(1, 1).describe(status(!verified));
-      earlier.gone_since = kNow - 1h;
-      Watcher first;
-      if (hearsay_first) first.hear(kNow, 1, earlier);
-      first.hear(kNow, 0, signer(1, 2).describe(status(verified)));
-      if (!hearsay_first) first.hear(kNow, 1, earlier);
-      for (const Duration by_calendar : {0h, 10h, 1000h}) {
-        EXPECT_EQ(verified_after_restoring(first.roster.save(kNow), by_calendar, earlier, 11h), verified);
+TEST(Roster, NoDateBringsBackACopyThatALaterRunHasLost) {
+  for (const Duration by_calendar : {0h, 1h, 10h, 1000h}) {
+    for (const std::uint32_t starts : {1, 4094, 4095, 4096}) {
+      for (const bool gained_another : {false, true}) {
+        const Entry earlier = run_with(starts, true), later = run_with(starts + 1, false, gained_another);
+        EXPECT_FALSE(believed(earlier, by_calendar, later, 5h).holdings[0].verified);
+        EXPECT_FALSE(believed(later, by_calendar, earlier, 11h).holdings[0].verified);
       }
     }
   }
 }
 
-TEST(Roster, ALaptopThatRestartedFinishedAndWasPackedSinceTheSaveCounts) {
-  Watcher first;
-  first.hear(kNow, 0, signer(1, 1).describe(status(false)));
-  EXPECT_TRUE(verified_after_restoring(first.roster.save(kNow), 10h, signer(1, 2).describe(status(true)), 5h));
+TEST(Roster, NorDoesACountOfStartsThatABackupSetBack) {
+  for (const std::uint32_t starts : {0, 3}) {
+    EXPECT_FALSE(believed(run_with(7, true), 10h, run_with(starts, false), 5h).holdings[0].verified);
+    EXPECT_FALSE(believed(run_with(starts, false), 10h, run_with(7, true), 11h).holdings[0].verified);
+  }
 }
 
 TEST(Roster, ADamagedSaveNeverShowsAFalseCopy) {

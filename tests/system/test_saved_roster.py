@@ -79,3 +79,36 @@ def test_a_run_that_was_heard_to_be_earlier_stays_so_when_the_date_jumps_ahead(f
 
     move_the_date(cache, HOUR_S)
     assert not laptop_counts(office, "--expect", "3", code=1)
+
+
+def test_a_run_at_another_site_that_ended_earlier_does_not_deny_a_saved_copy(fleet, office, tmp_path):
+    camp, laptop = fleet.machine(), fleet.machine()
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+    kestrel("import", tmp_path / "stick", *camp.places)
+    start_unfinished(laptop, office)
+    laptop.stop()
+    office.process.send_signal(signal.SIGSTOP)
+    laptop.start("--name", "laptop", peers=[camp.start("--name", "camp")])
+    assert laptop_counts(camp, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+    camp.stop()
+    office.process.send_signal(signal.SIGCONT)
+
+    assert laptop_counts(office, "--expect", "3", code=0)
+
+
+def test_nor_does_it_bring_back_a_copy_that_was_lost_while_another_was_gained(fleet, office, tmp_path):
+    camp = fleet.source(write_random(tmp_path / "forms", 1000), "--name", "camp", name="forms")
+    laptop = fleet.machine().start("--name", "laptop", peers=[office])
+    laptop.wait_for("complete")
+    time.sleep(2)  # for its card to reach the office
+    laptop.stop()
+    office.process.send_signal(signal.SIGSTOP)
+    (laptop.out / "maps").unlink()
+    laptop.start("--name", "laptop", peers=[camp]).wait_for("complete", name="forms")
+    assert not laptop_counts(camp, "--bundle", "maps", "--expect", "1", code=1)
+    laptop.stop()
+    camp.stop()
+    office.process.send_signal(signal.SIGCONT)
+
+    assert not laptop_counts(office, "--bundle", "maps", "--expect", "2", code=1)
