@@ -110,7 +110,7 @@ TEST_F(Downloads, CompletedFollowsARestartOnlyAfterEveryByteIsRead) {
   EXPECT_EQ(peer.puts, 0);
 }
 
-TEST_F(Downloads, TheLastSegmentCostsTwoSyncsAndNoRereading) {
+TEST_F(Downloads, TheLastSegmentCostsThreeSyncsAndNoRereading) {
   peer.offer(file_v1());
   must(peer.start());
   peer.puts_left = file_v1().blobs.size() - 1;
@@ -118,7 +118,7 @@ TEST_F(Downloads, TheLastSegmentCostsTwoSyncsAndNoRereading) {
   const sim::MemoryDisk::Counts before = peer.disk.counts();
   peer.puts_left = 1;
   ASSERT_TRUE(peer.complete(file_v1()));
-  EXPECT_EQ(peer.counts_at_completion.syncs - before.syncs, 2);
+  EXPECT_EQ(peer.counts_at_completion.syncs - before.syncs, 3);  // the data, the ledger, the output folder
   EXPECT_EQ(peer.counts_at_completion.bytes_read - before.bytes_read, file_v1().index.segments.back().plain.bytes);
 }
 
