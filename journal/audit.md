@@ -246,6 +246,23 @@ the new version in eight runs of eight.
 | 5be9273, the stored state of 0.1.0, made again before any release | Stricter: the same assertions, and the stored roster must be read too |
 | 39b4e02, the host's load in `bench/fleet/check` | As strict: it leaves out the load only where it would have divided by zero |
 
+### At 26c118e
+
+A third auditor read 843fb28, ad3b9d7, ee29cc2 and 06dd6a2. The three findings against 66c928a are gone on the real program.
+
+| Finding | Fix |
+|---|---|
+| A false go with right clocks, new in 06dd6a2. A laptop was counted with version 2, restored from a backup of version 1, and switched off while it fetched again. The backup had set its count of starts back, and each run had a copy that the other lacked, so the count decided for the earlier run. A damaged `starts` does the same | Open |
+
+| Changed test | Judgement |
+|---|---|
+| 843fb28 and ad3b9d7 | Stricter: they only add cases and assertions |
+| 26c118e, three syncs for the last segment in place of two | Right. It pins a cost, not a promise, and is still exact. The third is the ledger's commit before the install, and the assertion against rereading is unchanged |
+| 06dd6a2, the removed test of a later run that lost its copy | Replaced by one with both orders, a second bundle and the count's wrap. Runs with no count under a wrong date are no longer covered, which the guarantee now excepts |
+| 06dd6a2, the removed test of a run that was seen to be earlier | Its half against a false go is kept. Its half that a finished laptop counts under a wrong date is dropped, and the guarantee says so. That can only cause a no-go |
+| 06dd6a2, the removed test of a laptop that restarted and finished | Kept, as one case of the test with a right date |
+| 06dd6a2, the new test of a count that a backup set back | Too weak: the later run never has a copy of its own, so it misses the finding above |
+
 ## Two tests of the codec
 
 **The chain.** A bound of 1.5 times n / 0.7 packets had been guessed, failed at 1.63, and given way to "three times
