@@ -72,6 +72,13 @@ An error-correcting code was not needed. A ledger is about 300 bytes, so nine co
 writes anyway, and they outlive any eight flips. Index pages are written once, since the swarm has them, but nine times on
 the publisher, which may be alone.
 
+## A failed sync, and a failed move back
+
+Fault seed 7703 failed once the extra commit had shifted its draws, on a fault as old as the store. If the output folder's
+sync fails, the install is moved back, since repeating a failed sync proves nothing. If that move failed too, the files
+counted as installed, and `Completed` followed with a name that a power cut could lose. The move back is now retried
+until it works. The sweep over every disk operation had only single failures, and now has pairs too.
+
 ## What the tests found
 
 `tests/store/power_cut_test.cpp` puts a fault at every disk operation of an install and an update. It and the simulator's

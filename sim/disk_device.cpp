@@ -20,7 +20,7 @@ Status Device::admit(Call call, const std::string& path) {
     if (cut_at == index) cut_power({});
     if (kill_at == index) stop();
     const double chance = call == Call::sync ? options.sync_failure : options.write_failure;
-    fails = !running || failure_at == index || random.chance(chance);
+    fails = !running || (index >= failures_from && index < failures_to) || random.chance(chance);
   }
   if (fails) return failure(io, "{}: input/output error", path);
   return {};

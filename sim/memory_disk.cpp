@@ -62,9 +62,10 @@ void MemoryDisk::kill_after(std::uint64_t changes) {
   device_->kill_at = device_->counts.changes + changes;
 }
 
-void MemoryDisk::fail_after(std::uint64_t changes) {
+void MemoryDisk::fail_after(std::uint64_t changes, std::uint64_t in_a_row) {
   const std::scoped_lock guard(device_->mutex);
-  device_->failure_at = device_->counts.changes + changes;
+  device_->failures_from = device_->counts.changes + changes;
+  device_->failures_to = device_->failures_from + in_a_row;
 }
 
 bool MemoryDisk::running() const {
@@ -75,7 +76,8 @@ bool MemoryDisk::running() const {
 void MemoryDisk::restart() {
   const std::scoped_lock guard(device_->mutex);
   device_->running = true;
-  device_->cut_at = device_->kill_at = device_->failure_at = std::nullopt;
+  device_->cut_at = device_->kill_at = std::nullopt;
+  device_->failures_to = 0;
 }
 
 DiskImage MemoryDisk::snapshot() const {

@@ -209,6 +209,7 @@ Status Download::plan() {
 Status Download::recover() {
   if (!planned_) return {};
   KESTREL_TRY(follow_removal());
+  if (install_unsynced_) KESTREL_TRY(undo_install());
   KESTREL_TRY(commit());
   KESTREL_TRY(check_space());
   KESTREL_TRY(files_.prepare());
@@ -282,7 +283,7 @@ Status Download::follow_removal() {
   gate.unlock();
   ledger_.place = Place::staged;
   ledger_.top_inode = 0;
-  ledger_.complete = completed_ = prepared_ = false;
+  ledger_.complete = completed_ = prepared_ = install_unsynced_ = false;
   unsaved_ = true;
   return files_.prepare();
 }
@@ -331,8 +332,19 @@ Status Download::install() {
   if (location_->top == ledger_.path) {
     ledger_.place = Place::installed;
     unsaved_ = true;
+    install_unsynced_ = !switched;
   }
   return switched;
+}
+
+// The ledger goes first: while it says staged, a restart can tell by the inode where the files are.
+Status Download::undo_install() {
+  ledger_.place = Place::staged;
+  Status undone = account_.save();
+  if (undone) undone = undo_switch(context_, ledger_.head, *location_);
+  install_unsynced_ = location_->top == ledger_.path;
+  if (install_unsynced_) ledger_.place = Place::installed;
+  return undone;
 }
 
 }  // namespace kestrel::store

@@ -51,6 +51,7 @@ class Download final : public Holding {
   Status finish();
   Status last_look();
   Status install();
+  Status undo_install();
   // If the installed files have been removed, the version goes back to being staged.
   Status follow_removal();
 
@@ -82,6 +83,7 @@ class Download final : public Holding {
   bool prepared_ = false;  // there is room, and a top to write beneath
   bool unsaved_ = true;    // the ledger is behind
   bool completed_ = false;
+  bool install_unsynced_ = false;  // its sync failed, and so did the move back
   Time commit_at_ = kNever;
   bool surveyed_ = false;  // once
   Time watch_at_ = kLongAgo;

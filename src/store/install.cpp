@@ -41,7 +41,6 @@ Result<bool> exists(disk::FileSystem& disk, const std::string& path) {
 Status switch_to(const Context& context, const bundle::SignedHead& head, Location& location) {
   disk::FileSystem& disk = context.disk;
   const std::string target = paths::installed(context.config.out, head);
-  if (location.top == target) return disk.sync_folder(context.config.out);
   if (!KESTREL_TRY(exists(disk, target))) return move_durably(context, location, target, false);
 
   Status exchanged = move_durably(context, location, target, true);
@@ -54,6 +53,13 @@ Status switch_to(const Context& context, const bundle::SignedHead& head, Locatio
   if (moved) moved = move_durably(context, location, target, false);
   if (!moved && location.top != target) std::ignore = disk.rename(replaced, target);
   return moved;
+}
+
+Status undo_switch(const Context& context, const bundle::SignedHead& head, Location& location) {
+  const std::string staged = paths::staged(context.config.out, head);
+  const bool exchanged = KESTREL_TRY(exists(context.disk, staged));
+  KESTREL_TRY(move_top(context.disk, location, staged, exchanged));
+  return settle_switch(context, head, false);
 }
 
 Status settle_switch(const Context& context, const bundle::SignedHead& head, bool installed) {

@@ -7,8 +7,10 @@
 namespace kestrel::store {
 
 // Moves the staged files into place, durably, and updates `location`. What was there is left for settle_switch. After a
-// failure the location is still right, and the call may be repeated.
+// failure the location is still right. If that is OUT/NAME, the move is not durable, and must be undone before the call
+// is repeated.
 Status switch_to(const Context& context, const bundle::SignedHead& head, Location& location);
+Status undo_switch(const Context& context, const bundle::SignedHead& head, Location& location);
 
 // Ends a switch, which a crash may have cut short. If the new files are `installed`, what they replaced goes to
 // paths::replaced. If not, it goes back into place.

@@ -7,7 +7,13 @@ namespace {
 using testing::AnyOf;
 using testing::IsEmpty;
 
-enum class Fault { power_cut, kill_then_power_cut, failure_then_power_cut, failure_then_late_power_cut };
+enum class Fault {
+  power_cut,
+  kill_then_power_cut,
+  failure_then_power_cut,
+  failure_then_late_power_cut,
+  two_failures_then_power_cut_at_completed
+};
 
 struct Job {
   std::string name;
@@ -48,7 +54,8 @@ class EveryOperation : public testing::TestWithParam<Job> {
       before = list_tree(peer.disk, "/out/maps");
     }
     peer.offer(release);
-    if (!strike(peer, release, fault, operation)) return false;
+    const bool two = fault == Fault::two_failures_then_power_cut_at_completed;
+    if (!(two ? strike_twice(peer, release, operation) : strike(peer, release, fault, operation))) return false;
 
     const Listing found = list_tree(peer.disk, "/out/maps");
     if (!job.plain_disk || !found.empty()) {
@@ -92,6 +99,19 @@ class EveryOperation : public testing::TestWithParam<Job> {
     return true;
   }
 
+  // The second failure may hit what undoes the first. The power goes before any later sync can hide that.
+  static bool strike_twice(Peer& peer, const Release& release, std::uint64_t operation) {
+    const std::uint64_t at = peer.disk.counts().changes + operation;
+    peer.disk.fail_after(operation, 2);
+    peer.between_steps = [&peer, before = peer.completions] {
+      if (peer.completions > before && peer.disk.running()) peer.disk.cut_power();
+    };
+    std::ignore = peer.complete(release);
+    peer.between_steps = nullptr;
+    EXPECT_FALSE(peer.disk.running());
+    return peer.disk.counts().changes > at;
+  }
+
   static void sweep(Fault fault) {
     std::uint64_t operation = 0;
     for (; !HasFailure(); ++operation) {
@@ -107,6 +127,7 @@ TEST_P(EveryOperation, KillThenPowerCut) { sweep(Fault::kill_then_power_cut); }
 TEST_P(EveryOperation, FailureThenPowerCut) { sweep(Fault::failure_then_power_cut); }
 
 TEST_P(EveryOperation, FailureThenPowerCutAfterCompleted) { sweep(Fault::failure_then_late_power_cut); }
+TEST_P(EveryOperation, TwoFailuresThenPowerCutAtCompleted) { sweep(Fault::two_failures_then_power_cut_at_completed); }
 
 INSTANTIATE_TEST_SUITE_P(Store, EveryOperation,
                          testing::Values(Job{"NewFolder", nullptr, folder_v1}, Job{"NewFile", nullptr, file_v1},
