@@ -86,7 +86,7 @@ For the last, two designs were built.
 | Design | Result |
 |---|---|
 | Save the runs that the watcher has heard to be earlier, and let any other run deny a saved copy (66c928a) | It needed nothing of the peers. The audit found a false go and a lasting false no-go in it, both with right clocks, which is worse than the fault it mended |
-| Each peer counts its starts, and its card carries the count (chosen) | One small write at each start. A count runs backward with a restored backup, so it is not trusted alone: where it and the calendar disagree, the run that claims less is believed. With right clocks and no backup they always agree, so nothing changes there |
+| Each peer counts its starts, and its card carries the count (chosen) | One small write at each start. A count runs backward with a restored backup, so it is not trusted alone: where it and the calendar disagree, only copies that both runs have count. (At first the run that claimed less was believed, and the count broke ties: the audit restored a backup and got a false go.) With right clocks and no backup they always agree, so nothing changes there |
 
 The count had been weighed first, and put aside for its write and its weakness to backups. The mistake was to look for one
 source of order that is always right, where two that fail for different reasons will do.

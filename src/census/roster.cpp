@@ -1,23 +1,21 @@
 #include "census/roster.hpp"
 
+#include <utility>
+
 namespace kestrel::census {
 namespace {
 
 constexpr std::string_view kSavedMagic = "kestrel roster 1\n";
 constexpr Duration kPresentFor = 2s;  // after a roll call
+constexpr std::size_t kRivalsMax = 16;
 
-bool has_more_copies(const Card& card, const Card& other) {
-  return std::ranges::any_of(card.status.holdings, [&](const Holding& copy) {
-    return copy.verified && std::ranges::count(other.status.holdings, copy) == 0;
-  });
-}
-
-// For two runs that only the calendar puts in order. That may be wrong, and so may the peer's count of its starts,
-// after a backup was restored. If they disagree, the run that claims less is the safe one to believe.
-bool beats_other_run(const Card& card, const Card& other, bool later_by_calendar) {
-  const bool later = started_later(card.run, other.run).value_or(later_by_calendar);
-  const bool more = has_more_copies(card, other), fewer = has_more_copies(other, card);
-  return later == later_by_calendar || more == fewer ? later : fewer;
+void doubt_copies(PeerStatus& status, const Bytes& rival) {
+  const std::vector<Holding> others = Card::parse(rival).value_or(Card{}).status.holdings;
+  for (Holding& holding : status.holdings) {
+    holding.verified = holding.verified && std::ranges::any_of(others, [&](const Holding& other) {
+                         return other.verified && other.version_id == holding.version_id;
+                       });
+  }
 }
 
 }  // namespace
@@ -63,18 +61,20 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
 
   const bool same_run = known.card && known.run == card->run;
   bool wins = same_run ? card->serial > known.serial : heard_at > known.heard_at;
-  if (known.card && !same_run && entry.gone_since && (known.dated_by_calendar || origin == Origin::saved)) {
-    wins = beats_other_run(*card, Card::parse(*known.card).value_or(Card{}), wins);
+  // The calendar may be wrong, and so may the count of starts, after a backup was restored.
+  const bool by_calendar = entry.gone_since && (known.dated_by_calendar || origin == Origin::saved);
+  if (known.card && !same_run && by_calendar && started_later(card->run, known.run).value_or(wins) != wins) {
+    add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at}
+                          : Rival{entry.card, card->run, card->serial, heard_at});
   }
   if (wins) {
     bytes_ += entry.card->size() - (known.card ? known.card->size() : 0);
-    known = {.card = entry.card,
-             .pulse = entry.pulse,
-             .run = card->run,
-             .serial = card->serial,
-             .heard_at = same_run ? std::max(heard_at, known.heard_at) : heard_at,
-             .present_at = known.present_at,
-             .dated_by_calendar = origin == Origin::saved || (same_run && known.dated_by_calendar)};
+    known.card = entry.card;
+    known.pulse = entry.pulse;
+    known.run = card->run;
+    known.serial = card->serial;
+    known.heard_at = std::max(heard_at, known.heard_at);
+    known.dated_by_calendar = origin == Origin::saved || (same_run && known.dated_by_calendar);
   } else if (same_run && origin != Origin::roll_call) {
     known.heard_at = std::max(known.heard_at, heard_at);
     if (card->serial == known.serial && !entry.gone_since) known.pulse = entry.pulse;
@@ -82,6 +82,19 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
   if (entry.gone_since) return;
   known.present_at = now;
   known.dated_by_calendar = false;
+  for (const Rival& rival : std::exchange(known.rivals, {})) bytes_ -= rival.card->size();
+}
+
+void Roster::add_rival(Known& known, Rival rival) {
+  const auto same = std::ranges::find(known.rivals, rival.run, &Rival::run);
+  if (same != known.rivals.end()) {
+    if (same->serial >= rival.serial) return;
+    bytes_ -= same->card->size();
+    known.rivals.erase(same);
+  }
+  if (known.rivals.size() == kRivalsMax || bytes_ > kRosterBytesMax) return;
+  bytes_ += rival.card->size();
+  known.rivals.push_back(std::move(rival));
 }
 
 Duration Roster::unheard_for(Time now, const Known& known) {
@@ -94,6 +107,7 @@ std::vector<Row> Roster::rows(Time now) const {
   for (const auto& [id, known] : known_) {
     if (auto card = Card::parse(*known.card)) {
       apply_pulse(known.pulse, card->status);
+      for (const Rival& rival : known.rivals) doubt_copies(card->status, *rival.card);
       rows.push_back({id, std::move(card->status), unheard_for(now, known)});
     }
   }
@@ -103,10 +117,15 @@ std::vector<Row> Roster::rows(Time now) const {
 Bytes Roster::save(Time now) const {
   Bytes saved = to_bytes(as_bytes(kSavedMagic));
   Writer out(saved);
+  const auto write = [&](const Bytes& card, ByteView pulse, Duration unheard) {
+    out.sized(card);
+    out.sized(pulse);
+    out.varint(std::min<std::int64_t>(unheard / 1s, UINT32_MAX));
+  };
   for (const auto& [id, known] : known_) {
-    out.sized(*known.card);
-    out.sized(known.pulse);
-    out.varint(std::min<std::int64_t>(unheard_for(now, known) / 1s, UINT32_MAX));
+    const Duration unheard = unheard_for(now, known);
+    write(*known.card, known.pulse, unheard);
+    for (const Rival& rival : known.rivals) write(*rival.card, {}, std::max(unheard, now - rival.heard_at));
   }
   return saved;
 }

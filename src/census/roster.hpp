@@ -26,6 +26,13 @@ class Roster {
   void restore(Time now, ByteView saved, Duration elapsed);
 
  private:
+  // A card of another run, which may be the later one.
+  struct Rival {
+    SharedBytes card;
+    std::uint32_t run = 0;
+    std::uint64_t serial = 0;
+    Time heard_at;
+  };
   struct Known {
     SharedBytes card;
     Bytes pulse;
@@ -34,11 +41,13 @@ class Roster {
     Time heard_at = kLongAgo;
     Time present_at = kLongAgo;      // when some branch of the tree last had it
     bool dated_by_calendar = false;  // restored, and not heard since
+    std::vector<Rival> rivals;       // until the peer is heard again, only copies that they have too count
   };
   enum class Origin : std::uint8_t { news, roll_call, saved };
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   void note(Time now, const Entry& entry, Origin origin);
+  void add_rival(Known& known, Rival rival);
   static Duration unheard_for(Time now, const Known& known);
 
   bool check_signatures_;

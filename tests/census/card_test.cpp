@@ -113,12 +113,15 @@ TEST(Roster, HearsayOfAnEarlierRunLosesToThePresentOne) {
 
 // A watcher saved one run of a peer ten hours ago, and now a keeper tells of another, which ended `ended` ago.
 PeerStatus believed(const Entry& saved, Duration by_calendar, Entry hearsay, Duration ended) {
-  Watcher first, second;
+  Watcher first, second, third;
   first.hear(kNow, 0, saved);
   second.roster.restore(kNow, first.roster.save(kNow), by_calendar);
   hearsay.gone_since = kNow - ended;
   second.hear(kNow, 0, hearsay);
-  return second.roster.rows(kNow).at(0).status;
+  PeerStatus status = second.roster.rows(kNow).at(0).status;
+  third.roster.restore(kNow, second.roster.save(kNow), 100h);  // when the keeper has long forgotten
+  EXPECT_EQ(third.only().verified, status.holdings.at(0).verified);
+  return status;
 }
 
 Entry run_with(std::uint32_t starts, bool maps, bool forms = false) {
@@ -148,9 +151,26 @@ TEST(Roster, NoDateBringsBackACopyThatALaterRunHasLost) {
 
 TEST(Roster, NorDoesACountOfStartsThatABackupSetBack) {
   for (const std::uint32_t starts : {0, 3}) {
-    EXPECT_FALSE(believed(run_with(7, true), 10h, run_with(starts, false), 5h).holdings[0].verified);
-    EXPECT_FALSE(believed(run_with(starts, false), 10h, run_with(7, true), 11h).holdings[0].verified);
+    for (const bool gained_another : {false, true}) {
+      const Entry earlier = run_with(7, true), later = run_with(starts, false, gained_another);
+      EXPECT_FALSE(believed(earlier, 10h, later, 5h).holdings[0].verified);
+      EXPECT_FALSE(believed(later, 10h, earlier, 11h).holdings[0].verified);
+    }
   }
+}
+
+TEST(Roster, ACopyThatIsInDoubtCountsIfBothRunsHaveItOrOnceThePeerIsHeard) {
+  EXPECT_TRUE(believed(run_with(7, true), 0h, run_with(8, true, true), 5h).holdings[0].verified);
+
+  Watcher first, second;
+  first.hear(kNow, 0, run_with(7, false));
+  second.roster.restore(kNow, first.roster.save(kNow), 0h);
+  Entry hearsay = run_with(8, true);
+  hearsay.gone_since = kNow - 5h;
+  second.hear(kNow, 0, hearsay);
+  EXPECT_FALSE(second.only().verified);
+  second.hear(kNow + 1s, 1, run_with(9, true));
+  EXPECT_TRUE(second.only().verified);
 }
 
 TEST(Roster, ADamagedSaveNeverShowsAFalseCopy) {

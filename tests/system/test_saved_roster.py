@@ -1,6 +1,8 @@
 """Which of a silent laptop's two runs `kestrel fleet` believes, if it knows one only from its saved roster."""
 
+import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -112,3 +114,28 @@ def test_nor_does_it_bring_back_a_copy_that_was_lost_while_another_was_gained(fl
     office.process.send_signal(signal.SIGCONT)
 
     assert not laptop_counts(office, "--bundle", "maps", "--expect", "2", code=1)
+
+
+def test_a_laptop_that_was_restored_from_a_backup_of_the_version_before_does_not_count(fleet, office, tmp_path):
+    laptop = fleet.machine().start("--name", "laptop", peers=[office])
+    laptop.wait_for("complete")
+    laptop.stop()
+    subprocess.run(["cp", "-a", laptop.folder, tmp_path / "backup"], check=True)
+    laptop.start("--name", "laptop", peers=[office]).wait_for("complete")
+    laptop.stop()
+    office.publish(write_random(tmp_path / "second", 4_000_000, seed=2))
+    laptop.start("--name", "laptop", peers=[office]).wait_for("complete", version=2)
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+
+    for folder in (laptop.state, laptop.out):
+        shutil.rmtree(folder)
+        (tmp_path / "backup" / folder.name).rename(folder)
+    office.process.send_signal(signal.SIGSTOP)
+    laptop.start("--name", "laptop", *SLOW, peers=[office]).wait_for("complete", version=1)
+    office.process.send_signal(signal.SIGCONT)
+    laptop.wait_for("progress", lambda event: event["packets_received"] > 50)
+    laptop.stop()
+
+    assert not laptop_counts(office, "--expect", "2", code=1)
+    assert not laptop_counts(office, "--expect", "2", code=1)  # from the roster that the first answer left
