@@ -252,7 +252,7 @@ A third auditor read 843fb28, ad3b9d7, ee29cc2 and 06dd6a2. The three findings a
 
 | Finding | Fix |
 |---|---|
-| A false go with right clocks, new in 06dd6a2. A laptop was counted with version 2, restored from a backup of version 1, and switched off while it fetched again. The backup had set its count of starts back, and each run had a copy that the other lacked, so the count decided for the earlier run. A damaged `starts` does the same | Open |
+| A false go with right clocks, new in 06dd6a2. A laptop was counted with version 2, restored from a backup of version 1, and switched off while it fetched again. The backup had set its count of starts back, and each run had a copy that the other lacked, so the count decided for the earlier run. A damaged `starts` does the same | 96bb7a1 |
 
 | Changed test | Judgement |
 |---|---|
@@ -262,6 +262,23 @@ A third auditor read 843fb28, ad3b9d7, ee29cc2 and 06dd6a2. The three findings a
 | 06dd6a2, the removed test of a run that was seen to be earlier | Its half against a false go is kept. Its half that a finished laptop counts under a wrong date is dropped, and the guarantee says so. That can only cause a no-go |
 | 06dd6a2, the removed test of a laptop that restarted and finished | Kept, as one case of the test with a right date |
 | 06dd6a2, the new test of a count that a backup set back | Too weak: the later run never has a copy of its own, so it misses the finding above |
+
+All 76 fleets kept every promise, with 2,246 completions and 1,063 power cuts: sieges and storms on ext4 (seeds 10001 to
+10015) and XFS (10016 to 10030), and stalls, outages, roll calls and meters (10031 to 10034). Promise 5 was not timed.
+
+### At 96bb7a1
+
+A fourth auditor read a45bf22 and 96bb7a1, and made the real program's system calls fail during an update's install.
+
+| Finding | Fix |
+|---|---|
+| `OUT/NAME` goes missing, new in a45bf22. If the install's sync and the move back both fail for lack of room, recovery deletes the old version to make room, and only then undoes the install. If the deleting fails too, what is left of the old version is put in place. The next install mends both | Open |
+| The guarantee named only a wrong date as what may cost a silent peer its place in a go. A count of starts that was set back does so too | The wording |
+
+| Changed test | Judgement |
+|---|---|
+| a45bf22, two failures in a row at every disk operation | Stricter: single failures are swept as before. But its failures are never for lack of room, so it misses the finding above |
+| 96bb7a1 | Stricter: the later run now has a copy of its own, and each case is also read back from the next saved roster |
 
 ## Two tests of the codec
 
