@@ -272,7 +272,7 @@ A fourth auditor read a45bf22 and 96bb7a1, and made the real program's system ca
 
 | Finding | Fix |
 |---|---|
-| `OUT/NAME` goes missing, new in a45bf22. If the install's sync and the move back both fail for lack of room, recovery deletes the old version to make room, and only then undoes the install. If the deleting fails too, what is left of the old version is put in place. The next install mends both | Open |
+| `OUT/NAME` goes missing, new in a45bf22. If the install's sync and the move back both fail for lack of room, recovery deletes the old version to make room, and only then undoes the install. If the deleting fails too, what is left of the old version is put in place. The next install mends both | Nothing is pruned until the install is undone |
 | The guarantee named only a wrong date as what may cost a silent peer its place in a go. A count of starts that was set back does so too | The wording |
 
 | Changed test | Judgement |

@@ -77,7 +77,10 @@ the publisher, which may be alone.
 Fault seed 7703 failed once the extra commit had shifted its draws, on a fault as old as the store. If the output folder's
 sync fails, the install is moved back, since repeating a failed sync proves nothing. If that move failed too, the files
 counted as installed, and `Completed` followed with a name that a power cut could lose. The move back is now retried
-until it works. The sweep over every disk operation had only single failures, and now has pairs too.
+until it works. The sweep over every disk operation had only single failures, and now has pairs too. The first
+retry came after the pruning that makes room on a full disk, which had by then deleted the version to move back to. The audit
+found that, so the pairs are also tried as "no space". That showed one more: a change of mode that failed for lack
+of space was taken for a file system without modes, and the copy completed without its executable bit.
 
 ## What the tests found
 

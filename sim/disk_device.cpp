@@ -20,7 +20,9 @@ Status Device::admit(Call call, const std::string& path) {
     if (cut_at == index) cut_power({});
     if (kill_at == index) stop();
     const double chance = call == Call::sync ? options.sync_failure : options.write_failure;
-    fails = !running || (index >= failures_from && index < failures_to) || random.chance(chance);
+    if (running && index >= failures_from && index < failures_to)
+      return failure(failure_kind, "{}: input/output error", path);
+    fails = !running || random.chance(chance);
   }
   if (fails) return failure(io, "{}: input/output error", path);
   return {};

@@ -49,6 +49,7 @@ class Device {
   std::uint64_t epoch = 0;        // files opened in an earlier one are dead
   std::optional<std::uint64_t> cut_at, kill_at;
   std::uint64_t failures_from = 0, failures_to = 0;
+  Error::Kind failure_kind = Error::Kind::io;
   std::set<Number> locked;
   std::multiset<Number> opened;  // once for each live handle
 };

@@ -62,10 +62,11 @@ void MemoryDisk::kill_after(std::uint64_t changes) {
   device_->kill_at = device_->counts.changes + changes;
 }
 
-void MemoryDisk::fail_after(std::uint64_t changes, std::uint64_t in_a_row) {
+void MemoryDisk::fail_after(std::uint64_t changes, std::uint64_t in_a_row, Error::Kind kind) {
   const std::scoped_lock guard(device_->mutex);
   device_->failures_from = device_->counts.changes + changes;
   device_->failures_to = device_->failures_from + in_a_row;
+  device_->failure_kind = kind;
 }
 
 bool MemoryDisk::running() const {

@@ -46,8 +46,8 @@ class MemoryDisk final : public disk::FileSystem {
   void cut_power_after(std::uint64_t changes);
   // The same for a kill, which comes just before the call.
   void kill_after(std::uint64_t changes);
-  // Lets that many more changing calls succeed, and fails the next `in_a_row` with `io`.
-  void fail_after(std::uint64_t changes, std::uint64_t in_a_row = 1);
+  // Lets that many more changing calls succeed, and fails the next `in_a_row`.
+  void fail_after(std::uint64_t changes, std::uint64_t in_a_row = 1, Error::Kind kind = Error::Kind::io);
   [[nodiscard]] bool running() const;
   // Also calls off any cut, kill or failure that has not come yet.
   void restart();

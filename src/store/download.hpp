@@ -38,6 +38,8 @@ class Download final : public Holding {
   Status check_space();
   // Durable or not.
   [[nodiscard]] const Bitmap& held() const { return held_; }
+  // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.
+  [[nodiscard]] bool install_unsynced() const { return install_unsynced_; }
   // Whether whole segments are still to be copied from local files.
   [[nodiscard]] bool copying() const { return salvage_ && (!planned_ || salvage_->local().count() > 0); }
 
@@ -83,7 +85,7 @@ class Download final : public Holding {
   bool prepared_ = false;  // there is room, and a top to write beneath
   bool unsaved_ = true;    // the ledger is behind
   bool completed_ = false;
-  bool install_unsynced_ = false;  // its sync failed, and so did the move back
+  bool install_unsynced_ = false;
   Time commit_at_ = kNever;
   bool surveyed_ = false;  // once
   Time watch_at_ = kLongAgo;

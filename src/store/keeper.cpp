@@ -292,7 +292,7 @@ Status Keeper::recover() {
   // Somebody may have removed these.
   KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
   KESTREL_TRY(version_->make_folder());
-  if (problem_->kind == Error::Kind::no_space && saved_ && download_) {
+  if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
     while (!history_.prune_replaced_step(version_->ledger(), index_).value_or(true)) continue;
     if (!download_->copying()) KESTREL_TRY(history_.drop_unfinished(false));
   }

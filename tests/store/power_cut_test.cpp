@@ -12,7 +12,8 @@ enum class Fault {
   kill_then_power_cut,
   failure_then_power_cut,
   failure_then_late_power_cut,
-  two_failures_then_power_cut_at_completed
+  two_failures,
+  two_without_space
 };
 
 struct Job {
@@ -54,8 +55,8 @@ class EveryOperation : public testing::TestWithParam<Job> {
       before = list_tree(peer.disk, "/out/maps");
     }
     peer.offer(release);
-    const bool two = fault == Fault::two_failures_then_power_cut_at_completed;
-    if (!(two ? strike_twice(peer, release, operation) : strike(peer, release, fault, operation))) return false;
+    const bool two = fault >= Fault::two_failures;
+    if (!(two ? strike_twice(peer, release, fault, operation) : strike(peer, release, fault, operation))) return false;
 
     const Listing found = list_tree(peer.disk, "/out/maps");
     if (!job.plain_disk || !found.empty()) {
@@ -100,11 +101,14 @@ class EveryOperation : public testing::TestWithParam<Job> {
   }
 
   // The second failure may hit what undoes the first. The power goes before any later sync can hide that.
-  static bool strike_twice(Peer& peer, const Release& release, std::uint64_t operation) {
+  static bool strike_twice(Peer& peer, const Release& release, Fault fault, std::uint64_t operation) {
     const std::uint64_t at = peer.disk.counts().changes + operation;
-    peer.disk.fail_after(operation, 2);
-    peer.between_steps = [&peer, before = peer.completions] {
-      if (peer.completions > before && peer.disk.running()) peer.disk.cut_power();
+    peer.disk.fail_after(operation, 2, fault == Fault::two_failures ? Error::Kind::io : Error::Kind::no_space);
+    peer.between_steps = [&, completions = peer.completions, before = list_tree(peer.disk, "/out/maps")] {
+      if (!GetParam().plain_disk) {
+        EXPECT_THAT(list_tree(peer.disk, "/out/maps"), AnyOf(before, release.listing));
+      }
+      if (peer.completions > completions && peer.disk.running()) peer.disk.cut_power();
     };
     std::ignore = peer.complete(release);
     peer.between_steps = nullptr;
@@ -127,7 +131,8 @@ TEST_P(EveryOperation, KillThenPowerCut) { sweep(Fault::kill_then_power_cut); }
 TEST_P(EveryOperation, FailureThenPowerCut) { sweep(Fault::failure_then_power_cut); }
 
 TEST_P(EveryOperation, FailureThenPowerCutAfterCompleted) { sweep(Fault::failure_then_late_power_cut); }
-TEST_P(EveryOperation, TwoFailuresThenPowerCutAtCompleted) { sweep(Fault::two_failures_then_power_cut_at_completed); }
+TEST_P(EveryOperation, TwoFailuresThenPowerCutAtCompleted) { sweep(Fault::two_failures); }
+TEST_P(EveryOperation, TwoFailuresForLackOfSpace) { sweep(Fault::two_without_space); }
 
 INSTANTIATE_TEST_SUITE_P(Store, EveryOperation,
                          testing::Values(Job{"NewFolder", nullptr, folder_v1}, Job{"NewFile", nullptr, file_v1},
