@@ -80,7 +80,7 @@ counted as installed, and `Completed` followed with a name that a power cut coul
 until it works. The sweep over every disk operation had only single failures, and now has pairs too. The first
 retry came after the pruning that makes room on a full disk, which had by then deleted the version to move back to. The audit
 found that, so the pairs are also tried as "no space". That showed one more: a change of mode that failed for lack
-of space was taken for a file system without modes, and the copy completed without its executable bit.
+of space, or of permission, was taken for a file system without modes, and the copy completed without its executable bit.
 
 ## What the tests found
 

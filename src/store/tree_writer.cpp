@@ -238,8 +238,9 @@ Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
     const disk::Stat stat = KESTREL_TRY(file.stat());
     if (stat.size >= wanted.size) KESTREL_TRY(file.resize(wanted.size));
     Status set = file.set_mode(mode_for(wanted, stat.mode));
-    // Any other refusal means that this file system has no modes.
     if (!set && (set.error().kind == Error::Kind::io || set.error().kind == Error::Kind::no_space)) return set;
+    // Only a file system without modes is excused a wrong one, as it is by `verify`.
+    if (!set && !mode_agrees(wanted, stat) && !context_.disk.may_lack_modes(location_.top)) return set;
     modes_work_ = mode_agrees(wanted, KESTREL_TRY(file.stat()));
     return {};
   };

@@ -13,7 +13,8 @@ enum class Fault {
   failure_then_power_cut,
   failure_then_late_power_cut,
   two_failures,
-  two_without_space
+  two_without_space,
+  two_denials
 };
 
 struct Job {
@@ -103,7 +104,8 @@ class EveryOperation : public testing::TestWithParam<Job> {
   // The second failure may hit what undoes the first. The power goes before any later sync can hide that.
   static bool strike_twice(Peer& peer, const Release& release, Fault fault, std::uint64_t operation) {
     const std::uint64_t at = peer.disk.counts().changes + operation;
-    peer.disk.fail_after(operation, 2, fault == Fault::two_failures ? Error::Kind::io : Error::Kind::no_space);
+    const Error::Kind refusal = fault == Fault::two_denials ? Error::Kind::denied : Error::Kind::no_space;
+    peer.disk.fail_after(operation, 2, fault == Fault::two_failures ? Error::Kind::io : refusal);
     peer.between_steps = [&, completions = peer.completions, before = list_tree(peer.disk, "/out/maps")] {
       if (!GetParam().plain_disk) {
         EXPECT_THAT(list_tree(peer.disk, "/out/maps"), AnyOf(before, release.listing));
@@ -133,6 +135,7 @@ TEST_P(EveryOperation, FailureThenPowerCut) { sweep(Fault::failure_then_power_cu
 TEST_P(EveryOperation, FailureThenPowerCutAfterCompleted) { sweep(Fault::failure_then_late_power_cut); }
 TEST_P(EveryOperation, TwoFailuresThenPowerCutAtCompleted) { sweep(Fault::two_failures); }
 TEST_P(EveryOperation, TwoFailuresForLackOfSpace) { sweep(Fault::two_without_space); }
+TEST_P(EveryOperation, TwoFailuresForLackOfPermission) { sweep(Fault::two_denials); }
 
 INSTANTIATE_TEST_SUITE_P(Store, EveryOperation,
                          testing::Values(Job{"NewFolder", nullptr, folder_v1}, Job{"NewFile", nullptr, file_v1},
