@@ -272,13 +272,48 @@ A fourth auditor read a45bf22 and 96bb7a1, and made the real program's system ca
 
 | Finding | Fix |
 |---|---|
-| `OUT/NAME` goes missing, new in a45bf22. If the install's sync and the move back both fail for lack of room, recovery deletes the old version to make room, and only then undoes the install. If the deleting fails too, what is left of the old version is put in place. The next install mends both | Nothing is pruned until the install is undone |
+| `OUT/NAME` goes missing, new in a45bf22. If the install's sync and the move back both fail for lack of room, recovery deletes the old version to make room, and only then undoes the install. If the deleting fails too, what is left of the old version is put in place. The next install mends both | f991df0: nothing is pruned until the install is undone |
 | The guarantee named only a wrong date as what may cost a silent peer its place in a go. A count of starts that was set back does so too | The wording |
 
 | Changed test | Judgement |
 |---|---|
 | a45bf22, two failures in a row at every disk operation | Stricter: single failures are swept as before. But its failures are never for lack of room, so it misses the finding above |
 | 96bb7a1 | Stricter: the later run now has a copy of its own, and each case is also read back from the next saved roster |
+
+The fleets at this commit were cut short. The 14 sieges that had ended, of seeds 10101 to 10115, kept every promise.
+
+### At 2b34427
+
+A fifth auditor read f991df0 and 2b34427, found no fault in them, and repeated the check on new seeds, each run once.
+All 80 fleets kept every promise, with 2,634 completions and 1,142 power cuts.
+
+| Fleets | Seeds | Completions | Power cuts |
+|---|---|---|---|
+| 15 sieges and 15 storms on ext4 | 10201 to 10215 | 1,190 | 592 |
+| The same on XFS | 10216 to 10230 | 1,142 | 550 |
+| Four each of stalls, outages, roll calls and meters | 10231 to 10234 | 206 | |
+| Two races, and two by satellite | 10235 and 10236 | 96 | |
+
+Promise 5 gave 1.43 twice, and 1.40 and 1.42 by satellite, at a load of 21 to 24 on 32 cores. The other fleets began at
+a load of 33 to 39. In the meters, 1.09 to 1.10 copies entered the site.
+
+The earlier auditors' 112 direct trials passed. In the eight of a failed install, `OUT/NAME` was whole after every move.
+
+| Finding | Fix |
+|---|---|
+| A copy completed without its executable bit if the change of mode failed for lack of room or permission. The sweep for the last finding [showed this](commits.md). The fleets had not, since they never make that call fail | f991df0 and 2b34427 |
+| Any FUSE or SMB mount is still excused a refused change of mode, even one that has modes. The peer then says complete, and `verify` exits with 1. Seen only with the file system's kind and the refusal faked | Open. The bytes are right |
+| With `OUT` on fusefat, which cannot resize a file, the peer does not complete, and says why. 96bb7a1 does the same | None |
+
+The first was then tried on the real program, with six errors from `fchmod`, at a first install and at two kinds of repair.
+In all 18 trials the peer named the file, withheld `complete`, and finished once the call worked. 96bb7a1 fails 15 of them.
+With the kind faked as FAT or FUSE, it still installs without modes. The kernel's own FAT was not tried.
+
+| Changed test | Judgement |
+|---|---|
+| f991df0, pairs of failures for lack of room, and a look at `OUT/NAME` after every step | Stricter: the other pairs keep their seeds and assertions. Two cases fail without the guard on pruning, and six without the checks on modes |
+| 2b34427, pairs of failures for lack of permission | Stricter: it only adds cases. Six fail without the fix |
+| f991df0, the `data-sync` mutation in `scripts/teeth` | As strict, by reading: it removes the same sync, whose line had changed. Each of the nine mutations matches exactly one place |
 
 ## Two tests of the codec
 
