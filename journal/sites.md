@@ -148,6 +148,9 @@ A trace of their parents showed two causes:
 | A peer on its own that follows a redirect insists on its contacts | 1.28 | 1.51 | |
 | Both, which was committed | 1.23 | 1.52 | 1.34, 1.43, 1.35, 1.23 |
 
+Those runs had `--timeline --period 5`, which changes the draws. Without it, seeds 303 and 1 to 5 went from 2.01, 2.96, 1.70,
+1.84, 1.82 and 1.82 to 1.50, 1.43, 1.35, 1.48, 1.25 and 1.18.
+
 I expected the first to be enough, but it leaves the seven with only the gateways' thin uplinks. With the second alone they
 took 74 and 80 s, and with both 65 to 67 s in all six runs. The last peers are now the camp of two that sets the bound, at
 76 to 95 s. It took 72 to 83 s before, with less competition for the sources. Counting a site's members as one parent was not built: it
@@ -166,7 +169,7 @@ Fleets without sites send the same bytes as before.
 
 ## Still open
 
-- Uneven 303 is over 1.35 in two seeds of six. In the worse, both laptops of the camp of two fetch from outside for much of the
+- Uneven 303 is over 1.35 in up to four seeds of six. In one, both laptops of the camp of two fetch from outside for much of the
   second half, which looks like a trial that should have ended.
 - A peer whose parents are all behind other sites' full uplinks still takes their queues for its own. Members of a site that
   has finished can put it there.

@@ -239,7 +239,7 @@ Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
     if (stat.size >= wanted.size) KESTREL_TRY(file.resize(wanted.size));
     Status set = file.set_mode(mode_for(wanted, stat.mode));
     if (!set && (set.error().kind == Error::Kind::io || set.error().kind == Error::Kind::no_space)) return set;
-    // Only a file system without modes is excused a wrong one, as it is by `verify`.
+    // Only a kind of file system that may have no modes is excused a wrong one.
     if (!set && !mode_agrees(wanted, stat) && !context_.disk.may_lack_modes(location_.top)) return set;
     modes_work_ = mode_agrees(wanted, KESTREL_TRY(file.stat()));
     return {};
