@@ -8,10 +8,15 @@ namespace kestrel::rate {
 namespace {
 
 constexpr double kRecentSeconds = 4;
-constexpr double kMemoryPackets = 1000, kRecentPackets = 150, kPriorPackets = 60, kPriorRuns = 8;
+constexpr double kMemoryPackets = 1000, kRecentPackets = 150, kNewestPackets = 50, kPriorPackets = 60, kPriorRuns = 8;
 // Until an empty queue shows otherwise, loss up to the first is taken for the link's own. Loss beyond the second never
 // is.
 constexpr double kPresumedShareMax = 0.35, kNaturalShareMax = 0.55;
+
+// The standard deviation of the share lost of so many packets. Even a link that has lost nothing is allowed some.
+double chance_spread(const Loss& loss, double samples) {
+  return Loss{std::clamp(loss.share, 0.03, 0.5), loss.run}.deviation(samples) / samples;
+}
 
 }  // namespace
 
@@ -64,6 +69,18 @@ void LossMeter::add(int missed, bool queue_empty) {
   if (queue_empty) clean_.add(missed, memory);
   all_.add(missed, memory);
   recent_.add(missed, std::max(kRecentPackets * stretch, packets_per_round_ / 2));
+  if (!queue_empty) return;
+  newest_clean_.add(missed, kNewestPackets * stretch);
+  if (link_has_worsened()) clean_ = all_ = recent_ = newest_clean_;
+}
+
+// Old evidence fades by the packet. Left to that, a rise in the link's own loss would pass for overflow, and slow the
+// flows until they brought too few packets to correct it.
+bool LossMeter::link_has_worsened() const {
+  constexpr double kDeviations = 5;  // with four, chance did it often enough to cost drops
+  const Loss known = natural(std::nullopt);
+  return newest_clean_.lost >
+         newest_clean_.sent * (known.share + kDeviations * chance_spread(known, 2 * newest_clean_.sent));
 }
 
 // A flow that has been slowed to a crawl must not stay so on old evidence.
@@ -85,10 +102,10 @@ Loss LossMeter::natural(const std::optional<Loss>& prior) const {
 
 bool LossMeter::overflowing(const Loss& natural) const {
   constexpr double kDeviations = 2;  // on top of the one that natural() has allowed
-  const Loss spread{std::clamp(natural.share, 0.03, 0.5), std::max(natural.run, all_.estimate(natural).run)};
+  const Loss usual{natural.share, std::max(natural.run, all_.estimate(natural).run)};
   const double samples = 1 / (1 / (2 * recent_.sent + 1) + 1 / (2 * clean_.sent + 4 * kPriorPackets));
   return all_.sent > kRecentPackets &&
-         recent_.lost > recent_.sent * (natural.share + 0.01 + kDeviations * spread.deviation(samples) / samples);
+         recent_.lost > recent_.sent * (natural.share + 0.01 + kDeviations * chance_spread(usual, samples));
 }
 
 Loss LossMeter::expected(const Loss& natural) const {

@@ -62,7 +62,10 @@ class LossMeter {
     void fade(double kept) { sent *= kept, lost *= kept, runs *= kept; }
     [[nodiscard]] Loss estimate(const Loss& prior) const;
   };
-  Tally clean_, all_, recent_;
+  [[nodiscard]] bool link_has_worsened() const;
+
+  Tally clean_, newest_clean_;  // of the packets that met no queue
+  Tally all_, recent_;
   double packets_per_round_ = 0;
 };
 

@@ -41,6 +41,14 @@ TEST(LossMeter, TellsTheLinksOwnLossFromAFullQueues) {
   EXPECT_TRUE(meter.overflowing(meter.natural({})));
 }
 
+TEST(LossMeter, LearnsARiseInTheLinksOwnLossWithinAHundredPackets) {
+  LossMeter meter;
+  for (int i = 0; i < 5000; ++i) meter.add(0, true);
+  for (int i = 0; i < 100; ++i) meter.add(i % 7 < 3 ? 1 : 0, true);
+  EXPECT_GT(meter.natural({}).share, 0.2);
+  EXPECT_FALSE(meter.overflowing(meter.natural({})));
+}
+
 TEST(LossMeter, DoesNotLetAFewLuckyPacketsOutweighAllTheRest) {
   LossMeter meter;
   for (int i = 0; i < 10'000; ++i) meter.add(i % 7 < 3 ? 1 : 0, false);

@@ -159,6 +159,22 @@ TEST(Recovery, FullSpeedReturnsWithinThreeSecondsOfAnOutage) {
   }
 }
 
+// An update begins with a trickle of lists, which brings few packets to learn the new loss from.
+TEST(Recovery, AnUpdateDoesNotCrawlOverLinksThatWereCleanLastTime) {
+  Scenario scenario = flat_fleet(1, 6, 40, 40, 0);
+  scenario.payloads = true;
+  scenario.bundle.files = 1000;
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime() && fleet.finish());
+    fleet.apply({.action = Action::set, .hosts = {1, 2, 3, 4, 5, 6}, .to = {{&LinkSpec::loss_percent, 30}}});
+    const Time published_at = fleet.now();
+    fleet.publish();
+    ASSERT_TRUE(fleet.finish());
+    EXPECT_LT(to_seconds(fleet.now() - published_at), 6) << scenario.seed;
+  }
+}
+
 TEST(Recovery, ARestartedPeerReceivesAgainWithinFiveSeconds) {
   EXPECT_GT(speed_after({.action = Action::kill, .for_s = 2, .hosts = {5}}, 3s), 0.5);
 }
