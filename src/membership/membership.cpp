@@ -17,8 +17,9 @@ constexpr unsigned kRefusalsMax = 8;
 constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near and have not proved so
 constexpr std::size_t kExploreDials = 2, kBridgeDials = 4;
 
-constexpr Duration kSettleTime = 500ms;  // and three round trips
-constexpr Duration kTrialTime = 3s;      // a new neighbour's time to show that it is of use
+constexpr Duration kSettleTime = 500ms;    // and three round trips
+constexpr Duration kTrialTime = 3s;        // a new neighbour's time to show that it is of use
+constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour
 constexpr Duration kReviewGap = 3s;
 constexpr Duration kIntroductionGap = 25ms;
 constexpr Duration kReferralGapFirst = 50ms, kReferralGapLast = 400ms;
@@ -250,9 +251,11 @@ void Membership::review(Time now) {
 void Membership::keep_gate(Time now) {
   // The contacts are often the sources, and may have passed this peer on while it was one of a crowd.
   if (insist_.fire(now, kQuietGap, random_)) dialler_.insist_on_contacts(now);
+  const auto is_idle = [&](const Neighbour& n) {
+    return n.near() && !n.standing.trading && now >= n.since + kStandingTime;
+  };
   while (neighbours_.tally(now).near > kNearOfGatewayMax) {
-    const Neighbour* idle =
-        neighbours_.pick(random_, [](const Neighbour& n) { return n.near() && !n.standing.trading; });
+    const Neighbour* idle = neighbours_.pick(random_, is_idle);
     if (idle == nullptr) return;
     drop(now, idle->id);
   }

@@ -143,6 +143,27 @@ TEST(Membership, LabelledSitesOfAnySizeFindThemselvesAndKeepNeighboursOutside) {
   }
 }
 
+// Candidates seek the gateway to watch it, and take it for dead if they do not hear from it.
+TEST(Membership, AFullGatewayKeepsAMemberThatSeeksItUntilItsStandingIsKnown) {
+  Fleet fleet(1, {.bits_per_second = 100e6, .delay = {.fixed = 1ms}});
+  fleet.start_all(29, [](std::uint32_t) { return "camp"; });
+  fleet.net.run(10s);
+  Member& gateway = fleet.members.at(0);
+  ASSERT_EQ(gateway.neighbours.size(), 28);
+  for (const auto& [connection, other] : gateway.neighbours)
+    gateway.membership.set_standing(connection, {.near = true, .trading = true});
+  gateway.membership.set_post(fleet.net.now, Post::gateway);
+
+  fleet.contacts.clear();
+  Member& candidate = fleet.start(29, "camp");
+  candidate.membership.seek(fleet.net.now, gateway.endpoint.id(), gateway.address());
+  candidate.attend();
+  fleet.net.run(300ms);
+  EXPECT_EQ(gateway.neighbours.size(), 29);
+  fleet.net.run(4s);
+  EXPECT_EQ(gateway.neighbours.size(), 28);
+}
+
 TEST(Membership, NearNeighboursPassOnTheirNearNeighbours) {
   const auto in_site = [](std::uint32_t number) { return number % 40 == 5; };
   Fleet fleet;
