@@ -194,8 +194,20 @@ void Site::stand(Time now) {
            std::ranges::none_of(state_.neighbours, is_it);
   });
   const bool is_first = first != best_.end() && first->id == own;
+  overtaken_at_ = gateway_ && !is_first ? std::min(overtaken_at_, now) : kNever;
+  // At the start many take the job for a moment, and must give it up at once.
+  const bool established = gateway_ && eligible && now - first_since_ > kTakeOverAfter;
+  if (established && !is_first && !has_successor()) return;
   first_since_ = is_first ? std::min(first_since_, now) : kNever;
   gateway_ = is_first && now - first_since_ >= kElectionTime;
+}
+
+// A member whose score falls drops off its own list, so nobody hears of the fall. Its old score can lead the others'
+// lists until they forget it. So only a member that goes on standing will take over.
+bool Site::has_successor() const {
+  const auto own = std::ranges::find(best_, state_.endpoint.id(), &Candidate::id);
+  return std::any_of(best_.begin(), own,
+                     [&](const Candidate& c) { return c.alive_at > overtaken_at_ + kElectionTime; });
 }
 
 // Members step forward a few at a time. All at once would swamp the link, and each with the same segments.

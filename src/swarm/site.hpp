@@ -56,6 +56,7 @@ class Site {
   void consider(const Candidate& candidate);
   void survey(Time now);
   void stand(Time now);
+  [[nodiscard]] bool has_successor() const;
   bool steps_forward(Time now, double expected);
   void try_outside(Time now, double elapsed);
   void note_distance(const Neighbour& neighbour);
@@ -76,6 +77,7 @@ class Site {
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, content_at_ = kLongAgo, behind_at_ = kLongAgo;
   Time alone_from_ = kNever;  // until then, a newcomer waits to meet its site
   Time candidate_since_ = kNever, first_since_ = kNever, answered_at_ = kLongAgo, resigned_until_ = kLongAgo;
+  Time overtaken_at_ = kNever;  // as the gateway
   Time standing_in_until_ = kLongAgo, ignores_claims_until_ = kLongAgo;
   Trials trials_;
 };

@@ -55,6 +55,25 @@ TEST(Sites, AnotherMemberTakesOverEachTimeTheGatewayDies) {
   EXPECT_LE(fleet.seconds(fleet.now()), 1.35 * result["bound_s"].get<double>());
 }
 
+// The gateway's cap gives it a lower score than any newcomer has. This one is gone before it can take over.
+TEST(Sites, TheGatewayGoesOnIfABetterMemberStandsOnlyForAMoment) {
+  Scenario scenario = camp_fleet(3, 10);
+  scenario.sites[1].link.loss_percent = 0;
+  const std::uint32_t gateway = kSources, mate = kSources + 1, rival = kSources + 2;
+  scenario.hosts[gateway].up_cap_mbit = 0.2;
+  scenario.hosts[mate].down_cap_mbit = 0.1;  // so that it can neither lead nor take much of the link
+  scenario.hosts[rival].start_s = 5;
+  for (Duration life = 100ms; life <= 200ms; life += 20ms) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(5s + life);
+    fleet.apply({.action = Action::kill, .hosts = {rival}});
+    const double before = fleet.host(gateway).share();
+    fleet.run_for(3s);
+    EXPECT_GT(fleet.host(gateway).share() - before, 0.13) << to_seconds(life);  // the link carries 0.15
+  }
+}
+
 TEST(Sites, ASiteThatIsCutOffSharesWhatItHasAndLaterFinishes) {
   Scenario scenario = camp_fleet(6, 6);
   scenario.hosts.back().start_s = 12;
