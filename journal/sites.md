@@ -167,8 +167,74 @@ needs proof that they share a link, and a site that has finished gives none.
 The last row is a cost, and I did not find its cause. Either change alone gave 13.7 to 13.8 s, and seeds differ by over 2 s.
 Fleets without sites send the same bytes as before.
 
+## What it cost at full size
+
+`fleet-sites.toml` (5,256 peers in 50 sites) took 1.22 with 1.14 copies at 6af3142. After the change above (ad3b9d7) it took
+1.33 and 1.37 in two seeds, with 1.15 and 1.17 copies. On 32 uneven fleets that change was about even: 301 went from 1.35 to
+1.50 and 304 from 1.26 to 1.41, while 303 went from 2.01 to 1.50, and 302 and 107 got better.
+
+We guessed that members insist on their contacts before their site has formed, and so crowd the sources. That was wrong:
+in the traced runs of this fleet, no peer ever took that path. Nor did a smaller fleet show any cost.
+
+| | Both halves of ad3b9d7 off | Both on |
+|---|---|---|
+| 10 sites, 58 MB, seven seeds: mean of the last peer | 1.328 | 1.335 |
+| Full size, seed 2: the median peer | 1.191 | 1.187 |
+| Its slowest three sites | 1.22, 1.21, 1.21 | 1.37, 1.26, 1.23 |
+
+So one site set the figure. My second guess was a member's trial, which does cost a site about 2 s, and explains the 1.26.
+But the slowest site had no trial. It had no gateway from 17.7 to 23.8 s. Its gateway had given way to a member that
+tied with it for a moment and never took over. The code at fault is older than ad3b9d7, which seems only to have changed the
+draws. I did not trace the run of 1.33.
+
+Traces of sites of 160 equal members showed two faults:
+
+- A member with few children overrates its uplink by enough to match the gateway's bonus. When its score falls, it drops off
+  its own list, so nobody hears of the fall. Its old score stays in the others' lists for 6 s.
+- A gateway with 28 busy members dropped each new candidate at once, since a new neighbour counted as idle. Candidates then
+  took the gateway for dead, and it could not watch them.
+
+| Two sites of 160, 70 MB, 14 seeds | Mean, worst | Candidates not connected to the gateway |
+|---|---|---|
+| As it was | 1.282, 1.37 | 19% |
+| A gateway keeps a new member for 3 s | 1.282, 1.38 | 6% |
+| For 0.5 s | 1.275, 1.35 | 1% |
+| And it gives way only to a member that goes on standing (seven seeds) | 1.349, 1.41 | |
+| The same, once it has had the job for 1.5 s, which was committed | 1.273, 1.35 | |
+
+At the start, dozens in a site take the job for a moment. The fourth row kept each of them for longer. These fleets seldom
+lose their gateway, so they show only that the change costs nothing. The evidence for the gain is the trace and a test.
+The last row also has a change to rate control (fb72dbc).
+
+| Mean, worst | Before (fb72dbc) | After |
+|---|---|---|
+| Full size, seed 2 | 1.37, with 1.17 copies (f207295) | 1.27, with 1.19 copies |
+| Uneven 301 to 312 | 1.236, 1.47 | 1.223, 1.45 |
+| Uneven 303, seeds 1 to 12 | 1.372, 1.61 | 1.375, 1.60 |
+| 19 uneven fleets with sites, from 501 to 529, that nothing was tuned on | 1.351, 1.82 | 1.337, 1.81 |
+| The link bed's `camps.toml`, three seeds | 1.205, 1.22 | 1.205, 1.22 |
+| Relay, 60 seeds | 1.249, 1.98 | 1.246, 2.08 |
+| Thin, 30 seeds | 1.220, 1.35 | 1.216, 1.35 |
+
+Any change to the draws would probably have moved the first row, so one run of it proves little. Its median stayed
+at 1.19. Its slowest sites were not traced, and its worst site's copies are still over the target of 1.15.
+
+## The fleets of the published table
+
+| Row | Fleet |
+|---|---|
+| The gateway killed | The test `Sites.AnotherMemberTakesOverEachTimeTheGatewayDies` in `tests/sim/sites_test.cpp` |
+| 40% killed | `sites.toml`, with kills at 10 and 25 s |
+| Radio | 10 MB. Eight laptops of 50 Mbit/s, with `medium_mbit = 10` |
+| Relay | 10 MB. A link of 2 Mbit/s up and 4 down, with 25% loss. Seven laptops of 0.5 up and 10 down, and one box of 100 |
+| Four or twenty thin | 30 MB. The four have 0.5 Mbit/s up and the twenty have 1. All have 5 down |
+
+The last three each have two sources of 50 Mbit/s.
+
 ## Still open
 
+- Old scores still fill about a sixth of the runners-up's places in a large site. If the gateway dies then, the site can wait 6 s.
+- In sites of 160, one in five to one in fourteen has a member start a trial, which slows the gateway and costs about 2 s.
 - Uneven 303 is over 1.35 in up to four seeds of six. In one, both laptops of the camp of two fetch from outside for much of the
   second half, which looks like a trial that should have ended.
 - A peer whose parents are all behind other sites' full uplinks still takes their queues for its own. Members of a site that
