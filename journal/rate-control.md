@@ -141,6 +141,43 @@ The next slowest of that run are not of this kind. They are among the first to j
 parents that are as busy. When every parent has a queue, the least of them passes for the peer's own, and it does not look for
 others. That is unfixed, and costs them about a tenth.
 
+## A link that turns lossy
+
+An update of 2,000 files to 61 peers took 49, 149 and 222 s on the link bed, with peers receiving 10 to 60 kB/s for
+minutes. I guessed at the lists of chunks: too few peers offer them, or orders of two packets never open the window. Both were
+wrong. The stalled peer's own `progress` events showed it: they put its loss at 1%, rising to 22% over a minute, on a link
+that lost 30%.
+
+The bed delivers the first version with loss off. So the new loss passed for overflow, and the rate fell to what arrived.
+Old evidence fades over 1,000 packets, which is a third of a second at full rate and a minute at a crawl. An update
+begins with a trickle, so it was slowed before it had learnt anything. A radio link that worsens between two versions would do the same.
+
+Simulated, with loss rising from 0 to 30%: the last peer's seconds, as the mean of six seeds and the worst. The update is 5% of
+60 MB in 1,000 files to eight peers, timed from its publication. The others have 30 peers, and the rise comes part-way.
+
+| Design | The update | 12 MB at 2 Mbit/s | 30 MB at 10 Mbit/s, 600 ms |
+|---|---|---|---|
+| As it was (f207295) | 8.3, 17.6 | 94, 97 | 45.6, 47.4 |
+| A memory of 30 round trips, and at least 150 packets | 12.2, 25.9 | 81, 84 | 45.8, 47.0 |
+| Start again from the last 50 clean packets if they are 5 deviations worse (kept) | 4.3, 5.0 | 90, 93 | 42.5, 43.6 |
+| The same at 4 deviations | 4.2, 5.0 | 78, 85 | 42.5, 43.1 |
+| At 5, but start again from nothing | 3.4, 3.6 | 86, 93 | 42.4, 43.2 |
+| At 5, with the shorter memory | 4.3, 5.0 | 79, 81 | 42.6, 43.0 |
+
+What they cost where loss is steady, on uneven seeds 501 to 516, twice each:
+
+| Design | Mean ratio | Dropped | Useless |
+|---|---|---|---|
+| As it was | 1.345 | 2.89% | 1.88% |
+| 4 deviations | 1.329 | 3.27% | 2.25% |
+| 5 (kept) | 1.323 | 3.02% | 1.97% |
+| 6 | 1.341 | 2.92% | 1.99% |
+| 5, with the shorter memory | 1.333 | 3.12% | 2.03% |
+
+Four deviations also took a flat fleet on 10 ms queues from 1.40 to 1.47, which five left as it was. Starting from nothing
+presumes 20% of loss for a while, which turns off the care for TCP, so I did not take it. The losers were not committed.
+At 2 Mbit/s the rise still costs the slowest peer about 25 s.
+
 ## What did not help
 
 Each was tried on `field.toml` at 32 MB with two seeds, against 1.243: a 25 ms target (1.25, with 45 ms of delay), a
@@ -153,6 +190,8 @@ eager endgame (1.245), and more parents for each late segment (1.24 and 1.27). D
 - Queues of about eight packets still drop 4 to 8% on a peer's own link, and up to half of what is sent into such a
   queue on a site's link in uneven seed 13. Random arrivals from several senders overflow so short a queue even below
   capacity, and one packet of delay is too coarse a signal.
+- Uneven seed 305 drops half of what is sent. It has 28 and 42 laptops on two shared radio channels, whose queues are full
+  from the first seconds to the last. The likely cause is that each laptop takes that queue for the path, and its drops for the link's own.
 - At a 600 ms round trip the downlink's queue swings between empty and nearly full. The link stays 97% busy.
 - A link that really loses more than about 60% is taken for congested, and is used well below its rate.
 - Fast peers at long round trips finish several times later than their own links allow when the bundle is small for
