@@ -96,12 +96,15 @@ def steady_views_are_exact(history: History) -> Findings:
 
 def _hooks(history: History, edge: str) -> list[Record]:
     """The lines that siege.HOOK prints as it "begins" or "ends"."""
-    lines = [(record, record["text"].split(" ", 5)) for record in history.of("log")]
-    return [
-        {**record, "name": words[2], "version": int(words[3]), "content_hash": words[4], "path": words[5]}
-        for record, words in lines
-        if words[:2] == ["hook", edge]
-    ]
+    hooks = []
+    killed: dict[str, bool] = {}  # by the records' order, since a line and the kill after it can have the same time
+    for record in history.of("start", "signal", "log"):
+        if record["kind"] != "log":
+            killed[record["machine"]] = record.get("signal") == "SIGKILL"
+        elif (words := record["text"].split(" ", 5))[:2] == ["hook", edge]:
+            about = {"name": words[2], "version": int(words[3]), "content_hash": words[4], "path": words[5]}
+            hooks.append({**record, **about, "after_kill": killed.get(record["machine"], False)})
+    return hooks
 
 
 def _interrupted(history: History, record: Record, until: float) -> bool:
@@ -150,12 +153,7 @@ def hooks_follow_completions(history: History) -> Findings:
     for claim in history.of("complete"):
         if "--on-complete" not in history.before(claim, "start")[-1].get("arguments", []):
             continue
-        whole = [
-            end
-            for end in ends
-            if _same(end, claim, "machine", "name")
-            and not any(r.get("signal") == "SIGKILL" for r in history.before(end, "start", "signal")[-1:])
-        ]
+        whole = [end for end in ends if _same(end, claim, "machine", "name") and not end["after_kill"]]
         if any(_same(end, claim, "version", "content_hash") for end in whole):
             continue
         killed = any(ended["code"] == -9 for ended in history.after(claim, "exit")[:1])

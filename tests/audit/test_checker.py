@@ -90,6 +90,10 @@ def hook(*edges, number=2, name="maps"):
     return [record("log", text=f"hook {edge} {name} {number} hash{number} /peer/out/{name}") for edge in edges]
 
 
+def at_once(at, *records):
+    return [{**r, "at": at} for r in records]
+
+
 def stick(snapshot=None, sound=True, knew=1):
     claims = [complete(snapshot)] if snapshot else []
     about = {"exported": [version(2)], "sound": sound, "knew": [version(knew)]}
@@ -247,6 +251,11 @@ CASES = [
         "hooks_follow_completions",
         [HOOKED, complete(TWO), *hook("begins"), *RESTART, *hook("begins", "ends")],
         [HOOKED, complete(TWO), *hook("begins"), *RESTART],
+    ),
+    (
+        "hooks_follow_completions",
+        [HOOKED, complete(TWO), *hook("begins"), *at_once(6, *hook("ends"), *RESTART[:2])],
+        [HOOKED, complete(TWO), *hook("begins"), *at_once(6, RESTART[0], *hook("ends"), RESTART[1])],
     ),
     ("hooks_follow_completions", SKIPPED, SKIPPED[:-2]),
     ("hooks_follow_completions", SKIPPED, [HOOKED, complete(ONE, 1), complete(TWO), *hook("begins", "ends")]),
