@@ -315,6 +315,58 @@ With the kind faked as FAT or FUSE, it still installs without modes. The kernel'
 | 2b34427, pairs of failures for lack of permission | Stricter: it only adds cases. Six fail without the fix |
 | f991df0, the `data-sync` mutation in `scripts/teeth` | As strict, by reading: it removes the same sync, whose line had changed. Each of the nine mutations matches exactly one place |
 
+### At d4ca85c
+
+A sixth auditor read fb72dbc, b9c0a86 and be483e1, and repeated the check on new seeds, each run once. Of 80 fleets, 78
+passed as run, with 2,469 completions and 1,098 power cuts in all. Neither failure was the program's. No wrong byte was
+called complete.
+
+| Fleets | Seeds | Passed | Completions | Power cuts |
+|---|---|---|---|---|
+| 15 sieges and 15 storms on ext4 | 10301 to 10315 | 28 | 1,072 | 551 |
+| The same on XFS | 10316 to 10330 | 30 | 1,099 | 547 |
+| Four each of stalls, outages, roll calls and meters | 10331 to 10334 | 16 | 202 | |
+| Two races, and two by satellite | 10335 and 10336 | 4 | 96 | |
+
+Promise 5 gave 1.42 twice, and 1.39 and 1.42 by satellite, at a load of 36 to 59 on 32 cores. The other fleets ran at a
+load of 40 to 123. In the meters, 1.08 to 1.12 copies entered the site.
+
+| Failure | Cause |
+|---|---|
+| Siege 10305: two paused peers exited with 0, unasked | The shell that had started the audit exited at that moment. In a trial without Kestrel, the kernel then sent SIGHUP to a stopped process. A peer is meant to stop on that. The history still fails this check, and passes the others |
+| Siege 10312: a command seemed never to have ended | The checker was wrong. The command's last line and the kill after it had the same rounded time. The peer had recorded the end 0.25 s earlier. The check now goes by the records' order, and passes the same history |
+
+**The election.** In the simulator, 120 sites of 2 to 40 members each took ten faults, most aimed at the gateway: kills,
+pauses, cuts, one-way cuts, splits and slow uplinks. All finished. In the minute after the faults, a site had no gateway
+for at most 0.8 s, and two for at most 0.4 s. With f207295 it was 0.55 and 0.2 s.
+
+| Finding | Fix |
+|---|---|
+| After 2 s of loss on a clean link with a short queue, a peer keeps that queue overflowing. It is older than fb72dbc, which makes it worse on a queue of 10 ms. See below | Open |
+| The formats do not say that a gateway stays until its successor goes on standing, or that it keeps a new member for 0.5 s | 7501db5 |
+
+These are the drops at a 40 Mbit/s link with a round trip of 48 ms. They had not ended after one minute on real
+processes, or after two in the simulator. The peer still gets the whole link. Simulated on 10 ms, TCP beside it fell from
+14 Mbit/s to 0.5 or less.
+
+| Queue, and loss for 2 s | Real, f207295 | Real, d4ca85c | Simulated, 16 seeds: f207295 | d4ca85c |
+|---|---|---|---|---|
+| 10 ms, 50% | 9 and 10% | 32 and 44% | 21% | 38% |
+| 20 ms, 30% | 25% | 25% | 23% | 23% |
+| 20 ms, 50% | 34% | 33% | 38% | 38% |
+| 50 ms, 50% | | | 21% | 17% |
+| 100 ms, 50% | | | 0% | 0% |
+
+These fleets had three sources. With one, real processes recovered on 20 and 100 ms. The likely cause is that the peer
+takes the drops for the loss that it has just learnt. No packet then meets an empty queue, so nothing corrects it.
+
+The three changes only add tests. The documents gained one rule and two limits, all in rate control, and one exception
+for modes, which is listed above.
+
+| Promise | Where it is checked |
+|---|---|
+| A sharp rise in a link's own loss is learnt from the last 50 packets that met no queue | A unit test and the simulator, not here. No scenario changes the loss under a running peer |
+
 ## Two tests of the codec
 
 **The chain.** A bound of 1.5 times n / 0.7 packets had been guessed, failed at 1.63, and given way to "three times
