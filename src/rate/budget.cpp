@@ -55,7 +55,7 @@ void Budget::update(double elapsed, Reading reading) {
                  .binding = reading.binding,
                  .overflowing = reading.overflowing});
   rate_ = std::max(wanted, floor_.value());
-  drain_if_suspect(rounds, reading.loss);
+  drain_if_suspect(rounds, reading.loss > kSuspectLoss || reading.needs_check);
 }
 
 void Budget::track_capacity(double elapsed, const Reading& reading, bool spilling) {
@@ -84,11 +84,12 @@ double Budget::gain(double rounds, const Reading& reading, bool spilling) {
   return 1 + std::max(correction, -kCutMax) + std::min(1.0, kProbeGain * calm_rounds_ * calm_rounds_);
 }
 
-// A queue that was already full when the flows began passes for no queue on a very lossy link. Letting it drain for
-// a round and a half in every ten shows which it is.
-void Budget::drain_if_suspect(double rounds, double loss) {
-  lossy_rounds_ = loss > kSuspectLoss ? std::fmod(lossy_rounds_ + rounds, 10) : 0;
-  if (lossy_rounds_ <= 3 || lossy_rounds_ >= 4.5) return;
+// A queue that was already full when the flows began passes for no queue on a very lossy link. One that fills as a
+// spell of loss ends passes for more of that loss. Letting it drain for a round and a half in every ten shows which it
+// is.
+void Budget::drain_if_suspect(double rounds, bool suspect) {
+  suspect_rounds_ = suspect ? std::fmod(suspect_rounds_ + rounds, 10) : 0;
+  if (suspect_rounds_ <= 3 || suspect_rounds_ >= 4.5) return;
   rate_ = std::max(kRateMin, std::min(rate_, capacity_) / 3);
   calm_rounds_ = std::max(0.0, calm_rounds_ - rounds);
 }

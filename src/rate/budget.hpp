@@ -13,13 +13,14 @@ namespace kestrel::rate {
 class Budget {
  public:
   struct Reading {
-    double through;    // crossing the bottleneck lately
-    double queue;      // the delay that all its flows have in common
-    double noise;      // how much of that may be jitter
-    double lag;        // from a change of rate to seeing its effect
-    bool binding;      // the flows would take more if they were allowed
-    double loss;       // the share that the flows expect to lose
-    bool overflowing;  // more is lost than the link itself loses
+    double through;            // crossing the bottleneck lately
+    double queue;              // the delay that all its flows have in common
+    double noise;              // how much of that may be jitter
+    double lag;                // from a change of rate to seeing its effect
+    bool binding;              // the flows would take more if they were allowed
+    double loss;               // the share that the flows expect to lose
+    bool overflowing;          // more is lost than the link itself loses
+    bool needs_check = false;  // the link's own loss is in doubt
   };
 
   void update(double elapsed, Reading reading);
@@ -40,7 +41,7 @@ class Budget {
  private:
   void track_capacity(double elapsed, const Reading& reading, bool spilling);
   double gain(double rounds, const Reading& reading, bool spilling);
-  void drain_if_suspect(double rounds, double loss);
+  void drain_if_suspect(double rounds, bool suspect);
 
   static constexpr double kFirstRate = 300e3;
   double capacity_ = kFirstRate / 2, rate_ = kFirstRate;
@@ -48,7 +49,7 @@ class Budget {
   FairFloor floor_;
   double queue_mean_ = 0;
   double calm_rounds_ = 10;  // spent at the budget without a queue. It starts high enough to double each round
-  double full_rounds_ = 0, overflowing_rounds_ = 0, lossy_rounds_ = 0;
+  double full_rounds_ = 0, overflowing_rounds_ = 0, suspect_rounds_ = 0;
   bool starting_ = true, calm_ = true;
 };
 

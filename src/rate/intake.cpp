@@ -51,7 +51,8 @@ void Intake::measure(Time now, double elapsed, std::span<const Flow> flows) {
                                                .lag = sums.lag_times_through / sums.through,
                                                .binding = binding,
                                                .loss = loss().share,
-                                               .overflowing = shared.overflowing});
+                                               .overflowing = shared.overflowing,
+                                               .needs_check = loss_.needs_check()});
   if (const auto delay = budget_.take_lasting_delay()) {
     for (const Flow& flow : flows) flow.path->accept_as_base(*delay);
   }

@@ -12,6 +12,8 @@ constexpr double kMemoryPackets = 1000, kRecentPackets = 150, kNewestPackets = 5
 // Until an empty queue shows otherwise, loss up to the first is taken for the link's own. Loss beyond the second never
 // is.
 constexpr double kPresumedShareMax = 0.35, kNaturalShareMax = 0.55;
+constexpr double kVouchedFor = 50;  // packets that met a queue, by each one that met none
+constexpr double kUncheckedRounds = 30, kUncheckedPacketsMin = 2000;
 
 // The standard deviation of the share lost of so many packets. Even a link that has lost nothing is allowed some.
 double chance_spread(const Loss& loss, double samples) {
@@ -69,19 +71,25 @@ void LossMeter::add(int missed, bool queue_empty) {
   if (queue_empty) clean_.add(missed, memory);
   all_.add(missed, memory);
   recent_.add(missed, std::max(kRecentPackets * stretch, packets_per_round_ / 2));
+  unchecked_ = std::clamp(unchecked_ + (queue_empty ? -kVouchedFor : missed + 1), 0.0, 2 * unchecked_max());
   if (!queue_empty) return;
   newest_clean_.add(missed, kNewestPackets * stretch);
-  if (link_has_worsened()) clean_ = all_ = recent_ = newest_clean_;
+  if (link_has_changed()) clean_ = all_ = recent_ = newest_clean_;
 }
 
 // Old evidence fades by the packet. Left to that, a rise in the link's own loss would pass for overflow, and slow the
-// flows until they brought too few packets to correct it.
-bool LossMeter::link_has_worsened() const {
+// flows until they brought too few packets to correct it. A fall would leave room for overflow to go unseen.
+bool LossMeter::link_has_changed() const {
   constexpr double kDeviations = 5;  // with four, chance did it often enough to cost drops
   const Loss known = natural(std::nullopt);
-  return newest_clean_.lost >
-         newest_clean_.sent * (known.share + kDeviations * chance_spread(known, 2 * newest_clean_.sent));
+  return std::abs(newest_clean_.share() - known.share) > kDeviations * chance_spread(known, 2 * newest_clean_.sent);
 }
+
+double LossMeter::unchecked_max() const {
+  return std::max(kUncheckedPacketsMin, kUncheckedRounds * packets_per_round_);
+}
+
+bool LossMeter::needs_check() const { return unchecked_ > unchecked_max() && all_.share() > 0.05; }
 
 // A flow that has been slowed to a crawl must not stay so on old evidence.
 void LossMeter::age(double elapsed, double packets_per_round) {

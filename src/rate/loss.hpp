@@ -54,19 +54,24 @@ class LossMeter {
   [[nodiscard]] bool overflowing(const Loss& natural) const;
   // What the coming packets can expect, erring low.
   [[nodiscard]] Loss expected(const Loss& natural) const;
+  // Whether a full queue's drops may be passing for a loss that the link no longer has. Only an empty queue can tell.
+  [[nodiscard]] bool needs_check() const;
 
  private:
   struct Tally {
     double sent = 0, lost = 0, runs = 0;
     void add(int missed, double memory_packets);
     void fade(double kept) { sent *= kept, lost *= kept, runs *= kept; }
+    [[nodiscard]] double share() const { return lost / sent; }
     [[nodiscard]] Loss estimate(const Loss& prior) const;
   };
-  [[nodiscard]] bool link_has_worsened() const;
+  [[nodiscard]] bool link_has_changed() const;
+  [[nodiscard]] double unchecked_max() const;
 
   Tally clean_, newest_clean_;  // of the packets that met no queue
   Tally all_, recent_;
   double packets_per_round_ = 0;
+  double unchecked_ = 0;  // packets that met a queue, less those that others have vouched for
 };
 
 }  // namespace kestrel::rate
