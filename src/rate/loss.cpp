@@ -13,7 +13,7 @@ constexpr double kMemoryPackets = 1000, kRecentPackets = 150, kNewestPackets = 5
 // is.
 constexpr double kPresumedShareMax = 0.35, kNaturalShareMax = 0.55;
 constexpr double kVouchedFor = 50;  // packets that met a queue, by each one that met none
-constexpr double kUncheckedRounds = 30, kUncheckedPacketsMin = 2000;
+constexpr double kUncheckedRounds = 30, kUncheckedPacketsMin = 2000, kRiseToCheck = 0.1;
 
 // The standard deviation of the share lost of so many packets. Even a link that has lost nothing is allowed some.
 double chance_spread(const Loss& loss, double samples) {
@@ -70,6 +70,7 @@ void LossMeter::add(int missed, bool queue_empty) {
   const double memory = std::max(kMemoryPackets * stretch, 6 * packets_per_round_);
   if (queue_empty) clean_.add(missed, memory);
   all_.add(missed, memory);
+  if (all_.sent > memory / 2) least_ = std::min(least_, all_.share());
   recent_.add(missed, std::max(kRecentPackets * stretch, packets_per_round_ / 2));
   unchecked_ = std::clamp(unchecked_ + (queue_empty ? -kVouchedFor : missed + 1), 0.0, 2 * unchecked_max());
   if (!queue_empty) return;
@@ -89,7 +90,8 @@ double LossMeter::unchecked_max() const {
   return std::max(kUncheckedPacketsMin, kUncheckedRounds * packets_per_round_);
 }
 
-bool LossMeter::needs_check() const { return unchecked_ > unchecked_max() && all_.share() > 0.05; }
+// A check leaves the link idle for a moment, so one whose loss has always been much the same is spared it.
+bool LossMeter::needs_check() const { return unchecked_ > unchecked_max() && all_.share() > least_ + kRiseToCheck; }
 
 // A flow that has been slowed to a crawl must not stay so on old evidence.
 void LossMeter::age(double elapsed, double packets_per_round) {

@@ -71,6 +71,7 @@ class LossMeter {
   Tally clean_, newest_clean_;  // of the packets that met no queue
   Tally all_, recent_;
   double packets_per_round_ = 0;
+  double least_ = 1;      // the lowest share that the link has lost
   double unchecked_ = 0;  // packets that met a queue, less those that others have vouched for
 };
 

@@ -49,6 +49,18 @@ TEST(LossMeter, LearnsARiseInTheLinksOwnLossWithinAHundredPackets) {
   EXPECT_FALSE(meter.overflowing(meter.natural({})));
 }
 
+TEST(LossMeter, AsksForAnEmptyQueueOnlyIfTheLinkHasBeenBetter) {
+  for (const bool was_clean : {false, true}) {
+    LossMeter meter;
+    for (int i = 0; was_clean && i < 5000; ++i) meter.add(0, true);
+    for (int i = 0; i < 5000; ++i) meter.add(i % 7 < 3 ? 1 : 0, i < 1000);
+    EXPECT_EQ(meter.needs_check(), was_clean);
+    for (int i = 0; i < 200; ++i) meter.add(0, true);
+    EXPECT_FALSE(meter.needs_check());
+    EXPECT_LT(meter.natural({}).share, 0.1);
+  }
+}
+
 TEST(LossMeter, DoesNotLetAFewLuckyPacketsOutweighAllTheRest) {
   LossMeter meter;
   for (int i = 0; i < 10'000; ++i) meter.add(i % 7 < 3 ? 1 : 0, false);

@@ -159,6 +159,21 @@ TEST(Recovery, FullSpeedReturnsWithinThreeSecondsOfAnOutage) {
   }
 }
 
+// The queue is shorter than the delay that a budget aims at, so only its drops show that it is full.
+TEST(Recovery, AShortQueueStopsOverflowingAfterASpellOfLoss) {
+  Scenario scenario = flat_fleet(3, 1, 400, 400, 0);
+  scenario.hosts[3].link.down_mbit = 40;
+  scenario.hosts[3].link.queue_ms = 10;
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(10s);
+    fleet.apply({.action = Action::set, .for_s = 2, .hosts = {3}, .to = {{&LinkSpec::loss_percent, 50}}});
+    ASSERT_TRUE(fleet.finish());
+    EXPECT_LT(summarise(fleet)["queue_drop_share"].get<double>(), 0.1) << scenario.seed;
+  }
+}
+
 // An update begins with a trickle of lists, which brings few packets to learn the new loss from.
 TEST(Recovery, AnUpdateDoesNotCrawlOverLinksThatWereCleanLastTime) {
   Scenario scenario = flat_fleet(1, 6, 40, 40, 0);
