@@ -342,7 +342,7 @@ for at most 0.8 s, and two for at most 0.4 s. With f207295 it was 0.55 and 0.2 s
 
 | Finding | Fix |
 |---|---|
-| After 2 s of loss on a clean link with a short queue, a peer keeps that queue overflowing. It is older than fb72dbc, which makes it worse on a queue of 10 ms. See below | Open |
+| After 2 s of loss on a clean link with a short queue, a peer keeps that queue overflowing. It is older than fb72dbc, which makes it worse on a queue of 10 ms. See below | Partly, in 6b7ded9 and 4882c7f. Up to about a tenth can still be dropped: see the next round |
 | The formats do not say that a gateway stays until its successor goes on standing, or that it keeps a new member for 0.5 s | 7501db5 |
 
 These are the drops at a 40 Mbit/s link with a round trip of 48 ms. They had not ended after one minute on real
@@ -357,8 +357,9 @@ processes, or after two in the simulator. The peer still gets the whole link. Si
 | 50 ms, 50% | | | 21% | 17% |
 | 100 ms, 50% | | | 0% | 0% |
 
-These fleets had three sources. With one, real processes recovered on 20 and 100 ms. The likely cause is that the peer
-takes the drops for the loss that it has just learnt. No packet then meets an empty queue, so nothing corrects it.
+The simulated fleets had three sources. The real ones started three, but only one sent, as the next round found. In
+other trials with one, real processes recovered on 20 and 100 ms. The likely cause is that the peer takes the drops for
+the loss that it has just learnt. No packet then meets an empty queue, so nothing corrects it.
 
 The three changes only add tests. The documents gained one rule and two limits, all in rate control, and one exception
 for modes, which is listed above.
@@ -366,6 +367,50 @@ for modes, which is listed above.
 | Promise | Where it is checked |
 |---|---|
 | A sharp rise in a link's own loss is learnt from the last 50 packets that met no queue | A unit test and the simulator, not here. No scenario changes the loss under a running peer |
+
+### At 4882c7f
+
+A seventh auditor read 6b7ded9 and 4882c7f, and repeated the check on new seeds, each run once. All 80 fleets kept every
+promise, with 2,539 completions and 1,098 power cuts.
+
+| Fleets | Seeds | Completions | Power cuts |
+|---|---|---|---|
+| 15 sieges and 15 storms on ext4 | 10401 to 10415 | 1,093 | 569 |
+| The same on XFS | 10416 to 10430 | 1,150 | 529 |
+| Four each of stalls, outages, roll calls and meters | 10431 to 10434 | 200 | |
+| Two races, and two by satellite | 10435 and 10436 | 96 | |
+
+Sieges and storms ran with `--seconds 40`, and the others with the default of 25. Promise 5 gave 1.42 and 1.43, and 1.39
+and 1.40 by satellite, at a load of 5 to 9 on 32 cores. The other fleets ran at a load of 8 to 24. In the meters, 1.08 to
+1.09 copies entered the site.
+
+**The fix.** These are the drops on the last round's link, 45 to 60 s after the loss ended, one figure for each run. The
+peer got 39.4 Mbit/s or more in all. The last round's trial left the senders' loopback down, so two of its three sources
+never joined. It was run both ways.
+
+| Queue, and loss for 2 s | d4ca85c, one source, last round | 4882c7f, one source | 4882c7f, three |
+|---|---|---|---|
+| 10 ms, 50% | 32 and 44% | 0, 0 and 5% | 3 and 5% |
+| 20 ms, 30% | 25% | 0, 7 and 9% | 3 and 4% |
+| 20 ms, 50% | 33% | 0, 0 and 0% | 2 and 11% |
+
+Simulated, a link whose loss rose from 0 to 30% for good was used up to 1.8% less, as documented. Steady links did not change.
+
+| Finding | Fix |
+|---|---|
+| The drops that remain still starve TCP. On 20 ms after 30% loss, three real runs of six kept dropping 7 to 9%. TCP then got 1.8 to 2.6 Mbit/s, against 25 in the other three. Simulated on eight seeds, it got 0.4 against 24 with no loss. A rise of under 10 points is never checked. The limits mention starving only for a spell before the first packets | Open |
+| A peer can overflow a 10 ms queue from its start, on a link that never loses. With one source, 10 real starts of 16 dropped 29%. Four of four that were left alone still did after 48 s. d4ca85c did so in four starts of five. The limits do not list it | Open |
+| Simulated, drops of up to 8% also remain on a queue of 30 ms, in two seeds of eight. The limits say 20 ms or less | Open |
+
+The second is probably caused by the shaper's burst of 6,000 bytes, which would make the first trains look too fast. With
+a burst of 1,600 bytes, none of four starts dropped any. The peer has never seen a lower loss, so it does not check. In
+the one run where TCP joined such a peer, the drops ended.
+
+| Changed test or earlier failure | Judgement |
+|---|---|
+| 6b7ded9 and 4882c7f | They only add two tests. The simulated one fails on all three seeds without the fix. It allows a tenth dropped and has no TCP, so it misses the first finding |
+| 1462b67, a command's end and a kill | Right, and as strict. In siege 10312 the last line comes before the kill, with the same time, and the recorder notes a kill before it sends it. The checks differ only on equal times, and a line after the kill still fails. Of the last round's 80 histories, only that verdict changes |
+| Siege 10305, SIGHUP | It holds up, by inference, since a history does not show signals from outside. Both peers left their pause unasked, 5.0 s after the launch. They were the only paused peers in 24 fleets then. The trial without Kestrel gave the same again: this kernel sent SIGHUP only to the stopped process. It did not recur with a parent that stayed |
 
 ## Two tests of the codec
 
