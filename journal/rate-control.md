@@ -178,6 +178,31 @@ Four deviations also took a flat fleet on 10 ms queues from 1.40 to 1.47, which 
 presumes 20% of loss for a while, which turns off the care for TCP, so I did not take it. The losers were not committed.
 At 2 Mbit/s the rise still costs the slowest peer about 25 s.
 
+The means hid a cost that twelve draws of single fleets then showed. Drops on uneven 208, 210 and 608 rose by about three points
+each, with no change in their times.
+
+### And turns clean again
+
+The audit then tried 2 s of loss on a clean link. Afterwards a short queue overflowed for good, and TCP beside it got
+almost nothing. The drops had taken the place of the loss just learnt, and the queue was never empty again to say
+otherwise. The fault was old, but learning faster made it worse: on real processes a 10 ms queue dropped 32 to 44%, against
+9 to 10%.
+
+Simulated at 40 Mbit/s with three sources: the share dropped from 30 to 60 s after a spell of 50%, as the mean of six seeds.
+
+| Design | 10 ms queue | 20 ms | 50 ms | 20 ms, on a link that loses 20% | 20 ms at 10 Mbit/s | TCP's Mbit/s on 10 ms |
+|---|---|---|---|---|---|---|
+| As it was (fb72dbc) | 35% | 38% | 13% | 25% | 33% | 0.2 |
+| Start again after a fall in loss too | 6% | 8% | 12% | 12% | 14% | 14.4 |
+| Drain a queue that has not been empty for 12 round trips | 3% | 0.3% | 2% | 1% | 6% | 0.4 |
+| Both | 0.9% | 0% | 0% | 0.6% | 3% | 13.4 |
+| Both, but after 30 round trips and only if the link once lost 10 points less (kept) | 1.2% | 0% | 0.7% | 9% | 13% | 15.9 |
+
+I had assumed that a steady flow's queue is empty now and then. It hardly ever is, so the fourth row drained every lossy link all
+the time: `flat.toml` went from 1.117 to 1.145, and three peers with 400 MB from 1.063 to 1.103. That design, with 30 round
+trips, is 6b7ded9. With the kept one, those two, `satellite.toml` and `camps.toml` give the same times as before. A link whose
+loss rises and stays up pays 1.7%.
+
 ## What did not help
 
 Each was tried on `field.toml` at 32 MB with two seeds, against 1.243: a 25 ms target (1.25, with 45 ms of delay), a
