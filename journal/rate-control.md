@@ -203,6 +203,10 @@ the time: `flat.toml` went from 1.117 to 1.145, and three peers with 400 MB from
 trips, is 6b7ded9. With the kept one, those two, `satellite.toml` and `camps.toml` give the same times as before. A link whose
 loss rises and stays up pays 1.7%.
 
+The [next audit](audit.md) measured 0 to 11% on real processes, and found what the kept design leaves. Drops of under 10 points are never
+checked, and are enough to starve TCP. Nor is a queue that overflows from the start. Draining every link would
+probably mend both, and a drain every 100 round trips might make that cheap. It was not tried.
+
 ## What did not help
 
 Each was tried on `field.toml` at 32 MB with two seeds, against 1.243: a 25 ms target (1.25, with 45 ms of delay), a
