@@ -176,7 +176,8 @@ What they cost where loss is steady, on uneven seeds 501 to 516, twice each:
 
 Four deviations also took a flat fleet on 10 ms queues from 1.40 to 1.47, which five left as it was. Starting from nothing
 presumes 20% of loss for a while, which turns off the care for TCP, so I did not take it. The losers were not committed.
-At 2 Mbit/s the rise still costs the slowest peer about 25 s.
+At 2 Mbit/s the rise still costs the slowest peer about 25 s. On the bed the update then took 20 to 33 s in four runs, and
+69 s in one that waited for the shared disk. Its median peer receives 1.24 times the new bytes, against 1.22 before.
 
 The means hid a cost that twelve draws of single fleets then showed. Drops on uneven 208, 210 and 608 rose by about three points
 each, with no change in their times.
