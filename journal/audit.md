@@ -398,9 +398,9 @@ Simulated, a link whose loss rose from 0 to 30% for good was used up to 1.8% les
 
 | Finding | Fix |
 |---|---|
-| The drops that remain still starve TCP. On 20 ms after 30% loss, three real runs of six kept dropping 7 to 9%. TCP then got 1.8 to 2.6 Mbit/s, against 25 in the other three. Simulated on eight seeds, it got 0.4 against 24 with no loss. A rise of under 10 points is never checked. The limits mention starving only for a spell before the first packets | Open |
-| A peer can overflow a 10 ms queue from its start, on a link that never loses. With one source, 10 real starts of 16 dropped 29%. Four of four that were left alone still did after 48 s. d4ca85c did so in four starts of five. The limits do not list it | Open |
-| Simulated, drops of up to 8% also remain on a queue of 30 ms, in two seeds of eight. The limits say 20 ms or less | Open |
+| The drops that remain still starve TCP. On 20 ms after 30% loss, three real runs of six kept dropping 7 to 9%. TCP then got 1.8 to 2.6 Mbit/s, against 25 in the other three. Simulated on eight seeds, it got 0.4 against 24 with no loss. A rise of under 10 points is never checked. The limits mention starving only for a spell before the first packets | Open, and now among the limits |
+| A peer can overflow a 10 ms queue from its start, on a link that never loses. With one source, 10 real starts of 16 dropped 29%. Four of four that were left alone still did after 48 s. d4ca85c did so in four starts of five. The limits do not list it | Open, and now among the limits |
+| Simulated, drops of up to 8% also remain on a queue of 30 ms, in two seeds of eight. The limits say 20 ms or less | Open, and now among the limits |
 
 The second is probably caused by the shaper's burst of 6,000 bytes, which would make the first trains look too fast. With
 a burst of 1,600 bytes, none of four starts dropped any. The peer has never seen a lower loss, so it does not check. In

@@ -206,7 +206,8 @@ loss rises and stays up pays 1.7%.
 
 The [next audit](audit.md) measured 0 to 11% on real processes, and found what the kept design leaves. Drops of under 10 points are never
 checked, and are enough to starve TCP. Nor is a queue that overflows from the start. Draining every link would
-probably mend both, and a drain every 100 round trips might make that cheap. It was not tried.
+probably mend both, and a drain every 100 round trips might make that cheap. It was not tried. A cap does avoid both: with
+`--down 36mbit` on the 40 Mbit/s link, four real runs of each dropped nothing, and after the spell of loss TCP got 21 Mbit/s.
 
 ## What did not help
 
