@@ -1,5 +1,6 @@
 #include "bundle/head.hpp"
 
+#include "base/tagged.hpp"
 #include "bundle/names.hpp"
 
 namespace kestrel::bundle {
@@ -7,8 +8,60 @@ namespace {
 
 // The signature covers these bytes too, so that nothing else that the key signs can pass for a head.
 constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'H', 'D'};
-constexpr std::uint8_t kFormat = 1;
+constexpr std::uint8_t kFormat = 2;                                 // format 1 is the same without tagged fields
 constexpr std::uint64_t kNumberMax = (std::uint64_t{1} << 53) - 1;  // exact in any reader of JSON
+
+// A reader may skip an even tag that it does not know. An odd one changes what the head means.
+enum class Tag : std::uint8_t { floor = 1, withdrawn = 3, is_private = 5 };
+
+struct Decoded {
+  Head head;
+  bool later = false;  // only a later release can tell what it means
+  bool well_formed = false;
+};
+
+// Reads the bytes before the signature.
+Decoded decode(ByteView bytes) {
+  Reader in(bytes);
+  if (in.array<kMagic.size()>() != kMagic) return {};
+  const unsigned format = in.u8();
+  if (format == 0 || format > kFormat) return {.later = format > kFormat};
+  Decoded decoded;
+  Head& head = decoded.head;
+  head.name = as_text(in.sized(kBundleNameBytesMax));
+  head.number = in.varint();
+  head.total_bytes = in.varint();
+  head.segment_count = in.varint32();
+  head.geometry.symbol_bytes = in.varint32();
+  head.geometry.own = in.varint32();
+  head.geometry.borrowed = in.varint32();
+  head.geometry.overlap = static_cast<code::Overlap>(in.varint(static_cast<std::uint8_t>(code::Overlap::grid)));
+  head.root.hash = in.array<sizeof(crypto::Hash)>();
+  head.root.bytes = in.varint32();
+  if (format > 1) {
+    read_fields<Tag>(in, [&](Tag tag, Reader& value) {
+      switch (tag) {
+        case Tag::floor:
+          head.floor = value.varint();
+          break;
+        case Tag::withdrawn:
+          head.withdrawn = true;
+          break;
+        case Tag::is_private:
+          head.is_private = true;
+          break;
+        default:
+          decoded.later |= static_cast<unsigned>(tag) % 2 == 1;
+      }
+    });
+  }
+  decoded.well_formed = in.done() && bytes.size() + sizeof(crypto::Signature) <= kHeadBytesMax;
+  return decoded;
+}
+
+ByteView before_signature(ByteView bytes) {
+  return bytes.first(bytes.size() - std::min(bytes.size(), sizeof(crypto::Signature)));
+}
 
 Status check(const Head& head) {
   KESTREL_TRY(check_bundle_name(head.name));
@@ -24,6 +77,9 @@ Status check(const Head& head) {
       head.total_bytes > head.segment_count * head.geometry.segment_bytes_max() || head.root.bytes == 0 ||
       head.root.bytes > kPageBytesMax) {
     return failure(Error::Kind::bad_input, "the sizes in the head of {} contradict each other", head.name);
+  }
+  if (head.floor > head.number || (head.withdrawn && head.total_bytes > 0)) {
+    return failure(Error::Kind::bad_input, "the fields in the head of {} contradict each other", head.name);
   }
   return {};
 }
@@ -74,43 +130,28 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   out.u8(static_cast<std::uint8_t>(head.geometry.overlap));
   out.raw(head.root.hash);
   out.varint(head.root.bytes);
+  write_number_field(out, Tag::floor, head.floor);
+  if (head.withdrawn) write_field(out, Tag::withdrawn);
+  if (head.is_private) write_field(out, Tag::is_private);
   out.raw(crypto::sign(publisher_key, made.bytes_));
   made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);
   return made;
 }
 
-bool SignedHead::has_later_format(ByteView bytes) {
-  Reader in(bytes);
-  return in.array<kMagic.size()>() == kMagic && in.u8() > kFormat;
-}
+bool SignedHead::has_later_format(ByteView bytes) { return decode(before_signature(bytes)).later; }
 
 Result<SignedHead> SignedHead::parse(ByteView bytes, const crypto::PublicKey& publisher) {
-  Reader in(bytes);
-  if (in.array<kMagic.size()>() != kMagic) return failure(Error::Kind::bad_input, "this is not a signed head");
-  if (const unsigned format = in.u8(); format != kFormat) {
-    return failure(Error::Kind::bad_input, "this head has format {}, and this program reads {}: upgrade it", format,
-                   kFormat);
-  }
-  SignedHead parsed;
-  Head& head = parsed.head_;
-  head.name = as_text(in.sized(kBundleNameBytesMax));
-  head.number = in.varint();
-  head.total_bytes = in.varint();
-  head.segment_count = in.varint32();
-  head.geometry.symbol_bytes = in.varint32();
-  head.geometry.own = in.varint32();
-  head.geometry.borrowed = in.varint32();
-  head.geometry.overlap = static_cast<code::Overlap>(in.varint(static_cast<std::uint8_t>(code::Overlap::grid)));
-  head.root.hash = in.array<sizeof(crypto::Hash)>();
-  head.root.bytes = in.varint32();
-  const ByteView covered = bytes.first(bytes.size() - in.left());
-  const auto signature = in.array<sizeof(crypto::Signature)>();
-  if (!in.done()) return failure(Error::Kind::bad_input, "this signed head is cut short or malformed");
-  if (!crypto::verify(publisher, covered, signature)) {
+  const ByteView covered = before_signature(bytes);
+  Decoded decoded = decode(covered);
+  if (decoded.later) return failure(Error::Kind::bad_input, "this head needs a later release: upgrade this program");
+  if (!decoded.well_formed) return failure(Error::Kind::bad_input, "this is not a signed head, or it is cut short");
+  if (!crypto::verify(publisher, covered, Reader(bytes.subspan(covered.size())).array<sizeof(crypto::Signature)>())) {
     return failure(Error::Kind::denied, "this head is damaged, or not signed by the publisher in the fleet file");
   }
-  KESTREL_TRY(check(head));
+  KESTREL_TRY(check(decoded.head));
+  SignedHead parsed;
+  parsed.head_ = std::move(decoded.head);
   parsed.bytes_ = to_bytes(bytes);
   parsed.id_ = crypto::sha256(bytes);
   return parsed;

@@ -17,6 +17,7 @@ constexpr std::uint64_t kBundleBytesMax = std::uint64_t{4} << 40;
 constexpr std::uint32_t kSegmentsMax = 8'000'000;
 constexpr std::uint32_t kPageBytesMax = 64 << 10;  // of an index page or a list of chunks
 constexpr std::size_t kBundleNameBytesMax = 64;
+constexpr std::size_t kHeadBytesMax = 512;
 constexpr std::size_t kShortHashBytes = 12;
 
 // Names a segment or an index page: bytes that travel as one coded unit and are checked alone.
@@ -38,6 +39,10 @@ struct Head {
   std::uint32_t segment_count = 0;
   code::Geometry geometry;
   BlobRef root;  // the index's top page. Its hash is the content hash
+
+  std::uint64_t floor = 0;  // no version of this name with a lower number may be installed any more
+  bool withdrawn = false;   // the bundle ends here. Its content is an empty folder
+  bool is_private = false;  // only one group of a machine's users may read it
 };
 
 // A bundle's name is also a file name on every peer: letters, digits, '.', '_' and '-', from a letter or digit.
@@ -48,7 +53,7 @@ class SignedHead {
  public:
   static Result<SignedHead> sign(const Head& head, const crypto::Secret& publisher_key);
   static Result<SignedHead> parse(ByteView bytes, const crypto::PublicKey& publisher);
-  // Whether these bytes claim to be a head of a format that only a later release can read.
+  // Whether these bytes claim to be a head that only a later release can read.
   static bool has_later_format(ByteView bytes);
 
   const Head* operator->() const { return &head_; }

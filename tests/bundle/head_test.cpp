@@ -14,6 +14,39 @@ TEST(SignedHead, ParsesWhatWasSigned) {
             std::tie(kHead.name, kHead.number, kHead.total_bytes, kHead.geometry, kHead.root));
 }
 
+// kHead as another release might sign it.
+Bytes signed_with(std::uint8_t format, const Bytes& fields) {
+  Bytes bytes = to_bytes(must(SignedHead::sign(kHead, kKey)).bytes());
+  bytes.resize(bytes.size() - sizeof(crypto::Signature));
+  bytes[4] = format;
+  Writer(bytes).raw(fields);
+  Writer(bytes).raw(crypto::sign(kKey, bytes));
+  return bytes;
+}
+
+TEST(SignedHead, CarriesItsTaggedFields) {
+  const Head head{
+      .name = "maps", .number = 300, .root = {{9}, 80}, .floor = 300, .withdrawn = true, .is_private = true};
+  const SignedHead parsed =
+      must(SignedHead::parse(must(SignedHead::sign(head, kKey)).bytes(), crypto::public_key(kKey)));
+  EXPECT_EQ(std::tie(parsed->floor, parsed->withdrawn, parsed->is_private), std::make_tuple(300, true, true));
+  Head contradictory = kHead;
+  contradictory.floor = kHead.number + 1;
+  EXPECT_THAT(SignedHead::sign(contradictory, kKey), FailsWith("contradict"));
+}
+
+TEST(SignedHead, ReadsFormat1AndSkipsOnlyFieldsThatMayBeSkipped) {
+  const crypto::PublicKey publisher = crypto::public_key(kKey);
+  EXPECT_EQ(must(SignedHead::parse(signed_with(1, {}), publisher))->number, kHead.number);
+  EXPECT_FALSE(SignedHead::parse(signed_with(1, {5, 0}), publisher));
+  EXPECT_TRUE(must(SignedHead::parse(signed_with(2, {4, 2, 7, 7, 5, 0}), publisher))->is_private);
+  EXPECT_FALSE(SignedHead::parse(signed_with(2, {5, 0, 4, 0}), publisher)) << "tags must rise";
+  for (const Bytes& later : {signed_with(2, {99, 0}), signed_with(3, {})}) {
+    EXPECT_THAT(SignedHead::parse(later, publisher), FailsWith("upgrade"));
+    EXPECT_TRUE(SignedHead::has_later_format(later));
+  }
+}
+
 TEST(SignedHead, RefusesAnyChangedBitAnyOtherLengthAndAnotherKey) {
   const Bytes bytes = to_bytes(must(SignedHead::sign(kHead, kKey)).bytes());
   const crypto::PublicKey publisher = crypto::public_key(kKey);

@@ -91,7 +91,7 @@ TEST(News, AdoptsOnlyAHeadThatIsSignedAndNewer) {
 TEST(News, WarnsOnceOfAHeadInALaterFormat) {
   Rig rig;
   Bytes later = to_bytes(Version(1, 16, "maps", 1).head.bytes());
-  later[4] = 2;
+  ++later[4];
   rig.a.tell({HeadNote{0, later}}), rig.b.tell({HeadNote{0, later}});
   EXPECT_TRUE(rig.subject.take<store::Adopt>().empty());
   EXPECT_EQ(rig.subject.warnings.size(), 1);

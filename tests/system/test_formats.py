@@ -72,6 +72,6 @@ def test_a_later_releases_export_is_refused(fleet, tmp_path, offset):
     kestrel("export", tmp_path / "stick", *fleet.source(write_random(tmp_path / "maps", 1000)).places[:6])
     path = next(tmp_path.glob("stick/*/head"))
     label = bytearray(path.read_bytes())
-    label[offset] = 2
+    label[offset] += 1
     path.write_bytes(label)
-    assert "has format 2" in kestrel("import", tmp_path / "stick", *fleet.machine().places, code=2).stderr
+    assert "upgrade" in kestrel("import", tmp_path / "stick", *fleet.machine().places, code=2).stderr
