@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "store/page_file.hpp"
+
 namespace kestrel::store {
 namespace {
 
@@ -12,8 +14,36 @@ std::uint64_t fall(std::uint64_t from, std::uint64_t to) { return from > to ? fr
 Account::Account(const Context& context, SavedVersion& version)
     : context_(context),
       version_(version),
-      saved_bytes_(version.ledger().saved_bytes),
-      decoded_bytes_(version.ledger().decoded_bytes) {}
+      ledger_(version.ledger_),
+      saved_bytes_(ledger_.saved_bytes),
+      decoded_bytes_(ledger_.decoded_bytes) {}
+
+void Account::set_place(Place place, const std::string& path) {
+  ledger_.place = place;
+  ledger_.path = path;
+}
+
+void Account::set_held(const Bitmap& held, std::uint64_t held_bytes, std::uint64_t packet_bytes) {
+  ledger_.held = held;
+  ledger_.decoded_bytes = held_bytes;
+  ledger_.saved_bytes = held_bytes + packet_bytes;
+}
+
+void Account::forget_packets(std::uint64_t bytes) {
+  ledger_.saved_bytes -= std::min(bytes, ledger_.saved_bytes - ledger_.decoded_bytes);
+}
+
+void Account::start_afresh(const std::string& reason) {
+  discard(ledger_.decoded_bytes, reason);
+  ledger_.place = Place::staged;
+  set_held(Bitmap(ledger_.held.size()), 0, 0);
+  ledger_.top_inode = 0;
+  ledger_.complete = false;
+}
+
+Status Account::save_index(const bundle::Index& index) {
+  return ledger_.indexed ? Status{} : save_pages(context_.disk, version_, index.pages);
+}
 
 void Account::discard(std::uint64_t bytes, const std::string& reason) {
   if (bytes == 0) return;
@@ -22,27 +52,27 @@ void Account::discard(std::uint64_t bytes, const std::string& reason) {
 }
 
 void Account::lose(std::uint32_t segment, std::uint64_t bytes, const std::string& reason) {
-  if (!ledger().held.set(segment, false)) return;
+  if (!ledger_.held.set(segment, false)) return;
   discard(bytes, reason);
-  ledger().decoded_bytes = fall(ledger().decoded_bytes, bytes);
-  ledger().saved_bytes = fall(ledger().saved_bytes, bytes);
-  ledger().complete = false;
+  ledger_.decoded_bytes = fall(ledger_.decoded_bytes, bytes);
+  ledger_.saved_bytes = fall(ledger_.saved_bytes, bytes);
+  ledger_.complete = false;
 }
 
 Status Account::save() {
   const std::uint64_t fallen =
-      std::max(fall(saved_bytes_, ledger().saved_bytes), fall(decoded_bytes_, ledger().decoded_bytes));
+      std::max(fall(saved_bytes_, ledger_.saved_bytes), fall(decoded_bytes_, ledger_.decoded_bytes));
   discard(fall(fallen, discarded_.bytes), "saved data was damaged or missing on the disk");
   if (discarded_.bytes != 0) {
     // Before the save, after which a restart would show the lower totals.
     discarded_.version = id();
     context_.outputs.notify(std::exchange(discarded_, {}));
-    saved_bytes_ = std::min(saved_bytes_, ledger().saved_bytes);
-    decoded_bytes_ = std::min(decoded_bytes_, ledger().decoded_bytes);
+    saved_bytes_ = std::min(saved_bytes_, ledger_.saved_bytes);
+    decoded_bytes_ = std::min(decoded_bytes_, ledger_.decoded_bytes);
   }
   KESTREL_TRY(version_.save());
-  saved_bytes_ = ledger().saved_bytes;
-  decoded_bytes_ = ledger().decoded_bytes;
+  saved_bytes_ = ledger_.saved_bytes;
+  decoded_bytes_ = ledger_.decoded_bytes;
   repeat();
   return {};
 }
@@ -50,7 +80,7 @@ Status Account::save() {
 void Account::repeat() { context_.outputs.notify(Progress{id(), saved_bytes_, decoded_bytes_}); }
 
 void Account::record_problem(const std::string& problem) {
-  ledger().problem = problem;
+  ledger_.problem = problem;
   std::ignore = save();
 }
 

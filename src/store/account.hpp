@@ -1,4 +1,6 @@
-// Tells the Node how far the newest version of a bundle has got, and never before that is durable.
+// The one writer of a version's ledger. Its changes are durable after the next save.
+//
+// It tells the Node how far the version has got, and never before that is durable.
 #pragma once
 
 #include "store/context.hpp"
@@ -11,8 +13,22 @@ class Account {
   Account(const Context& context, SavedVersion& version);
 
   [[nodiscard]] SavedVersion& version() const { return version_; }
-  [[nodiscard]] Ledger& ledger() const { return version_.ledger(); }
+  [[nodiscard]] const Ledger& ledger() const { return version_.ledger(); }
   [[nodiscard]] const VersionId& id() const { return version_.head().id(); }
+
+  void set_place(Place place, const std::string& path);
+  void set_complete(bool complete) { ledger_.complete = complete; }
+  void set_problem(const std::string& problem) { ledger_.problem = problem; }
+  void set_held(const Bitmap& held, std::uint64_t held_bytes, std::uint64_t packet_bytes);
+  // Takes discarded packets off the total.
+  void forget_packets(std::uint64_t bytes);
+  // The version is to be staged from nothing.
+  void start_afresh(const std::string& reason);
+  void set_top_inode(std::uint64_t inode) { ledger_.top_inode = inode; }
+  void set_stamp(std::int64_t stamp_ns) { ledger_.stamp_ns = stamp_ns; }
+  void note_written(std::int64_t changed_ns) { ledger_.written_ns = std::max(ledger_.written_ns, changed_ns); }
+  // Makes the index's pages durable, unless they are.
+  Status save_index(const bundle::Index& index);
 
   // These bytes are gone. The next save announces that, with the first reason given.
   void discard(std::uint64_t bytes, const std::string& reason);
@@ -28,6 +44,7 @@ class Account {
  private:
   const Context& context_;
   SavedVersion& version_;
+  Ledger& ledger_;
   std::uint64_t saved_bytes_, decoded_bytes_;  // they may not go below these unannounced
   Discarded discarded_{};
 };

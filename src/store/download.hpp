@@ -1,16 +1,9 @@
-// A version that this peer fetches into its own files: staged, then installed, and repaired there if need be.
-//
-// A segment is held once it has been written, and counts as decoded after the next commit, which syncs the data, then
-// the ledger, and then reports. It is proven by a read from the medium after that sync or, if it holds many small
-// files or is copied from local ones, by a read from the cache as it is written.
+// A version that this peer fetches into its own files. It leads the stager, the installer and the scrubber through the
+// phases below.
 #pragma once
 
-#include "store/account.hpp"
-#include "store/packet_log.hpp"
-#include "store/patrol.hpp"
-#include "store/room.hpp"
-#include "store/salvage.hpp"
-#include "store/tree_writer.hpp"
+#include "store/installer.hpp"
+#include "store/stager.hpp"
 
 namespace kestrel::store {
 
@@ -21,35 +14,41 @@ class Download final : public Holding {
            std::vector<bundle::LocalCopy> copies);
 
   // Each answers its request, even if it fails.
-  Status put(const PutSegment& request);
-  Status save(const SavePackets& request);
-  void discard(const DiscardPackets& request);
-  void recall(const Recall& request);
-  void put(const PutPage& request);
+  Status put(const PutSegment& request) { return follow_losses(stager_.put(request)); }
+  Status save(const SavePackets& request) { return stager_.save(request); }
+  void discard(const DiscardPackets& request) { stager_.discard(request); }
+  void recall(const Recall& request) { stager_.recall(request); }
+  void put(const PutPage& request) { stager_.put(request); }
 
-  Result<Time> step(Time now) override;
+  Result<Time> step(Time now) override { return follow_losses(advance(now)); }
   Status recover() override;
-  Status commit() override;
-  void doubt(std::uint32_t segment) override;
-  [[nodiscard]] bool completed() const override { return completed_; }
+  Status commit() override { return follow_losses(stager_.commit()); }
+  void doubt(std::uint32_t segment) override { stager_.doubt(segment); }
+  [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
   void withdraw_completion() override;
 
   // Fails, with the bytes still needed, if the rest will not fit.
-  Status check_space();
+  Status check_space() { return stager_.check_space(); }
   // Durable or not.
-  [[nodiscard]] const Bitmap& held() const { return held_; }
+  [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.
-  [[nodiscard]] bool install_unsynced() const { return install_unsynced_; }
+  [[nodiscard]] bool install_unsynced() const { return phase_ == Phase::installing; }
   // Whether whole segments are still to be copied from local files.
-  [[nodiscard]] bool copying() const { return salvage_ && (!planned_ || salvage_->local().count() > 0); }
+  [[nodiscard]] bool copying() const { return stager_.copying(); }
 
  private:
-  Status plan();
-  // Each of these does a little if it can, and returns when to come back.
-  Result<Time> copy_local(Time now);
+  enum class Phase : std::uint8_t {
+    planning,    // finding out what local files have
+    preparing,   // waiting for room, and for a top to write beneath
+    staging,     // writing and proving segments, in the workshop
+    installing,  // the files are in the output folder, but not durably
+    verifying,   // they are installed, and not all known to be right
+    complete,
+  };
+
+  Result<Time> advance(Time now);
   Result<Time> watch(Time now);
-  Result<Time> check_suspect(Time now);
-  Result<Time> patrol(Time now);
+  Status prepare();
   Status finish();
   Status last_look();
   Status install();
@@ -57,38 +56,21 @@ class Download final : public Holding {
   // If the installed files have been removed, the version goes back to being staged.
   Status follow_removal();
 
-  Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
-  void lose(const std::vector<std::uint32_t>& segments, const std::string& reason);
-  Status commit_discards();
-  Status sync_data();
-  [[nodiscard]] std::uint64_t bytes_of(std::uint32_t segment) const { return index_.segments[segment].plain.bytes; }
+  // The stager's Lost has ended any Completed.
+  template <class Outcome>
+  Outcome follow_losses(Outcome outcome) {
+    if (phase_ == Phase::complete && !stager_.held().all()) phase_ = Phase::verifying;
+    return outcome;
+  }
 
   const Context& context_;
   Account& account_;
-  Ledger& ledger_;
+  const Ledger& ledger_;
   std::shared_ptr<Location> location_;
-  const bundle::Index& index_;
-  TreeWriter files_;
-  PacketLog packets_;
-  Patrol patrol_;
-  Room room_;
-  std::optional<Salvage> salvage_;
-
-  Bitmap held_;
-  std::uint64_t held_bytes_ = 0;
-  std::vector<std::uint32_t> unsynced_;   // held segments
-  std::vector<std::uint32_t> discarded_;  // segments whose packets were discarded since the last commit
-  std::uint64_t discarded_bytes_ = 0;
-  std::uint64_t unsynced_bytes_ = 0;
-
-  bool planned_ = false;
-  bool prepared_ = false;  // there is room, and a top to write beneath
-  bool unsaved_ = true;    // the ledger is behind
-  bool completed_ = false;
-  bool install_unsynced_ = false;
-  Time commit_at_ = kNever;
-  bool surveyed_ = false;  // once
-  Time watch_at_ = kLongAgo;
+  Scrubber scrubber_;
+  Stager stager_;
+  Installer installer_;
+  Phase phase_ = Phase::planning;
 };
 
 }  // namespace kestrel::store

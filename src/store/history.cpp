@@ -1,6 +1,6 @@
 #include "store/history.hpp"
 
-#include "store/install.hpp"
+#include "store/installer.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {

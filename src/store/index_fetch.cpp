@@ -21,7 +21,7 @@ Status IndexFetch::start(const std::vector<VersionId>& earlier) {
     if (auto stored = read_pages(context_.disk, context_.config.state, id)) at_hand_.merge(stored->pages);
   }
   seek({version_.head()->root});
-  if (!own.sound || !done() || assembler_.pages().size() != own_count) version_.ledger().indexed = false;
+  if (!own.sound || !done() || assembler_.pages().size() != own_count) version_.set_indexed(false);
   return {};
 }
 

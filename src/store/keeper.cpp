@@ -1,7 +1,7 @@
 #include "store/keeper.hpp"
 
 #include "bundle/names.hpp"
-#include "store/install.hpp"
+#include "store/installer.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -33,7 +33,9 @@ std::optional<std::string> in_the_way(const Context& context, const std::string&
 void Keeper::add(Ledger ledger) {
   auto added = std::make_unique<SavedVersion>(context_.disk, context_.config.state, std::move(ledger));
   if (!version_ || added->head().supersedes(newest())) {
-    if (download_ && version_->ledger().place == Place::staged) version_->ledger().held = download_->held();
+    if (const Ledger* old = staging() ? &version_->ledger() : nullptr) {
+      account_->set_held(download_->held(), old->decoded_bytes, old->saved_bytes - old->decoded_bytes);
+    }
     if (version_) context_.server.withdraw(newest().id());
     download_.reset();
     source_.reset();
@@ -145,9 +147,9 @@ Status Keeper::open() {
 // What an earlier process wrote may not be durable yet, so even a ledger that was found is saved before it is reported.
 Status Keeper::save_first() {
   if (saved_) return {};
-  Ledger& ledger = version_->ledger();
+  const Ledger& ledger = version_->ledger();
   if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, newest(), true));
-  ledger.problem.clear();
+  account_->set_problem("");
   KESTREL_TRY(account_->save());
   saved_ = true;
   return {};
@@ -207,8 +209,8 @@ Status Keeper::check_way(bool installed) const {
 }
 
 Status Keeper::download() {
-  Ledger& ledger = version_->ledger();
-  if (ledger.place == Place::seed) ledger.complete = false;  // even if it cannot be replaced
+  const Ledger& ledger = version_->ledger();
+  if (ledger.place == Place::seed) account_->set_complete(false);  // even if it cannot be replaced
   const std::string target = paths::installed(context_.config.out, newest());
   const bool installed = ledger.place == Place::installed && ledger.path == target;
   KESTREL_TRY(check_way(installed));
@@ -227,14 +229,9 @@ Status Keeper::download() {
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger);
   if (!installed && ledger.place != Place::staged) {
-    account_->discard(ledger.decoded_bytes,
-                      fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
-    ledger.place = Place::staged;
-    ledger.held = Bitmap(ledger.held.size());
-    ledger.saved_bytes = ledger.decoded_bytes = ledger.top_inode = 0;
-    ledger.complete = false;
+    account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
   }
-  ledger.path = target;
+  account_->set_place(ledger.place, target);
   const std::string top = installed ? target : paths::staged(context_.config.out, newest());
   download_.emplace(context_, *account_, offer(top), std::move(copies));
   return {};

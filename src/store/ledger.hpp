@@ -37,11 +37,13 @@ class SavedVersion {
  public:
   SavedVersion(disk::FileSystem& disk, const std::string& state, Ledger ledger);
 
-  Ledger& ledger() { return ledger_; }
+  // Only an Account changes it.
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] const bundle::SignedHead& head() const { return ledger_.head; }
   [[nodiscard]] const std::string& folder() const { return folder_; }
 
+  // Whether all the pages in the folder are known to be durable.
+  void set_indexed(bool indexed) { ledger_.indexed = indexed; }
   // Makes the folder if it is missing, and its name durable.
   Status make_folder();
   // Makes the ledger durable as it stands.
@@ -50,6 +52,8 @@ class SavedVersion {
   void close() { log_.reset(); }
 
  private:
+  friend class Account;
+
   Status append(ByteView records);
   Status rewrite(ByteView records);
 

@@ -33,7 +33,7 @@ Status save_pages(disk::FileSystem& disk, SavedVersion& version, const bundle::P
     return {};
   };
   KESTREL_TRY(disk::replace_file(disk, pages_path(version.folder()), fill));
-  version.ledger().indexed = true;
+  version.set_indexed(true);
   return {};
 }
 

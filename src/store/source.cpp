@@ -3,7 +3,6 @@
 #include "bundle/names.hpp"
 #include "bundle/scan.hpp"
 #include "disk/files.hpp"
-#include "store/page_file.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -54,9 +53,9 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
       location_(std::move(location)),
       index_(*location_->index),
       place_(place),
-      proof_(index_),
+      scrubber_(context.disk, *location_),
+      proof_(scrubber_.proof()),
       survey_(context.disk, index_.tree, *this),
-      patrol_(context.disk, index_),
       held_(static_cast<std::uint32_t>(index_.segments.size())),
       unannounced_(held_) {
   const Bitmap none = held_;
@@ -72,24 +71,23 @@ std::string Source::find_difference(disk::FileSystem& disk, const std::string& t
 }
 
 Result<Time> Source::step(Time now) {
-  if (surveyed_ && proof_.has_suspects()) {
+  if (scrubber_.surveyed_once() && proof_.has_suspects()) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
     KESTREL_TRY(check(*proof_.next_suspect()));
     return now;
   }
-  const Time finish_at = surveyed_ && !completed_ && held_.all() ? finish_at_ : kNever;
+  const Time finish_at = scrubber_.surveyed_once() && !completed_ && held_.all() ? finish_at_ : kNever;
   if (now >= finish_at) {
     finish_at_ = now + survey_.pause();
     KESTREL_TRY(finish());
   } else if (unsaved_) {
     KESTREL_TRY(commit());
-  } else if (now < watch_at_) {
-    const Time patrol_at = completed_ ? patrol_.step(now, location_->top, proof_) : kNever;
-    return std::min({finish_at, watch_at_, patrol_at, retry_failed(now)});
+  } else if (now < scrubber_.survey_at()) {
+    const Time scrub_at = completed_ ? scrubber_.scrub(now) : kNever;
+    return std::min({finish_at, scrubber_.survey_at(), scrub_at, retry_failed(now)});
   } else if (const Result<bool> round_done = survey_.step(location_->top); round_done.value_or(true)) {
     if (!round_done) withdraw_completion();
-    surveyed_ = true;
-    watch_at_ = now + survey_.pause();
+    scrubber_.end_survey(now + survey_.pause());
   }
   return now;
 }
@@ -110,7 +108,7 @@ Time Source::retry_failed(Time now) {
 }
 
 Status Source::check(std::uint32_t segment) {
-  const auto blamed = KESTREL_TRY(check_segment(context_.disk, location_->top, index_, segment, proof_));
+  const auto blamed = KESTREL_TRY(scrubber_.check(segment));
   const bool right = blamed.empty();
   const bool changed = held_.set(segment, right);
   if (!unannounced_.set(segment, false) && !changed) return {};
@@ -160,18 +158,15 @@ Status Source::finish() {
 
 Status Source::commit() {
   if (!unsaved_) return {};
-  Ledger& ledger = account_.ledger();
-  ledger.place = place_;
-  ledger.path = location_->top;
-  if (!ledger.indexed) KESTREL_TRY(save_pages(context_.disk, account_.version(), index_.pages));
-  ledger.held = held_;
-  ledger.decoded_bytes = 0;
+  account_.set_place(place_, location_->top);
+  KESTREL_TRY(account_.save_index(index_));
+  std::uint64_t held_bytes = 0;
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) {
-    ledger.decoded_bytes += index_.segments[at].plain.bytes;
+    held_bytes += index_.segments[at].plain.bytes;
   }
-  ledger.saved_bytes = ledger.decoded_bytes;
-  ledger.complete = held_.all() && complaint_.empty();
-  ledger.problem = complaint_;
+  account_.set_held(held_, held_bytes, 0);
+  account_.set_complete(held_.all() && complaint_.empty());
+  account_.set_problem(complaint_);
   KESTREL_TRY(account_.save());
   unsaved_ = false;
   return {};

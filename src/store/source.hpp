@@ -2,9 +2,7 @@
 #pragma once
 
 #include "store/account.hpp"
-#include "store/patrol.hpp"
-#include "store/proof.hpp"
-#include "store/server.hpp"
+#include "store/scrubber.hpp"
 #include "store/survey.hpp"
 
 namespace kestrel::store {
@@ -44,16 +42,14 @@ class Source final : public Holding, private Survey::Visitor {
   std::shared_ptr<Location> location_;
   const bundle::Index& index_;
   Place place_;
-  Proof proof_;
+  Scrubber scrubber_;
+  Proof& proof_;
   Survey survey_;
-  Patrol patrol_;
   Bitmap held_, unannounced_;
   std::string complaint_;  // the last one made
   bool unsaved_ = false;
   bool completed_ = false, was_whole_ = false;
   Time finish_at_ = kLongAgo;
-  bool surveyed_ = false;  // once
-  Time watch_at_ = kLongAgo;
   Time retry_at_ = kNever;  // for segments that failed, perhaps only by a passing fault of the disk
   Duration retry_delay_{};
 };

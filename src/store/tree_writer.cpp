@@ -28,20 +28,21 @@ bool holds(disk::File& file, std::uint64_t offset, ByteView bytes) {
 
 }  // namespace
 
-TreeWriter::TreeWriter(const Context& context, Location& location, Ledger& ledger)
+TreeWriter::TreeWriter(const Context& context, Location& location, Account& account, Proof& proof)
     : context_(context),
       location_(location),
       index_(*location.index),
-      ledger_(ledger),
-      proof_(index_),
+      account_(account),
+      ledger_(account.ledger()),
+      proof_(proof),
       survey_(context.disk, index_.tree, *this),
-      aside_(context, ledger.head->name),
+      aside_(context, ledger_.head->name),
       can_sync_all_(context.disk.can_sync_all(context.config.out)),
       failures_seen_(context.whole_sync.failures()) {
-  proof_.set_stamp(ledger.stamp_ns);
+  proof_.set_stamp(ledger_.stamp_ns);
   // The last process may have been killed after a sync that failed.
   const auto& entries = index_.tree.entries();
-  for (std::uint32_t at = 0; ledger.place == Place::staged && at < entries.size(); ++at) {
+  for (std::uint32_t at = 0; ledger_.place == Place::staged && at < entries.size(); ++at) {
     if (entries[at].executable) to_reshape_.insert(at);
   }
 }
@@ -51,12 +52,22 @@ Status TreeWriter::prepare() {
   KESTREL_TRY(disk::make_folders(context_.disk, disk::parent_of(location_.top)));
   KESTREL_TRY(survey_.visit_path(location_.top, 0));
   const disk::Stat top = KESTREL_TRY(context_.disk.stat(location_.top));
-  ledger_.top_inode = top.inode;
-  if (ledger_.stamp_ns == 0) ledger_.stamp_ns = (top.changed_ns / kTickNs - 1) * kTickNs;
-  if (ledger_.stamp_ns == 0) ledger_.stamp_ns = -kTickNs;
+  account_.set_top_inode(top.inode);
+  if (ledger_.stamp_ns == 0) account_.set_stamp((top.changed_ns / kTickNs - 1) * kTickNs);
+  if (ledger_.stamp_ns == 0) account_.set_stamp(-kTickNs);
   proof_.set_stamp(ledger_.stamp_ns);
   dirty_ = dirty_ || !synced_once_;
   return {};
+}
+
+// A file's time of change moves with its name. Any write would have moved its time of modification too.
+void TreeWriter::follow_move() {
+  const auto top = context_.disk.stat(location_.top);
+  if (!top || top->kind != disk::Kind::file) return;
+  const bool untouched =
+      top->inode == ledger_.top_inode && top->modified_ns == ledger_.stamp_ns && top->size == index_.tree.total_bytes();
+  proof_.changed_by_store(0, *top, untouched);
+  account_.note_written(top->changed_ns);
 }
 
 Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
@@ -126,7 +137,7 @@ Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::func
   dates_work_ = dates_work_ && dated;
   proof_.changed_by_store(entry, after.value_or(disk::Stat{}), alone && dated && before);
   if (ledger_.place == Place::installed && after) repaired_[entry] = Proof::digest(*after);
-  if (ledger_.place == Place::staged && after) ledger_.written_ns = std::max(ledger_.written_ns, after->changed_ns);
+  if (ledger_.place == Place::staged && after) account_.note_written(after->changed_ns);
   return changed;
 }
 

@@ -7,8 +7,8 @@
 
 #include <set>
 
+#include "store/account.hpp"
 #include "store/aside.hpp"
-#include "store/ledger.hpp"
 #include "store/proof.hpp"
 #include "store/server.hpp"
 #include "store/sharing.hpp"
@@ -19,7 +19,7 @@ namespace kestrel::store {
 class TreeWriter : private Survey::Visitor {
  public:
   // Sets the ledger's top_inode, stamp_ns and written_ns.
-  TreeWriter(const Context& context, Location& location, Ledger& ledger);
+  TreeWriter(const Context& context, Location& location, Account& account, Proof& proof);
 
   // Makes the top of a staged copy, if it is missing.
   Status prepare();
@@ -28,6 +28,8 @@ class TreeWriter : private Survey::Visitor {
   // For a file of a segment that has failed its check. If another program changed it and put the store's date back,
   // this dates it to that change, so that the repair keeps a copy.
   Status expose_edit(std::uint32_t entry);
+  // The top has been given another name.
+  void follow_move();
   [[nodiscard]] bool dirty() const { return dirty_; }
   // After a failure, nothing written since the last success is durable until it is written again.
   Status sync();
@@ -39,7 +41,6 @@ class TreeWriter : private Survey::Visitor {
   [[nodiscard]] const Survey& survey() const { return survey_; }
   // Whether a proof can last. If not, every segment is read at the end.
   [[nodiscard]] bool dates_work() const { return dates_work_; }
-  Proof& proof() { return proof_; }
 
  private:
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
@@ -66,8 +67,9 @@ class TreeWriter : private Survey::Visitor {
   const Context& context_;
   Location& location_;
   const bundle::Index& index_;
-  Ledger& ledger_;
-  Proof proof_;
+  Account& account_;
+  const Ledger& ledger_;
+  Proof& proof_;
   Survey survey_;
   Aside aside_;
   bool strict_ = false;     // within survey_run

@@ -1,4 +1,4 @@
-#include "store/install.hpp"
+#include "store/installer.hpp"
 
 #include "store/paths.hpp"
 #include "store/proof.hpp"
@@ -30,14 +30,6 @@ Status move_durably(const Context& context, Location& location, const std::strin
   return synced;
 }
 
-}  // namespace
-
-Result<bool> exists(disk::FileSystem& disk, const std::string& path) {
-  const auto found = disk.stat(path);
-  if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
-  return found.has_value();
-}
-
 Status switch_to(const Context& context, const bundle::SignedHead& head, Location& location) {
   disk::FileSystem& disk = context.disk;
   const std::string target = paths::installed(context.config.out, head);
@@ -60,6 +52,30 @@ Status undo_switch(const Context& context, const bundle::SignedHead& head, Locat
   const bool exchanged = KESTREL_TRY(exists(context.disk, staged));
   KESTREL_TRY(move_top(context.disk, location, staged, exchanged));
   return settle_switch(context, head, false);
+}
+
+}  // namespace
+
+Result<bool> exists(disk::FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
+  return found.has_value();
+}
+
+Status Installer::install() {
+  Status switched = switch_to(context_, account_.ledger().head, location_);
+  if (location_.top == account_.ledger().path) account_.set_place(Place::installed, location_.top);
+  return switched;
+}
+
+// The ledger goes first: while it says staged, a restart can tell by the inode where the files are.
+Status Installer::undo() {
+  const Ledger& ledger = account_.ledger();
+  account_.set_place(Place::staged, ledger.path);
+  Status undone = account_.save();
+  if (undone) undone = undo_switch(context_, ledger.head, location_);
+  if (location_.top == ledger.path) account_.set_place(Place::installed, ledger.path);
+  return undone;
 }
 
 Status settle_switch(const Context& context, const bundle::SignedHead& head, bool installed) {

@@ -1,4 +1,4 @@
-#include "store/patrol.hpp"
+#include "store/scrubber.hpp"
 
 #include "bundle/stream.hpp"
 
@@ -15,7 +15,14 @@ std::uint64_t next_run(std::uint64_t offset) { return round_up(offset, disk::kCa
 
 }  // namespace
 
-Time Patrol::step(Time now, const std::string& top, Proof& proof) {
+Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
+    : disk_(disk), location_(location), index_(*location.index), proof_(index_) {}
+
+Result<std::vector<std::uint32_t>> Scrubber::check(std::uint32_t segment, Reading reading) {
+  return check_segment(disk_, location_.top, index_, segment, proof_, reading);
+}
+
+Time Scrubber::scrub(Time now) {
   if (index_.segments.empty()) return kNever;
   if (due_at_ == kNever) due_at_ = now + kFirstRoundAfter;
   if (now < due_at_) return due_at_;
@@ -24,10 +31,10 @@ Time Patrol::step(Time now, const std::string& top, Proof& proof) {
   for (const bundle::Slice& slice : slices) {
     const std::uint64_t start = next_run(slice.file_offset), end = next_run(slice.file_offset + slice.size);
     if (start == end) continue;
-    const auto file = bundle::open_entry(disk_, top, index_.tree, slice.entry, disk::Access::read);
+    const auto file = bundle::open_entry(disk_, location_.top, index_.tree, slice.entry, disk::Access::read);
     if (file) (*file)->drop_cache(start, end - start);  // otherwise the check says what is wrong
   }
-  proof.suspect(next_);
+  proof_.suspect(next_);
 
   const Duration pause = std::max(Duration(1s) * index_.segments[next_].plain.bytes / kBytesPerSecond,
                                   Duration(1s) * (std::ssize(slices) - 1) / kFilesPerSecond);

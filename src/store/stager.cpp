@@ -1,0 +1,221 @@
+#include "store/stager.hpp"
+
+#include "bundle/packing.hpp"
+#include "store/shelf.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kCommitDelay = 600ms;  // progress is reported once a second, and only after a commit
+// Bounds the unwritten cache, and so how long one sync holds up a slow disk.
+constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
+
+}  // namespace
+
+Stager::Stager(const Context& context, Account& account, Location& location, Scrubber& scrubber,
+               std::vector<bundle::LocalCopy> copies)
+    : context_(context),
+      account_(account),
+      ledger_(account.ledger()),
+      location_(location),
+      index_(*location.index),
+      scrubber_(scrubber),
+      files_(context, location, account, scrubber.proof()),
+      packets_(context.disk, account.version().folder(), account.id(), index_),
+      room_(context),
+      held_(ledger_.held) {
+  for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
+  if (!copies.empty() && !held_.all())
+    salvage_.emplace(context, account.id(), location_.index, held_, std::move(copies));
+}
+
+// ---- Requests ----
+
+Status Stager::put(const PutSegment& request) {
+  Status stored;
+  if (planned_ && request.segment < held_.size() && !held_.test(request.segment)) {
+    const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes);
+    stored = plain ? write(request.segment, **plain, nullptr) : tl::unexpected(plain.error());
+    if (stored) shelve(context_.disk, location_.shelf, index_, request.segment, *plain, *request.bytes);
+  }
+  if (!held_.test(request.segment)) context_.outputs.notify(Lost{request.version, {request.segment}});
+  context_.outputs.notify(Stored{request.version, request.segment});
+  return stored;
+}
+
+Status Stager::save(const SavePackets& request) {
+  if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return {};
+  unsaved_ = true;
+  return packets_.append(request.segment, request.packets);
+}
+
+void Stager::discard(const DiscardPackets& request) {
+  const std::uint64_t bytes = packets_.discard(request.segment);
+  account_.discard(bytes, "a segment decoded to bytes that failed its hash");
+  unsaved_ = true;
+  discarded_bytes_ += bytes;
+  discarded_.push_back(request.segment);
+}
+
+// The ledger goes first, so that after a crash it never counts packets that are gone.
+Status Stager::commit_discards() {
+  if (discarded_bytes_ > 0) {
+    account_.forget_packets(discarded_bytes_);
+    KESTREL_TRY(account_.save());
+    discarded_bytes_ = 0;
+  }
+  for (; !discarded_.empty(); discarded_.pop_back()) KESTREL_TRY(packets_.bury(discarded_.back()));
+  return {};
+}
+
+void Stager::recall(const Recall& request) {
+  Recalled answer{request.version, request.segment};
+  if (auto packets = packets_.read(request.segment)) answer.packets = std::move(*packets);
+  if (salvage_) return salvage_->recall(std::move(answer));
+  context_.outputs.notify(std::move(answer));
+}
+
+void Stager::put(const PutPage& request) {
+  if (salvage_) salvage_->put_list(request.page, request.bytes);
+}
+
+void Stager::doubt(std::uint32_t segment) {
+  if (held_.test(segment)) scrubber_.proof().suspect(segment);
+}
+
+// ---- Holding and losing segments ----
+
+Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
+  // The Node has checked the blob too. A proof from the cache starts from here, so it must not rest on that alone.
+  if (origin == nullptr && reading_for(index_, segment) == Reading::cached &&
+      !index_.segments[segment].plain.matches(plain)) {
+    return failure(Error::Kind::damaged, "a segment changed in memory after it had passed its hash");
+  }
+  if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
+  KESTREL_TRY(files_.write(segment, plain, origin));
+  held_.set(segment);
+  held_bytes_ += plain.size();
+  unsynced_.push_back(segment);
+  unsynced_bytes_ += plain.size();
+  unsaved_ = true;
+  if (salvage_) salvage_->settle(segment);
+  return {};
+}
+
+void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string& reason) {
+  Lost lost{account_.id()};
+  for (const std::uint32_t segment : segments) {
+    if (!held_.set(segment, false)) continue;
+    held_bytes_ -= bytes_of(segment);
+    lost.segments.push_back(segment);
+    account_.lose(segment, bytes_of(segment), reason);
+  }
+  if (lost.segments.empty()) return;
+  unsaved_ = true;
+  account_.set_complete(false);
+  context_.outputs.notify(std::move(lost));
+}
+
+// ---- Commits ----
+
+Status Stager::sync_data() {
+  Status synced = files_.sync();
+  if (!synced) lose(unsynced_, synced.error().message);
+  for (const std::uint32_t segment : unsynced_) {
+    const bool waiting =
+        !scrubber_.proof().proven().test(segment) && reading_for(index_, segment) == Reading::from_medium;
+    if (waiting && files_.dates_work()) doubt(segment);
+  }
+  unsynced_.clear();
+  unsynced_bytes_ = 0;
+  return synced;
+}
+
+Status Stager::commit() {
+  if (!planned_ || (!unsaved_ && !files_.dirty())) return {};
+  commit_at_ = kNever;
+  KESTREL_TRY(commit_discards());
+  KESTREL_TRY(sync_data());
+  if (!held_.all()) KESTREL_TRY(packets_.sync());
+  KESTREL_TRY(account_.save_index(index_));
+  account_.set_held(held_, held_bytes_, packets_.saved_bytes(held_));
+  KESTREL_TRY(account_.save());
+  unsaved_ = false;
+  return packets_.compact(held_);
+}
+
+// ---- Background work ----
+
+Result<bool> Stager::plan_step() {
+  if (salvage_ && !salvage_->planned() && salvage_->step()) return false;
+  KESTREL_TRY(packets_.load(held_));
+  const Bitmap none(held_.size());
+  Planned planned{
+      account_.id(), std::make_shared<const std::vector<BlobRef>>(index_.blobs()), held_, none, packets_.segments(),
+      none};
+  PagesWanted lists;
+  if (salvage_) lists = salvage_->start(planned);
+  context_.outputs.notify(std::move(planned));
+  if (!lists.pages.empty()) context_.outputs.notify(std::move(lists));
+  planned_ = true;
+  return true;
+}
+
+Status Stager::prepare() {
+  KESTREL_TRY(check_space());
+  return files_.prepare();
+}
+
+Status Stager::check_space() {
+  if (ledger_.place != Place::staged) return {};
+  return room_.check(ledger_.head, index_, index_.tree.total_bytes() - held_bytes_, salvage_);
+}
+
+Result<Time> Stager::commit_step(Time now) {
+  if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
+  if (commit_at_ == kNever && (unsaved_ || files_.dirty())) commit_at_ = now + kCommitDelay;
+  if (now >= commit_at_ || unsynced_bytes_ >= kUnsyncedBytesMax) {
+    commit_at_ = kNever;
+    KESTREL_TRY(commit());
+    return now;
+  }
+  // Reuse comes first, since the swarm's work on the changed segments waits for it.
+  const Time next = std::min(commit_at_, salvage_ ? salvage_->poll(now) : kNever);
+  return next <= now || (salvage_ && salvage_->step()) ? now : next;
+}
+
+Result<Time> Stager::copy_local(Time now) {
+  if (!copying()) return kNever;
+  const std::uint32_t segment = salvage_->local().find(true);
+  if (const auto whole = salvage_->read_whole(segment)) {
+    const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
+    Status written = write(segment, *whole->plain, &origin);
+    if (!written && written.error().kind == Error::Kind::no_space) room_.stop_counting_on_sharing();
+    if (!written && written.error().kind != Error::Kind::damaged) return tl::unexpected(written.error());
+  }
+  salvage_->settle(segment);
+  if (held_.test(segment)) {
+    context_.outputs.notify(Held{account_.id(), {segment}});
+  } else {
+    context_.outputs.notify(Lost{account_.id(), {segment}});
+  }
+  return now;
+}
+
+Result<Time> Stager::check_suspect(Time now) {
+  Proof& proof = scrubber_.proof();
+  if (const Time steady_at = proof.steady_at(now); now < steady_at) return steady_at;
+  std::optional<std::uint32_t> next = proof.next_suspect();
+  for (; next && !held_.test(*next); next = proof.next_suspect()) proof.settle(*next, false);
+  if (!next && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
+  if (!next) return kNever;
+  const auto blamed = KESTREL_TRY(scrubber_.check(*next, reading_for(index_, *next)));
+  if (blamed.empty()) return now;
+  proof.suspect(*next);  // until it is lost, in case of a failure on the way
+  // The checks that place the blame are short, so it may have missed a file.
+  for (const bundle::Slice& slice : index_.slices(*next)) KESTREL_TRY(files_.expose_edit(slice.entry));
+  lose({*next}, describe_damage(context_.disk, location_.top, index_.tree, blamed));
+  return now;
+}
+
+}  // namespace kestrel::store

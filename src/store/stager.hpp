@@ -1,0 +1,87 @@
+// Puts the segments of one version into its files, commits them and proves them.
+//
+// A segment is held once it has been written, and counts as decoded after the next commit, which syncs the data, then
+// the ledger, and then reports. It is proven by a read from the medium after that sync or, if it holds many small
+// files or is copied from local ones, by a read from the cache as it is written.
+#pragma once
+
+#include "store/account.hpp"
+#include "store/packet_log.hpp"
+#include "store/room.hpp"
+#include "store/salvage.hpp"
+#include "store/scrubber.hpp"
+#include "store/tree_writer.hpp"
+
+namespace kestrel::store {
+
+class Stager {
+ public:
+  // Carries on from the account's ledger. `copies` may have some of the bytes.
+  Stager(const Context& context, Account& account, Location& location, Scrubber& scrubber,
+         std::vector<bundle::LocalCopy> copies);
+
+  // Each answers its request, even if it fails.
+  Status put(const PutSegment& request);
+  Status save(const SavePackets& request);
+  void discard(const DiscardPackets& request);
+  void recall(const Recall& request);
+  void put(const PutPage& request);
+  void doubt(std::uint32_t segment);
+
+  // Does a little towards the plan, and returns whether Planned has been sent. No segment is taken before that.
+  Result<bool> plan_step();
+  // Sees that there is room, and a top to write beneath.
+  Status prepare();
+  // Fails, with the bytes still needed, if the rest will not fit.
+  Status check_space();
+
+  // Each of these does a little if it can, and returns when to come back.
+  Result<Time> commit_step(Time now);
+  Result<Time> copy_local(Time now);
+  Result<Time> check_suspect(Time now);
+
+  Status commit();
+  // The next commit must save the ledger.
+  void mark_unsaved() { unsaved_ = true; }
+  void lose(const std::vector<std::uint32_t>& segments, const std::string& reason);
+  // The local files are not needed any more, and may go.
+  void stop_reusing() { salvage_.reset(); }
+
+  // Durable or not.
+  [[nodiscard]] const Bitmap& held() const { return held_; }
+  // Whether every segment is held and proven.
+  [[nodiscard]] bool whole() const { return held_.all() && scrubber_.proof().proven().all(); }
+  // Whether whole segments are still to be copied from local files.
+  [[nodiscard]] bool copying() const { return salvage_ && (!planned_ || salvage_->local().count() > 0); }
+  TreeWriter& files() { return files_; }
+
+ private:
+  Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
+  Status commit_discards();
+  Status sync_data();
+  [[nodiscard]] std::uint64_t bytes_of(std::uint32_t segment) const { return index_.segments[segment].plain.bytes; }
+
+  const Context& context_;
+  Account& account_;
+  const Ledger& ledger_;
+  Location& location_;
+  const bundle::Index& index_;
+  Scrubber& scrubber_;
+  TreeWriter files_;
+  PacketLog packets_;
+  Room room_;
+  std::optional<Salvage> salvage_;
+
+  Bitmap held_;
+  std::uint64_t held_bytes_ = 0;
+  std::vector<std::uint32_t> unsynced_;   // held segments
+  std::vector<std::uint32_t> discarded_;  // segments whose packets were discarded since the last commit
+  std::uint64_t discarded_bytes_ = 0;
+  std::uint64_t unsynced_bytes_ = 0;
+
+  bool planned_ = false;
+  bool unsaved_ = true;  // the ledger is behind
+  Time commit_at_ = kNever;
+};
+
+}  // namespace kestrel::store
