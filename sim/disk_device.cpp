@@ -33,6 +33,7 @@ void Device::stop() {
   ++epoch;
   locked.clear();
   opened.clear();
+  opened_to_write.clear();
 }
 
 void Device::cut_power(std::optional<double> keep) {
@@ -48,6 +49,11 @@ std::int64_t Device::now_ns() const { return std::chrono::nanoseconds(clock - cl
 
 std::uint64_t Device::free_bytes() const {
   return options.capacity_bytes - std::min(options.capacity_bytes, image.used_bytes());
+}
+
+std::uint64_t Device::free_inodes() const {
+  if (options.inodes_max == UINT64_MAX) return UINT64_MAX;
+  return options.inodes_max - std::min(options.inodes_max, image.used_inodes());
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): bounded by kLinkDepthMax
@@ -92,7 +98,7 @@ Result<Device::Number> Device::find_folder(const std::string& path) {
 Result<Device::Number> Device::create(const std::string& path, Kind kind, std::uint32_t mode) {
   const Found found = KESTREL_TRY(locate(path, Links::keep_last));
   if (found.inode != DiskImage::kNowhere) return failure(exists, "{} already exists", path);
-  if (free_bytes() == 0) return failure(no_space, "no space is left for {}", path);
+  if (free_bytes() == 0 || free_inodes() == 0) return failure(no_space, "no space is left for {}", path);
   return image.create(kind, mode, found.place, now_ns());
 }
 

@@ -29,6 +29,7 @@ class Device {
   double draw_share();
   [[nodiscard]] std::int64_t now_ns() const;
   [[nodiscard]] std::uint64_t free_bytes() const;
+  [[nodiscard]] std::uint64_t free_inodes() const;
 
   // Fails if a folder on the way is missing.
   Result<Found> locate(const std::string& path, Links links, Number from = DiskImage::kRoot, int depth = 0);
@@ -51,11 +52,13 @@ class Device {
   std::uint64_t failures_from = 0, failures_to = 0;
   Error::Kind failure_kind = Error::Kind::io;
   std::set<Number> locked;
-  std::multiset<Number> opened;  // once for each live handle
+  std::multiset<Number> opened, opened_to_write;  // once for each live handle
 };
 
 // `faulty` is false for other programs' files.
 Result<std::unique_ptr<disk::File>> open_file(const std::shared_ptr<Device>& device, Device::Found found,
                                               const std::string& path, disk::Access access, bool faulty);
+// The range's file must come from open_file.
+Result<disk::ReadBack> read_medium(const disk::Range& range);
 
 }  // namespace kestrel::sim

@@ -19,6 +19,7 @@ class MemoryFile final : public disk::File {
         writable_(writable),
         faulty_(faulty) {
     device_->opened.insert(inode_);
+    if (writable_) device_->opened_to_write.insert(inode_);
   }
   MemoryFile(const MemoryFile&) = delete;
   MemoryFile& operator=(const MemoryFile&) = delete;
@@ -26,6 +27,7 @@ class MemoryFile final : public disk::File {
     const std::scoped_lock guard(device_->mutex);
     if (!alive()) return;
     device_->opened.erase(device_->opened.find(inode_));
+    if (writable_) device_->opened_to_write.erase(device_->opened_to_write.find(inode_));
     if (holds_lock_) device_->locked.erase(inode_);
   }
 
@@ -35,6 +37,16 @@ class MemoryFile final : public disk::File {
     const std::size_t count = content().read(offset, out);
     if (faulty_) device_->counts.bytes_read += count;
     return count;
+  }
+
+  Result<disk::ReadBack> read_medium(std::uint64_t offset, ByteSpan out) {
+    const std::scoped_lock guard(device_->mutex);
+    KESTREL_TRY(admit(Call::read));
+    const std::optional<std::size_t> count = device_->image.read_medium(inode_, offset, out);
+    if (!count) return failure(io, "cannot read {}: input/output error", path_);
+    if (faulty_) device_->counts.bytes_read += *count;
+    if (faulty_) device_->counts.bytes_read_back += *count;
+    return disk::ReadBack{*count};
   }
 
   Status write(std::uint64_t offset, ByteView bytes) override {
@@ -67,6 +79,12 @@ class MemoryFile final : public disk::File {
     return admit(Call::look) && device_->options.leases && device_->opened.count(inode_) == 1;
   }
   bool end_lease() override { return true; }
+
+  disk::Writers writers() override {
+    const std::scoped_lock guard(device_->mutex);
+    if (!admit(Call::look) || !device_->options.leases) return disk::Writers::unknown;
+    return device_->opened_to_write.contains(inode_) ? disk::Writers::some : disk::Writers::none;
+  }
 
   Status sync() override {
     const std::scoped_lock guard(device_->mutex);
@@ -149,7 +167,8 @@ Result<std::unique_ptr<disk::File>> open_file(const std::shared_ptr<Device>& dev
   if (found.inode == DiskImage::kNowhere) {
     if (access != disk::Access::create && !exclusive(access)) return failure(not_found, "{} does not exist", path);
     if (faulty) KESTREL_TRY(device->admit(Call::change, path));
-    if (device->free_bytes() == 0) return failure(no_space, "no space is left for {}", path);
+    if (device->free_bytes() == 0 || device->free_inodes() == 0)
+      return failure(no_space, "no space is left for {}", path);
     const std::uint32_t mode = access == disk::Access::create_private ? 0600 : 0644;
     found.inode = device->image.create(disk::Kind::file, mode, found.place, device->now_ns());
   } else if (exclusive(access)) {
@@ -157,6 +176,10 @@ Result<std::unique_ptr<disk::File>> open_file(const std::shared_ptr<Device>& dev
   }
   if (device->image[found.inode].kind != disk::Kind::file) return failure(bad_input, "{} is not a file", path);
   return std::make_unique<MemoryFile>(device, found.inode, path, access != disk::Access::read, faulty);
+}
+
+Result<disk::ReadBack> read_medium(const disk::Range& range) {
+  return dynamic_cast<MemoryFile&>(*range.file).read_medium(range.offset, range.out);
 }
 
 }  // namespace kestrel::sim

@@ -89,6 +89,21 @@ DiskImage::Number DiskImage::create(disk::Kind kind, std::uint32_t mode, const P
   return last_inode_;
 }
 
+std::uint64_t DiskImage::used_inodes() const {
+  return static_cast<std::uint64_t>(
+      std::ranges::count_if(inodes_, [](const auto& it) { return it.second.place.folder != kNowhere; }));
+}
+
+std::optional<std::size_t> DiskImage::read_medium(Number number, std::uint64_t offset, ByteSpan out) {
+  const Inode& inode = inodes_.at(number);
+  const auto bad = inode.bad_blocks.lower_bound(offset / SparseBytes::kBlockBytes);
+  if (bad != inode.bad_blocks.end() && *bad * SparseBytes::kBlockBytes < offset + out.size()) return std::nullopt;
+  if (inode.unsynced.empty()) return inode.durable_body.bytes.read(offset, out);
+  Body body = inode.durable_body;
+  for (const Edit& edit : inode.unsynced) apply(edit, body);
+  return body.bytes.read(offset, out);
+}
+
 void DiskImage::move(std::vector<Move> moves, std::int64_t now_ns) {
   NameChange change{++last_serial_, std::move(moves), {}};
   const auto entries_of = [&](Number number) -> auto& {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 
 #include "base/random.hpp"
 #include "disk/file_system.hpp"
@@ -60,6 +62,7 @@ class DiskImage {
     std::map<std::string, Number> entries;
     Body body, durable_body;
     std::vector<Edit> unsynced;
+    std::set<std::uint64_t> bad_blocks;  // which the medium cannot read
     Place place, durable_place;
     std::uint64_t durable_serial = 0;  // of the change of names that set durable_place
   };
@@ -68,6 +71,9 @@ class DiskImage {
 
   Inode& operator[](Number inode) { return inodes_.at(inode); }
   [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
+  [[nodiscard]] std::uint64_t used_inodes() const;
+  // What the medium would give once the unsynced changes had reached it. Nothing if the range has a bad block.
+  std::optional<std::size_t> read_medium(Number number, std::uint64_t offset, ByteSpan out);
 
   Number create(disk::Kind kind, std::uint32_t mode, const Place& place, std::int64_t now_ns);
   // One change of names, which a power cut keeps whole or not at all.

@@ -29,6 +29,13 @@ Status check_not_within(DiskImage& image, Device::Number folder, Device::Number 
   return {};
 }
 
+void flip_byte(SparseBytes& bytes, std::uint64_t offset) {
+  std::array<std::uint8_t, 1> byte{};
+  if (bytes.read(offset, byte) == 0 || bytes.growth(offset, 1) != 0) return;
+  byte[0] ^= 0xff;
+  bytes.write(offset, byte);
+}
+
 }  // namespace
 
 MemoryDisk::MemoryDisk(std::uint64_t seed)
@@ -142,14 +149,29 @@ void MemoryDisk::edit(const std::string& path, std::uint64_t offset, ByteView by
 }
 
 void MemoryDisk::flip(const std::string& path, std::uint64_t offset) {
+  flip_medium(path, offset);
+  const std::scoped_lock guard(device_->mutex);
+  flip_byte(device_->image[must(device_->find(path, Links::follow)).inode].body.bytes, offset);
+}
+
+void MemoryDisk::flip_medium(const std::string& path, std::uint64_t offset) {
   const std::scoped_lock guard(device_->mutex);
   DiskImage::Inode& inode = device_->image[must(device_->find(path, Links::follow)).inode];
-  for (SparseBytes* bytes : {&inode.body.bytes, &inode.durable_body.bytes}) {
-    std::array<std::uint8_t, 1> byte{};
-    if (bytes->read(offset, byte) == 0 || bytes->growth(offset, 1) != 0) continue;
-    byte[0] ^= 0xff;
-    bytes->write(offset, byte);
+  flip_byte(inode.durable_body.bytes, offset);
+  for (DiskImage::Edit& edit : inode.unsynced) {  // those that are no writes have no bytes
+    if (offset >= edit.value && offset - edit.value < edit.bytes.size()) edit.bytes[offset - edit.value] ^= 0xff;
   }
+}
+
+void MemoryDisk::spoil(const std::string& path, std::uint64_t offset) {
+  const std::scoped_lock guard(device_->mutex);
+  device_->image[must(device_->find(path, Links::follow)).inode].bad_blocks.insert(offset / SparseBytes::kBlockBytes);
+}
+
+std::vector<Result<disk::ReadBack>> MemoryDisk::read_medium(std::span<const disk::Range> ranges) {
+  std::vector<Result<disk::ReadBack>> reads;
+  for (const disk::Range& range : ranges) reads.push_back(sim::read_medium(range));
+  return reads;
 }
 
 Result<std::unique_ptr<disk::File>> MemoryDisk::open(const std::string& path, disk::Access access) {
@@ -281,10 +303,10 @@ bool MemoryDisk::can_sync_all(const std::string& /*folder*/) { return device_->o
 
 bool MemoryDisk::may_lack_modes(const std::string& /*path*/) { return !device_->options.modes; }
 
-Result<std::uint64_t> MemoryDisk::free_bytes(const std::string& folder) {
+Result<disk::Space> MemoryDisk::space(const std::string& folder) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::look, folder));
   KESTREL_TRY(device_->find_folder(folder));
-  return device_->free_bytes();
+  return disk::Space{device_->free_bytes(), device_->free_inodes(), SparseBytes::kBlockBytes};
 }
 
 }  // namespace kestrel::sim

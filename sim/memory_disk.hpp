@@ -15,6 +15,7 @@ class MemoryDisk final : public disk::FileSystem {
  public:
   struct Options {
     std::uint64_t capacity_bytes = std::uint64_t{1} << 42;
+    std::uint64_t inodes_max = UINT64_MAX;
     bool reflinks = true;
     bool exchanges = true;
     bool whole_syncs = true;    // otherwise sync_all succeeds and keeps nothing, as on FUSE
@@ -28,6 +29,7 @@ class MemoryDisk final : public disk::FileSystem {
   struct Counts {
     std::uint64_t changes = 0;  // calls that change or sync anything
     std::uint64_t syncs = 0, bytes_read = 0, bytes_written = 0, bytes_cloned = 0;
+    std::uint64_t bytes_read_back = 0;  // those of bytes_read that the medium gave
   };
 
   explicit MemoryDisk(std::uint64_t seed = 0);
@@ -70,12 +72,17 @@ class MemoryDisk final : public disk::FileSystem {
   void edit(const std::string& path, std::uint64_t offset, ByteView bytes, bool forge_time = false);
   // Inverts a byte as decay of the medium would: no time changes. Does nothing in a hole or past the end.
   void flip(const std::string& path, std::uint64_t offset);
+  // The same beneath a cache that stays right, until the power is cut.
+  void flip_medium(const std::string& path, std::uint64_t offset);
+  // The medium can no longer read the block that has this byte, whatever is written to it and wherever its file moves.
+  void spoil(const std::string& path, std::uint64_t offset);
 
   // ---- disk::FileSystem ----
 
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
   Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
                                                    disk::Access access) override;
+  std::vector<Result<disk::ReadBack>> read_medium(std::span<const disk::Range> ranges) override;
   Result<disk::Stat> stat(const std::string& path) override;
   Result<std::string> resolve(const std::string& path) override;
   Result<std::vector<disk::Entry>> list(const std::string& folder) override;
@@ -89,7 +96,7 @@ class MemoryDisk final : public disk::FileSystem {
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
   bool may_lack_modes(const std::string& path) override;
-  Result<std::uint64_t> free_bytes(const std::string& folder) override;
+  Result<disk::Space> space(const std::string& folder) override;
 
  private:
   explicit MemoryDisk(std::shared_ptr<Device> device);

@@ -59,6 +59,8 @@ enum class Access : std::uint8_t {
 // The system caches a file in aligned runs of up to this size, and File::drop_cache drops only whole ones.
 constexpr std::uint64_t kCacheRunBytes = 2 << 20;
 
+enum class Writers : std::uint8_t { none, some, unknown };
+
 // An open regular file. It outlives its name, as on POSIX.
 class File {
  public:
@@ -66,9 +68,6 @@ class File {
 
   // Fills `out`, unless the file ends first. Returns the count. Holes read as zeros.
   virtual Result<std::size_t> read(std::uint64_t offset, ByteSpan out) = 0;
-  // As read, but past the system's cache, so that the medium answers for all that has been synced. The handle must be
-  // for reading, and not in use by another thread.
-  virtual Result<std::size_t> read_medium(std::uint64_t offset, ByteSpan out) { return read(offset, out); }
   // Writes all of `bytes`. Writing past the end leaves a hole, which takes no space where the file system allows.
   virtual Status write(std::uint64_t offset, ByteView bytes) = 0;
   virtual Status resize(std::uint64_t size) = 0;
@@ -95,6 +94,10 @@ class File {
   // False if the proof did not last: the kernel ends a lease that has kept another program waiting for too long.
   [[nodiscard]] virtual bool end_lease() { return false; }
 
+  // Whether any handle or shared mapping can write the file at this moment: on Linux, by trying a read lease, which
+  // only the file's owner and root may. This handle must be for reading.
+  [[nodiscard]] virtual Writers writers() { return Writers::unknown; }
+
   // A write through a memory mapping moves the file's times only if its page is clean. This cleans a range, so that the
   // next such write shows. It may use up this handle's notice of a failed write, so the handle must be for reading.
   virtual void expose_mapped_writes(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
@@ -106,6 +109,27 @@ class File {
   virtual void drop_cache(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
 };
 
+// A part of a file, and where to put its bytes.
+struct Range {
+  File* file;
+  std::uint64_t offset;
+  ByteSpan out;
+};
+constexpr std::size_t kRangesMax = 32;  // in one call, and so open files for each thread that reads
+
+struct ReadBack {
+  std::size_t count = 0;  // less than was asked for only if the file ends first
+  // The cache had to answer: another program has the range mapped, and this file system has no way round the cache.
+  bool cached = false;
+};
+
+// What this process may still add to a file system. UINT64_MAX where it sets no limit, or does not tell.
+struct Space {
+  std::uint64_t bytes = UINT64_MAX;
+  std::uint64_t inodes = UINT64_MAX;  // one for each file, folder or link
+  std::uint64_t block_bytes = 1;      // a file takes a whole number of these
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -115,6 +139,11 @@ class FileSystem {
   // Opens `folder`/`relative`, but fails with bad_input if any part of `relative` is a symbolic link.
   virtual Result<std::unique_ptr<File>> open_beneath(const std::string& folder, const std::string& relative,
                                                      Access access) = 0;
+
+  // Reads each range from the medium itself, past the system's cache. Small files cost far less together than one by
+  // one, but may then fail together, so most callers want read_back. The files must be of this file system, and not
+  // in use by another thread.
+  virtual std::vector<Result<ReadBack>> read_medium(std::span<const Range> ranges) = 0;
 
   // Describes a symbolic link itself, not its target.
   virtual Result<Stat> stat(const std::string& path) = 0;
@@ -144,8 +173,9 @@ class FileSystem {
   [[nodiscard]] virtual bool can_sync_all(const std::string& /*folder*/) { return false; }
   // Whether the file system that holds `path` is of a kind that may show modes which nobody set, as FAT and NTFS do.
   [[nodiscard]] virtual bool may_lack_modes(const std::string& /*path*/) { return false; }
-  // The bytes that this process may still write to the file system that holds `folder`. UINT64_MAX if unknown.
-  virtual Result<std::uint64_t> free_bytes(const std::string& folder) = 0;
+  // Of the file system that holds `folder`.
+  virtual Result<Space> space(const std::string& folder) = 0;
+  Result<std::uint64_t> free_bytes(const std::string& folder) { return KESTREL_TRY(space(folder)).bytes; }
 };
 
 }  // namespace kestrel::disk

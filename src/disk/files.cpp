@@ -1,6 +1,21 @@
 #include "disk/files.hpp"
 
 namespace kestrel::disk {
+namespace {
+
+constexpr int kReadAttempts = 4;
+
+// `read` is the outcome of the first attempt.
+template <class Value, class Again>
+Result<Value> persist(File& file, Result<Value> read, Again again) {
+  for (int attempt = 1; !read; ++attempt, read = again()) {
+    KESTREL_TRY(file.stat());
+    if (attempt == kReadAttempts) return failure(Error::Kind::damaged, "{}", read.error().message);
+  }
+  return read;
+}
+
+}  // namespace
 
 std::string join(std::string_view folder, std::string_view name) {
   std::string path(folder);
@@ -20,6 +35,24 @@ std::string name_of(std::string_view path) { return std::string(path.substr(path
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out) {
   if (KESTREL_TRY(file.read(offset, out)) == out.size()) return {};
   return failure(Error::Kind::damaged, "the file is shorter than it should be");
+}
+
+std::vector<Result<ReadBack>> read_back(FileSystem& disk, std::span<const Range> ranges) {
+  std::vector<Result<ReadBack>> reads = disk.read_medium(ranges);
+  for (std::size_t i = 0; i < ranges.size(); ++i) {
+    const auto alone = [&] { return disk.read_medium(ranges.subspan(i, 1)).front(); };
+    reads[i] = persist(*ranges[i].file, std::move(reads[i]), alone);
+  }
+  return reads;
+}
+
+Result<ReadBack> read_back(FileSystem& disk, File& file, std::uint64_t offset, ByteSpan out) {
+  return read_back(disk, std::array{Range{&file, offset, out}}).front();
+}
+
+Result<std::size_t> read_patiently(File& file, std::uint64_t offset, ByteSpan out) {
+  const auto read = [&] { return file.read(offset, out); };
+  return persist(file, read(), read);
 }
 
 Result<Bytes> read_file(FileSystem& disk, const std::string& path, std::uint64_t bytes_max) {

@@ -16,6 +16,12 @@ std::string name_of(std::string_view path);
 
 // Fails with `damaged` if the file ends first.
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out);
+// Reads up to kRangesMax ranges from the medium, and tries again where that fails. A range fails with `damaged` if its
+// file answers and these bytes do not, as with a bad sector.
+std::vector<Result<ReadBack>> read_back(FileSystem& disk, std::span<const Range> ranges);
+Result<ReadBack> read_back(FileSystem& disk, File& file, std::uint64_t offset, ByteSpan out);
+// As patient, but by way of the cache.
+Result<std::size_t> read_patiently(File& file, std::uint64_t offset, ByteSpan out);
 // Fails with `damaged` if the file is longer than `bytes_max`.
 Result<Bytes> read_file(FileSystem& disk, const std::string& path, std::uint64_t bytes_max);
 // Durable and atomic, by way of `path`.new. Only one caller at a time may replace a given path.

@@ -1,5 +1,6 @@
 #include "host/fd.hpp"
 
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -49,6 +50,11 @@ Fd::~Fd() {
   const int pending = errno;  // of a failed call that the owner has yet to report
   ::close(fd_);
   errno = pending;
+}
+
+std::uint32_t file_system_type(int fd) {
+  struct statfs found {};
+  return ::fstatfs(fd, &found) == 0 ? static_cast<std::uint32_t>(found.f_type) : 0;
 }
 
 tl::unexpected<Error> system_failure(std::string_view action, std::string_view subject, int code) {

@@ -31,6 +31,9 @@ class Fd {
 // "cannot ACTION SUBJECT: the system's reason", with the kind that fits the code.
 tl::unexpected<Error> system_failure(std::string_view action, std::string_view subject, int code = errno);
 
+// As in <linux/magic.h>, or 0 if it is not known.
+std::uint32_t file_system_type(int fd);
+
 // Repeats a system call that a signal interrupted.
 template <class Call>
 auto uninterrupted(Call call) {

@@ -15,16 +15,15 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <chrono>
 #include <climits>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-#include <optional>
 
 #include "disk/files.hpp"
+#include "host/medium.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -66,24 +65,8 @@ class PosixFile final : public disk::File {
  public:
   PosixFile(Fd fd, std::string path) : fd_(std::move(fd)), path_(std::move(path)) {}
 
-  Result<std::size_t> read(std::uint64_t offset, ByteSpan out) override {
-    std::size_t done = 0;
-    while (done < out.size()) {
-      const ssize_t count =
-          uninterrupted([&] { return ::pread(fd_.get(), &out[done], out.size() - done, as_offset(offset + done)); });
-      if (count < 0) return system_failure("read", path_);
-      if (count == 0) break;
-      done += static_cast<std::size_t>(count);
-    }
-    return done;
-  }
-
-  Result<std::size_t> read_medium(std::uint64_t offset, ByteSpan out) override {
-    if (const auto count = read_direct(offset, out)) return *count;
-    const std::uint64_t start = offset / disk::kCacheRunBytes * disk::kCacheRunBytes;
-    drop_cache(start, round_up(offset + out.size(), disk::kCacheRunBytes) - start);
-    return read(offset, out);
-  }
+  Result<std::size_t> read(std::uint64_t offset, ByteSpan out) override { return read_cached(range(offset, out)); }
+  [[nodiscard]] OpenRange range(std::uint64_t offset, ByteSpan out) const { return {fd_.get(), path_, offset, out}; }
 
   Status write(std::uint64_t offset, ByteView bytes) override {
     for (std::size_t done = 0; done < bytes.size();) {
@@ -137,8 +120,20 @@ class PosixFile final : public disk::File {
     return unchallenged;
   }
 
+  disk::Writers writers() override {
+    if (::fcntl(fd_.get(), F_SETSIG, SIGURG) < 0 || ::fcntl(fd_.get(), F_SETLEASE, F_RDLCK) < 0) {
+      // A network share refuses a lease for want of its server's promise, just as it would for a writer.
+      const bool refused = errno == EAGAIN;
+      constexpr std::array<std::uint32_t, 3> kShares{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
+      const bool shared = std::ranges::count(kShares, file_system_type(fd_.get())) > 0;
+      return refused && !shared ? disk::Writers::some : disk::Writers::unknown;
+    }
+    ::fcntl(fd_.get(), F_SETLEASE, F_UNLCK);
+    return disk::Writers::none;
+  }
+
   void expose_mapped_writes(std::uint64_t offset, std::uint64_t size) override {
-    if (file_system_type() == OVERLAYFS_SUPER_MAGIC) {
+    if (file_system_type(fd_.get()) == OVERLAYFS_SUPER_MAGIC) {
       ::fdatasync(fd_.get());  // the pages belong to the file beneath, which sync_file_range does not reach
     } else {
       ::sync_file_range(fd_.get(), as_offset(offset), as_offset(size),
@@ -146,7 +141,7 @@ class PosixFile final : public disk::File {
     }
   }
   bool hides_mapped_writes() override {
-    const std::uint32_t type = file_system_type();
+    const std::uint32_t type = file_system_type(fd_.get());
     return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
   }
 
@@ -159,30 +154,6 @@ class PosixFile final : public disk::File {
   }
 
  private:
-  // Leaves the cache as it is, for serving. Nothing if it fails, as on a file system without direct reads.
-  std::optional<std::size_t> read_direct(std::uint64_t offset, ByteSpan out) {
-    constexpr std::size_t kBlockBytes = 4096;
-    const std::size_t lead = offset % kBlockBytes, size = round_up(lead + out.size(), kBlockBytes);
-    // One buffer for each thread: aligned blocks of every size would fragment the heap, by several MB.
-    thread_local Bytes buffer;
-    std::size_t room = size + kBlockBytes;
-    if (buffer.size() < room) buffer = Bytes(std::bit_ceil(room));
-    void* memory = buffer.data();
-    std::align(kBlockBytes, size, memory, room);
-    const int flags = ::fcntl(fd_.get(), F_GETFL);
-    if (::fcntl(fd_.get(), F_SETFL, flags | O_DIRECT) < 0) return std::nullopt;
-    const ssize_t count = uninterrupted([&] { return ::pread(fd_.get(), memory, size, as_offset(offset - lead)); });
-    ::fcntl(fd_.get(), F_SETFL, flags);
-    if (count < 0 || static_cast<std::size_t>(count) < lead + out.size()) return std::nullopt;
-    std::ranges::copy(ByteView(static_cast<const std::uint8_t*>(memory), size).subspan(lead, out.size()), out.begin());
-    return out.size();
-  }
-
-  [[nodiscard]] std::uint32_t file_system_type() const {
-    struct statfs found {};
-    return ::fstatfs(fd_.get(), &found) == 0 ? static_cast<std::uint32_t>(found.f_type) : 0;
-  }
-
   Fd fd_;
   std::string path_;
 };
@@ -250,6 +221,13 @@ Result<std::unique_ptr<disk::File>> PosixFileSystem::open_beneath(const std::str
   Fd fd(static_cast<int>(::syscall(SYS_openat2, root.get(), relative.c_str(), &how, sizeof how)));
   if (!fd && (errno == ENOSYS || errno == EPERM)) fd = open_step_by_step(std::move(root), relative, access);
   return adopt(std::move(fd), path, access);
+}
+
+std::vector<Result<disk::ReadBack>> PosixFileSystem::read_medium(std::span<const disk::Range> ranges) {
+  std::vector<OpenRange> open_ranges;
+  for (const auto& [file, offset, out] : ranges)
+    open_ranges.push_back(dynamic_cast<PosixFile&>(*file).range(offset, out));
+  return host::read_medium(open_ranges);
 }
 
 Result<disk::Stat> PosixFileSystem::stat(const std::string& path) {
@@ -358,11 +336,13 @@ Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {
   return sync_handles_.try_emplace(found.st_dev, std::move(fd)).first->second.get();
 }
 
-Result<std::uint64_t> PosixFileSystem::free_bytes(const std::string& folder) {
+Result<disk::Space> PosixFileSystem::space(const std::string& folder) {
   struct statvfs found {};
   KESTREL_TRY(check(::statvfs(folder.c_str(), &found), "find the free space of", folder));
-  if (found.f_blocks == 0) return UINT64_MAX;  // it gives no figures, as some FUSE drivers do
-  return std::uint64_t{found.f_bavail} * found.f_frsize;
+  // Some FUSE drivers give no figures, and Btrfs and FAT count no inodes.
+  return disk::Space{.bytes = found.f_blocks == 0 ? UINT64_MAX : std::uint64_t{found.f_bavail} * found.f_frsize,
+                     .inodes = found.f_files == 0 ? UINT64_MAX : found.f_favail,
+                     .block_bytes = std::max<std::uint64_t>(found.f_frsize, 1)};
 }
 
 }  // namespace kestrel::host

@@ -14,6 +14,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
   Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
                                                    disk::Access access) override;
+  std::vector<Result<disk::ReadBack>> read_medium(std::span<const disk::Range> ranges) override;
   Result<disk::Stat> stat(const std::string& path) override;
   Result<std::string> resolve(const std::string& path) override;
   Result<std::vector<disk::Entry>> list(const std::string& folder) override;
@@ -28,7 +29,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
   bool may_lack_modes(const std::string& path) override;
-  Result<std::uint64_t> free_bytes(const std::string& folder) override;
+  Result<disk::Space> space(const std::string& folder) override;
 
  private:
   // syncfs reports the failures since its descriptor was opened or last synced, so one is kept for each device, from

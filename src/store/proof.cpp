@@ -26,7 +26,10 @@ Result<bool> read_slice(disk::FileSystem& disk, const std::string& top, const bu
   (*file)->expose_mapped_writes(slice.file_offset, slice.size);
   proof.observe(slice.entry, KESTREL_TRY((*file)->stat()));
   const ByteSpan part = plain.subspan(slice.range_offset, slice.size);
-  const auto read = read_patiently(**file, slice.file_offset, part, reading);
+  const auto read =
+      reading == Reading::cached
+          ? read_patiently(**file, slice.file_offset, part).map([](std::size_t count) { return count; })
+          : disk::read_back(disk, **file, slice.file_offset, part).map([](disk::ReadBack back) { return back.count; });
   if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
   return read && *read == slice.size;
 }

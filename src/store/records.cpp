@@ -15,7 +15,6 @@ constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'R', 1};  // the last byt
 constexpr std::size_t kWindowBytes = 256 << 10;
 constexpr std::size_t kSectorBytes = 4096;
 constexpr std::uint64_t kCheckedBytesMax = 64 << 20;
-constexpr int kReadAttempts = 4;
 
 std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -66,15 +65,6 @@ class Window {
 };
 
 }  // namespace
-
-Result<std::size_t> read_patiently(disk::File& file, std::uint64_t offset, ByteSpan out, Reading reading) {
-  for (int attempt = 1;; ++attempt) {
-    auto read = reading == Reading::cached ? file.read(offset, out) : file.read_medium(offset, out);
-    if (read) return read;
-    KESTREL_TRY(file.stat());
-    if (attempt == kReadAttempts) return failure(Error::Kind::damaged, "{}", read.error().message);
-  }
-}
 
 Status check_format(disk::FileSystem& disk, const std::string& path) {
   auto first = kMagic;

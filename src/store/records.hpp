@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "bundle/head.hpp"
-#include "disk/file_system.hpp"
+#include "disk/files.hpp"
 
 namespace kestrel::store {
 
@@ -13,11 +13,6 @@ namespace kestrel::store {
 constexpr std::size_t kSturdyCopies = 9;
 
 enum class Reading : std::uint8_t { cached, from_medium };
-
-// Reads like File::read or read_medium, but tries a few times. Fails with `damaged` if the file answers and these bytes
-// do not.
-Result<std::size_t> read_patiently(disk::File& file, std::uint64_t offset, ByteSpan out,
-                                   Reading reading = Reading::cached);
 
 // What to do about bytes that the disk cannot read. The fault may pass, so a file whose loss would be felt should fail
 // with `io` for a while before it settles for the rest.

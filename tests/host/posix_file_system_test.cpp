@@ -43,7 +43,7 @@ TEST_F(Posix, AReadOfTheMediumGivesWhatAnyReadWould) {
   for (const std::uint64_t offset : {0, 1, 4095, 4096, 20'000, 20'001, 30'000}) {
     for (const std::size_t size : {1, 4096, 4097, 20'001}) {
       Bytes found(size), wanted(size);
-      EXPECT_EQ(file->read_medium(offset, found).value(), file->read(offset, wanted).value());
+      EXPECT_EQ(disk::read_back(disk, *file, offset, found).value().count, file->read(offset, wanted).value());
       EXPECT_EQ(found, wanted);
     }
   }

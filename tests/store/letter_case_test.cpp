@@ -33,7 +33,10 @@ class CaseBlindDisk final : public disk::FileSystem {
   Status exchange(const std::string& a, const std::string& b) override { return inner_.exchange(found(a), found(b)); }
   Status sync_folder(const std::string& folder) override { return inner_.sync_folder(found(folder)); }
   Status sync_all(const std::string& folder) override { return inner_.sync_all(found(folder)); }
-  Result<std::uint64_t> free_bytes(const std::string& folder) override { return inner_.free_bytes(found(folder)); }
+  Result<disk::Space> space(const std::string& folder) override { return inner_.space(found(folder)); }
+  std::vector<Result<disk::ReadBack>> read_medium(std::span<const disk::Range> ranges) override {
+    return inner_.read_medium(ranges);
+  }
 
  private:
   std::string found(const std::string& path) {

@@ -1,0 +1,40 @@
+#include "disk/database_log.hpp"
+
+namespace kestrel::disk {
+namespace {
+
+constexpr std::array<std::string_view, 2> kSuffixes{"-wal", "-journal"};
+
+}  // namespace
+
+std::optional<std::string> logged_file(std::string_view name) {
+  for (const std::string_view suffix : kSuffixes) {
+    if (name.size() > suffix.size() && name.ends_with(suffix)) {
+      return std::string(name.substr(0, name.size() - suffix.size()));
+    }
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<std::string>> unfolded_log(FileSystem& disk, const std::string& path) {
+  for (const std::string_view suffix : kSuffixes) {
+    std::string log = path + std::string(suffix);
+    const Result<Stat> found = disk.stat(log);
+    if (found && found->kind == Kind::file && found->size > 0) return log;
+    const bool absent = found || found.error().kind == Error::Kind::not_found ||
+                        found.error().kind == Error::Kind::bad_input;  // the name is too long to have a log
+    if (!absent) return tl::unexpected(found.error());
+  }
+  return std::nullopt;
+}
+
+Result<bool> has_log_header(FileSystem& disk, const std::string& log) {
+  using Magic = std::array<std::uint8_t, 3>;
+  constexpr Magic kWal{0x37, 0x7f, 0x06}, kJournal{0xd9, 0xd5, 0x05};
+  Magic first{};
+  const auto file = KESTREL_TRY(disk.open(log, Access::read));
+  KESTREL_TRY(file->read(0, first));
+  return first == kWal || first == kJournal;
+}
+
+}  // namespace kestrel::disk

@@ -1,0 +1,21 @@
+// SQLite keeps changes in a log beside a database until it folds them in. Programs read both, so while that log has
+// content, the database's own bytes are not what they see.
+#pragma once
+
+#include <optional>
+
+#include "disk/file_system.hpp"
+
+namespace kestrel::disk {
+
+// The name or path of the file that `name` would be the log of: "a.db" for "a.db-wal" and for "a.db-journal".
+std::optional<std::string> logged_file(std::string_view name);
+
+// The path of a log with content beside the file at `path`, if there is one.
+Result<std::optional<std::string>> unfolded_log(FileSystem& disk, const std::string& path);
+
+// Whether a log begins as one that SQLite would apply. It tells such a log from a text that is named "trip-journal",
+// and from the cleared journal that SQLite may leave behind.
+Result<bool> has_log_header(FileSystem& disk, const std::string& log);
+
+}  // namespace kestrel::disk
