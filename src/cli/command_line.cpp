@@ -33,6 +33,23 @@ class Binding {
   }
 
   [[nodiscard]] bool chosen() const { return parser_->parsed(); }
+  [[nodiscard]] const std::string& name() const { return command_->name; }
+
+  // The parser would take the next word as the value of "--site=", and of "--site --json" too. Both are what an empty
+  // shell variable leaves behind.
+  Status check_values_given(std::span<const char* const> words) {
+    for (std::size_t i = 0; i < words.size() && words[i] != std::string_view("--"); ++i) {
+      const std::string_view word = words[i];
+      const Option* option = option_in(word);
+      if (option == nullptr) continue;
+      const bool next_is_option = i + 1 < words.size() && option_in(words[i + 1]) != nullptr;
+      const bool lacks_value = !option->type.empty() && word == spelling(*option) && next_is_option;
+      if (lacks_value || word == spelling(*option) + '=') {
+        return failure(Error::Kind::bad_input, "{}: the value is empty", spelling(*option));
+      }
+    }
+    return {};
+  }
 
   void list_configurable(std::set<std::string>& names) {
     for (const Option& option : options_.all()) {
@@ -59,6 +76,12 @@ class Binding {
   }
 
  private:
+  // The option that a word names, as --name or --name=VALUE.
+  const Option* option_in(std::string_view word) {
+    const auto found = std::ranges::find(options_.all(), word.substr(0, word.find('=')), spelling);
+    return found == options_.all().end() || is_positional(*found) ? nullptr : &*found;
+  }
+
   void declare(const Option& option) {
     CLI::Option* declared = nullptr;
     if (option.type.empty()) {
@@ -98,6 +121,10 @@ Exit parse_and_run(int argc, const char* const* argv) {
   if (words.size() > 1 && std::string_view(words[1]) == "help") {  // `kestrel help run` is `kestrel run --help`
     words.erase(words.begin() + 1);
     words.push_back("--help");
+  }
+  for (Binding& binding : bindings) {
+    if (words.size() < 2 || binding.name() != words[1]) continue;
+    if (const Status given = binding.check_values_given(words); !given) return refuse(given.error().message);
   }
   try {
     program.parse(static_cast<int>(words.size()), words.data());
