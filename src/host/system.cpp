@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <grp.h>
+#include <pwd.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
@@ -66,7 +67,10 @@ Status become_owner_of(const std::string& path) {
   struct stat found {};
   if (::stat(path.c_str(), &found) < 0) return system_failure("find", path);
   if (found.st_uid == ::geteuid()) return {};
-  if (::setgroups(0, nullptr) < 0 || ::setgid(found.st_gid) < 0 || ::setuid(found.st_uid) < 0) {
+  // With the groups that a login, or systemd's User=, would give that user.
+  const passwd* user = ::getpwuid(found.st_uid);  // NOLINT(concurrency-mt-unsafe): no other thread looks users up
+  const int grouped = user != nullptr ? ::initgroups(user->pw_name, user->pw_gid) : ::setgroups(0, nullptr);
+  if (grouped < 0 || ::setgid(found.st_gid) < 0 || ::setuid(found.st_uid) < 0) {
     return system_failure("become the owner of", path);
   }
   return {};
