@@ -31,6 +31,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
   daemon->save(AddressFile::own, {daemon->address()});
   if (config.lan) daemon->open_lan(config.node.link.fleet_secret);
+  daemon->open_control();
   return daemon;
 }
 
@@ -51,6 +52,15 @@ void Daemon::open_lan(const crypto::Secret& fleet_secret) {
   }
 }
 
+void Daemon::open_control() {
+  auto server = control::Server::open(state_, control::make_handler(poster()));
+  if (server) {
+    control_ = std::move(*server);
+  } else {
+    warner()(fmt::format("{}. Other commands will not be able to ask this peer anything", server.error().message));
+  }
+}
+
 void Daemon::run(StopSignals& signals) {
   if (const auto advice = network_.socket().buffer_advice()) emit(node::LogEvent{node::LogEvent::Level::info, *advice});
   const int socket_fd = network_.socket().fd.get();
@@ -67,6 +77,7 @@ void Daemon::run(StopSignals& signals) {
 }
 
 void Daemon::shut_down() {
+  control_.reset();
   const Time now = reader_.advance(host::now());
   node_->census().leave(now);
   node_->leave(now);
@@ -155,8 +166,13 @@ void Daemon::save(AddressFile file, std::vector<link::Address> addresses) {
   saver_.post([this, file, held = std::move(addresses)] { std::ignore = write_addresses(disk_, state_, file, held); });
 }
 
-void Daemon::post(std::function<void(node::Node&, Time)> task) {
-  mailbox_->post([this, held = std::move(task)] { held(*node_, reader_.now()); });
+void Daemon::post(std::function<void(node::Node&, Time)> task) { poster()(std::move(task)); }
+
+// Only this Daemon runs the mailbox, so a task that is posted after its end is never called.
+control::PostToLoop Daemon::poster() {
+  return [this, mailbox = mailbox_](std::function<void(node::Node&, Time)> task) {
+    mailbox->post([this, held = std::move(task)] { held(*node_, reader_.now()); });
+  };
 }
 
 void Daemon::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {

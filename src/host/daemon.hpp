@@ -3,6 +3,7 @@
 
 #include "host/address_files.hpp"
 #include "host/cadence.hpp"
+#include "host/control_service.hpp"
 #include "host/lan.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/resolver.hpp"
@@ -62,6 +63,8 @@ class Daemon final : private node::Ports {
     bool mail, lan;
   };
   void open_lan(const crypto::Secret& fleet_secret);
+  void open_control();
+  [[nodiscard]] control::PostToLoop poster();
   Cadence::Turn take_turn(Ready ready);
   void on_notice(store::Notice notice);
   void shut_down();
@@ -80,7 +83,8 @@ class Daemon final : private node::Ports {
   Resolver resolver_;
   std::optional<Lan> lan_;
   std::unique_ptr<StoreThreads> store_;
-  Worker saver_;  // ends first, while the store has the state folder locked
+  Worker saver_;                              // ends first, while the store has the state folder locked
+  std::unique_ptr<control::Server> control_;  // likewise
   std::optional<node::Node> node_;
   TurnReader reader_;
   Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;

@@ -1,0 +1,125 @@
+#include "host/control_protocol.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace kestrel::host::control {
+namespace {
+
+constexpr std::uint8_t kFormat = 1;
+constexpr std::uint8_t kRefusal = 255;  // every other kind is its place in the variant
+
+template <class Kind, class Variant>
+constexpr std::size_t kPlace = []<class... Kinds>(std::type_identity<std::variant<Kinds...>>) {
+  constexpr std::array kSame{std::is_same_v<Kind, Kinds>...};
+  return std::ranges::find(kSame, true) - kSame.begin();
+}(std::type_identity<Variant>{});
+
+std::string read_text(Reader& in) { return std::string(as_text(in.sized())); }
+
+template <class Enum>
+Enum read_enum(Reader& in, Enum last) {
+  return static_cast<Enum>(in.varint(static_cast<std::uint64_t>(last)));
+}
+
+CheckReadable read_check(Reader& in) {
+  CheckReadable check{read_text(in)};
+  for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
+    check.items.push_back({read_text(in), read_enum(in, disk::Kind::other), in.varint()});
+  }
+  return check;
+}
+
+PeerStatus read_status(Reader& in) {
+  PeerStatus status{in.varint32()};
+  for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
+    status.versions.push_back({to_bytes(in.sized()), static_cast<node::Phase>(in.u8()), in.varint(), in.varint()});
+  }
+  return status;
+}
+
+// Gives the message's kind.
+Result<std::uint8_t> read_header(Reader& in) {
+  const std::uint8_t format = in.u8(), kind = in.u8();
+  if (in.ok() && format != kFormat) {
+    return failure(Error::Kind::bad_input, "the peer and this command are of different releases: restart the peer");
+  }
+  return kind;
+}
+
+tl::unexpected<Error> malformed() { return failure(Error::Kind::damaged, "a control message is malformed"); }
+
+}  // namespace
+
+Bytes encode_request(const Request& request) {
+  Bytes bytes{kFormat, static_cast<std::uint8_t>(request.index())};
+  Writer out(bytes);
+  std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); },
+                        [&](const CheckReadable& check) {
+                          out.sized(as_bytes(check.top));
+                          out.varint(check.items.size());
+                          for (const CheckReadable::Item& item : check.items) {
+                            out.sized(as_bytes(item.path));
+                            out.varint(static_cast<std::uint64_t>(item.kind));
+                            out.varint(item.size);
+                          }
+                        }},
+             request);
+  return bytes;
+}
+
+Result<Request> parse_request(ByteView bytes) {
+  Reader in(bytes);
+  Request request;
+  switch (KESTREL_TRY(read_header(in))) {
+    case kPlace<AskStatus, Request>:
+      request = AskStatus{read_text(in)};
+      break;
+    case kPlace<CheckReadable, Request>:
+      request = read_check(in);
+      break;
+    default:
+      return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");
+  }
+  if (!in.done()) return malformed();
+  return request;
+}
+
+Bytes encode_answer(const Result<Answer>& answer) {
+  Bytes bytes{kFormat, answer ? static_cast<std::uint8_t>(answer->index()) : kRefusal};
+  Writer out(bytes);
+  if (!answer) {
+    out.varint(static_cast<std::uint64_t>(answer.error().kind));
+    out.sized(as_bytes(answer.error().message));
+  } else if (const auto* status = std::get_if<PeerStatus>(&*answer)) {
+    out.varint(status->neighbours);
+    out.varint(status->versions.size());
+    for (const PeerStatus::Version& version : status->versions) {
+      out.sized(version.head);
+      out.u8(static_cast<std::uint8_t>(version.phase));
+      out.varint(version.saved_bytes);
+      out.varint(version.decoded_bytes);
+    }
+  }
+  return bytes;
+}
+
+Result<Answer> parse_answer(ByteView bytes) {
+  Reader in(bytes);
+  Result<Answer> answer = Answer{};
+  switch (KESTREL_TRY(read_header(in))) {
+    case kPlace<Done, Answer>:
+      break;
+    case kPlace<PeerStatus, Answer>:
+      answer = Answer{read_status(in)};
+      break;
+    case kRefusal:
+      answer = tl::unexpected(Error{read_enum(in, Error::Kind::io), read_text(in)});
+      break;
+    default:
+      in.fail();
+  }
+  if (!in.done()) return malformed();
+  return answer;
+}
+
+}  // namespace kestrel::host::control

@@ -1,0 +1,60 @@
+// What a command and the peer on its state folder say to each other. See docs/formats/control.md.
+#pragma once
+
+#include <variant>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+#include "disk/file_system.hpp"
+#include "node/events.hpp"
+
+namespace kestrel::host::control {
+
+constexpr std::size_t kRequestBytesMax = 4 << 20, kAnswerBytesMax = 64 << 20;
+
+// Answered by PeerStatus.
+struct AskStatus {
+  std::string name;  // only this bundle. Empty for all
+  bool operator==(const AskStatus&) const = default;
+};
+// Whether the peer, with its own user and mounts, finds and can read these. Answered by Done.
+struct CheckReadable {
+  struct Item {
+    std::string path;  // relative to `top`, and empty for `top` itself
+    disk::Kind kind = disk::Kind::file;
+    std::uint64_t size = 0;  // compared for files only
+    bool operator==(const Item&) const = default;
+  };
+  std::string top;
+  std::vector<Item> items;
+  bool operator==(const CheckReadable&) const = default;
+};
+using Request = std::variant<AskStatus, CheckReadable>;
+
+// Any user may ask for the status. All else is for the peer's own user and root.
+[[nodiscard]] inline bool is_public(const Request& request) { return std::holds_alternative<AskStatus>(request); }
+
+struct Done {
+  bool operator==(const Done&) const = default;
+};
+// From the peer's memory, so it is current even when its disk is too full to record it.
+struct PeerStatus {
+  struct Version {
+    Bytes head;  // as signed
+    node::Phase phase = node::Phase::indexing;
+    std::uint64_t saved_bytes = 0, decoded_bytes = 0;
+    bool operator==(const Version&) const = default;
+  };
+  std::uint32_t neighbours = 0;
+  std::vector<Version> versions;
+  bool operator==(const PeerStatus&) const = default;
+};
+using Answer = std::variant<Done, PeerStatus>;
+
+Bytes encode_request(const Request& request);
+Result<Request> parse_request(ByteView bytes);
+// An error travels too: it is the peer's refusal, and parses as that error.
+Bytes encode_answer(const Result<Answer>& answer);
+Result<Answer> parse_answer(ByteView bytes);
+
+}  // namespace kestrel::host::control

@@ -1,0 +1,58 @@
+#include "host/control_service.hpp"
+
+#include <future>
+
+#include "base/overloaded.hpp"
+#include "bundle/names.hpp"
+#include "disk/files.hpp"
+#include "host/posix_file_system.hpp"
+
+namespace kestrel::host::control {
+namespace {
+
+constexpr Duration kLoopPatience = 30s;
+
+Result<Answer> on_loop(const PostToLoop& post, const std::function<Answer(node::Node&, Time)>& task) {
+  const auto promise = std::make_shared<std::promise<Answer>>();
+  std::future<Answer> future = promise->get_future();
+  post([promise, task](node::Node& node, Time now) { promise->set_value(task(node, now)); });
+  if (future.wait_for(kLoopPatience) == std::future_status::ready) return future.get();
+  return failure(Error::Kind::busy, "the peer does not answer");
+}
+
+Answer status_of(const std::string& name, node::Node& node, Time now) {
+  const node::NodeStatus status = node.status(now);
+  PeerStatus answer{status.neighbours};
+  for (const node::BundleStatus& bundle : status.bundles) {
+    if (!name.empty() && bundle.head->name != name) continue;
+    answer.versions.push_back({to_bytes(bundle.head.bytes()), bundle.phase, bundle.saved_bytes, bundle.decoded_bytes});
+  }
+  return answer;
+}
+
+Result<Answer> check_readable(const CheckReadable& check) {
+  PosixFileSystem disk;
+  for (const CheckReadable::Item& item : check.items) {
+    const std::string path = disk::join(check.top, item.path);
+    const disk::Stat found = KESTREL_TRY(disk.stat(path));
+    if (found.kind != item.kind || (item.kind == disk::Kind::file && found.size != item.size)) {
+      return failure(Error::Kind::not_found, "it finds something else at {}", bundle::shown(path));
+    }
+    if (item.kind == disk::Kind::file) KESTREL_TRY(disk.open(path, disk::Access::read));
+    if (item.kind == disk::Kind::folder) KESTREL_TRY(disk.list(path));
+  }
+  return Answer{Done{}};
+}
+
+}  // namespace
+
+Server::Handler make_handler(PostToLoop post) {
+  return [loop = std::move(post)](const Request& request) {
+    return std::visit(
+        Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
+                   [](const CheckReadable& check) { return check_readable(check); }},
+        request);
+  };
+}
+
+}  // namespace kestrel::host::control

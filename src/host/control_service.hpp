@@ -1,0 +1,14 @@
+// The peer's answers to what comes over its control socket.
+#pragma once
+
+#include "host/control_socket.hpp"
+#include "node/node.hpp"
+
+namespace kestrel::host::control {
+
+// Has a task run on the loop's thread, or drops it if the loop has ended. It may be called after that.
+using PostToLoop = std::function<void(std::function<void(node::Node&, Time)>)>;
+
+Server::Handler make_handler(PostToLoop post);
+
+}  // namespace kestrel::host::control
