@@ -1,7 +1,7 @@
 // Which segments of a copy are known to be right on the disk, without reading them again.
 //
-// A segment is proven by reading it after observing each of its files. It stays proven for as long as every later
-// observation of those files is the same: same inode, size and times.
+// A segment is proven by reading it from the medium after observing each of its files. It stays proven for as long as
+// every later observation of those files is the same: same inode, size and times.
 //
 // Two writes within one tick of the file system's clock leave the same times. So a read proves nothing until a tick has
 // passed since the file was first seen as it is, unless it bears the store's own stamp, which lies in the past.
@@ -9,9 +9,7 @@
 
 #include "base/bitmap.hpp"
 #include "base/time.hpp"
-#include "bundle/index.hpp"
-#include "disk/file_system.hpp"
-#include "store/records.hpp"
+#include "store/read_back.hpp"
 
 namespace kestrel::store {
 
@@ -40,6 +38,9 @@ class Proof {
   // Whether no observation since then has put that off again.
   [[nodiscard]] bool steady() const { return unsteady_for_ == Duration{}; }
 
+  // No read need be tried for this long.
+  void put_off(Duration pause) { unsteady_for_ = std::max(unsteady_for_, pause); }
+
   // The outcome of reading a segment.
   void settle(std::uint32_t segment, bool proven);
   void suspect(std::uint32_t segment);
@@ -62,18 +63,9 @@ class Proof {
   Time steady_at_ = kLongAgo;
 };
 
-// How a download proves a segment. The medium costs a seek for each file, so it is spared runs of small files.
-Reading reading_for(const bundle::Index& index, std::uint32_t segment);
-
-// Reads a segment of the copy at `top`, and tells `proof`. Returns the entries whose bytes are wrong, missing or
-// unreadable, so none if it passes.
-Result<std::vector<std::uint32_t>> check_segment(disk::FileSystem& disk, const std::string& top,
-                                                 const bundle::Index& index, std::uint32_t segment, Proof& proof,
-                                                 Reading reading = Reading::cached);
-
-// Names the entries that made a segment fail its check.
-std::string describe_damage(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
-                            const std::vector<std::uint32_t>& entries);
+// Reads back a segment of the copy at `top`, and tells `proof`.
+Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                   std::uint32_t segment, Proof& proof);
 
 // Whether an error from opening or finding an entry means that it is not there as it should be.
 inline bool means_absent(const Error& error) {

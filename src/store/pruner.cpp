@@ -53,9 +53,9 @@ Status Pruner::on_wrong(std::uint32_t entry) {
 }
 
 Status Pruner::check(std::uint32_t segment) {
-  const auto blamed = KESTREL_TRY(check_segment(disk_, top_, *index_, segment, proof_));
-  if (blamed.empty()) return {};
-  for (const std::uint32_t entry : blamed) kept_.set(entry);
+  const std::vector<Flaw> flaws = KESTREL_TRY(check_segment(disk_, top_, *index_, segment, proof_)).flaws;
+  if (flaws.empty()) return {};
+  for (const Flaw& flaw : flaws) kept_.set(flaw.entry);
   // The checks that place the blame are short, so a file that another program has written gets no benefit of doubt.
   for (const bundle::Slice& slice : index_->slices(segment)) {
     if (redated_.test(slice.entry)) kept_.set(slice.entry);

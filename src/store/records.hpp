@@ -12,8 +12,6 @@ namespace kestrel::store {
 // One of this many copies of a record outlives damage in any eight places.
 constexpr std::size_t kSturdyCopies = 9;
 
-enum class Reading : std::uint8_t { cached, from_medium };
-
 // What to do about bytes that the disk cannot read. The fault may pass, so a file whose loss would be felt should fail
 // with `io` for a while before it settles for the rest.
 enum class Unreadable : std::uint8_t { fail, skip };

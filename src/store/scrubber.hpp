@@ -2,7 +2,7 @@
 // It changes no file.
 //
 // It also has a complete copy read again from the medium, slowly, soon after it completes and then once a day. That
-// finds what no file's times show: a disk that stored other bytes than it was given, decay, and forged dates.
+// finds what no file's times show: decay, and forged dates.
 #pragma once
 
 #include "store/proof.hpp"
@@ -15,17 +15,18 @@ class Scrubber {
   Scrubber(disk::FileSystem& disk, const Location& location);
 
   Proof& proof() { return proof_; }
-  // Reads a segment, and returns the entries to blame, so none if it passes.
-  Result<std::vector<std::uint32_t>> check(std::uint32_t segment, Reading reading = Reading::cached);
+  // Reads back a segment. While another program's lease keeps it from a file, it finds nothing, and the segment stays
+  // a suspect.
+  Result<SegmentCheck> check(std::uint32_t segment);
+  // A read by way of the cache has failed, so either that or the medium is wrong.
+  void doubt(std::uint32_t segment);
 
   // When the next survey of names and times is due.
   [[nodiscard]] Time survey_at() const { return survey_at_; }
   [[nodiscard]] bool surveyed_once() const { return survey_at_ != kLongAgo; }
   void end_survey(Time next_at) { survey_at_ = next_at; }
 
-  // Call while the copy is complete. When a segment is due, this drops it from the system's cache and makes it a
-  // suspect. Returns when to come back. A read past the cache would not do: it would leave sound bytes there for the
-  // next check to pass.
+  // Call while the copy is complete. When a segment is due, this makes it a suspect. Returns when to come back.
   Time scrub(Time now);
 
  private:

@@ -108,8 +108,8 @@ Time Source::retry_failed(Time now) {
 }
 
 Status Source::check(std::uint32_t segment) {
-  const auto blamed = KESTREL_TRY(scrubber_.check(segment));
-  const bool right = blamed.empty();
+  const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(segment)).flaws;
+  const bool right = flaws.empty();
   const bool changed = held_.set(segment, right);
   if (!unannounced_.set(segment, false) && !changed) return {};
   unsaved_ = unsaved_ || (changed && account_.ledger().place == place_);
@@ -119,7 +119,7 @@ Status Source::check(std::uint32_t segment) {
     return {};
   }
   context_.outputs.notify(Lost{account_.id(), {segment}, false});
-  complain(describe_damage(context_.disk, location_->top, index_.tree, blamed));
+  complain(describe(context_.disk, location_->top, index_.tree, flaws));
   if (changed) account_.lose(segment, index_.segments[segment].plain.bytes, complaint_);
   return {};
 }

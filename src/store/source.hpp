@@ -19,7 +19,7 @@ class Source final : public Holding, private Survey::Visitor {
   Result<Time> step(Time now) override;
   Status recover() override { return commit(); }
   Status commit() override;
-  void doubt(std::uint32_t segment) override { proof_.suspect(segment); }
+  void doubt(std::uint32_t segment) override { scrubber_.doubt(segment); }
   [[nodiscard]] bool completed() const override { return completed_; }
   void withdraw_completion() override;
 

@@ -80,17 +80,12 @@ void Stager::put(const PutPage& request) {
 }
 
 void Stager::doubt(std::uint32_t segment) {
-  if (held_.test(segment)) scrubber_.proof().suspect(segment);
+  if (held_.test(segment)) scrubber_.doubt(segment);
 }
 
 // ---- Holding and losing segments ----
 
 Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
-  // The Node has checked the blob too. A proof from the cache starts from here, so it must not rest on that alone.
-  if (origin == nullptr && reading_for(index_, segment) == Reading::cached &&
-      !index_.segments[segment].plain.matches(plain)) {
-    return failure(Error::Kind::damaged, "a segment changed in memory after it had passed its hash");
-  }
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
   KESTREL_TRY(files_.write(segment, plain, origin));
   held_.set(segment);
@@ -122,9 +117,7 @@ Status Stager::sync_data() {
   Status synced = files_.sync();
   if (!synced) lose(unsynced_, synced.error().message);
   for (const std::uint32_t segment : unsynced_) {
-    const bool waiting =
-        !scrubber_.proof().proven().test(segment) && reading_for(index_, segment) == Reading::from_medium;
-    if (waiting && files_.dates_work()) doubt(segment);
+    if (synced && files_.dates_work() && !scrubber_.proof().proven().test(segment)) scrubber_.proof().suspect(segment);
   }
   unsynced_.clear();
   unsynced_bytes_ = 0;
@@ -191,7 +184,7 @@ Result<Time> Stager::copy_local(Time now) {
     const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
     Status written = write(segment, *whole->plain, &origin);
     if (!written && written.error().kind == Error::Kind::no_space) room_.stop_counting_on_sharing();
-    if (!written && written.error().kind != Error::Kind::damaged) return tl::unexpected(written.error());
+    KESTREL_TRY(std::move(written));
   }
   salvage_->settle(segment);
   if (held_.test(segment)) {
@@ -209,12 +202,12 @@ Result<Time> Stager::check_suspect(Time now) {
   for (; next && !held_.test(*next); next = proof.next_suspect()) proof.settle(*next, false);
   if (!next && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
   if (!next) return kNever;
-  const auto blamed = KESTREL_TRY(scrubber_.check(*next, reading_for(index_, *next)));
-  if (blamed.empty()) return now;
+  const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(*next)).flaws;
+  if (flaws.empty()) return now;
   proof.suspect(*next);  // until it is lost, in case of a failure on the way
   // The checks that place the blame are short, so it may have missed a file.
   for (const bundle::Slice& slice : index_.slices(*next)) KESTREL_TRY(files_.expose_edit(slice.entry));
-  lose({*next}, describe_damage(context_.disk, location_.top, index_.tree, blamed));
+  lose({*next}, describe(context_.disk, location_.top, index_.tree, flaws));
   return now;
 }
 

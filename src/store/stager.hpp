@@ -1,8 +1,7 @@
 // Puts the segments of one version into its files, commits them and proves them.
 //
 // A segment is held once it has been written, and counts as decoded after the next commit, which syncs the data, then
-// the ledger, and then reports. It is proven by a read from the medium after that sync or, if it holds many small
-// files or is copied from local ones, by a read from the cache as it is written.
+// the ledger, and then reports. It is proven by a read from the medium after that sync.
 #pragma once
 
 #include "store/account.hpp"

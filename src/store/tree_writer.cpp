@@ -71,32 +71,24 @@ void TreeWriter::follow_move() {
 }
 
 Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
-  // Local copying goes as fast as the disk can, so one more pass over the medium would add half to an update's time.
-  const Reading reading = origin != nullptr ? Reading::cached : reading_for(index_, segment);
-  bool all_written = true;
   for (const bundle::Slice& slice : index_.slices(segment)) {
-    all_written &= KESTREL_TRY(write_slice(slice, plain.subspan(slice.range_offset, slice.size), origin, reading));
+    KESTREL_TRY(write_slice(slice, plain.subspan(slice.range_offset, slice.size), origin));
   }
-  proof_.settle(segment, reading == Reading::cached && all_written && dates_work_);
+  proof_.settle(segment, false);
   return {};
 }
 
-Result<bool> TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin,
-                                     Reading reading) {
+Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin) {
   disk::File& file = *KESTREL_TRY(open(slice.entry));
   if (ledger_.place == Place::installed) {
     // A segment of many files may be wrong in only one. The others that a user has touched stay as they are.
     const disk::Stat stat = KESTREL_TRY(file.stat());
     proof_.observe(slice.entry, stat);
-    if (changed_by_user(slice.entry, stat) && holds(file, slice.file_offset, bytes)) return false;
+    if (changed_by_user(slice.entry, stat) && holds(file, slice.file_offset, bytes)) return {};
   }
   KESTREL_TRY(modify(slice.entry, file, [&] { return share_or_write(context_.disk, file, slice, bytes, origin); }));
-  if (reading == Reading::cached && !holds(file, slice.file_offset, bytes)) {
-    return failure(Error::Kind::damaged, "{} does not read back as it was just written",
-                   bundle::shown(disk::join(location_.top, index_.tree.path(slice.entry))));
-  }
   if (bytes.size() >= kWritebackBytesMin) file.start_writeback(slice.file_offset, bytes.size());
-  return true;
+  return {};
 }
 
 bool TreeWriter::changed_by_user(std::uint32_t entry, const disk::Stat& stat) const {

@@ -23,7 +23,7 @@ class TreeWriter : private Survey::Visitor {
 
   // Makes the top of a staged copy, if it is missing.
   Status prepare();
-  // Writes a segment, which is not durable before sync(). If it is to be proven from the cache, this reads it back.
+  // Writes a segment, which is not durable before sync().
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin = nullptr);
   // For a file of a segment that has failed its check. If another program changed it and put the store's date back,
   // this dates it to that change, so that the repair keeps a copy.
@@ -54,8 +54,7 @@ class TreeWriter : private Survey::Visitor {
   // Valid until the next call.
   Result<disk::File*> open(std::uint32_t entry);
   disk::File& keep_open(std::uint32_t entry, std::unique_ptr<disk::File> file);
-  // Returns false if it left a user's file alone, which has these bytes already.
-  Result<bool> write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin, Reading reading);
+  Status write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin);
   Status modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change);
   [[nodiscard]] bool changed_by_user(std::uint32_t entry, const disk::Stat& stat) const;
   // Closes the open files. What was written to them becomes durable now, or with the next sync of the file system.

@@ -1,0 +1,77 @@
+#include "store/read_back.hpp"
+
+#include "bundle/names.hpp"
+#include "bundle/stream.hpp"
+#include "disk/files.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::size_t kFilesNamedMax = 8;
+
+Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                   std::span<const bundle::Slice> slices, const OnOpen& on_open, ByteSpan plain, SegmentCheck& check) {
+  std::vector<std::unique_ptr<disk::File>> files;
+  std::vector<disk::Range> ranges;
+  std::vector<std::uint32_t> entries;
+  for (const bundle::Slice& slice : slices) {
+    auto file = bundle::open_entry(disk, top, tree, slice.entry, disk::Access::read);
+    if (!file) {
+      const Error& error = file.error();
+      if (error.kind == Error::Kind::io || error.kind == Error::Kind::busy) return tl::unexpected(error);
+      check.flaws.push_back({slice.entry, Flaw::Kind::absent, error.message});
+      continue;
+    }
+    if (on_open) {
+      (*file)->expose_mapped_writes(slice.file_offset, slice.size);
+      on_open(slice.entry, KESTREL_TRY((*file)->stat()));
+    }
+    ranges.push_back({file->get(), slice.file_offset, plain.subspan(slice.range_offset, slice.size)});
+    entries.push_back(slice.entry);
+    files.push_back(std::move(*file));
+  }
+  const std::vector<Result<disk::ReadBack>> reads = disk::read_back(disk, ranges);
+  for (std::size_t i = 0; i < reads.size(); ++i) {
+    const Result<disk::ReadBack>& read = reads[i];
+    if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
+    if (!read) check.flaws.push_back({entries[i], Flaw::Kind::unreadable, read.error().message});
+    if (read && read->count < ranges[i].out.size()) check.flaws.push_back({entries[i], Flaw::Kind::wrong});
+    if (read && read->cached) check.cached.push_back(entries[i]);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                               std::uint32_t segment, const OnOpen& on_open) {
+  const bundle::BlobRef& wanted = index.segments[segment].plain;
+  const std::vector<bundle::Slice> slices = index.slices(segment);
+  Bytes plain(wanted.bytes);
+  SegmentCheck check;
+  for (std::size_t at = 0; at < slices.size(); at += disk::kRangesMax) {
+    const auto batch = std::span(slices).subspan(at, std::min(disk::kRangesMax, slices.size() - at));
+    KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, plain, check));
+  }
+  if (!wanted.matches(plain)) {
+    for (const std::uint32_t entry : bundle::damaged_entries(index, segment, plain)) {
+      if (std::ranges::count(check.flaws, entry, &Flaw::entry) == 0) check.flaws.push_back({entry, Flaw::Kind::wrong});
+    }
+  }
+  return check;
+}
+
+std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                     const std::vector<Flaw>& flaws) {
+  std::string text;
+  for (const Flaw& flaw : std::span(flaws).first(std::min(flaws.size(), kFilesNamedMax))) {
+    const std::string path = disk::join(top, tree.path(flaw.entry));
+    const char* what = disk.stat(path) ? "differs from what was signed" : "is missing";
+    if (flaw.kind == Flaw::Kind::unreadable) what = "has a part that the disk cannot read";
+    text += fmt::format("{}{} {}", text.empty() ? "" : ", ", bundle::shown(path), what);
+  }
+  if (flaws.size() > kFilesNamedMax) text += fmt::format(", like {} more files", flaws.size() - kFilesNamedMax);
+  return text;
+}
+
+}  // namespace kestrel::store

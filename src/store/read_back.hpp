@@ -1,0 +1,41 @@
+// Reads one segment of a copy from the medium and holds it against its signed hash. Every check of a copy's content is
+// this one: before `complete`, in the daily round, and by `verify`.
+#pragma once
+
+#include <functional>
+
+#include "bundle/index.hpp"
+#include "disk/file_system.hpp"
+
+namespace kestrel::store {
+
+// Why one file's part of a segment did not pass.
+struct Flaw {
+  enum class Kind : std::uint8_t {
+    absent,      // there is no file of that name which this user may read
+    wrong,       // it has other bytes, or too few
+    unreadable,  // the medium cannot read them
+  };
+  std::uint32_t entry;
+  Kind kind;
+  std::string detail;  // the system's words, if it had any
+};
+
+struct SegmentCheck {
+  std::vector<Flaw> flaws;            // none if it passes
+  std::vector<std::uint32_t> cached;  // entries for which the cache had to answer. See disk::ReadBack
+};
+
+// Told of each file just before it is read.
+using OnOpen = std::function<void(std::uint32_t entry, const disk::Stat& stat)>;
+
+// Thread-safe. A failure says nothing about the copy. It is `busy` while another program has a lease on a file, which
+// the kernel now asks it to give up.
+Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                               std::uint32_t segment, const OnOpen& on_open = {});
+
+// Names the files, and says what is wrong with each.
+std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                     const std::vector<Flaw>& flaws);
+
+}  // namespace kestrel::store
