@@ -103,6 +103,7 @@ Result<Device::Number> Device::create(const std::string& path, Kind kind, std::u
 }
 
 disk::Stat Device::stat(Number number) {
+  number = image.content(number);
   const DiskImage::Inode& inode = image[number];
   return {.kind = inode.kind,
           .mode = inode.body.mode,
@@ -110,7 +111,9 @@ disk::Stat Device::stat(Number number) {
           .device = 1,
           .inode = number,
           .modified_ns = inode.body.modified_ns,
-          .changed_ns = inode.body.changed_ns};
+          .changed_ns = inode.body.changed_ns,
+          .names = inode.names,
+          .group = inode.body.group};
 }
 
 }  // namespace kestrel::sim

@@ -175,7 +175,8 @@ Result<std::unique_ptr<disk::File>> open_file(const std::shared_ptr<Device>& dev
     return failure(exists, "{} already exists", path);
   }
   if (device->image[found.inode].kind != disk::Kind::file) return failure(bad_input, "{} is not a file", path);
-  return std::make_unique<MemoryFile>(device, found.inode, path, access != disk::Access::read, faulty);
+  return std::make_unique<MemoryFile>(device, device->image.content(found.inode), path, access != disk::Access::read,
+                                      faulty);
 }
 
 Result<disk::ReadBack> read_medium(const disk::Range& range) {

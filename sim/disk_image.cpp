@@ -24,6 +24,7 @@ void apply(const DiskImage::Edit& edit, DiskImage::Body& body) {
   if (edit.kind == write) body.bytes.write(edit.value, edit.bytes);
   if (edit.kind == resize) body.bytes.resize(edit.value);
   if (edit.kind == set_modified) body.modified_ns = static_cast<std::int64_t>(edit.value);
+  if (edit.kind == set_group) body.group = static_cast<std::uint32_t>(edit.value);
   if (edit.kind == set_mode) body.mode = static_cast<std::uint32_t>(edit.value);
 }
 
@@ -89,9 +90,20 @@ DiskImage::Number DiskImage::create(disk::Kind kind, std::uint32_t mode, const P
   return last_inode_;
 }
 
+DiskImage::Number DiskImage::content(Number inode) const {
+  const Number file = inodes_.at(inode).file;
+  return file == kNowhere ? inode : file;
+}
+
+void DiskImage::link(Number file, const Place& place, std::int64_t now_ns) {
+  Inode& name = inodes_[++last_inode_];
+  name.kind = disk::Kind::file;
+  name.file = content(file);
+  move({{last_inode_, place}}, now_ns);
+}
+
 std::uint64_t DiskImage::used_inodes() const {
-  return static_cast<std::uint64_t>(
-      std::ranges::count_if(inodes_, [](const auto& it) { return it.second.place.folder != kNowhere; }));
+  return static_cast<std::uint64_t>(std::ranges::count_if(inodes_, [](const auto& it) { return it.second.names > 0; }));
 }
 
 std::optional<std::size_t> DiskImage::read_medium(Number number, std::uint64_t offset, ByteSpan out) {
@@ -118,10 +130,11 @@ void DiskImage::move(std::vector<Move> moves, std::int64_t now_ns) {
   }
   for (const Move& one : change.moves) {
     Inode& inode = inodes_.at(one.inode);
-    inode.place = one.to;
-    inode.body.changed_ns = now_ns;
+    Inode& named = inodes_.at(content(one.inode));
+    if (std::exchange(inode.place, one.to).folder == kNowhere) ++named.names;
+    named.body.changed_ns = now_ns;
     if (one.to.folder == kNowhere) {
-      used_bytes_ -= inode.body.bytes.allocated();
+      if (--named.names == 0) used_bytes_ -= named.body.bytes.allocated();
     } else {
       entries_of(one.to.folder)[one.to.name] = one.inode;
     }
@@ -133,7 +146,7 @@ void DiskImage::edit(Number number, Edit edit, std::int64_t now_ns) {
   Inode& inode = inodes_.at(number);
   const std::uint64_t before = inode.body.bytes.allocated();
   apply(edit, inode.body);
-  if (inode.place.folder != kNowhere) used_bytes_ += inode.body.bytes.allocated() - before;
+  if (inode.names > 0) used_bytes_ += inode.body.bytes.allocated() - before;
   inode.body.changed_ns = now_ns;
   if (edit.kind == Edit::Kind::write || edit.kind == Edit::Kind::resize) inode.body.modified_ns = now_ns;
   inode.unsynced.push_back(std::move(edit));
@@ -189,21 +202,27 @@ void DiskImage::reload() {
     inode.unsynced.clear();
     inode.body = inode.durable_body;
     inode.place = inode.durable_place;
+    inode.names = 0;
     const auto folder = inodes_.find(inode.place.folder);
     if (folder == inodes_.end()) continue;
     // If the older owner's removal was lost, the name is still its newer owner's.
     Number& owner = folder->second.entries[inode.place.name];
     if (owner == kNowhere || inodes_.at(owner).durable_serial < inode.durable_serial) owner = number;
   }
-  std::map<Number, Inode> reachable;
+  std::set<Number> reachable;
   used_bytes_ = 0;
   for (std::vector<Number> todo{kRoot}; !todo.empty();) {
-    const Inode& inode = reachable.insert(inodes_.extract(todo.back())).position->second;
+    const Number number = todo.back();
     todo.pop_back();
-    used_bytes_ += inode.body.bytes.allocated();
-    for (const auto& [name, child] : inode.entries) todo.push_back(child);
+    reachable.insert(number);
+    Inode& named = inodes_.at(content(number));
+    if (number != kRoot && named.names++ == 0) used_bytes_ += named.body.bytes.allocated();
+    for (const auto& [name, child] : inodes_.at(number).entries) todo.push_back(child);
   }
-  inodes_ = std::move(reachable);
+  for (auto& [number, inode] : inodes_) {
+    if (!reachable.contains(number)) inode.place = inode.durable_place = {};
+  }
+  std::erase_if(inodes_, [&](const auto& it) { return it.second.names == 0 && !reachable.contains(it.first); });
 }
 
 }  // namespace kestrel::sim

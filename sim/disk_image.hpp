@@ -47,13 +47,13 @@ class DiskImage {
   };
   struct Body {
     SparseBytes bytes;
-    std::uint32_t mode = 0;
+    std::uint32_t mode = 0, group = 0;
     std::int64_t modified_ns = 0, changed_ns = 0;
   };
   struct Edit {
-    enum class Kind { write, resize, set_mode, set_modified };
+    enum class Kind { write, resize, set_mode, set_group, set_modified };
     Kind kind;
-    std::uint64_t value;  // an offset, a size, a mode or a time
+    std::uint64_t value;  // an offset, a size, a mode, a group or a time
     Bytes bytes;
   };
   struct Inode {
@@ -63,6 +63,8 @@ class DiskImage {
     Body body, durable_body;
     std::vector<Edit> unsynced;
     std::set<std::uint64_t> bad_blocks;  // which the medium cannot read
+    Number file = kNowhere;              // if this is only a hard link: the inode that has all but its name
+    std::uint32_t names = 0;
     Place place, durable_place;
     std::uint64_t durable_serial = 0;  // of the change of names that set durable_place
   };
@@ -70,12 +72,15 @@ class DiskImage {
   DiskImage();
 
   Inode& operator[](Number inode) { return inodes_.at(inode); }
+  // The inode itself, unless it is a hard link.
+  [[nodiscard]] Number content(Number inode) const;
   [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
   [[nodiscard]] std::uint64_t used_inodes() const;
   // What the medium would give once the unsynced changes had reached it. Nothing if the range has a bad block.
   std::optional<std::size_t> read_medium(Number number, std::uint64_t offset, ByteSpan out);
 
   Number create(disk::Kind kind, std::uint32_t mode, const Place& place, std::int64_t now_ns);
+  void link(Number file, const Place& place, std::int64_t now_ns);
   // One change of names, which a power cut keeps whole or not at all.
   void move(std::vector<Move> moves, std::int64_t now_ns);
   void edit(Number number, Edit edit, std::int64_t now_ns);

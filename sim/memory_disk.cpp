@@ -140,7 +140,7 @@ std::vector<std::string> MemoryDisk::files(const std::string& folder) {
 void MemoryDisk::edit(const std::string& path, std::uint64_t offset, ByteView bytes, bool forge_time) {
   const std::scoped_lock guard(device_->mutex);
   device_->clock += 1ms;
-  const Device::Number number = must(device_->find(path, Links::follow)).inode;
+  const Device::Number number = device_->image.content(must(device_->find(path, Links::follow)).inode);
   DiskImage::Body& body = device_->image[number].body;
   const std::int64_t modified_ns = body.modified_ns;
   device_->image.edit(number, {DiskImage::Edit::Kind::write, offset, to_bytes(bytes)}, device_->now_ns());
@@ -151,12 +151,12 @@ void MemoryDisk::edit(const std::string& path, std::uint64_t offset, ByteView by
 void MemoryDisk::flip(const std::string& path, std::uint64_t offset) {
   flip_medium(path, offset);
   const std::scoped_lock guard(device_->mutex);
-  flip_byte(device_->image[must(device_->find(path, Links::follow)).inode].body.bytes, offset);
+  flip_byte(device_->image[device_->image.content(must(device_->find(path, Links::follow)).inode)].body.bytes, offset);
 }
 
 void MemoryDisk::flip_medium(const std::string& path, std::uint64_t offset) {
   const std::scoped_lock guard(device_->mutex);
-  DiskImage::Inode& inode = device_->image[must(device_->find(path, Links::follow)).inode];
+  DiskImage::Inode& inode = device_->image[device_->image.content(must(device_->find(path, Links::follow)).inode)];
   flip_byte(inode.durable_body.bytes, offset);
   for (DiskImage::Edit& edit : inode.unsynced) {  // those that are no writes have no bytes
     if (offset >= edit.value && offset - edit.value < edit.bytes.size()) edit.bytes[offset - edit.value] ^= 0xff;
@@ -165,7 +165,8 @@ void MemoryDisk::flip_medium(const std::string& path, std::uint64_t offset) {
 
 void MemoryDisk::spoil(const std::string& path, std::uint64_t offset) {
   const std::scoped_lock guard(device_->mutex);
-  device_->image[must(device_->find(path, Links::follow)).inode].bad_blocks.insert(offset / SparseBytes::kBlockBytes);
+  device_->image[device_->image.content(must(device_->find(path, Links::follow)).inode)].bad_blocks.insert(
+      offset / SparseBytes::kBlockBytes);
 }
 
 std::vector<Result<disk::ReadBack>> MemoryDisk::read_medium(std::span<const disk::Range> ranges) {
@@ -235,6 +236,37 @@ Status MemoryDisk::make_link(const std::string& path, const std::string& target)
   return {};
 }
 
+Status MemoryDisk::make_private_folder(const std::string& path) {
+  const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
+  KESTREL_TRY(device_->create(path, Kind::folder, 0700));
+  return {};
+}
+
+Status MemoryDisk::make_hard_link(const std::string& path, const std::string& existing) {
+  if (!device_->options.hard_links) return FileSystem::make_hard_link(path, existing);
+  const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
+  const Device::Number file = KESTREL_TRY(device_->find(existing, Links::keep_last)).inode;
+  if (device_->image[file].kind != Kind::file) return failure(bad_input, "{} is not a file", existing);
+  const Device::Found found = KESTREL_TRY(device_->locate(path, Links::keep_last));
+  if (found.inode != DiskImage::kNowhere) return failure(exists, "{} already exists", path);
+  device_->image.link(file, found.place, device_->now_ns());
+  return {};
+}
+
+Status MemoryDisk::set_folder_mode(const std::string& path, std::uint32_t mode) {
+  const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
+  const Device::Number folder = KESTREL_TRY(device_->find_folder(path));
+  device_->image.edit(folder, {DiskImage::Edit::Kind::set_mode, mode, {}}, device_->now_ns());
+  return {};
+}
+
+Status MemoryDisk::set_group(const std::string& path, std::uint32_t group) {
+  const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
+  const Device::Number inode = device_->image.content(KESTREL_TRY(device_->find(path, Links::keep_last)).inode);
+  device_->image.edit(inode, {DiskImage::Edit::Kind::set_group, group, {}}, device_->now_ns());
+  return {};
+}
+
 Status MemoryDisk::remove(const std::string& path) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
   const Device::Number inode = KESTREL_TRY(device_->find(path, Links::keep_last)).inode;
@@ -250,7 +282,7 @@ Status MemoryDisk::rename(const std::string& from, const std::string& to) {
   DiskImage& image = device_->image;
   const Device::Found source = KESTREL_TRY(device_->find(from, Links::keep_last));
   const Device::Found target = KESTREL_TRY(device_->locate(to, Links::keep_last));
-  if (source.inode == target.inode) return {};
+  if (target.inode != DiskImage::kNowhere && image.content(source.inode) == image.content(target.inode)) return {};
   KESTREL_TRY(check_not_within(image, target.place.folder, source.inode, from));
   std::vector<DiskImage::Move> moves{{source.inode, target.place}};
   if (target.inode != DiskImage::kNowhere) {
@@ -269,7 +301,7 @@ Status MemoryDisk::exchange(const std::string& first, const std::string& second)
   if (!device_->options.exchanges) return failure(bad_input, "this file system cannot swap {} in one step", first);
   const Device::Found one = KESTREL_TRY(device_->find(first, Links::keep_last));
   const Device::Found other = KESTREL_TRY(device_->find(second, Links::keep_last));
-  if (one.inode == other.inode) return {};
+  if (device_->image.content(one.inode) == device_->image.content(other.inode)) return {};
   KESTREL_TRY(check_not_within(device_->image, other.place.folder, one.inode, first));
   KESTREL_TRY(check_not_within(device_->image, one.place.folder, other.inode, second));
   device_->image.move({{one.inode, other.place}, {other.inode, one.place}}, device_->now_ns());
@@ -278,7 +310,9 @@ Status MemoryDisk::exchange(const std::string& first, const std::string& second)
 
 Status MemoryDisk::sync_folder(const std::string& folder) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::sync, folder));
-  device_->image.flush_names(KESTREL_TRY(device_->find_folder(folder)));
+  const Device::Number number = KESTREL_TRY(device_->find_folder(folder));
+  device_->image.flush_names(number);
+  if (!device_->image[number].unsynced.empty()) device_->image.flush_file(number, 1, device_->random);
   return {};
 }
 

@@ -18,6 +18,7 @@ class MemoryDisk final : public disk::FileSystem {
     std::uint64_t inodes_max = UINT64_MAX;
     bool reflinks = true;
     bool exchanges = true;
+    bool hard_links = true;
     bool whole_syncs = true;    // otherwise sync_all succeeds and keeps nothing, as on FUSE
     bool modes = true;          // otherwise it admits to showing modes that nobody set
     bool leases = true;         // granted to a file's only handle. Nobody waits for one
@@ -89,6 +90,10 @@ class MemoryDisk final : public disk::FileSystem {
   Result<std::string> read_link(const std::string& path) override;
   Status make_folder(const std::string& path) override;
   Status make_link(const std::string& path, const std::string& target) override;
+  Status make_private_folder(const std::string& path) override;
+  Status make_hard_link(const std::string& path, const std::string& existing) override;
+  Status set_folder_mode(const std::string& path, std::uint32_t mode) override;
+  Status set_group(const std::string& path, std::uint32_t group) override;
   Status remove(const std::string& path) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status exchange(const std::string& first, const std::string& second) override;

@@ -40,6 +40,8 @@ struct Stat {
   std::int64_t modified_ns =
       0;                        // set by writes, resizes and clones, and in a folder by changes of names. Can be forged
   std::int64_t changed_ns = 0;  // set by those, and by a new mode or name. No program can choose it
+  std::uint32_t names = 1;      // a file's hard links
+  std::uint32_t group = 0;
   bool operator==(const Stat&) const = default;
 };
 
@@ -158,6 +160,13 @@ class FileSystem {
   virtual Status make_link(const std::string& path, const std::string& target) = 0;
   // As make_folder, with mode 0700 in place of 0755.
   virtual Status make_private_folder(const std::string& path) { return make_folder(path); }
+  // Gives the file at `existing` a second name. Fails with bad_input where the file system has no hard links.
+  virtual Status make_hard_link(const std::string& path, const std::string& /*existing*/) {
+    return failure(Error::Kind::bad_input, "this file system cannot make the hard link {}", path);
+  }
+  // Neither follows a symbolic link. A sync of that folder or file keeps the change.
+  virtual Status set_folder_mode(const std::string& /*path*/, std::uint32_t /*mode*/) { return {}; }
+  virtual Status set_group(const std::string& /*path*/, std::uint32_t /*group*/) { return {}; }
   // Removes a file, a link or an empty folder.
   virtual Status remove(const std::string& path) = 0;
   // Replaces a file, link or empty folder at `to`, as POSIX does. Across file systems it is bad_input.

@@ -51,7 +51,9 @@ disk::Stat translate(const SystemStat& found) {
           .device = found.st_dev,
           .inode = found.st_ino,
           .modified_ns = nanoseconds(found.st_mtim),
-          .changed_ns = nanoseconds(found.st_ctim)};
+          .changed_ns = nanoseconds(found.st_ctim),
+          .names = static_cast<std::uint32_t>(found.st_nlink),
+          .group = found.st_gid};
 }
 
 Status check(long result, std::string_view action, std::string_view subject) {
@@ -277,6 +279,21 @@ Status PosixFileSystem::make_link(const std::string& path, const std::string& ta
   if (::symlink(target.c_str(), path.c_str()) == 0) return {};
   // EPERM is how a file system without links, such as FAT32, refuses one.
   return system_failure("make the link", path, errno == EPERM ? EOPNOTSUPP : errno);
+}
+
+Status PosixFileSystem::make_hard_link(const std::string& path, const std::string& existing) {
+  if (::linkat(AT_FDCWD, existing.c_str(), AT_FDCWD, path.c_str(), 0) == 0) return {};
+  const bool lacking = errno == EPERM || errno == EMLINK || errno == ENOSYS;
+  return system_failure("make the hard link", path, lacking ? EOPNOTSUPP : errno);
+}
+
+Status PosixFileSystem::set_folder_mode(const std::string& path, std::uint32_t mode) {
+  const Fd fd = KESTREL_TRY(open_folder(path, O_RDONLY | O_NOFOLLOW));
+  return check(::fchmod(fd.get(), mode), "set the mode of", path);
+}
+
+Status PosixFileSystem::set_group(const std::string& path, std::uint32_t group) {
+  return check(::lchown(path.c_str(), static_cast<uid_t>(-1), group), "set the group of", path);
 }
 
 Status PosixFileSystem::remove(const std::string& path) { return check(std::remove(path.c_str()), "remove", path); }

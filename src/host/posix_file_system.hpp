@@ -22,6 +22,9 @@ class PosixFileSystem final : public disk::FileSystem {
   Status make_folder(const std::string& path) override;
   Status make_private_folder(const std::string& path) override;
   Status make_link(const std::string& path, const std::string& target) override;
+  Status make_hard_link(const std::string& path, const std::string& existing) override;
+  Status set_folder_mode(const std::string& path, std::uint32_t mode) override;
+  Status set_group(const std::string& path, std::uint32_t group) override;
   Status remove(const std::string& path) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status exchange(const std::string& first, const std::string& second) override;

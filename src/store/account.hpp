@@ -19,6 +19,10 @@ class Account {
   void set_place(Place place, const std::string& path);
   void set_complete(bool complete) { ledger_.complete = complete; }
   void set_problem(const std::string& problem) { ledger_.problem = problem; }
+  void set_modified(const std::string& modified) { ledger_.modified = modified; }
+  void set_waiting(bool waiting) { ledger_.waiting = waiting; }
+  void set_repair(Repair repair) { ledger_.repair = repair; }
+  void count_restored(std::uint32_t entry) { ++ledger_.restored[entry]; }
   void set_held(const Bitmap& held, std::uint64_t held_bytes, std::uint64_t packet_bytes);
   // Takes discarded packets off the total.
   void forget_packets(std::uint64_t bytes);

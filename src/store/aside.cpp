@@ -1,5 +1,8 @@
 #include "store/aside.hpp"
 
+#include <charconv>
+#include <map>
+
 #include "bundle/names.hpp"
 #include "store/paths.hpp"
 
@@ -23,6 +26,20 @@ Status copy_content(disk::File& from, disk::File& to) {
 }
 
 }  // namespace
+
+std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
+  std::map<std::uint64_t, std::string> numbered;
+  for (const disk::Entry& entry : disk.list(paths::aside(out)).value_or(std::vector<disk::Entry>{})) {
+    if (!entry.name.starts_with(bundle_name + '-')) continue;
+    const std::string_view digits = std::string_view(entry.name).substr(bundle_name.size() + 1);
+    std::uint64_t number = 0;
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+    if (error == std::errc{} && end == digits.end()) numbered[number] = disk::join(paths::aside(out), entry.name);
+  }
+  std::vector<std::string> folders;
+  for (auto& [number, folder] : numbered) folders.push_back(std::move(folder));
+  return folders;
+}
 
 Aside::Aside(const Context& context, std::string bundle_name)
     : context_(context), bundle_name_(std::move(bundle_name)) {}

@@ -5,6 +5,9 @@
 
 namespace kestrel::store {
 
+// The folders that hold what was set aside from one bundle, oldest first. None if they cannot be listed.
+std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
+
 class Aside {
  public:
   Aside(const Context& context, std::string bundle_name);

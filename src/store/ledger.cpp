@@ -1,5 +1,6 @@
 #include "store/ledger.hpp"
 
+#include "base/tagged.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -8,6 +9,37 @@ namespace {
 constexpr std::uint64_t kLogBytesMax = 256 << 10;
 constexpr std::size_t kSaveBytesGoal = 32 << 10;  // a long ledger is written in fewer copies
 constexpr std::size_t kTextBytesMax = 16 << 10;
+
+// Format 1 is the same without these fields.
+enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored };
+
+void write_text_field(Writer& out, Tag tag, const std::string& text) {
+  if (!text.empty()) write_field(out, tag, as_bytes(text.substr(0, kTextBytesMax)));
+}
+
+void write_fields(Writer& out, const Ledger& ledger) {
+  if (ledger.waiting) write_field(out, Tag::waiting);
+  write_text_field(out, Tag::origin, ledger.origin);
+  write_text_field(out, Tag::modified, ledger.modified);
+  write_number_field(out, Tag::repair, static_cast<std::uint64_t>(ledger.repair));
+  Bytes restored;
+  for (const auto& [entry, times] : ledger.restored) {
+    Writer(restored).varint(entry);
+    Writer(restored).varint(times);
+  }
+  if (!restored.empty()) write_field(out, Tag::restored, restored);
+}
+
+void read_field(Ledger& ledger, Tag tag, Reader& value) {
+  if (tag == Tag::waiting) ledger.waiting = true;
+  if (tag == Tag::origin) ledger.origin = as_text(value.rest());
+  if (tag == Tag::modified) ledger.modified = as_text(value.rest());
+  if (tag == Tag::repair) ledger.repair = static_cast<Repair>(value.varint(static_cast<std::uint8_t>(Repair::staging)));
+  while (tag == Tag::restored && value.left() > 0) {
+    const std::uint32_t entry = value.varint32();
+    ledger.restored[entry] = value.varint32();
+  }
+}
 
 // The lengths of runs of non-members and members, by turns.
 void write_runs(Writer& out, const Bitmap& set) {
@@ -73,6 +105,7 @@ Bytes Ledger::encode() const {
   out.fixed(static_cast<std::uint64_t>(stamp_ns));
   out.fixed(static_cast<std::uint64_t>(written_ns));
   write_runs(out, held);
+  write_fields(out, *this);
   return body;
 }
 
@@ -91,6 +124,7 @@ Result<Ledger> Ledger::parse(ByteView body) {
   ledger.stamp_ns = static_cast<std::int64_t>(in.fixed<std::uint64_t>());
   ledger.written_ns = static_cast<std::int64_t>(in.fixed<std::uint64_t>());
   read_runs(in, ledger.held);
+  read_fields<Tag>(in, [&](Tag tag, Reader& value) { read_field(ledger, tag, value); });
   if (!in.done()) return failure(Error::Kind::damaged, "the ledger of {} is malformed", ledger.head->name);
   return ledger;
 }

@@ -9,6 +9,13 @@ namespace kestrel::store {
 
 using Place = VersionStatus::Place;
 
+// A repair is an update to the same version.
+enum class Repair : std::uint8_t {
+  none,
+  linking,  // the sound files are being linked into a staged tree, which counts for nothing yet
+  staging,  // that tree is being filled, or has just taken the place of the damaged one
+};
+
 // While the version is staged, `path` is where it will be installed.
 struct Ledger : VersionStatus {
   crypto::PublicKey publisher{};
@@ -18,11 +25,16 @@ struct Ledger : VersionStatus {
   std::int64_t stamp_ns = 0;    // the time of modification that the store gives its files, or 0 before the first
   std::int64_t written_ns = 0;  // the latest time of change that the store gave them, up to their install
 
+  Repair repair = Repair::none;
+  std::map<std::uint32_t, std::uint32_t> restored;  // by entry: how often a repair has undone a program's change
+
   static Ledger empty(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static Result<Ledger> parse(ByteView body);
   [[nodiscard]] Bytes encode() const;
 
   void hold_all();
+  // Whether OUT/NAME holds this version, sound or not.
+  [[nodiscard]] bool in_out() const { return place == Place::installed || repair != Repair::none; }
   // Whether a file's times show that no program has touched it since the store wrote it.
   [[nodiscard]] bool untouched(const disk::Stat& file) const;
 };

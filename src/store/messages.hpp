@@ -139,6 +139,11 @@ struct Discarded {
   std::uint64_t bytes;
   std::string reason;
 };
+// A program has changed the installed files, and the store leaves them so: one of them has a writer, or keeps being
+// changed. A Lost has ended any Completed, and a Remark names the files. It stands until the next Completed or Opened.
+struct Modified {
+  VersionId version;
+};
 // Every byte at `path` has been checked.
 struct Completed {
   VersionId version;
@@ -154,7 +159,7 @@ struct Remark {
   std::string message;
 };
 
-using Notice = std::variant<Opened, PagesWanted, Indexed, Planned, Held, Lost, Stored, Recalled, BlobRead, Progress,
-                            Discarded, Completed, Blocked, Remark>;
+using Notice = std::variant<Opened, PagesWanted, Indexed, Planned, Held, Lost, Modified, Stored, Recalled, BlobRead,
+                            Progress, Discarded, Completed, Blocked, Remark>;
 
 }  // namespace kestrel::store

@@ -11,7 +11,8 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'R', 1};  // the last byte is the format's version
+constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'R', 2};       // the last byte is the format's version
+constexpr std::array<std::uint8_t, 4> kFirstMagic{'K', 'S', 'R', 1};  // whose records are still read
 constexpr std::size_t kWindowBytes = 256 << 10;
 constexpr std::size_t kSectorBytes = 4096;
 constexpr std::uint64_t kCheckedBytesMax = 64 << 20;
@@ -23,7 +24,8 @@ std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
 // The length of the whole record that starts with this header, or 0 if it is no header.
 std::size_t framed_length(ByteView header) {
   Reader in(header);
-  const bool marked = in.array<kMagic.size()>() == kMagic;
+  const auto magic = in.array<kMagic.size()>();
+  const bool marked = magic == kMagic || magic == kFirstMagic;
   const auto length = in.fixed<std::uint32_t>();
   return marked && in.ok() && length <= Records::kBodyBytesMax ? Records::kHeaderBytes + length : 0;
 }
@@ -74,7 +76,7 @@ Status check_format(disk::FileSystem& disk, const std::string& path) {
   if (first != kMagic || format <= kMagic.back()) return {};
   // A flipped bit looks the same, but leaves the file's other copies of the record as they were.
   const Result<Bytes> all = disk::read_file(disk, path, kCheckedBytesMax);
-  if (!all || !std::ranges::search(*all, kMagic).empty()) return {};
+  if (!all || !std::ranges::search(*all, kMagic).empty() || !std::ranges::search(*all, kFirstMagic).empty()) return {};
   return failure(Error::Kind::bad_input,
                  "{} has format {}, and this program reads {}: upgrade it, or use another state folder",
                  bundle::shown(path), format, kMagic.back());

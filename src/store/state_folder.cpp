@@ -79,7 +79,7 @@ Status record_publication(disk::FileSystem& disk, const std::string& state, cons
                           const bundle::SignedHead& head, const bundle::Index& index, const std::string& source) {
   Ledger ledger = Ledger::empty(publisher, head);
   ledger.place = Place::published;
-  ledger.path = source;
+  ledger.path = ledger.origin = source;
   ledger.complete = true;
   ledger.hold_all();
   SavedVersion version(disk, state, std::move(ledger));

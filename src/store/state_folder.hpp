@@ -22,6 +22,9 @@ struct VersionStatus {
   std::uint64_t decoded_bytes = 0;
   bool complete = false;  // at the last check
   std::string problem;    // why it is stuck or incomplete, if that is known
+  std::string modified;   // which installed files a program has changed, if the peer leaves them so
+  bool waiting = false;   // the head is known, but this is not the version that the peer fetches
+  std::string origin;     // where it was published from on this machine, if it was
 };
 
 struct BundleStatus {

@@ -57,6 +57,7 @@ class Peer : private Outputs {
   std::vector<Discarded> discards;
   std::optional<Error> blocked;
   std::size_t completions = 0, puts = 0, lost = 0, given_up = 0, discards_at_completion = 0;
+  std::size_t modifications = 0;
   std::uint64_t recalled_packets = 0, recalled_bytes = 0;
   sim::MemoryDisk::Counts counts_at_completion;
 
@@ -105,6 +106,7 @@ class Peer : private Outputs {
   void hear(const Planned& notice);
   void hear(const Held& notice);
   void hear(const Lost& notice);
+  void hear(const Modified& /*notice*/) { ++modifications; }
   void hear(const Stored& /*notice*/) {}
   void hear(const Recalled& notice);
   void hear(const BlobRead& notice);

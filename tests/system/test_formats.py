@@ -52,7 +52,7 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
     kestrel("export", tmp_path / "stick", *machine.places[:6])
     machine.stop()
     path = next(machine.state.glob(record))
-    path.write_bytes(path.read_bytes().replace(b"KSR\x01", b"KSR\x02"))
+    path.write_bytes(path.read_bytes().replace(b"KSR\x02", b"KSR\x03"))
     before = snapshot(machine.folder)
 
     for command in [
@@ -63,7 +63,7 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
         ["publish", file, "--name", "maps", *machine.places[:6]],
         ["status", "--config", "/dev/null", "--state", machine.state],
     ]:
-        assert "has format 2, and this program reads 1: upgrade it" in kestrel(*command, code=2).stderr
+        assert "has format 3, and this program reads 2: upgrade it" in kestrel(*command, code=2).stderr
         assert snapshot(machine.folder) == before
 
 
