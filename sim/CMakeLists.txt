@@ -2,10 +2,11 @@ add_library(kestrel_memory_disk STATIC disk_device.cpp disk_file.cpp disk_image.
 target_include_directories(kestrel_memory_disk PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(kestrel_memory_disk PUBLIC kestrel_disk)
 
+find_package(LibLZMA REQUIRED)
 file(GLOB engine_sources CONFIGURE_DEPENDS engine/*.cpp)
 add_library(kestrel_sim STATIC ${engine_sources})
 target_link_libraries(kestrel_sim PUBLIC kestrel_memory_disk kestrel_netem kestrel_node kestrel_release kestrel_store
-                                         Threads::Threads)
+                                         LibLZMA::LibLZMA Threads::Threads)
 add_executable(kestrel-sim program/main.cpp program/timeline.cpp)
 target_link_libraries(kestrel-sim PRIVATE kestrel_sim)
 

@@ -1,6 +1,8 @@
 // A datagram on its way through the simulated network.
 #pragma once
 
+#include <mutex>
+
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "link/address.hpp"
@@ -8,30 +10,52 @@
 
 namespace kestrel::sim {
 
+// An IPv4 address and port.
+struct Endpoint {
+  std::uint32_t ip = 0;
+  std::uint16_t port = 0;
+
+  // Nothing can be reached at what an IPv6 address gives.
+  static Endpoint of(const link::Address& address);
+  [[nodiscard]] link::Address address() const { return link::Address::v4(ip, port); }
+  [[nodiscard]] bool is_multicast() const { return ip >> 28 == 0xe; }
+};
+
 struct alignas(64) Datagram {
+  // Where it is among the sites' links.
+  struct Position {
+    enum class Leg : std::uint8_t { near_medium, up, down, far_medium };
+    static constexpr std::uint32_t kNoSite = UINT32_MAX;
+    std::uint32_t site = 0;
+    std::uint32_t just_left = kNoSite;  // a site whose uplink's loss it has yet to survive
+    Leg leg = Leg::near_medium;
+  };
   // A competing flow's packet or acknowledgment.
   struct FlowMark {
-    std::uint32_t flow = 0;
-    std::uint64_t number = 0;
+    std::uint32_t flow = 0, number = 0;
     Time sent_at{};
   };
 
   Time at{};                // when it reaches its next stage
   std::uint64_t order = 0;  // unique, and independent of threads: it breaks ties in time
   std::uint32_t from = 0, to = 0;
-  std::uint32_t from_ip = 0, to_ip = 0;
+  Endpoint source, destination;  // as its receiver sees the one, and as its sender gave the other
   std::uint32_t wire_bytes = 0;
+  std::uint8_t hop_limit = 1;  // of multicast: above 1, it may leave its site
+  Position position;
   Duration flight{};  // the delay that it still has to spend
   Duration queued{};  // so far
   std::optional<FlowMark> mark;
   Bytes bytes;
 };
+static_assert(sizeof(Datagram) == 128, "prefetch() fetches two cache lines");
 using DatagramPtr = std::unique_ptr<Datagram>;
 
 // Each thread keeps the datagrams that it has finished with, for those that it sends next. They are still in its cache,
 // and freeing them would mean locking the arena of the thread that made them.
 void recycle(DatagramPtr datagram);
 DatagramPtr make_datagram(ByteView bytes, std::uint32_t wire_bytes);
+DatagramPtr copy_of(const Datagram& datagram);
 
 // Starts to fetch two cache lines: a Datagram, or most of a hollow one's bytes.
 inline void prefetch(const void* start) {
@@ -68,6 +92,19 @@ class DatagramHeap {
     return a.at != b.at ? a.at > b.at : a.order > b.order;
   };
   std::vector<Entry> entries_;
+};
+
+// Where any thread may leave datagrams.
+class alignas(64) Mailbox {
+ public:
+  void post(DatagramPtr datagram);
+  void empty_into(DatagramHeap& heap);
+  [[nodiscard]] Time next() const { return next_; }
+
+ private:
+  std::mutex mutex_;
+  std::vector<DatagramHeap::Entry> entries_;
+  Time next_ = kNever;
 };
 
 }  // namespace kestrel::sim

@@ -32,14 +32,14 @@ void Flow::on_acknowledged(Time now, const Datagram::FlowMark& mark) {
 void Flow::fill_window(Time now) {
   for (; sent_ - settled_ + 1 <= window_; ++sent_) {
     const Datagram packet{.wire_bytes = kPacketBytes, .mark = Datagram::FlowMark{index_, sent_, now}};
-    network_.send(now, spec_.from, network_.address(spec_.to), std::make_unique<Datagram>(packet));
+    network_.send_direct(now, spec_.from, spec_.to, std::make_unique<Datagram>(packet));
   }
   timeout_at_ = now + 2 * rtt_ + 200ms;
 }
 
 void Flow::acknowledge(Time now, const Datagram& packet, Network& network) {
   const Datagram reply{.wire_bytes = kAcknowledgmentBytes, .mark = packet.mark};
-  network.send(now, packet.to, Network::address_of(packet.from_ip), std::make_unique<Datagram>(reply));
+  network.send_direct(now, packet.to, packet.from, std::make_unique<Datagram>(reply));
 }
 
 }  // namespace kestrel::sim

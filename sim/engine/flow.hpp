@@ -27,8 +27,8 @@ class Flow {
   FlowSpec spec_;
   Network& network_;
   double window_ = 10, threshold_ = 1e9;
-  std::uint64_t sent_ = 0, settled_ = 0;  // those between the two are in flight
-  std::uint64_t recovered_at_ = 0;        // losses before this packet have been paid for
+  std::uint32_t sent_ = 0, settled_ = 0;  // those between the two are in flight
+  std::uint32_t recovered_at_ = 0;        // losses before this packet have been paid for
   std::uint64_t delivered_bytes_ = 0;
   Duration rtt_ = 400ms;
   Time timeout_at_ = kNever;

@@ -40,6 +40,7 @@ Host::Host(const Scenario& scenario, std::uint32_t index, Network& network, std:
   config.down_bits_per_second = spec().down_cap_mbit * 1e6;
   config.caps_exempt_site = spec().caps_exempt_site;
   config.recode = scenario.recode;
+  clock_.set_ppm(now_, spec().clock_ppm);
 }
 
 Time Host::next_turn() const {
@@ -78,7 +79,7 @@ void Host::start() {
   config.link.identity = *identity;
   config.link.entropy = draw_secret();
   config.seed = random_.next();
-  clock_offset_ = Duration{random_.below(Duration{100h}.count())} - now_.time_since_epoch();
+  clock_.set(now_, Time{Duration{random_.below(Duration{100h}.count())}});
   node_ = std::make_unique<node::Node>(config, static_cast<node::Ports&>(*this));
   node_->add_saved(clock(), saved_addresses_);
   contacts_changed_ = true;
@@ -100,7 +101,13 @@ void Host::kill(Time now, bool power_cut) {
 }
 
 void Host::jump_clock(Duration by) {
-  clock_offset_ += by;
+  clock_.set(now_, clock() + by);
+  poll_at_ = now_;
+}
+
+void Host::set_clock_ppm(Time now, double ppm) {
+  now_ = now;
+  clock_.set_ppm(now_, ppm);
   poll_at_ = now_;
 }
 
@@ -125,7 +132,7 @@ void Host::take_turn() {
   bool stirred = poll_at_ <= now_ || !socket_.empty();
   if (std::exchange(contacts_changed_, false)) node_->set_contacts(clock(), contacts_);
   for (std::size_t i = 0; i < kBatchDatagrams && !socket_.empty(); ++i, socket_.pop_front()) {
-    node_->receive(clock(), Network::address_of(socket_.front()->from_ip), socket_.front()->bytes);
+    node_->receive(clock(), socket_.front()->source.address(), socket_.front()->bytes);
     recycle(std::move(socket_.front()));
     owed_us_ += datagram_us_;
     --datagrams_to_milestone_;
@@ -146,7 +153,7 @@ void Host::take_turn() {
   if (!stirred) return;
   ++tally_.polls;
   const Time due = node_->poll(clock());
-  poll_at_ = due == kNever ? kNever : std::max(due - clock_offset_, now_ + kTimerSlack);
+  poll_at_ = due == kNever ? kNever : std::max(clock_.when(due), now_ + kTimerSlack);
   const Duration spent{static_cast<Duration::rep>(owed_us_)};
   owed_us_ -= spent.count();
   free_at_ = now_ + spent;

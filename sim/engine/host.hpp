@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/node.hpp"
+#include "sim/engine/clock.hpp"
 #include "sim/engine/flow.hpp"
 #include "sim/engine/storage.hpp"
 
@@ -49,6 +50,8 @@ class Host final : private node::Ports {
   [[nodiscard]] bool gone() const { return !node_ && start_at_ == kNever; }
   // As after a suspend that the others did not notice.
   void jump_clock(Duration by);
+  // From now on its clock is fast by this much.
+  void set_clock_ppm(Time now, double ppm);
   void set_contacts(std::vector<link::Address> contacts);
   // From now on, the milestones are about this version.
   void expect(const Release& release);
@@ -84,7 +87,7 @@ class Host final : private node::Ports {
   void note_milestones();
   crypto::Secret draw_secret();
   // The peer's own clock, which has nothing to do with any other's.
-  [[nodiscard]] Time clock() const { return now_ + clock_offset_; }
+  [[nodiscard]] Time clock() const { return clock_.read(now_); }
 
   const Scenario& scenario_;
   std::uint32_t index_;
@@ -94,7 +97,7 @@ class Host final : private node::Ports {
   std::unique_ptr<node::Node> node_;
 
   Time now_{}, start_at_ = kNever, poll_at_ = kNever, free_at_{};
-  Duration clock_offset_{};
+  Clock clock_;
   double datagram_us_, owed_us_ = 0;  // CPU time
   std::deque<DatagramPtr> socket_;
   std::vector<store::Notice> notices_;

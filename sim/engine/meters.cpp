@@ -5,11 +5,11 @@
 
 namespace kestrel::sim {
 
-// Buckets are floating-point numbers with three bits after the leading one.
+// Buckets are floating-point numbers with four bits after the leading one.
 void DelayHistogram::add(Duration delay) {
   const auto value = static_cast<std::uint64_t>(delay.count());
-  const int shift = std::max(0, static_cast<int>(std::bit_width(value)) - 4);
-  ++counts_[std::min(counts_.size() - 1, shift * 8 + (value >> shift))];
+  const int shift = std::max(0, static_cast<int>(std::bit_width(value)) - 5);
+  ++counts_[std::min(counts_.size() - 1, shift * 16 + (value >> shift))];
 }
 
 DelayHistogram& DelayHistogram::operator+=(const DelayHistogram& other) {
@@ -21,8 +21,8 @@ Duration DelayHistogram::quantile(double share) const {
   double left = share * std::reduce(counts_.begin(), counts_.end());
   std::int64_t bucket = 0;
   for (; counts_[bucket] < left; ++bucket) left -= counts_[bucket];
-  if (bucket < 16) return Duration{bucket};
-  return Duration{(17 + bucket % 8 * 2) << (bucket / 8 - 2)};
+  if (bucket < 32) return Duration{bucket};
+  return Duration{(33 + bucket % 16 * 2) << (bucket / 16 - 2)};
 }
 
 Traffic& Traffic::operator+=(const Traffic& other) {
@@ -34,18 +34,18 @@ Traffic& Traffic::operator+=(const Traffic& other) {
   return *this;
 }
 
-bool MeteredQueue::pass(Datagram& datagram) {
-  const Duration wait = queue_.backlog(datagram.at);
-  const std::optional<Time> left = queue_.pass(datagram.at, datagram.wire_bytes);
-  if (!left) {
+bool MeteredQueue::pass(Datagram& datagram, double own_bits_per_second) {
+  const auto passage = queue_.admit(datagram.at, datagram.wire_bytes, own_bits_per_second);
+  if (!passage) {
     traffic.dropped_bytes += datagram.wire_bytes;
     return false;
   }
   ++traffic.packets;
   traffic.bytes += datagram.wire_bytes;
-  traffic.waited += wait;
-  datagram.queued += wait;
-  datagram.at = *left;
+  traffic.waited += passage->wait;
+  waits.add(passage->wait);
+  datagram.queued += passage->wait;
+  datagram.at = passage->left;
   return true;
 }
 

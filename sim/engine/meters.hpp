@@ -5,7 +5,7 @@
 
 namespace kestrel::sim {
 
-// Keeps delays to within 7%.
+// Keeps delays to within 4%.
 class DelayHistogram {
  public:
   void add(Duration delay);
@@ -13,7 +13,7 @@ class DelayHistogram {
   [[nodiscard]] Duration quantile(double share) const;
 
  private:
-  std::array<std::uint64_t, 200> counts_{};
+  std::array<std::uint64_t, 384> counts_{};
 };
 
 struct Traffic {
@@ -27,9 +27,9 @@ struct Traffic {
 
 class MeteredQueue {
  public:
-  void set(double mbit, double queue_ms) { queue_.set(mbit * 1e6, from_seconds(queue_ms / 1e3)); }
+  void set(const netem::QueueConfig& config) { queue_.set(config); }
   // Moves the datagram's time on to when it has left. False if it was dropped.
-  bool pass(Datagram& datagram);
+  bool pass(Datagram& datagram, double own_bits_per_second = 0);
   // Rolls the dice for a datagram that has passed.
   bool survives(const Datagram& datagram, netem::Loss& loss, Random& random);
 
@@ -37,7 +37,10 @@ class MeteredQueue {
   // Leaves out what is still queued.
   [[nodiscard]] double bits_sent(Time now) const;
 
+  void reset_meters() { traffic = {}, waits = {}; }
+
   Traffic traffic;
+  DelayHistogram waits;
 
  private:
   netem::Queue queue_;

@@ -1,7 +1,7 @@
 // The links between the hosts. A datagram's path is:
 //
-//   sender's up queue -> its site's medium -> [sites differ: its site's up queue -> the other site's down queue ->
-//   site loss -> the other site's medium] -> delay -> receiver's down queue -> receiver's loss
+//   sender's up queue -> its NAT -> the links that it shares (sites.hpp) -> delay ->
+//   receiver's NAT -> receiver's down queue -> receiver's loss
 //
 // Time moves in windows no longer than lookahead(), so nothing that is sent in a window arrives within it. In a window,
 // each host's thread calls begin_window, then send and receive, for that host alone. Then one thread calls end_window.
@@ -9,12 +9,9 @@
 #pragma once
 
 #include <deque>
-#include <functional>
-#include <mutex>
-#include <unordered_map>
 
-#include "sim/engine/meters.hpp"
-#include "sim/engine/scenario.hpp"
+#include "sim/engine/addresses.hpp"
+#include "sim/engine/sites.hpp"
 
 namespace kestrel::sim {
 
@@ -28,42 +25,42 @@ struct Mischief {
 
 class Network {
  public:
-  struct Access {
-    LinkSpec spec;
-    MeteredQueue up, down;
-    netem::Loss loss;
+  struct Access : sim::Access {
     Mischief mischief;
-    DelayHistogram delays;  // of delivered datagrams, in all queues on their way
-  };
-  struct Site : Access {
-    MeteredQueue medium;
-    netem::Loss outbound_loss;
   };
 
   explicit Network(const Scenario& scenario);
+  Network(const Network&) = delete;
+  Network& operator=(const Network&) = delete;
+  ~Network() = default;
 
   // ---- Between windows ----
 
   [[nodiscard]] Access& access(std::uint32_t host) { return ports_[host]; }
   [[nodiscard]] Site& site(std::uint32_t site) { return sites_[site]; }
+  [[nodiscard]] Addresses& addresses() { return addresses_; }
   void set_host_link(std::uint32_t host, const LinkSpec& spec);
-  void set_site_link(std::uint32_t site, const LinkSpec& spec);
-  // The host's old address stops working.
-  void readdress(std::uint32_t host);
+  void set_site_link(std::uint32_t site, const LinkSpec& spec) { sites_.set_link(site, spec); }
+  // Zeroes the meters, and takes each recording back to its starting point.
+  void start_clock(Time now);
   [[nodiscard]] Duration lookahead() const;
-  [[nodiscard]] Time next_site_event() const;
+  [[nodiscard]] Time next_site_event() const { return sites_.next(); }
   // Carries datagrams over the sites' links up to that time.
-  void end_window(Time end);
+  void end_window(Time end) { sites_.run_until(end); }
 
-  // If set, datagrams for which it is false vanish at their sender. Called from any thread.
+  // If set, datagrams for which it is false vanish. Called from any thread.
   std::function<bool(std::uint32_t from, std::uint32_t to)> reaches;
 
   // ---- For one host ----
 
-  [[nodiscard]] link::Address address(std::uint32_t host) const { return address_of(ports_[host].ip); }
-  static link::Address address_of(std::uint32_t ip);
+  // What the host itself sees. Behind a NAT, only the others there can use it.
+  [[nodiscard]] link::Address address(std::uint32_t host) const { return addresses_.of(host).address(); }
+  [[nodiscard]] std::uint32_t chain_place(std::uint32_t host) const { return chain_places_[host]; }
   void begin_window(std::uint32_t host, Time end);
+  // `to` may be any multicast address: every host in reach hears every group.
   void send(Time now, std::uint32_t from, const link::Address& to, DatagramPtr datagram);
+  // For a competing flow's marked datagrams, which need no addresses and which every NAT lets through.
+  void send_direct(Time now, std::uint32_t from, std::uint32_t to, DatagramPtr datagram);
   // Within a window: when receive() has more.
   [[nodiscard]] Time next_delivery(std::uint32_t host) const;
   // Between windows: when anything next reaches the host or its down queue.
@@ -71,45 +68,29 @@ class Network {
   DatagramPtr receive(Time now, std::uint32_t host);
 
  private:
-  // Where any thread may leave datagrams.
-  class alignas(64) Mailbox {
-   public:
-    void post(DatagramPtr datagram);
-    void empty_into(DatagramHeap& heap);
-    [[nodiscard]] Time next() const { return next_; }
-
-   private:
-    std::mutex mutex_;
-    std::vector<DatagramHeap::Entry> entries_;
-    Time next_ = kNever;
-  };
   struct Port : Access {
-    Random random{0};
     std::uint64_t sent = 0;
     DatagramHeap arriving;
     std::deque<DatagramPtr> delivering;
-    std::unordered_map<std::uint32_t, Time> sent_to;  // by IP address, behind a NAT
-    // Other hosts' threads read these.
-    alignas(64) std::uint32_t ip = 0;
-    std::uint32_t site = 0;
-    netem::Delay delay;
+    // Other hosts' threads use these.
+    alignas(64) netem::Delay delay;
     netem::Stalls stalls;
     Mailbox mailbox;
   };
-  enum Stage : std::uint8_t { kNearMedium, kSiteUp, kSiteDown, kFarMedium, kStages };
 
+  bool leaves_host(Time now, std::uint32_t from, Datagram& datagram);
+  [[nodiscard]] bool joins(std::uint32_t from, std::uint32_t to) const;
+  void depart(DatagramPtr datagram);
   void misbehave(Port& sender, Datagram& datagram);
   void launch(Port& sender, DatagramPtr datagram);
-  void cross(Stage stage, DatagramPtr datagram);
   void fly(DatagramPtr datagram);
-  [[nodiscard]] bool admits(const Port& receiver, const Datagram& datagram) const;
 
   const Scenario& scenario_;
+  Random random_;  // for one thread
   std::vector<Port> ports_;
-  std::vector<Site> sites_;
-  Mailbox site_mailbox_;
-  std::array<DatagramHeap, kStages> stages_;
-  Random site_random_;
+  std::vector<std::uint32_t> chain_places_;
+  Addresses addresses_;
+  Sites sites_;
 };
 
 }  // namespace kestrel::sim

@@ -1,143 +1,80 @@
 // Reads a scenario file, and expands its groups into hosts and its events' targets into lists.
-#include <fmt/format.h>
-#include <toml++/toml.h>
-
 #include <cmath>
-#include <nlohmann/json.hpp>
-#include <set>
+#include <fstream>
 #include <sstream>
 
 #include "base/random.hpp"
+#include "sim/engine/recordings.hpp"
 #include "sim/engine/scenario.hpp"
+#include "sim/engine/scenario_table.hpp"
+#include "sim/must.hpp"
 
 namespace kestrel::sim {
 
 namespace {
 
-using Json = nlohmann::json;
-
 constexpr std::array kRoles{"source", "peer", "bystander"};
 constexpr std::array kOverlaps{"disjoint", "head_to_toe", "annex", "expander", "grid"};
-constexpr std::array kActions{"kill", "power",  "pause",     "cut", "wipe",   "rollback",
-                              "rot",  "mangle", "readdress", "set", "publish"};
-constexpr std::array<std::pair<const char*, double LinkSpec::*>, 9> kLinkKeys{{
+constexpr std::array kActions{"kill",   "power",     "pause", "cut",     "wipe",   "rollback", "rot",
+                              "mangle", "readdress", "set",   "publish", "forget", "rebind"};
+constexpr std::array kChains{"none", "hosts", "sites"};
+constexpr std::array kMulticasts{"none", "site", "routed"};
+constexpr std::array kNats{"none", "ordinary", "port_changing"};
+constexpr double kClockPpmMax = 1e5;
+
+enum class Owner : std::uint8_t { host, site };
+struct LinkKey {
+  const char* name;
+  LinkChange::Field field;
+  std::optional<Owner> only_for;
+};
+constexpr auto kLinkKeys = std::to_array<LinkKey>({
     {"up_mbit", &LinkSpec::up_mbit},
     {"down_mbit", &LinkSpec::down_mbit},
     {"delay_ms", &LinkSpec::delay_ms},
     {"jitter_ms", &LinkSpec::jitter_ms},
-    {"stall_ms", &LinkSpec::stall_ms},
     {"loss_percent", &LinkSpec::loss_percent},
     {"burst", &LinkSpec::burst},
     {"queue_ms", &LinkSpec::queue_ms},
-    {"medium_mbit", &LinkSpec::medium_mbit},
-}};
+    {"policer", &LinkSpec::policer},
+    {"codel", &LinkSpec::codel},
+    {"slot_ms", &LinkSpec::slot_ms},
+    {"stall_ms", &LinkSpec::stall_ms, Owner::host},
+    {"wired", &LinkSpec::wired, Owner::host},
+    {"medium_mbit", &LinkSpec::medium_mbit, Owner::site},
+    {"packet_us", &LinkSpec::packet_us, Owner::site},
+    {"multicast_mbit", &LinkSpec::multicast_mbit, Owner::site},
+    {"multicast_loss_percent", &LinkSpec::multicast_loss_percent, Owner::site},
+    {"beacon_ms", &LinkSpec::beacon_ms, Owner::site},
+    {"multicast_to_unicast", &LinkSpec::multicast_to_unicast, Owner::site},
+    {"one_way", &LinkSpec::one_way, Owner::site},
+});
 
-template <class... Args>
-[[noreturn]] void refuse(fmt::format_string<Args...> format, Args&&... args) {
-  throw std::invalid_argument(fmt::format(format, std::forward<Args>(args)...));
+std::vector<LinkChange> read_link_changes(Table& table, Owner owner) {
+  std::vector<LinkChange> changes;
+  for (const LinkKey& key : kLinkKeys) {
+    const auto read = [&]<class T>(T LinkSpec::* /*member*/) {
+      if (T value{}; table.read(key.name, value)) changes.push_back({key.field, static_cast<double>(value)});
+    };
+    if (key.only_for.value_or(owner) == owner) std::visit(read, key.field);
+  }
+  return changes;
 }
 
-Json from_toml(std::string_view text) {
-  std::stringstream json;
-  json << toml::json_formatter(toml::parse(text));
-  return Json::parse(json);
+void read_link(Table& table, Owner owner, LinkSpec& link) {
+  for (const LinkChange& change : read_link_changes(table, owner)) change.apply(link);
 }
 
-// Each key is taken out as it is read, so what is left at the end is unknown.
-class Table {
- public:
-  explicit Table(Json json) : json_(std::move(json)) {}
-
-  template <class T>
-  bool read(const std::string& key, T& value) {
-    if (!json_.contains(key)) return false;
-    const Json& found = json_[key];
-    if (found.is_number() && (found < 0 || (key.ends_with("_percent") && found > 100))) {
-      refuse("{} is out of range", key);
-    }
-    value = found.get<T>();
-    json_.erase(key);
-    return true;
-  }
-  template <class T>
-  T get(const std::string& key, T value) {
-    read(key, value);
-    return value;
-  }
-  template <class T>
-  T need(const std::string& key) {
-    T value{};
-    if (!read(key, value)) refuse("the key {} is missing", key);
-    return value;
-  }
-  template <class Enum>
-  bool choose(const std::string& key, const auto& names, Enum& value) {
-    std::string name;
-    if (!read(key, name)) return false;
-    const auto found = std::ranges::find(names, name);
-    if (found == names.end()) refuse("{} must be one of {}", key, fmt::join(names, ", "));
-    value = static_cast<Enum>(found - names.begin());
-    return true;
-  }
-  void read_link(LinkSpec& link) {
-    for (const auto& [key, field] : kLinkKeys) read(key, link.*field);
-  }
-  // Reads the table, or each of the array of tables, under `key`.
-  void each(const std::string& key, const auto& visit) {
-    const Json found = get(key, Json::array());
-    for (const Json& item : found.is_array() ? found : Json::array({found})) {
-      Table table(item);
-      visit(table);
-      table.finish();
-    }
-  }
-  void finish() const {
-    if (!json_.empty()) refuse("unknown key {}", json_.items().begin().key());
-  }
-
- private:
-  Json json_;
-};
-
-void set_all_loss(Json& top, const Json& value) {
-  for (Json& group : top["group"]) group["loss_percent"] = value;
-  for (Json& site : top["site"]) {
-    if (site.contains("loss_percent")) site["loss_percent"] = value;
-  }
-  for (Json& event : top["event"]) {
-    if (event.contains("to") && event["to"].contains("loss_percent")) event["to"]["loss_percent"] = value;
-  }
-}
-
-void override_with(Json& top, const std::string& setting) {
-  const std::size_t equals = setting.find('=');
-  if (equals == std::string::npos) refuse("--set {}: expected KEY=VALUE", setting);
-  const std::string key = setting.substr(0, equals);
-  Json value = Json::parse(setting.substr(equals + 1), nullptr, false);
-  if (value.is_discarded()) value = setting.substr(equals + 1);
-  if (key == "loss") return set_all_loss(top, value);
-
-  const std::size_t dot = key.rfind('.');
-  const std::string owner = dot == std::string::npos ? "" : key.substr(0, dot);
-  const std::string field = key.substr(dot + 1);
-  if (owner.empty() || owner == "bundle" || owner == "geometry") {
-    (owner.empty() ? top : top[owner])[field] = value;
-    return;
-  }
-  for (const char* kind : {"group", "site"}) {
-    bool found = false;
-    for (Json& table : top[kind]) {
-      if (table["name"] != owner) continue;
-      table[field] = value;
-      found = true;
-    }
-    if (found) return;
-  }
-  refuse("--set {}: no group or site is named {}", setting, owner);
+void read_nat(Table& table, NatSpec& nat) {
+  table.choose("nat", kNats, NatKind::ordinary, nat.kind);
+  table.read("nat_memory_s", nat.memory_s);
+  table.read("hairpin", nat.hairpin);
 }
 
 class Expander {
  public:
+  explicit Expander(std::filesystem::path traces) : traces_(std::move(traces)) {}
+
   Scenario expand(Table top) {
     top.read("name", out_.name);
     top.read("seed", out_.seed);
@@ -146,13 +83,15 @@ class Expander {
     top.read("datagram_cpu_us", out_.datagram_cpu_us);
     top.read("payloads", out_.payloads);
     top.read("recode", out_.recode);
-    top.read("chain", out_.chain);
+    top.choose("chain", kChains, Chain::hosts, out_.chain);
     top.read("labelled", labelled_);
-    if (top.get("multicast", false)) refuse("multicast is not modelled");
+    top.choose("multicast", kMulticasts, Multicast::routed, out_.multicast);
+    top.read("idle_hours", out_.idle_hours);
     random_ = Random(out_.seed);
     out_.sites.clear();
     top.each("bundle", [&](Table& table) { read_bundle(table); });
     top.each("geometry", [&](Table& table) { read_geometry(table); });
+    top.each("region", [&](Table& table) { add_sites(table); });
     top.each("site", [&](Table& table) { add_sites(table); });
     top.each("group", [&](Table& table) { add_group(table); });
     top.each("event", [&](Table& table) { add_event(table); });
@@ -163,6 +102,13 @@ class Expander {
     top.finish();
     if (out_.hosts_with(Role::source).empty() || out_.finishers().empty()) {
       refuse("a scenario needs a source, and a peer that stays");
+    }
+    for (std::uint32_t site = 0; site < out_.sites.size(); ++site) {
+      if (out_.sites[site].nat.kind == NatKind::none) continue;
+      if (std::ranges::count(out_.hosts, site, &HostSpec::site) > kNatHostsMax) {
+        refuse("one NAT has ports for {} hosts at most", kNatHostsMax);
+      }
+      if (std::ranges::count(out_.sites, site, &SiteSpec::region) > 0) refuse("a region cannot have a NAT");
     }
     if (out_.bundle.files == 0 || out_.bundle.bytes < out_.bundle.files) refuse("bundle.mb is missing or too small");
     if (const Status sound = code::check(out_.bundle.geometry); !sound) refuse("{}", sound.error().message);
@@ -176,7 +122,9 @@ class Expander {
     table.read("compressible_percent", out_.bundle.compressible_percent);
     if (double percent = 0; table.read("changed_percent", percent)) {
       out_.bundle.changed_percent = percent;
-      out_.payloads = true;
+      out_.payloads = out_.payloads || percent < 100;  // hollow versions share nothing
+    } else if (out_.idle_hours > 0) {
+      out_.bundle.changed_percent = 100;
     }
   }
 
@@ -191,23 +139,45 @@ class Expander {
   void add_sites(Table& table) {
     SiteSpec site;
     site.name = site.family = table.need<std::string>("name");
-    table.read_link(site.link);
+    read_link(table, Owner::site, site.link);
+    site.recording.trace = read_trace(table, site.link);
     site.labelled = table.get("labelled", labelled_);
-    table.read("nat", site.nat);
+    read_nat(table, site.nat);
     table.read("lan", site.lan);
+    std::vector<std::optional<std::uint32_t>> regions{std::nullopt};
+    if (std::string name; table.read("region", name)) {
+      const std::vector<std::uint32_t> named = sites_named(name);
+      if (named.empty()) refuse("no region is named \"{}\"", name);
+      regions.assign(named.begin(), named.end());
+    }
     std::uint32_t count = 1;
-    const bool numbered = table.read("count", count);
-    for (std::uint32_t i = 0; i < count; ++i) {
+    const bool numbered = table.read("count", count) || regions.size() > 1;
+    for (std::uint32_t i = 0; i < count * regions.size(); ++i) {
       if (numbered) site.name = site.family + std::to_string(i);
+      site.region = regions[i / count];
+      draw_start(site.recording);
       out_.sites.push_back(site);
     }
+  }
+
+  [[nodiscard]] std::shared_ptr<const netem::Trace> read_trace(Table& table, const LinkSpec& link) const {
+    const auto name = table.get<std::string>("trace", "");
+    if (name.empty()) return nullptr;
+    if (link.down_mbit == 0) refuse("the trace {} needs down_mbit, which is its mean", name);
+    return must(find_trace(name, traces_));
+  }
+
+  void draw_start(Recording& recording) {
+    if (recording.trace) recording.from = Duration{random_.below(recording.trace->length().count())};
   }
 
   void add_group(Table& table) {
     HostSpec host{.group = table.need<std::string>("name")};
     table.choose("role", kRoles, host.role);
-    table.read_link(host.link);
+    read_link(table, Owner::host, host.link);
     if (host.link.up_mbit == 0 || host.link.down_mbit == 0) refuse("group {} needs both its rates", host.group);
+    host.recording.trace = read_trace(table, host.link);
+    read_nat(table, host.nat);
     table.read("cpu_percent", host.cpu_percent);
     table.read("disk_mb_s", host.disk_mb_s);
     table.read("up_cap_mbit", host.up_cap_mbit);
@@ -216,25 +186,28 @@ class Expander {
     table.get("memory_mb", 0.0);  // only real processes can be held to it
     const auto home = table.get<std::string>("site", "field");
     if (sites_named(home).empty()) out_.sites.push_back({.name = home, .family = home, .labelled = labelled_});
-    const Json count = table.get<Json>("count", 1);
-    const Json start = table.get<Json>("start_s", 0);
+    const Value count = table.get<Value>("count", 1);
+    const Value start = table.get<Value>("start_s", 0);
+    const Value ppm = table.get<Value>("clock_ppm", 0);
     const std::size_t first = out_.hosts.size();
     for (const std::uint32_t site : sites_named(home)) {
+      if (host.nat.kind != NatKind::none && out_.sites[site].nat.kind != NatKind::none) {
+        refuse("group {} and its site both have a NAT, and only one can", host.group);
+      }
       host.site = site;
       out_.add_hosts(std::lround(draw(count)), host);
     }
-    for (HostSpec& added : std::span(out_.hosts).subspan(first)) added.start_s = draw(start);
+    for (HostSpec& added : std::span(out_.hosts).subspan(first)) {
+      added.start_s = draw(start);
+      added.clock_ppm = draw(ppm, -kClockPpmMax);
+      draw_start(added.recording);
+    }
   }
 
   void add_event(Table& table) {
     EventSpec& event = out_.events.emplace_back(EventSpec{.at_s = table.need<double>("at_s")});
     if (!table.choose("do", kActions, event.action)) refuse("an event needs the key do");
     if (double seconds = 0; table.read("for_s", seconds)) event.for_s = seconds;
-    table.each("to", [&](Table& to) {
-      for (const auto& [key, field] : kLinkKeys) {
-        if (double value = 0; to.read(key, value)) event.to.emplace_back(field, value);
-      }
-    });
     const auto target = table.get<std::string>("target", "");
     const double share = table.get("share", 1.0);
     if (event.action == Action::publish) return;
@@ -242,22 +215,27 @@ class Expander {
     const bool group = std::ranges::count(out_.hosts, target, &HostSpec::group) > 0;
     const std::vector<std::uint32_t> sites = group ? std::vector<std::uint32_t>{} : sites_named(target);
     if (!group && sites.empty()) refuse("no group or site is named \"{}\"", target);
+    if (event.action == Action::set) {
+      table.each("to", [&](Table& to) { event.to = read_link_changes(to, group ? Owner::host : Owner::site); });
+      if (event.to.empty()) refuse("a set event needs the key to");
+    }
     if (!group && event.action == Action::set) {
       event.sites = sample(sites, share);
       return;
     }
     for (std::uint32_t i = 0; i < out_.hosts.size(); ++i) {
-      if (out_.hosts[i].group == target || std::ranges::count(sites, out_.hosts[i].site) > 0) event.hosts.push_back(i);
+      const auto has_it = [&](std::uint32_t site) { return out_.encloses(site, out_.hosts[i].site); };
+      if (out_.hosts[i].group == target || std::ranges::any_of(sites, has_it)) event.hosts.push_back(i);
     }
     event.hosts = sample(event.hosts, share);
   }
 
   // A number, or a uniform draw from [from, to].
-  double draw(const Json& range) {
+  double draw(const Value& range, double least = 0) {
     const double low = range.is_array() ? range.at(0).get<double>() : range.get<double>();
     const double high = range.is_array() ? range.at(1).get<double>() : low;
-    if (low < 0 || high < low) refuse("{} is not a range", range.dump());
-    return low + random_.uniform() * (high - low);
+    if (low < least || high < low) refuse("{} is not a range", range.dump());
+    return low == high ? low : low + random_.uniform() * (high - low);
   }
 
   std::vector<std::uint32_t> sample(std::vector<std::uint32_t> items, double share) {
@@ -280,6 +258,7 @@ class Expander {
     return found - out_.hosts.begin();
   }
 
+  std::filesystem::path traces_;
   Scenario out_;
   Random random_{0};
   bool labelled_ = true;
@@ -287,15 +266,21 @@ class Expander {
 
 }  // namespace
 
-Result<Scenario> parse_scenario(std::string_view toml, const std::vector<std::string>& overrides) {
+Result<Scenario> parse_scenario(std::string_view toml, const std::vector<std::string>& overrides,
+                                const std::filesystem::path& traces) {
   try {
-    Json top = from_toml(toml);
-    for (const char* list : {"group", "site", "event"}) top.emplace(list, Json::array());
-    for (const std::string& setting : overrides) override_with(top, setting);
-    return Expander().expand(Table(std::move(top)));
+    return Expander(traces).expand(parse_tables(toml, overrides));
   } catch (const std::exception& error) {
     return failure(Error::Kind::bad_input, "{}", error.what());
   }
+}
+
+Result<Scenario> read_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides) {
+  const std::ifstream in(file);
+  if (!in) return failure(Error::Kind::not_found, "cannot read {}", file.string());
+  std::stringstream text;
+  text << in.rdbuf();
+  return parse_scenario(text.str(), overrides, (file.parent_path() / ".." / "traces").lexically_normal());
 }
 
 }  // namespace kestrel::sim

@@ -22,6 +22,7 @@ Simulation::Simulation(Scenario scenario, unsigned threads)
       network_(scenario_),
       workers_(threads),
       random_(Random::mix(scenario_.seed + 2)),
+      tallies_at_zero_(scenario_.hosts.size()),
       due_(scenario_.hosts.size()) {
   if (scenario_.payloads) {
     content_ = std::make_unique<RealContent>(scenario_.bundle, random_.next());
@@ -42,9 +43,29 @@ void Simulation::refresh_contacts() {
   for (Host& host : hosts_) host.set_contacts(contacts_of(host.index()));
 }
 
+std::vector<std::uint32_t> Simulation::first_contacts(std::uint32_t host) const {
+  std::vector<std::uint32_t> chosen;
+  if (scenario_.chain != Chain::none) {
+    const std::uint32_t place = network_.chain_place(host);
+    const std::uint32_t before = scenario_.chain == Chain::sites && place == 0 ? 0 : place - 1;
+    for (std::uint32_t other = 0; other < hosts_.size() && chosen.size() < kContacts; ++other) {
+      if (network_.chain_place(other) == before && hosts_[other].spec().role != Role::bystander)
+        chosen.push_back(other);
+    }
+    return chosen;
+  }
+  std::ranges::copy(sources_ | std::views::take(kContacts), std::back_inserter(chosen));
+  const auto is_away = [&](std::uint32_t source) { return scenario_.is_away(source, scenario_.hosts[host].start_s); };
+  if (std::ranges::all_of(chosen, is_away)) {  // it could never join
+    std::vector<std::uint32_t> peers = scenario_.hosts_with(Role::peer);
+    std::erase(peers, host);
+    std::ranges::copy(peers | std::views::take(kContacts), std::back_inserter(chosen));
+  }
+  return chosen;
+}
+
 std::vector<link::Address> Simulation::contacts_of(std::uint32_t host) const {
-  if (scenario_.chain) return host > 0 ? std::vector{network_.address(host - 1)} : std::vector<link::Address>{};
-  std::vector<std::uint32_t> chosen(sources_.begin(), sources_.begin() + std::min(kContacts, sources_.size()));
+  std::vector<std::uint32_t> chosen = first_contacts(host);
   const std::uint32_t site = scenario_.hosts[host].site;
   for (std::size_t i = 0; scenario_.sites[site].lan && i < std::min(kContacts, members_[site].size()); ++i) {
     chosen.push_back(members_[site][(host + 1 + i * i) % members_[site].size()]);
@@ -67,14 +88,18 @@ bool Simulation::prime() {
   for (const std::uint32_t host : primed) hosts_[host].start_at(now_);
   if (!run_until(now_ + kPrimingTimeMax, [&] { return all_complete(primed); })) return false;
   set_all_links(true);
+  run_for(from_seconds(scenario_.idle_hours * 3600));
 
   zero_ = now_;
+  network_.start_clock(zero_);
+  for (const Host& host : hosts_) tallies_at_zero_[host.index()] = host.tally();
   cargoes_.front().holders = sources_;
   if (update) {
     cargoes_.clear();
     publish();
   }
   for (const std::uint32_t peer : peers) {
+    if (update && scenario_.hosts[peer].start_s == 0) continue;
     hosts_[peer].kill(now_);
     hosts_[peer].start_at(now_ + from_seconds(scenario_.hosts[peer].start_s));
   }
@@ -83,18 +108,13 @@ bool Simulation::prime() {
 }
 
 void Simulation::set_all_links(bool lossy) {
-  const auto prepare = [&](Network::Access& access, LinkSpec spec) {
-    access.up.traffic = access.down.traffic = {};
-    access.delays = {};
+  const auto prepared = [&](LinkSpec spec) {
     if (!lossy) spec.loss_percent = 0;
     return spec;
   };
-  for (const Host& host : hosts_) {
-    network_.set_host_link(host.index(), prepare(network_.access(host.index()), host.spec().link));
-  }
+  for (const Host& host : hosts_) network_.set_host_link(host.index(), prepared(host.spec().link));
   for (std::uint32_t site = 0; site < scenario_.sites.size(); ++site) {
-    network_.site(site).medium.traffic = {};
-    network_.set_site_link(site, prepare(network_.site(site), scenario_.sites[site].link));
+    network_.set_site_link(site, prepared(scenario_.sites[site].link));
   }
 }
 
@@ -194,7 +214,11 @@ void Simulation::strike(const EventSpec& event, Host& host) {
       mischief.garble = kMangledShare;
       return undo_later(event, [&mischief] { mischief.garble = 0; });
     case Action::readdress:
-      return network_.readdress(host.index());
+      return network_.addresses().readdress(host.index());
+    case Action::forget:
+      return network_.addresses().forget(host.index());
+    case Action::rebind:
+      return network_.addresses().rebind(host.index());
     case Action::set:
       return change_link(event, host.index(), false);
     case Action::publish:
@@ -206,7 +230,7 @@ void Simulation::change_link(const EventSpec& event, std::uint32_t index, bool s
   auto& changes = link_changes_[{site, index}];
   const auto renew = [this, &changes, index, site] {
     LinkSpec spec = site ? scenario_.sites[index].link : scenario_.hosts[index].link;
-    for (const auto& [field, value] : changes | std::views::join) spec.*field = value;
+    for (const LinkChange& change : changes | std::views::join) change.apply(spec);
     site ? network_.set_site_link(index, spec) : network_.set_host_link(index, spec);
   };
   const auto change = changes.insert(changes.end(), event.to);

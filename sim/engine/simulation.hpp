@@ -21,7 +21,8 @@ class Simulation {
   explicit Simulation(Scenario scenario, unsigned threads = 1);
 
   // Publishes on the first source and, with loss off, waits until all sources are complete (all peers too, if the job
-  // is an update). Then starts the clock, the peers, the flows and the events. False if that took too long.
+  // is an update). After any idle hours it starts the clock, the peers, the flows and the events. False if the wait
+  // took too long.
   bool prime();
   // Runs until all who must finish hold the newest version. False if the deadline came first.
   bool finish();
@@ -48,12 +49,15 @@ class Simulation {
   [[nodiscard]] Host& host(std::uint32_t index) { return hosts_[index]; }
   [[nodiscard]] Network& network() { return network_; }
   [[nodiscard]] Content& content() { return *content_; }
+  // What a host had counted when the clock started.
+  [[nodiscard]] const Tally& tally_at_zero(std::uint32_t host) const { return tallies_at_zero_[host]; }
   // What each timed publication asks of the network.
   [[nodiscard]] const std::vector<Cargo>& cargoes() const { return cargoes_; }
 
  private:
   void run_window(Time limit);
   [[nodiscard]] bool all_complete(const std::vector<std::uint32_t>& hosts) const;
+  [[nodiscard]] std::vector<std::uint32_t> first_contacts(std::uint32_t host) const;
   [[nodiscard]] std::vector<link::Address> contacts_of(std::uint32_t host) const;
   void set_all_links(bool lossy);
   void schedule_scenario();
@@ -75,6 +79,7 @@ class Simulation {
   // The changes in force on each site's or host's link, oldest first. They may overlap.
   std::map<std::pair<bool, std::uint32_t>, std::list<decltype(EventSpec::to)>> link_changes_;
   std::vector<Cargo> cargoes_;
+  std::vector<Tally> tallies_at_zero_;
   std::vector<Time> due_;
   std::vector<Host*> active_;
 };

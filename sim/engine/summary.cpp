@@ -36,6 +36,12 @@ double completed_s(Simulation& fleet, std::uint32_t host) {
   return std::max(0.0, fleet.seconds(fleet.host(host).reached.completed));
 }
 
+double own_bound_s(const std::vector<Bounds>& bounds, std::uint32_t host) {
+  double longest = 0;
+  for (const Bounds& each : bounds) longest = std::max(longest, each.own(host).seconds);
+  return longest;
+}
+
 // The share of a peer's time that came after 99% of its packets.
 double tail_share(Simulation& fleet, std::uint32_t index) {
   const Host& host = fleet.host(index);
@@ -48,6 +54,8 @@ void add_packet_figures(Simulation& fleet, const std::vector<std::uint32_t>& hos
   DelayHistogram delays;
   for (const std::uint32_t host : hosts) {
     sum += fleet.host(host).tally();
+    sum.control_bytes_sent -= fleet.tally_at_zero(host).control_bytes_sent;
+    sum.data_bytes_sent -= fleet.tally_at_zero(host).data_bytes_sent;
     delays += fleet.network().access(host).delays;
   }
   out["useless_share"] = share_of(sum.packets.received - sum.packets.innovative, sum.packets.received);
@@ -60,11 +68,7 @@ void add_packet_figures(Simulation& fleet, const std::vector<std::uint32_t>& hos
 Json describe_classes(Simulation& fleet, const std::vector<Bounds>& bounds) {
   const std::vector<std::uint32_t> finishers = fleet.scenario().finishers();
   const auto time = [&](std::uint32_t host) { return completed_s(fleet, host); };
-  const auto own_bound = [&](std::uint32_t host) {
-    double longest = 0;
-    for (const Bounds& each : bounds) longest = std::max(longest, each.own_seconds(host));
-    return longest;
-  };
+  const auto own_bound = [&](std::uint32_t host) { return own_bound_s(bounds, host); };
   Json rows = Json::array();
   for (auto [name, hosts] : classes_of(fleet.scenario())) {
     std::erase_if(hosts, [&](std::uint32_t host) { return !std::ranges::binary_search(finishers, host); });
@@ -81,20 +85,33 @@ Json describe_classes(Simulation& fleet, const std::vector<Bounds>& bounds) {
   return rows;
 }
 
+// A queue that carried under a tenth of the mean has no real traffic, and its wait harms nobody.
+Duration worst_median_wait(const std::vector<const MeteredQueue*>& queues, std::uint64_t carried_bytes) {
+  Duration worst{};
+  for (const MeteredQueue* queue : queues) {
+    if (10 * queue->traffic.bytes * queues.size() > carried_bytes) worst = std::max(worst, queue->waits.quantile(0.5));
+  }
+  return worst;
+}
+
 void add_traffic_figures(Simulation& fleet, Json& out) {
   Traffic sent;
-  Traffic onward;
   Tally sum;
+  std::vector<const MeteredQueue*> queues;
   for (const Host& host : fleet.hosts()) {
-    sent += fleet.network().access(host.index()).up.traffic;
-    onward += fleet.network().access(host.index()).down.traffic;
+    const Access& access = fleet.network().access(host.index());
+    queues.insert(queues.end(), {&access.up, &access.down});
+    sent += access.up.traffic;
     sum += host.tally();
   }
   for (std::uint32_t i = 0; i < fleet.scenario().sites.size(); ++i) {
-    const Network::Site& site = fleet.network().site(i);
-    for (const MeteredQueue* queue : {&site.up, &site.down, &site.medium}) onward += queue->traffic;
+    const Site& site = fleet.network().site(i);
+    queues.insert(queues.end(), {&site.up, &site.down, &site.medium});
   }
-  out["queue_drop_share"] = share_of(sent.dropped_bytes + onward.dropped_bytes, sent.bytes + sent.dropped_bytes);
+  Traffic all;
+  for (const MeteredQueue* queue : queues) all += queue->traffic;
+  out["dropped_percent"] = rounded(100.0 * all.dropped_bytes / (sent.bytes + sent.dropped_bytes));
+  out["worst_median_wait_ms"] = milliseconds(worst_median_wait(queues, all.bytes));
   out["wire_bytes"] = sent.bytes;
   out["datagrams"] = sent.packets;
   out["polls"] = sum.polls;
@@ -112,7 +129,7 @@ void add_traffic_figures(Simulation& fleet, Json& out) {
   }
 }
 
-void add_link_figures(const Network::Access& access, double seconds, Time now, Json& out) {
+void add_link_figures(const Access& access, double seconds, Time now, Json& out) {
   for (const auto& [name, queue] : {std::pair{"up", &access.up}, std::pair{"down", &access.down}}) {
     const Traffic& traffic = queue->traffic;
     out[fmt::format("{}_use", name)] = share_of(queue->bits_sent(now), queue->bits_per_second() * seconds);
@@ -138,8 +155,9 @@ Json summarise(Simulation& fleet) {
   const std::vector<std::uint32_t> peers = scenario.finishers();
   const std::vector<Bounds> bounds = bounds_of(fleet);
   Bound bound;
-  for (const Bounds& each : bounds) bound = std::ranges::max(bound, each.fleet(), {}, &Bound::seconds);
+  for (const Bounds& each : bounds) bound.raise(each.fleet());
   const auto time = [&](std::uint32_t host) { return completed_s(fleet, host); };
+  const auto over_own = [&](std::uint32_t host) { return time(host) / own_bound_s(bounds, host); };
   const auto tail = [&](std::uint32_t host) { return tail_share(fleet, host); };
   const auto first = [&](std::uint32_t host) {
     return fleet.seconds(fleet.host(host).reached.first_percent) - scenario.hosts[host].start_s;
@@ -159,6 +177,8 @@ Json summarise(Simulation& fleet) {
            {"bound_s", rounded(bound.seconds)},
            {"bound_cut", bound.cut},
            {"last_over_bound", rounded(quantile(peers, 1, time) / bound.seconds, 3)},
+           {"p50_over_own", rounded(quantile(peers, 0.5, over_own), 3)},
+           {"worst_over_own", rounded(quantile(peers, 1, over_own), 3)},
            {"delivered_share", share_of(delivered, peers.size())},
            {"first_percent_p50_s", rounded(quantile(peers, 0.5, first))},
            {"first_percent_last_s", rounded(quantile(peers, 1, first))},
@@ -176,7 +196,7 @@ Json describe_hosts(Simulation& fleet) {
   Json rows = Json::array();
   for (const Host& host : fleet.hosts()) {
     if (host.spec().role == Role::bystander) continue;
-    const Network::Access& access = fleet.network().access(host.index());
+    const Access& access = fleet.network().access(host.index());
     Json row{{"name", host.spec().name},
              {"site", fleet.scenario().sites[host.spec().site].name},
              {"role", host.spec().role == Role::source ? "source" : "peer"},
@@ -199,9 +219,10 @@ Json describe_sites(Simulation& fleet) {
   for (const Cargo& cargo : fleet.cargoes()) bytes += cargo.bytes;
   Json rows = Json::array();
   for (std::uint32_t index = 0; index < scenario.sites.size(); ++index) {
-    const Network::Site& site = fleet.network().site(index);
-    const bool holds = std::ranges::any_of(
-        scenario.hosts, [&](const HostSpec& host) { return host.site == index && host.role == Role::source; });
+    const Site& site = fleet.network().site(index);
+    const bool holds = std::ranges::any_of(scenario.hosts, [&](const HostSpec& host) {
+      return scenario.encloses(index, host.site) && host.role == Role::source;
+    });
     Json row{{"name", scenario.sites[index].name},
              {"holds_source", holds},
              {"copies_in", share_of(site.down.traffic.bytes - site.down.traffic.lost_bytes, bytes)},

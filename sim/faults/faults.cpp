@@ -217,7 +217,7 @@ void Faults::partition(Host& /*host*/) {
 }
 
 void Faults::readdress(Host& host) {
-  fleet_.network().readdress(host.index());
+  fleet_.network().addresses().readdress(host.index());
   contacts_moved_ = contacts_moved_ || host.spec().role == Role::source;
 }
 

@@ -21,7 +21,8 @@ void spoil_unnoticed(ByteSpan message, Random& random) {
 
 }  // namespace
 
-void Liar::take_over() {
+void Liar::take_over(Time now) {
+  if (host_.running()) host_.kill(now), host_.start_at(now);  // it lies from a start
   host_.taps = {this};
   dynamic_cast<DiskStorage&>(host_.storage()).inspect = {};
 }

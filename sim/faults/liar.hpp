@@ -19,7 +19,7 @@ class Liar final : public Tap {
   Liar(Record& record, Host& host, Lie lie) : record_(record), host_(host), lie_(lie), random_(host.index()) {}
 
   // Replaces the host's other taps. The peer must be down.
-  void take_over();
+  void take_over(Time now);
 
   // Data packets that it has spoiled or held back.
   [[nodiscard]] std::uint64_t lies_told() const { return lies_told_; }

@@ -50,7 +50,10 @@ Scenario draw_fleet(std::uint64_t seed, double seconds, Dice& dice) {
                            .disk_mb_s = dice.one_of({0.0, 0.0, 0.0, 0.2})});
   };
   scenario.sites = {{.labelled = dice.chance(0.3)},
-                    {.name = "camp", .family = "camp", .link = {.delay_ms = 50}, .nat = dice.chance(0.3)}};
+                    {.name = "camp",
+                     .family = "camp",
+                     .link = {.delay_ms = 50},
+                     .nat = {dice.chance(0.3) ? NatKind::ordinary : NatKind::none}}};
   for (std::uint32_t i = dice.from(1, 3); i > 0; --i) add("source", Role::source, 0);
   for (std::uint32_t i = dice.from(2, 4); i > 0; --i) add("peer", Role::peer, 0);
   for (std::uint32_t i = dice.one_of({0, 0, 2, 3}); i > 0; --i) add("camper", Role::peer, 1);

@@ -52,7 +52,7 @@ const Liar& Trial::make_liar(std::uint32_t host, Lie lie) {
 
 void Trial::begin() {
   if (!fleet.prime()) history.violation(fleet.now(), fleet.host(0), "the first version never arrived");
-  for (Liar& liar : liars_) liar.take_over();
+  for (Liar& liar : liars_) liar.take_over(fleet.now());
 }
 
 void Trial::begin_with_no_holder(double overlap) {

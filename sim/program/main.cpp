@@ -2,7 +2,6 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <fstream>
 
 #include "sim/must.hpp"
 #include "sim/program/timeline.hpp"
@@ -61,9 +60,7 @@ void add_costs(Json& result, std::size_t hosts, std::chrono::duration<double> wa
 
 int run(Options options) {
   const auto began = std::chrono::steady_clock::now();
-  std::stringstream text;
-  text << std::ifstream(options.path).rdbuf();
-  const Scenario scenario = must(parse_scenario(text.str(), options.settings));
+  const Scenario scenario = must(read_scenario(options.path, options.settings));
   if (options.threads == 0) {
     options.threads = std::clamp<unsigned>(scenario.hosts.size() / 16, 1, std::thread::hardware_concurrency());
   }

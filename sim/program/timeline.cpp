@@ -9,7 +9,7 @@ double percent(double part, double whole) { return whole > 0 ? 100 * part / whol
 }  // namespace
 
 Timeline::Timeline(Simulation& fleet, Duration period) : fleet_(fleet), period_(period) {
-  const auto watch = [](Row& into, const Network::Access& access) {
+  const auto watch = [](Row& into, const Access& access) {
     into.up.queues.push_back(&access.up);
     into.down.queues.push_back(&access.down);
   };
@@ -19,7 +19,7 @@ Timeline::Timeline(Simulation& fleet, Duration period) : fleet_(fleet), period_(
   }
   for (std::uint32_t i = 0; i < fleet.scenario().sites.size(); ++i) {
     const SiteSpec& spec = fleet.scenario().sites[i];
-    const Network::Site& site = fleet.network().site(i);
+    const Site& site = fleet.network().site(i);
     if (spec.link.up_mbit > 0 || spec.link.down_mbit > 0) watch(row("site " + spec.family), site);
     if (spec.link.medium_mbit > 0) row("medium " + spec.family).up.queues.push_back(&site.medium);
   }

@@ -4,29 +4,6 @@
 
 namespace kestrel::netem {
 
-namespace {
-constexpr double kDepthBytesMin = 8 * 1500;
-}
-
-void Queue::set(double bits_per_second, Duration depth) {
-  bits_per_second_ = bits_per_second;
-  byte_time_ = bits_per_second > 0 ? Exact{8e6 / bits_per_second} : Exact{};
-  depth_ = std::max<Exact>(depth, kDepthBytesMin * byte_time_);
-}
-
-std::optional<Time> Queue::pass(Time now, std::uint32_t bytes) {
-  if (bits_per_second_ <= 0) return now;
-  const Exact arrival = now.time_since_epoch();
-  const Exact done = std::max(arrival, free_at_) + bytes * byte_time_;
-  if (done - arrival > depth_) return std::nullopt;
-  free_at_ = done;
-  return Time{std::chrono::ceil<Duration>(done)};
-}
-
-Duration Queue::backlog(Time now) const {
-  return std::max(Duration{}, std::chrono::duration_cast<Duration>(free_at_ - now.time_since_epoch()));
-}
-
 void Loss::set(double share, double burst) {
   share_ = share;
   if (share <= 0 || share >= 1 || burst <= 1) {
@@ -55,7 +32,7 @@ Time Stalls::release(Time at) const {
 }
 
 void Link::set(const LinkConfig& config) {
-  queue_.set(config.bits_per_second, config.queue);
+  queue_.set({.bits_per_second = config.bits_per_second, .depth = config.queue});
   loss_.set(config.loss, config.burst);
   delay_ = config.delay;
 }

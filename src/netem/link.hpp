@@ -4,34 +4,12 @@
 #include <optional>
 
 #include "base/random.hpp"
-#include "base/time.hpp"
+#include "netem/queue.hpp"
 
 namespace kestrel::netem {
 
 // The IPv4 and UDP headers, which take airtime too.
 constexpr std::uint32_t kHeaderBytes = 28;
-
-// A transmitter of a fixed rate behind a drop-tail FIFO.
-class Queue {
- public:
-  Queue() = default;  // no limit
-  // Holds `depth` of its rate, and at least eight full packets. A rate of zero is no limit.
-  Queue(double bits_per_second, Duration depth) { set(bits_per_second, depth); }
-
-  // Packets that are already queued keep their times.
-  void set(double bits_per_second, Duration depth);
-  // When the packet's last bit has left, or nothing if the queue is full. `now` must not go back.
-  std::optional<Time> pass(Time now, std::uint32_t bytes);
-  // How long a packet that came now would wait for its turn.
-  [[nodiscard]] Duration backlog(Time now) const;
-  [[nodiscard]] double bits_per_second() const { return bits_per_second_; }
-
- private:
-  using Exact = std::chrono::duration<double, std::micro>;  // a packet's airtime is not a whole microsecond
-
-  double bits_per_second_ = 0;
-  Exact byte_time_{}, depth_{}, free_at_{};
-};
 
 // Loses a share of packets, in runs (the Gilbert-Elliott model with a clean state and a dead one).
 class Loss {

@@ -170,7 +170,7 @@ TEST(Recovery, AShortQueueStopsOverflowingAfterASpellOfLoss) {
     fleet.run_for(10s);
     fleet.apply({.action = Action::set, .for_s = 2, .hosts = {3}, .to = {{&LinkSpec::loss_percent, 50}}});
     ASSERT_TRUE(fleet.finish());
-    EXPECT_LT(summarise(fleet)["queue_drop_share"].get<double>(), 0.1) << scenario.seed;
+    EXPECT_LT(summarise(fleet)["dropped_percent"].get<double>(), 10) << scenario.seed;
   }
 }
 

@@ -2,63 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "sim/engine/summary.hpp"
-#include "sim/must.hpp"
+#include "tests/sim/wires.hpp"
 
 namespace kestrel::sim {
 namespace {
-
-// Hosts 0 and 1 are at headquarters, and hosts 2 and 3 in the camp.
-constexpr std::string_view kTwoSites = R"(
-bundle = { mb = 10 }
-site = [{ name = "camp", up_mbit = 2, down_mbit = 10, delay_ms = 40 }]
-[[group]]
-name = "source"
-role = "source"
-site = "hq"
-count = 2
-up_mbit = 100
-down_mbit = 100
-delay_ms = 1
-[[group]]
-name = "peer"
-site = "camp"
-count = 2
-up_mbit = 100
-down_mbit = 50
-delay_ms = 2
-)";
-
-class Wires {
- public:
-  explicit Wires(const std::vector<std::string>& settings = {})
-      : scenario_(must(parse_scenario(kTwoSites, settings))), network(scenario_) {}
-
-  // Sends datagrams of 10,000 bits at once, and gives the times that those which arrive took.
-  std::vector<Duration> send(std::uint32_t from, std::uint32_t to, int count = 1) {
-    return send(from, to, network.address(to), count);
-  }
-  std::vector<Duration> send(std::uint32_t from, std::uint32_t to, const link::Address& address, int count) {
-    const Time began = now_;
-    for (int i = 0; i < count; ++i) {
-      network.send(now_, from, address, std::make_unique<Datagram>(Datagram{.wire_bytes = 1250}));
-    }
-    std::vector<Duration> times;
-    while (now_ < began + 20s) {
-      now_ += network.lookahead();
-      network.begin_window(to, now_);
-      while (const DatagramPtr datagram = network.receive(now_, to)) times.push_back(datagram->at - began);
-      network.end_window(now_);
-    }
-    return times;
-  }
-
- private:
-  Scenario scenario_;
-  Time now_{};
-
- public:
-  Network network;
-};
 
 TEST(Network, AddsEachQueueAndDelayOnThePath) {
   Wires wires;
@@ -83,15 +30,6 @@ TEST(Network, AMediumIsUsedOnceByAPacketInsideItsSite) {
   EXPECT_EQ(wires.send(2, 3, 10).back(), 100us + 100ms + 4ms + 200us);
 }
 
-TEST(Network, ANatAdmitsOnlyRepliesAndOnlyForAWhile) {
-  Wires wires({"camp.nat=true"});
-  EXPECT_TRUE(wires.send(0, 2).empty());
-  EXPECT_EQ(wires.send(3, 2).size(), 1);
-  EXPECT_EQ(wires.send(2, 0).size(), 1);
-  EXPECT_EQ(wires.send(0, 2).size(), 1);
-  EXPECT_TRUE(wires.send(0, 2).empty());
-}
-
 TEST(Network, AChainJoinsOnlyAdjacentHosts) {
   Wires wires({"chain=true"});
   EXPECT_EQ(wires.send(1, 2).size(), 1);
@@ -101,7 +39,7 @@ TEST(Network, AChainJoinsOnlyAdjacentHosts) {
 TEST(Network, AnOldAddressStopsWorking) {
   Wires wires;
   const link::Address old = wires.network.address(2);
-  wires.network.readdress(2);
+  wires.network.addresses().readdress(2);
   EXPECT_TRUE(wires.send(0, 2, old, 1).empty());
   EXPECT_EQ(wires.send(0, 2).size(), 1);
 }

@@ -26,7 +26,7 @@ TEST(Recoding, APeerThatHearsOnlyAnUnfinishedRelayGainsRankFromIt) {
   const auto gained = [](bool recode) {
     Scenario scenario = flat_fleet(1, 2, 0.5, 0.6);
     scenario.bundle.segment_groups = 20;
-    scenario.chain = true;
+    scenario.chain = Chain::hosts;
     scenario.recode = recode;
     Simulation fleet(scenario);
     EXPECT_TRUE(fleet.prime());
@@ -68,7 +68,7 @@ TEST(Sites, ASiteBehindANatFinishesAsFastAsAnOpenOne) {
   scenario.sites.push_back({.name = "camp", .link = {.up_mbit = 2, .down_mbit = 5, .loss_percent = 25}});
   for (HostSpec& host : std::span(scenario.hosts).last(6)) host.site = 1, host.link.delay_ms = 1;
   const double open = run_to_end(scenario)["last_s"];
-  scenario.sites[1].nat = true;
+  scenario.sites[1].nat.kind = NatKind::ordinary;
   EXPECT_LE(run_to_end(scenario)["last_s"], 1.2 * open);
 }
 

@@ -19,7 +19,7 @@ double mean(const Json& result, const std::string& key, std::size_t first, std::
 
 TEST(Recoding, EarnsItsPlaceOnAChainOfSixRelays) {
   Scenario scenario = satellite_fleet(1, 6, 16, 1);
-  scenario.chain = true;
+  scenario.chain = Chain::hosts;
   double recoded = 0;
   for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
     scenario.recode = true;
