@@ -9,8 +9,9 @@ namespace kestrel::link::testing {
 namespace {
 
 void seal_and_open(benchmark::State& state, crypto::Cipher cipher) {
-  Session sender(cipher, {}, 0);
-  Session receiver(cipher, {}, 0);
+  const auto suite = noise_suite({});
+  Session sender(*suite, cipher, {}, 0);
+  Session receiver(*suite, cipher, {}, 0);
   const Bytes message = message_of(static_cast<std::size_t>(state.range(0)));
   Bytes datagram(message.size() + kOverheadBytes);
   for ([[maybe_unused]] const auto turn : state) {

@@ -2,11 +2,15 @@ add_library(kestrel_memory_disk STATIC disk_device.cpp disk_file.cpp disk_image.
 target_include_directories(kestrel_memory_disk PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(kestrel_memory_disk PUBLIC kestrel_disk)
 
+add_library(kestrel_null_cipher STATIC null_cipher.cpp)
+target_include_directories(kestrel_null_cipher PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(kestrel_null_cipher PUBLIC kestrel_link)
+
 find_package(LibLZMA REQUIRED)
 file(GLOB engine_sources CONFIGURE_DEPENDS engine/*.cpp)
 add_library(kestrel_sim STATIC ${engine_sources})
 target_link_libraries(kestrel_sim PUBLIC kestrel_memory_disk kestrel_netem kestrel_node kestrel_release kestrel_store
-                                         LibLZMA::LibLZMA Threads::Threads)
+                                         kestrel_null_cipher LibLZMA::LibLZMA Threads::Threads)
 add_executable(kestrel-sim program/main.cpp program/timeline.cpp)
 target_link_libraries(kestrel-sim PRIVATE kestrel_sim)
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "sim/null_cipher.hpp"
+
 namespace kestrel::sim {
 
 namespace {
@@ -33,7 +35,8 @@ Host::Host(const Scenario& scenario, std::uint32_t index, Network& network, std:
   const SiteSpec& site = scenario.sites[spec().site];
   config.link.fleet_secret = crypto::sha256(as_bytes("simulated fleet"));
   config.link.site = site.labelled ? site.name : "";
-  config.link.ciphers = config.payloads = scenario.payloads;
+  config.payloads = scenario.payloads;
+  if (!scenario.payloads) config.link.cryptography = kNullCipher;
   config.publisher = Content::publisher();
   config.name = spec().name;
   config.up_bits_per_second = spec().up_cap_mbit * 1e6;

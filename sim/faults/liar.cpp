@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kSealHeaderBytes = link::kOverheadBytes - crypto::kTagBytes;
 
-// link::checksum multiplies each word by an odd number and rotates left by 29 bits. So a flip of one word's top bit
+// The null cipher multiplies each word by an odd number and rotates left by 29 bits. So a flip of one word's top bit
 // becomes a flip of bit 28, which the same flip in the next word undoes. This flips such pairs in the last 64 bytes.
 void spoil_unnoticed(ByteSpan message, Random& random) {
   const std::size_t words = message.size() / 8;

@@ -4,6 +4,7 @@
 #include "code/encoder.hpp"
 #include "sim/faults/store_probe.hpp"
 #include "sim/must.hpp"
+#include "sim/null_cipher.hpp"
 
 namespace kestrel::sim {
 
@@ -45,7 +46,7 @@ Trial::Trial(Scenario scenario, std::ostream* history_out)
 }
 
 const Liar& Trial::make_liar(std::uint32_t host, Lie lie) {
-  for (Host& each : fleet.hosts()) each.config.link.ciphers = false;
+  for (Host& each : fleet.hosts()) each.config.link.cryptography = kNullCipher;
   std::erase(honest_, host);
   return liars_.emplace_back(record, fleet.host(host), lie);
 }

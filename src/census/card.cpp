@@ -91,10 +91,10 @@ std::optional<bool> started_later(std::uint32_t run, std::uint32_t other) {
   return (count + kStartsCycle - other_count) % kStartsCycle <= kStartsCycle / 2;
 }
 
-bool signed_by_its_peer(ByteView card) {
+bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography) {
   const auto parsed = Card::parse(card);
-  return parsed && crypto::verify(parsed->id, with_context(card.first(card.size() - kSignatureBytes)),
-                                  Reader(card.last(kSignatureBytes)).array<kSignatureBytes>());
+  return parsed && cryptography.verify(parsed->id, with_context(card.first(card.size() - kSignatureBytes)),
+                                       Reader(card.last(kSignatureBytes)).array<kSignatureBytes>());
 }
 
 void write_pulse(Writer& out, ByteView pulse) {
@@ -126,7 +126,8 @@ void apply_pulse(ByteView pulse, PeerStatus& status) {
 
 CardSigner::CardSigner(const link::PeerId& id, const link::EndpointConfig& config, std::uint32_t random)
     : id_(id),
-      key_(config.ciphers ? std::optional(config.identity) : std::nullopt),
+      key_(config.identity),
+      cryptography_(config.cryptography),
       run_(run_of(config.starts, random)),
       samples_(random) {}
 
@@ -159,7 +160,7 @@ Entry CardSigner::describe(const PeerStatus& status) {
     frame.fixed(run_);
     frame.varint(++serial_);
     frame.raw(statement_);
-    frame.raw(key_ ? crypto::sign(*key_, with_context(card)) : crypto::Signature{});
+    frame.raw(cryptography_.sign(key_, with_context(card)));
     card_ = std::make_shared<const Bytes>(std::move(card));
   }
   return {.card = card_, .pulse = std::move(pulse)};

@@ -34,7 +34,7 @@ struct Card {
 // Whether a peer's own count of its starts puts `run` after `other`. Nothing if the counts do not tell.
 [[nodiscard]] std::optional<bool> started_later(std::uint32_t run, std::uint32_t other);
 
-[[nodiscard]] bool signed_by_its_peer(ByteView card);
+[[nodiscard]] bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography = {});
 
 // Never an empty one. A pulse of one byte stands for the one before it, with that as its first byte.
 void write_pulse(Writer& out, ByteView pulse);
@@ -58,7 +58,8 @@ class CardSigner {
   std::uint8_t rate_step(std::size_t unit, const Holding& holding);
 
   link::PeerId id_;
-  std::optional<crypto::Secret> key_;  // none in simulations without ciphers
+  crypto::Secret key_;
+  link::Cryptography cryptography_;
   std::uint32_t run_, samples_;
   std::uint64_t serial_ = 0;
   Bytes statement_;

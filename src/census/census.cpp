@@ -28,7 +28,7 @@ Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sam
                [this](Time now, const Entry& entry) {
                  for (auto& [watch, tree] : trees_) tree.vouch(now, entry);
                }),
-      roster_(config.ciphers) {}
+      roster_(config.cryptography) {}
 
 void Census::on_connected(Time /*now*/, link::ConnectionId connection) {
   neighbours_.add(connection);

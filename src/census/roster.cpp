@@ -48,7 +48,7 @@ bool Roster::authentic(const Bytes& card) const {
   const auto parsed = Card::parse(card);
   if (!parsed) return false;
   const auto known = known_.find(parsed->id);
-  return !check_signatures_ || (known != known_.end() && *known->second.card == card) || signed_by_its_peer(card);
+  return (known != known_.end() && *known->second.card == card) || signed_by_its_peer(card, cryptography_);
 }
 
 // Serials order the cards of one run. Between runs there is no common clock, so the one heard more lately wins.

@@ -11,7 +11,7 @@ constexpr std::size_t kRosterBytesMax = 32 << 20;  // of cards: 200,000 ordinary
 
 class Roster {
  public:
-  explicit Roster(bool check_signatures) : check_signatures_(check_signatures) {}
+  explicit Roster(const link::Cryptography& cryptography = {}) : cryptography_(cryptography) {}
 
   // Table::put for the watcher's own table, which keeps only authentic entries that are not gone.
   void put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change);
@@ -50,7 +50,7 @@ class Roster {
   void add_rival(Known& known, Rival rival);
   static Duration unheard_for(Time now, const Known& known);
 
-  bool check_signatures_;
+  link::Cryptography cryptography_;
   std::map<link::PeerId, Known> known_;
   std::size_t bytes_ = 0;
   Time grew_at_ = kLongAgo;

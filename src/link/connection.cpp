@@ -27,7 +27,7 @@ constexpr std::size_t kPingBytes = kOverheadBytes + 1 + sizeof(std::uint64_t);
 }  // namespace
 
 Connection::Connection(Time now, const Agreement& agreement, Sender& sender, Handshaker& handshaker)
-    : session_(agreement.cipher, agreement.keys, index_of(agreement.hello.connection)),
+    : session_(handshaker.suite(), agreement.cipher, agreement.keys, index_of(agreement.hello.connection)),
       sender_(sender),
       handshaker_(handshaker),
       remote_(agreement.remote),

@@ -89,6 +89,17 @@ class Listener {
   virtual void on_trouble(Time /*now*/, Trouble /*trouble*/, const Remote& /*remote*/) {}
 };
 
+class Suite;
+struct EndpointConfig;
+std::unique_ptr<Suite> noise_suite(const EndpointConfig& config);
+
+// How a peer protects its links, and signs what it says of itself. Only simulations replace these.
+struct Cryptography {
+  decltype(&noise_suite) suite = noise_suite;
+  decltype(&crypto::sign) sign = crypto::sign;
+  decltype(&crypto::verify) verify = crypto::verify;
+};
+
 struct EndpointConfig {
   crypto::Secret fleet_secret{};
   crypto::Secret identity{};  // this peer's lasting private key
@@ -97,7 +108,7 @@ struct EndpointConfig {
   // The system's generator, asked for each ephemeral key. Null only in simulations, where those derive from `entropy`.
   crypto::Secret (*draw_secret)() = nullptr;
   std::string site;
-  bool ciphers = true;  // false only in simulations of large fleets: sizes stay, and nothing is secret
+  Cryptography cryptography;
 };
 
 class Connection;

@@ -1,6 +1,7 @@
-// The cryptography of a handshake, behind an interface so that large simulations can leave it out.
+// The cryptography of a link, behind an interface so that large simulations can put a cheaper one in its place.
 #pragma once
 
+#include "crypto/aead.hpp"
 #include "link/endpoint.hpp"
 
 namespace kestrel::link {
@@ -26,20 +27,25 @@ class Exchange {
   [[nodiscard]] virtual SessionKeys keys() const = 0;
 };
 
+// One key, with the contract of crypto::Aead.
+class Seal {
+ public:
+  virtual ~Seal() = default;
+  virtual void seal(std::uint64_t nonce, ByteView associated, ByteView plain, ByteSpan sealed) = 0;
+  [[nodiscard]] virtual bool open(std::uint64_t nonce, ByteView associated, ByteSpan sealed) = 0;
+};
+
 // One peer's means to make handshakes. It must outlive them.
 class Suite {
  public:
   virtual ~Suite() = default;
   [[nodiscard]] virtual std::unique_ptr<Exchange> begin(bool initiator) const = 0;
+  [[nodiscard]] virtual std::unique_ptr<Seal> seal(crypto::Cipher cipher, const crypto::Secret& key) const = 0;
   // This peer's signature of its static key.
   [[nodiscard]] virtual crypto::Signature certificate() const = 0;
   // A secret for one use.
   virtual crypto::Secret fresh() = 0;
 };
-
-std::unique_ptr<Suite> noise_suite(const EndpointConfig& config);
-// Has the same sizes, and notices accidents and the wrong fleet. Nothing is secret.
-std::unique_ptr<Suite> plain_suite(const EndpointConfig& config);
 
 inline std::uint64_t first_word(ByteView bytes) { return Reader(bytes).fixed<std::uint64_t>(); }
 

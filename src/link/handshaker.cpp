@@ -10,8 +10,7 @@ constexpr std::size_t kOwnAddressesMax = 32;
 
 Handshaker::Handshaker(const EndpointConfig& config, Sender& sender)
     : sender_(sender),
-      suite_(config.ciphers ? noise_suite(config) : plain_suite(config)),
-      ciphers_(config.ciphers),
+      suite_(config.cryptography.suite(config)),
       own_{.id = crypto::public_key(config.identity),
            .certificate = suite_->certificate(),
            .run = fresh_token(),
@@ -157,9 +156,7 @@ Agreement Handshaker::agree(Time now, ConnectionId id, const Address& address, H
                       .salt = agreement.keys.salt,
                       .heard_at = now,
                       .note = theirs.note};
-  if (ciphers_) {
-    agreement.cipher = own_.has_aes && theirs.has_aes ? crypto::Cipher::aes256_gcm : crypto::Cipher::chacha20_poly1305;
-  }
+  agreement.cipher = own_.has_aes && theirs.has_aes ? crypto::Cipher::aes256_gcm : crypto::Cipher::chacha20_poly1305;
   return agreement;
 }
 

@@ -5,7 +5,6 @@
 #include <unordered_set>
 
 #include "base/random.hpp"
-#include "crypto/aead.hpp"
 #include "link/datagram.hpp"
 #include "link/exchange.hpp"
 #include "link/hello.hpp"
@@ -21,7 +20,7 @@ struct Agreement {
   Remote remote;
   Hello hello;  // the other end's
   SessionKeys keys;
-  std::optional<crypto::Cipher> cipher;
+  crypto::Cipher cipher{};
   ConnectionId doubted{};  // the connection whose silence caused this dial, or zero
 };
 
@@ -62,6 +61,7 @@ class Handshaker {
   void end_answer(ConnectionId id);
 
   [[nodiscard]] const PeerId& id() const { return own_.id; }
+  [[nodiscard]] const Suite& suite() const { return *suite_; }
   [[nodiscard]] bool is_own(const Address& address) const;
   std::uint64_t fresh_token() { return first_word(suite_->fresh()); }
 
@@ -87,7 +87,6 @@ class Handshaker {
 
   Sender& sender_;
   std::unique_ptr<Suite> suite_;
-  bool ciphers_;
   Hello own_;
   Random random_;
   std::vector<Dial> dials_;

@@ -1,7 +1,5 @@
 #include "link/noise.hpp"
 
-#include "crypto/aead.hpp"
-
 namespace kestrel::link {
 namespace {
 
@@ -33,6 +31,25 @@ Bytes certified_bytes(const crypto::PublicKey& static_key) {
   return bytes;
 }
 
+class AeadSeal final : public Seal {
+ public:
+  // Noise's own keys may meet only the cipher in its protocol's name, and no associated data (sections 14 and 5).
+  AeadSeal(crypto::Cipher cipher, const crypto::Secret& key)
+      : aead_(cipher, crypto::hmac(key, as_bytes(cipher == crypto::Cipher::aes256_gcm ? "kestrel link 1 AESGCM"
+                                                                                      : "kestrel link 1 ChaChaPoly"))) {
+  }
+
+  void seal(std::uint64_t nonce, ByteView associated, ByteView plain, ByteSpan sealed) override {
+    aead_.seal(nonce, associated, plain, sealed);
+  }
+  bool open(std::uint64_t nonce, ByteView associated, ByteSpan sealed) override {
+    return aead_.open(nonce, associated, sealed);
+  }
+
+ private:
+  crypto::Aead aead_;
+};
+
 class NoiseSuite final : public Suite {
  public:
   explicit NoiseSuite(const EndpointConfig& config)
@@ -44,6 +61,9 @@ class NoiseSuite final : public Suite {
 
   [[nodiscard]] std::unique_ptr<Exchange> begin(bool initiator) const override {
     return std::make_unique<NoiseExchange>(start_, static_, initiator);
+  }
+  [[nodiscard]] std::unique_ptr<Seal> seal(crypto::Cipher cipher, const crypto::Secret& key) const override {
+    return std::make_unique<AeadSeal>(cipher, key);
   }
   [[nodiscard]] crypto::Signature certificate() const override { return certificate_; }
   crypto::Secret fresh() override {

@@ -1,10 +1,5 @@
 #include "link/session.hpp"
 
-#include <bit>
-#include <cstring>
-
-#include "base/random.hpp"
-#include "crypto/hash.hpp"
 #include "link/datagram.hpp"
 
 namespace kestrel::link {
@@ -17,52 +12,7 @@ constexpr std::uint8_t byte_of(std::uint64_t value, std::size_t i) {
   return static_cast<std::uint8_t>(value >> (8 * i));
 }
 
-// Noise's own keys may meet only the cipher in its protocol's name, and no associated data (sections 14 and 5).
-crypto::Secret key_for(crypto::Cipher cipher, const crypto::Secret& split_key) {
-  const bool aes = cipher == crypto::Cipher::aes256_gcm;
-  return crypto::hmac(split_key, as_bytes(aes ? "kestrel link 1 AESGCM" : "kestrel link 1 ChaChaPoly"));
-}
-
 }  // namespace
-
-std::uint64_t checksum(std::uint64_t seed, ByteView bytes) {
-  std::uint64_t sum = seed + bytes.size();
-  for (; bytes.size() >= sizeof sum; bytes = bytes.subspan(sizeof sum)) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, bytes.data(), sizeof word);
-    sum = std::rotl((sum ^ word) * 0x9e3779b97f4a7c15, 29);
-  }
-  for (const std::uint8_t byte : bytes) sum = std::rotl(sum, 8) ^ byte;
-  return Random::mix(sum);
-}
-
-Seal::Seal(std::optional<crypto::Cipher> cipher, const crypto::Secret& key) {
-  if (cipher) {
-    aead_.emplace(*cipher, key_for(*cipher, key));
-  } else {
-    seed_ = checksum(0, key);
-  }
-}
-
-std::array<std::uint8_t, crypto::kTagBytes> Seal::plain_tag(std::uint64_t nonce, ByteView associated,
-                                                            ByteView plain) const {
-  const std::uint64_t sum = checksum(checksum(seed_ + Random::mix(nonce), associated), plain);
-  std::array<std::uint8_t, crypto::kTagBytes> tag{};
-  std::memcpy(tag.data(), &sum, sizeof sum);
-  return tag;
-}
-
-void Seal::seal(std::uint64_t nonce, ByteView associated, ByteView plain, ByteSpan sealed) {
-  if (aead_) return aead_->seal(nonce, associated, plain, sealed);
-  std::ranges::copy(plain_tag(nonce, associated, plain), std::ranges::copy(plain, sealed.begin()).out);
-}
-
-bool Seal::open(std::uint64_t nonce, ByteView associated, ByteSpan sealed) {
-  if (aead_) return aead_->open(nonce, associated, sealed);
-  return sealed.size() >= crypto::kTagBytes &&
-         std::ranges::equal(sealed.last(crypto::kTagBytes),
-                            plain_tag(nonce, associated, sealed.first(sealed.size() - crypto::kTagBytes)));
-}
 
 std::uint64_t ReplayWindow::widen(std::uint32_t low_bits) const {
   const std::uint64_t oldest = end_ - std::min(end_, kWidth);
@@ -94,7 +44,7 @@ ByteView Session::seal(ByteView message, ByteSpan buffer) {
                                                       byte_of(counter, 2)};
   const ByteSpan datagram = buffer.first(message.size() + kOverheadBytes);
   std::ranges::copy(header, datagram.begin());
-  send_.seal(counter, header, message, datagram.subspan(kHeaderBytes));
+  send_->seal(counter, header, message, datagram.subspan(kHeaderBytes));
   return datagram;
 }
 
@@ -102,7 +52,7 @@ std::optional<Session::Opened> Session::open(ByteSpan datagram) {
   if (datagram.size() <= kOverheadBytes) return std::nullopt;
   const std::uint64_t counter = window_.widen(Reader(datagram.subspan(2)).fixed<std::uint32_t>() >> 8);
   if (window_.seen(counter)) return std::nullopt;
-  if (!receive_.open(counter, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes))) {
+  if (!receive_->open(counter, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes))) {
     ++forgeries_;
     return std::nullopt;
   }

@@ -1,29 +1,9 @@
 // Sealing and opening one connection's datagrams.
 #pragma once
 
-#include "crypto/aead.hpp"
 #include "link/exchange.hpp"
 
 namespace kestrel::link {
-
-// Quick, and no defence against an attacker.
-std::uint64_t checksum(std::uint64_t seed, ByteView bytes);
-
-// A crypto::Aead under a key derived from `key` or, with no cipher, a checksum in its place.
-class Seal {
- public:
-  Seal(std::optional<crypto::Cipher> cipher, const crypto::Secret& key);
-
-  void seal(std::uint64_t nonce, ByteView associated, ByteView plain, ByteSpan sealed);
-  [[nodiscard]] bool open(std::uint64_t nonce, ByteView associated, ByteSpan sealed);
-
- private:
-  [[nodiscard]] std::array<std::uint8_t, crypto::kTagBytes> plain_tag(std::uint64_t nonce, ByteView associated,
-                                                                      ByteView plain) const;
-
-  std::optional<crypto::Aead> aead_;
-  std::uint64_t seed_ = 0;
-};
 
 // Which counters have been seen, as a ring of bits (RFC 6479). It grows with use.
 class ReplayWindow {
@@ -56,8 +36,8 @@ class Session {
     bool newest;  // none sent after it has arrived
   };
 
-  Session(std::optional<crypto::Cipher> cipher, const SessionKeys& keys, std::uint16_t remote_index)
-      : send_(cipher, keys.send), receive_(cipher, keys.receive), remote_index_(remote_index) {}
+  Session(const Suite& suite, crypto::Cipher cipher, const SessionKeys& keys, std::uint16_t remote_index)
+      : send_(suite.seal(cipher, keys.send)), receive_(suite.seal(cipher, keys.receive)), remote_index_(remote_index) {}
 
   // Gives the datagram, which is the start of `buffer`. That must have room for kOverheadBytes more than the message.
   ByteView seal(ByteView message, ByteSpan buffer);
@@ -67,7 +47,7 @@ class Session {
   [[nodiscard]] bool worn_out() const { return sealed_ >= kSealedMax || forgeries_ >= kForgeriesMax; }
 
  private:
-  Seal send_, receive_;
+  std::unique_ptr<Seal> send_, receive_;
   ReplayWindow window_;
   std::uint64_t sealed_ = 0, forgeries_ = 0;
   std::uint16_t remote_index_;

@@ -1,1 +1,1 @@
-kestrel_test(census kestrel_census kestrel_netem)
+kestrel_test(census kestrel_census kestrel_netem kestrel_null_cipher)

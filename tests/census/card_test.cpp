@@ -21,7 +21,7 @@ struct Watcher {
   void hear(Time now, int branch, const Entry& entry) { roster.put(now, table, slots[branch], entry); }
   [[nodiscard]] Holding only(Time now = kNow) const { return roster.rows(now).at(0).status.holdings.at(0); }
 
-  Roster roster{true};
+  Roster roster;
   Table table;
   std::map<int, std::optional<Slot>> slots;
 };
@@ -180,7 +180,7 @@ TEST(Roster, ADamagedSaveNeverShowsAFalseCopy) {
   for (std::size_t at = 0; at < saved.size(); ++at) {
     Bytes damaged = saved;
     damaged[at] ^= 1;
-    Roster restored(true);
+    Roster restored;
     restored.restore(kNow, damaged, 0s);
     for (const Row& row : restored.rows(kNow)) EXPECT_FALSE(row.status.holdings.at(0).verified);
   }

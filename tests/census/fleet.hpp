@@ -8,6 +8,7 @@
 #include "census/census.hpp"
 #include "crypto/hash.hpp"
 #include "netem/link.hpp"
+#include "sim/null_cipher.hpp"
 
 namespace kestrel::census::testing {
 
@@ -127,11 +128,12 @@ class Fleet {
 
   std::unique_ptr<Peer> make_peer(std::uint32_t index) {
     const auto secret = [](std::uint64_t number) { return crypto::sha256(as_bytes(std::to_string(number))); };
-    return std::make_unique<Peer>(*this, index,
-                                  link::EndpointConfig{.identity = secret(index),
-                                                       .entropy = secret(random_.next()),
-                                                       .site = site_of(index),
-                                                       .ciphers = config_.ciphers});
+    return std::make_unique<Peer>(
+        *this, index,
+        link::EndpointConfig{.identity = secret(index),
+                             .entropy = secret(random_.next()),
+                             .site = site_of(index),
+                             .cryptography = config_.ciphers ? link::Cryptography{} : sim::kNullCipher});
   }
 
   void dial(std::uint32_t index) {

@@ -12,7 +12,7 @@ using namespace kestrel::link::testing;
 namespace {
 
 Bytes initiation_with(ByteView hello) {
-  const auto suite = link::plain_suite(config_of(9));
+  const auto suite = sim::kNullCipher.suite(config_of(9));
   Bytes payload(link::kInitiationBytes - 1 - link::kExchangeOverheadBytes);
   std::ranges::copy(hello, payload.begin());
   Bytes datagram{static_cast<std::uint8_t>(link::Kind::initiation)};

@@ -7,6 +7,7 @@
 
 #include "link/endpoint.hpp"
 #include "netem/link.hpp"
+#include "sim/null_cipher.hpp"
 
 namespace kestrel::link::testing {
 
@@ -137,7 +138,8 @@ inline void Network::run(Duration duration) {
 
 // A member of one fleet. `run` stands for the entropy of one start.
 inline EndpointConfig config_of(std::uint32_t identity, std::uint8_t run = 0, bool ciphers = true) {
-  EndpointConfig config{.fleet_secret = {42}, .entropy = {run}, .ciphers = ciphers};
+  EndpointConfig config{
+      .fleet_secret = {42}, .entropy = {run}, .cryptography = ciphers ? Cryptography{} : sim::kNullCipher};
   for (std::size_t i = 0; i < sizeof identity; ++i) config.identity[i] = static_cast<std::uint8_t>(identity >> (8 * i));
   return config;
 }

@@ -14,7 +14,7 @@ namespace {
 constexpr crypto::Secret key(std::uint8_t byte) { return {0, byte}; }
 
 std::string sealed_hex(crypto::Cipher cipher, const SessionKeys& keys, std::string_view text) {
-  Session session(cipher, keys, 5);
+  Session session(*noise_suite({}), cipher, keys, 5);
   Bytes buffer(kDatagramBytesMax);
   for (int earlier = 0; earlier < 258; ++earlier) session.seal(as_bytes(text), buffer);
   return to_hex(session.seal(as_bytes(text), buffer));

@@ -31,8 +31,10 @@ class Sessions : public ::testing::TestWithParam<std::optional<crypto::Cipher>> 
   }
   bool opens(Bytes datagram) { return receiver.open(datagram).has_value(); }
 
-  Session sender{GetParam(), {.send = {1}, .receive = {2}}, 5};
-  Session receiver{GetParam(), {.send = {2}, .receive = {1}}, 6};
+  std::unique_ptr<Suite> suite = config_of(1, 0, GetParam().has_value()).cryptography.suite({});
+  crypto::Cipher cipher = GetParam().value_or(crypto::Cipher{});
+  Session sender{*suite, cipher, {.send = {1}, .receive = {2}}, 5};
+  Session receiver{*suite, cipher, {.send = {2}, .receive = {1}}, 6};
 };
 
 TEST_P(Sessions, CarryEverySizeWithTheStatedOverhead) {

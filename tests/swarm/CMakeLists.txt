@@ -1,1 +1,1 @@
-kestrel_test(swarm kestrel_swarm kestrel_netem)
+kestrel_test(swarm kestrel_swarm kestrel_netem kestrel_null_cipher)
