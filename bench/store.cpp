@@ -5,7 +5,9 @@
 // Each peer installs under SCRATCH, which must not exist. MBIT paces each one's segments, and 0 is no limit.
 #include <sys/resource.h>
 
+#include <condition_variable>
 #include <latch>
+#include <mutex>
 
 #include "bundle/build.hpp"
 #include "bundle/stream.hpp"
@@ -43,7 +45,8 @@ class Feeder {
   Feeder(const Job& job, const std::string& folder)
       : job_(job),
         threads_(must(host::StoreThreads::start(
-            job.disk, {.state = folder + "/state", .out = folder + "/out", .publisher = crypto::public_key(kKey)},
+            std::make_shared<host::PosixFileSystem>(),
+            {.state = folder + "/state", .out = folder + "/out", .publisher = crypto::public_key(kKey)},
             [this](const store::Notice& notice) { hear(notice); }))) {}
 
   Times run() {

@@ -19,7 +19,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   auto daemon = std::make_unique<Daemon>(KESTREL_TRY(UdpSocket::open(config.listen)), config, observer);
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
   config.store.fresh_identity = random_secret();
-  daemon->store_ = KESTREL_TRY(StoreThreads::start(daemon->disk_, config.store, on_notice));
+  daemon->store_ = KESTREL_TRY(StoreThreads::start(std::make_shared<PosixFileSystem>(), config.store, on_notice));
 
   config.node.link.identity = daemon->store_->store().identity();
   config.node.link.starts = count_start(daemon->disk_, daemon->state_);

@@ -1,10 +1,8 @@
-// Runs a store, with a thread for each of its lanes.
+// Runs a store, with a thread for each of its lanes. A thread that is held up in one bundle's step is replaced, so that
+// the other bundles carry on, and ends when that step does.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
-#include <mutex>
-#include <optional>
 #include <thread>
 
 #include "base/time.hpp"
@@ -12,36 +10,25 @@
 
 namespace kestrel::host {
 
-class StoreThreads final : private store::Outputs {
+class StoreThreads {
  public:
-  // `on_notice` is called on the lanes' threads, and must not block for long.
-  static Result<std::unique_ptr<StoreThreads>> start(disk::FileSystem& disk, store::Config config,
+  // `on_notice` is called on any thread, and must not block for long. A thread that has hung keeps `disk`, and the lock
+  // on the state folder, for as long as it lives.
+  static Result<std::unique_ptr<StoreThreads>> start(std::shared_ptr<disk::FileSystem> disk, store::Config config,
                                                      std::function<void(store::Notice)> on_notice);
-  explicit StoreThreads(std::function<void(store::Notice)> on_notice) : on_notice_(std::move(on_notice)) {}
-  // Without close(), it equals a kill.
-  ~StoreThreads() override { join(); }
+  // Without close(), it equals a kill. No notice comes afterwards.
+  ~StoreThreads();
 
-  [[nodiscard]] store::Store& store() { return *store_; }
-  // Ends the threads, and saves what has been submitted. The state folder stays locked.
+  [[nodiscard]] store::Store& store();
+  // Returns once what has been submitted is saved, but for bundles that have hung. The state folder stays locked.
   void close(store::Pruning pruning);
 
  private:
-  struct Runner {
-    std::mutex mutex;
-    std::condition_variable changed;
-    bool woken = false, closing = false;
-    std::thread thread;
-  };
+  class Crew;
+  explicit StoreThreads(std::shared_ptr<Crew> crew);
 
-  void notify(store::Notice notice) override { on_notice_(std::move(notice)); }
-  void wake(store::Lane lane) override;
-  void join();
-  void run(store::Lane lane);
-  Runner& runner(store::Lane lane) { return runners_[static_cast<std::size_t>(lane)]; }
-
-  std::function<void(store::Notice)> on_notice_;
-  std::array<Runner, store::kLanes.size()> runners_;
-  std::unique_ptr<store::Store> store_;
+  std::shared_ptr<Crew> crew_;
+  std::thread watcher_;
 };
 
 }  // namespace kestrel::host

@@ -21,6 +21,12 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                           ports_.emit(LogEvent{LogEvent::Level::warning, remark.message});
                           return false;
                         },
+                        [&](const store::Hung& hung) {
+                          if (!hung.reason) return hung_.erase(hung.name) != 0;
+                          if (!hung_.insert(hung.name).second) return false;
+                          ports_.emit(LogEvent{LogEvent::Level::warning, *hung.reason});
+                          return true;
+                        },
                         [&](const auto& about) {
                           const swarm::Transfer* transfer = swarm_.state().transfer(about.version);
                           return transfer != nullptr && take(now, *transfer, notice);
@@ -70,6 +76,7 @@ Time Progress::poll(Time now) {
 
 Phase Progress::phase(Time now, const swarm::Transfer& transfer) const {
   const Record& record = records_.at(transfer.slot);
+  if (hung_.contains(transfer.head->name)) return Phase::disk_error;
   if (record.complete) return Phase::complete;
   if (transfer.blocked) return transfer.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
   if (!transfer.wanting()) return Phase::checking;

@@ -1,6 +1,8 @@
 // Turns the store's notices and the swarm's state into each bundle's status, and into events.
 #pragma once
 
+#include <set>
+
 #include "node/node.hpp"
 #include "swarm/swarm.hpp"
 
@@ -32,6 +34,7 @@ class Progress {
   const swarm::Swarm& swarm_;
   Ports& ports_;
   std::map<swarm::Slot, Record> records_;
+  std::set<std::string> hung_;  // bundles
   Time ticked_at_ = kLongAgo;
 };
 

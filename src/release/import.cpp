@@ -157,6 +157,7 @@ class Importer {
 
   void hear(const store::Notice& notice) {
     std::visit(Overloaded{[&](const store::Remark& remark) { remark_ = remark.message; }, [](const store::Opened&) {},
+                          [](const store::Hung&) {},
                           [&](const auto& about) {
                             if (about.version == parcel_.head.id()) take(about);
                           }},

@@ -1,6 +1,7 @@
-// What all the parts of one store share.
+// What the parts of one store share.
 #pragma once
 
+#include "store/originals.hpp"
 #include "store/store.hpp"
 #include "store/whole_sync.hpp"
 
@@ -8,19 +9,18 @@ namespace kestrel::store {
 
 class Server;
 
-// A version that was published on this machine.
-struct Publication {
-  std::string record;  // its folder in the state folder, which goes when a later version is complete
-  std::string path;
+// Among all bundles, which are stepped on several threads at once.
+struct Shared {
+  disk::FileSystem& disk;
+  const Config& config;   // with its paths resolved
+  WholeSync& whole_sync;  // in place of disk.sync_all
+  Originals& originals;
 };
 
-struct Context {
-  disk::FileSystem& disk;
-  const Config& config;  // with its paths resolved
+// Among the parts of one bundle.
+struct Context : Shared {
   Outputs& outputs;
   Server& server;
-  WholeSync& whole_sync;                         // in place of disk.sync_all
-  const std::vector<Publication>& publications;  // of every bundle
 };
 
 }  // namespace kestrel::store

@@ -30,7 +30,7 @@ std::shared_ptr<const bundle::Index> History::index_of(const SavedVersion& versi
   return index ? std::make_shared<const bundle::Index>(std::move(*index)) : nullptr;
 }
 
-std::vector<bundle::LocalCopy> History::copies(const Ledger& newest) const {
+std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::vector<std::string>& seeds) const {
   const std::string& out = context_.config.out;
   std::vector<bundle::LocalCopy> copies;
   const auto is_new = [&](const std::string& top) {
@@ -45,7 +45,7 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest) const {
     auto index = own ? index_of(*version) : nullptr;
     copies.push_back({top, index, index && !ledger.held.all() ? std::optional(ledger.held) : std::nullopt});
   }
-  std::vector<std::string> others = context_.config.seed_from;
+  std::vector<std::string> others = seeds;
   others.push_back(paths::installed(out, newest.head));
   others.push_back(newest.path);
   if (newest.top_inode == 0) others.push_back(paths::staged(out, newest.head));  // its ledger may have been lost

@@ -18,7 +18,8 @@ class History {
   // Newest first.
   [[nodiscard]] std::vector<VersionId> ids() const;
   // All local files that may have bytes of `newest`, the likeliest first.
-  [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest) const;
+  [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest,
+                                                      const std::vector<std::string>& seeds) const;
 
   // Ends the switches that a crash may have cut short.
   Status settle();

@@ -1,5 +1,6 @@
 #include "store/keeper.hpp"
 
+#include "base/overloaded.hpp"
 #include "bundle/names.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
@@ -10,23 +11,8 @@ namespace {
 constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 8s;
 constexpr Duration kBackoffMaxWhenFull = 1s;
-constexpr Duration kCalm = 3s;  // a failure this long after a recovery starts the backoff afresh
-
-// The seed or published path that a copy at `target` would move or change, if there is one. Files that were published
-// from an `installed` copy do not stop its upkeep.
-std::optional<std::string> in_the_way(const Context& context, const std::string& target, bool installed) {
-  const auto overlaps = [&](const std::string& top) {
-    return paths::within(top, target) || paths::within(target, top);
-  };
-  const auto remains = [&](const std::string& path) { return exists(context.disk, path).value_or(true); };
-  for (const std::string& seed : context.config.seed_from) {
-    if (overlaps(seed)) return seed;
-  }
-  for (const auto& [record, path] : context.publications) {
-    if (!installed && overlaps(path) && remains(record) && remains(path)) return path;
-  }
-  return std::nullopt;
-}
+constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
+constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
 
 }  // namespace
 
@@ -60,33 +46,55 @@ void Keeper::add(Ledger ledger) {
   history_.add(std::move(added));
 }
 
+std::string Keeper::path() const {
+  if (!version_) return context_.config.out;
+  const Ledger& ledger = version_->ledger();
+  return ledger.path.empty() ? context_.config.out : ledger.path;
+}
+
 // ---- Requests ----
 
-void Keeper::handle(const PutPage& request) {
+bool Keeper::handle(const Request& request) {
+  return std::visit(Overloaded{[&](const Adopt& adopt) {
+                                 if (!version_ || adopt.head.supersedes(newest())) {
+                                   add(Ledger::empty(context_.config.publisher, adopt.head));
+                                 }
+                                 return true;
+                               },
+                               [](const ReadSegment&) { return false; }, [](const ReadPage&) { return false; },
+                               [&](const auto& kind) {
+                                 if (!version_ || kind.version != newest().id()) return false;
+                                 take(kind);
+                                 return true;
+                               }},
+                    request);
+}
+
+void Keeper::take(const PutPage& request) {
   if (stage_ == Stage::indexing) index_fetch_->put(request.page, request.bytes);
   if (download_) download_->put(request);
 }
 
-void Keeper::handle(const PutSegment& request) {
+void Keeper::take(const PutSegment& request) {
   if (download_) return note(download_->put(request));
   context_.outputs.notify(Stored{request.version, request.segment});
 }
 
-void Keeper::handle(const SavePackets& request) {
+void Keeper::take(const SavePackets& request) {
   if (download_) note(download_->save(request));
 }
 
-void Keeper::handle(const DiscardPackets& request) {
+void Keeper::take(const DiscardPackets& request) {
   if (download_) download_->discard(request);
 }
 
-void Keeper::handle(const Recall& request) {
+void Keeper::take(const Recall& request) {
   if (download_) return download_->recall(request);
   context_.outputs.notify(Recalled{request.version, request.segment});
 }
 
-void Keeper::doubt(std::uint32_t segment) {
-  if (holding() != nullptr) holding()->doubt(segment);
+void Keeper::doubt(const Server::Doubt& doubt) {
+  if (holding() != nullptr && doubt.version == newest().id()) holding()->doubt(doubt.segment);
 }
 
 Holding* Keeper::holding() {
@@ -97,7 +105,7 @@ Holding* Keeper::holding() {
 // ---- From head to files ----
 
 Time Keeper::step(Time now) {
-  if (stage_ == Stage::refused) return kNever;
+  if (!version_ || stage_ == Stage::refused) return kNever;
   if (problem_) {
     if (retry_at_ == kNever) {
       const Duration most = problem_->kind == Error::Kind::no_space ? kBackoffMaxWhenFull : kBackoffMax;
@@ -124,8 +132,10 @@ Result<Time> Keeper::advance(Time now) {
   if (stage_ == Stage::found) {
     context_.outputs.notify(Opened{newest()});
     stage_ = Stage::opened;
+    opened_at_ = now;
   }
   if (stage_ == Stage::opened) KESTREL_TRY(open());
+  if (stage_ == Stage::indexing && index_fetch_->done() && !find_seeds()) return now + kSeedCheckEvery;
   if (stage_ == Stage::indexing && index_fetch_->done()) {
     KESTREL_TRY(hold());
     return now;
@@ -155,6 +165,19 @@ Status Keeper::save_first() {
   return {};
 }
 
+bool Keeper::find_seeds() {
+  const Ledger& ledger = version_->ledger();
+  if (ledger.place == Place::published) return true;
+  std::optional<std::vector<std::string>> answering = context_.originals.answering_seeds(opened_at_);
+  if (!answering) return false;
+  seeds_.clear();
+  // A seed that this version is served from is waited for.
+  std::ranges::copy_if(context_.config.seed_from, std::back_inserter(seeds_), [&](const std::string& seed) {
+    return seed == ledger.path || std::ranges::count(*answering, seed) > 0;
+  });
+  return true;
+}
+
 Status Keeper::hold() {
   if (!index_) {
     auto index = index_fetch_->finish();
@@ -170,7 +193,7 @@ Status Keeper::hold() {
   if (ledger.place == Place::published) in_place = ledger.path;
   // A seed is served in place unless that would throw away a download.
   if (ledger.place == Place::seed || (ledger.place == Place::staged && ledger.saved_bytes == 0)) {
-    for (const std::string& seed : context_.config.seed_from) {
+    for (const std::string& seed : seeds_) {
       const std::string difference = Source::find_difference(context_.disk, seed, index_->tree);
       if (difference.empty()) in_place = in_place.value_or(seed);
       if (!difference.empty() && seed == ledger.path) context_.outputs.notify(Remark{difference});
@@ -199,7 +222,7 @@ std::shared_ptr<Location> Keeper::offer(const std::string& top) {
 
 Status Keeper::check_way(bool installed) const {
   const std::string target = paths::installed(context_.config.out, newest());
-  if (const auto kept = in_the_way(context_, target, installed)) {
+  if (const auto kept = context_.originals.in_the_way(target, installed)) {
     return failure(Error::Kind::bad_input,
                    "version {} of {} cannot be installed at {}, since {} was published or given as a seed, and such "
                    "files are never changed: move them, or use another output folder",
@@ -227,7 +250,7 @@ Status Keeper::download() {
     if (saved_) KESTREL_TRY(history_.drop_unfinished(true));
   }
   std::vector<bundle::LocalCopy> copies;
-  if (!installed) copies = history_.copies(ledger);
+  if (!installed) copies = history_.copies(ledger, seeds_);
   if (!installed && ledger.place != Place::staged) {
     account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
   }
@@ -295,7 +318,7 @@ Status Keeper::recover() {
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
   if (staging()) KESTREL_TRY(check_way(false));
-  if (stage_ == Stage::indexing && index_fetch_->done()) KESTREL_TRY(hold());
+  if (stage_ == Stage::indexing && index_fetch_->done() && find_seeds()) KESTREL_TRY(hold());
   return save_first();
 }
 

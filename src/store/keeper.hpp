@@ -17,16 +17,15 @@ class Keeper {
   // Requires an add.
   [[nodiscard]] const bundle::SignedHead& newest() const { return version_->head(); }
 
-  // For the newest version. Each answers its request, whatever state that version is in.
-  void handle(const PutPage& request);
-  void handle(const PutSegment& request);
-  void handle(const SavePackets& request);
-  void handle(const DiscardPackets& request);
-  void handle(const Recall& request);
-  void doubt(std::uint32_t segment);
+  // Where its files are, as far as is known.
+  [[nodiscard]] std::string path() const;
 
-  // Whether the newest version's Opened has been sent.
-  [[nodiscard]] bool opened() const { return stage_ != Stage::found; }
+  // Whether requests can be handled. The newest version's Opened goes first.
+  [[nodiscard]] bool ready() const { return !version_ || stage_ != Stage::found; }
+  // False if the request is about another version than the newest, and so has not been answered.
+  bool handle(const Request& request);
+  void doubt(const Server::Doubt& doubt);
+
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
   void flush();
@@ -36,9 +35,17 @@ class Keeper {
  private:
   enum class Stage { found, opened, indexing, holding, refused };
 
+  void take(const PutPage& request);
+  void take(const PutSegment& request);
+  void take(const SavePackets& request);
+  void take(const DiscardPackets& request);
+  void take(const Recall& request);
+
   Result<Time> advance(Time now);
   Status open();
   Status save_first();
+  // Returns whether it is known yet which seeds answer.
+  bool find_seeds();
   Status hold();
   std::shared_ptr<Location> offer(const std::string& top);
   [[nodiscard]] Status check_way(bool installed) const;
@@ -57,6 +64,8 @@ class Keeper {
   History history_;
   std::unique_ptr<SavedVersion> version_;
   Stage stage_ = Stage::found;
+  Time opened_at_ = kLongAgo;
+  std::vector<std::string> seeds_;
   bool saved_ = false;  // by this process
   bool pruned_ = false;
   std::optional<Account> account_;

@@ -154,12 +154,19 @@ struct Blocked {
   VersionId version;
   std::optional<Error> reason;
 };
+// A call to the disk about this bundle does not return, so it takes no data and cannot count as complete. The same
+// notice without a reason says that the call has returned.
+struct Hung {
+  std::string name;
+  std::optional<std::string> reason;
+  bool serves = true;  // reads are still answered
+};
 // Something that the person at this machine should read, such as the name of a damaged file.
 struct Remark {
   std::string message;
 };
 
 using Notice = std::variant<Opened, PagesWanted, Indexed, Planned, Held, Lost, Modified, Stored, Recalled, BlobRead,
-                            Progress, Discarded, Completed, Blocked, Remark>;
+                            Progress, Discarded, Completed, Blocked, Hung, Remark>;
 
 }  // namespace kestrel::store

@@ -1,50 +1,23 @@
 #include "store/store.hpp"
 
-#include <deque>
+#include <set>
 
 #include "base/overloaded.hpp"
+#include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
-#include "store/keeper.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
 
-// Background work, which includes commits, gets a turn after this many requests in a row.
-constexpr int kRequestsInARowMax = 8;
-
-// How long all work waits for a ledger that the disk cannot read, before the readable parts must do.
+// How long new versions wait for a ledger that the disk cannot read, before the readable parts must do.
 constexpr Duration kUnreadablePatience = 60s;
 
 // On a machine that has never published, Config::publish_poll is stretched by this much, to spare its battery.
 constexpr int kIdlePollFactor = 5;
 
-class Inbox {
- public:
-  void push(Request request) {
-    const std::scoped_lock lock(mutex_);
-    requests_.push_back(std::move(request));
-  }
-  [[nodiscard]] bool next_is_adopt() const {
-    const std::scoped_lock lock(mutex_);
-    return !requests_.empty() && std::holds_alternative<Adopt>(requests_.front());
-  }
-  std::optional<Request> pop() {
-    const std::scoped_lock lock(mutex_);
-    if (requests_.empty()) return std::nullopt;
-    std::optional<Request> request = std::move(requests_.front());
-    requests_.pop_front();
-    return request;
-  }
-  [[nodiscard]] bool empty() const {
-    const std::scoped_lock lock(mutex_);
-    return requests_.empty();
-  }
-
- private:
-  mutable std::mutex mutex_;
-  std::deque<Request> requests_;
-};
+// An exit does not wait for a step that has taken this long. To leave it unfinished equals a kill.
+constexpr Duration kClosePatience = 5s;
 
 }  // namespace
 
@@ -53,68 +26,78 @@ class Store::Parts {
   Parts(disk::FileSystem& disk, Config config, Outputs& outputs, Claim claim)
       : config_(std::move(config)),
         claim_(std::move(claim)),
-        server_(disk, outputs),
+        outputs_(outputs),
+        lanes_(outputs),
         whole_sync_(disk),
-        context_{disk, config_, outputs, server_, whole_sync_, publications_} {}
+        originals_(disk, config_, outputs, lanes_.work),
+        shared_{disk, config_, whole_sync_, originals_},
+        look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
+    lanes_.work.wake(look_job_);
+  }
 
   [[nodiscard]] const crypto::Secret& identity() const { return claim_.identity(); }
 
   void submit(Request request) {
-    const bool is_read = std::holds_alternative<ReadSegment>(request) || std::holds_alternative<ReadPage>(request);
-    (is_read ? reads_ : work_).push(std::move(request));
-    context_.outputs.wake(is_read ? Lane::serve : Lane::work);
+    std::visit(
+        [&](const auto& kind) {
+          if constexpr (requires { kind.head; }) {
+            heads_.push({kind.head, request});
+            lanes_.work.wake(look_job_);
+          } else if (BundleJobs* bundle = bundle_of(kind.version)) {
+            bundle->submit(std::move(request));
+          } else {
+            decline(outputs_, request);
+          }
+        },
+        request);
   }
 
-  Time serve(Time now) {
-    const std::optional<Request> request = reads_.pop();
-    if (!request) return kNever;
-    if (const auto* page = std::get_if<ReadPage>(&*request)) server_.answer(*page);
-    if (const auto* segment = std::get_if<ReadSegment>(&*request)) server_.answer(*segment);
-    return reads_.empty() ? kNever : now;
+  Time step(Lane lane, Time now) {
+    const Time next = lanes_[lane].step(now);
+    return std::min(next, lanes_[lane].find_hung(now));
   }
 
-  Time work(Time now) {
-    // An Adopt must be judged against every version on the disk, even one that was published a moment ago.
-    if (now >= look_at_ || (unreadable_since_ == kNever && work_.next_is_adopt())) {
-      claim_.show_running();
-      const bool patient = now - kUnreadablePatience < unreadable_since_;
-      const bool all_read = look_for_versions(patient ? Unreadable::fail : Unreadable::skip);
-      look_at_ = now + config_.publish_poll * (publications_.empty() ? kIdlePollFactor : 1);
-      unreadable_since_ = all_read ? kNever : std::min(unreadable_since_, now);
-    }
-    if (unreadable_since_ != kNever) return look_at_;
-    for (auto& [name, keeper] : keepers_) {
-      if (keeper.opened()) continue;
-      keeper.step(now);
-      return now;
-    }
-    for (const Server::Doubt& doubt : server_.take_doubts()) {
-      if (Keeper* keeper = keeper_of(doubt.version)) keeper->doubt(doubt.segment);
-    }
-    if (requests_in_a_row_++ < kRequestsInARowMax && handle_request()) return now;
-    requests_in_a_row_ = 0;
-    Time next = look_at_;
-    for (auto& [name, keeper] : keepers_) next = std::min(next, keeper.step(now));
-    return work_.empty() ? next : now;
+  void set_closing(std::optional<Pruning> closing) {
+    lanes_.closing = closing;
+    lanes_.work.wake_all();
   }
-
-  void flush(Time now, Pruning pruning) {
-    while (!work_.empty() && work(now) <= now) continue;
-    for (auto& [name, keeper] : keepers_) {
-      keeper.flush();
-      while (pruning == Pruning::finish && keeper.prune()) continue;
-    }
-  }
+  [[nodiscard]] bool closed(Time now) const { return lanes_.work.idle(now - kClosePatience); }
 
  private:
+  struct Head {
+    bundle::SignedHead head;
+    Request request;
+  };
+
+  // Hands new versions to their bundles. One from the swarm must be judged against every version on the disk, even one
+  // that was published a moment ago.
+  Time look(Time now) {
+    claim_.show_running();
+    std::ranges::move(heads_.take_all(), std::back_inserter(heard_));
+    const bool patient = now - kUnreadablePatience < unreadable_since_;
+    const bool all_read = read_new_ledgers(patient ? Unreadable::fail : Unreadable::skip);
+    unreadable_since_ = all_read ? kNever : std::min(unreadable_since_, now);
+    if (all_read) {
+      for (auto& [name, ledgers] : std::exchange(found_, {})) {
+        for (const Ledger& ledger : ledgers) route(ledger.head);
+        bundles_.at(name).add(std::move(ledgers));
+      }
+      for (Head& heard : std::exchange(heard_, {})) {
+        if (concerns(heard.head)) route(heard.head).submit(std::move(heard.request));
+      }
+    }
+    if (lanes_.closing.load()) return kNever;
+    return now + config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor);
+  }
+
   // Returns whether every version on the disk has been read.
-  bool look_for_versions(Unreadable unreadable) {
-    const auto folders = context_.disk.list(paths::versions(config_.state));
+  bool read_new_ledgers(Unreadable unreadable) {
+    const auto folders = shared_.disk.list(paths::versions(config_.state));
     if (!folders) return folders.error().kind == Error::Kind::not_found;
     bool all = true;
     for (const disk::Entry& folder : *folders) {
       if (known_.contains(folder.name)) continue;
-      auto ledger = read_ledger(context_.disk, config_.state, folder.name, unreadable);
+      auto ledger = read_ledger(shared_.disk, config_.state, folder.name, unreadable);
       if (ledger) {
         known_.insert(folder.name);
         if (ledger->publisher == config_.publisher) add(std::move(*ledger));
@@ -122,7 +105,7 @@ class Store::Parts {
         all = false;
       } else if (ledger.error().kind != Error::Kind::not_found) {  // which may be a publication that is under way
         if (!reported_.insert(folder.name).second) continue;
-        context_.outputs.notify(Remark{ledger.error().message + ", so that version is left out"});
+        outputs_.notify(Remark{ledger.error().message + ", so that version is left out"});
         if (ledger.error().kind != Error::Kind::denied) known_.insert(folder.name);
       }
     }
@@ -131,55 +114,52 @@ class Store::Parts {
 
   void add(Ledger ledger) {
     if (ledger.place == Place::published) {
-      publications_.push_back({paths::version(config_.state, ledger.head.id()), ledger.path});
+      has_published_ = true;
+      if (!ledger.head->withdrawn) {
+        originals_.add_publication(paths::version(config_.state, ledger.head.id()), ledger.path);
+      }
     }
-    const std::string name = ledger.head->name;
-    if (!config_.only_name.empty() && name != config_.only_name) return;
-    keepers_.try_emplace(name, context_).first->second.add(std::move(ledger));
+    if (concerns(ledger.head)) found_[ledger.head->name].push_back(std::move(ledger));
   }
 
-  void adopt(const bundle::SignedHead& head) {
-    const auto keeper = keepers_.find(head->name);
-    if (keeper != keepers_.end() && !head.supersedes(keeper->second.newest())) return;
+  [[nodiscard]] bool concerns(const bundle::SignedHead& head) const {
+    return config_.only_name.empty() || head->name == config_.only_name;
+  }
+
+  // From now on, requests about this version go to its bundle.
+  BundleJobs& route(const bundle::SignedHead& head) {
     known_.insert(to_hex(head.id()));
-    add(Ledger::empty(config_.publisher, head));
+    BundleJobs& bundle = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_).first->second;
+    const std::scoped_lock lock(mutex_);
+    routes_[head.id()] = &bundle;
+    return bundle;
   }
 
-  Keeper* keeper_of(const VersionId& version) {
-    const auto found = std::ranges::find(keepers_, version, [](auto& named) { return named.second.newest().id(); });
-    return found == keepers_.end() ? nullptr : &found->second;
-  }
-
-  bool handle_request() {
-    const std::optional<Request> next = work_.pop();
-    if (!next) return false;
-    std::visit(Overloaded{[&](const Adopt& request) { adopt(request.head); }, [](const ReadSegment&) {},
-                          [](const ReadPage&) {},
-                          [&]<class Kind>(const Kind& request) {
-                            if (Keeper* keeper = keeper_of(request.version)) {
-                              keeper->handle(request);
-                            } else if constexpr (std::is_same_v<Kind, PutSegment>) {
-                              context_.outputs.notify(Stored{request.version, request.segment});
-                            }
-                          }},
-               *next);
-    return true;
+  BundleJobs* bundle_of(const VersionId& version) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = routes_.find(version);
+    return found == routes_.end() ? nullptr : found->second;
   }
 
   Config config_;
   Claim claim_;
-  Server server_;
+  Outputs& outputs_;
+  Lanes lanes_;
   WholeSync whole_sync_;
-  std::vector<Publication> publications_;
-  Context context_;
-  Inbox reads_, work_;
+  Originals originals_;
+  Shared shared_;
+  Schedule::JobId look_job_;
+  Inbox<Head> heads_;
+  std::mutex mutex_;
+  std::map<VersionId, BundleJobs*> routes_;
 
-  // The work lane's own.
-  std::map<std::string, Keeper> keepers_;
+  // The look's own.
+  std::map<std::string, BundleJobs> bundles_;
+  std::map<std::string, std::vector<Ledger>> found_;  // these two wait while a ledger is unreadable
+  std::vector<Head> heard_;
   std::set<std::string> known_, reported_;  // folders of versions
   Time unreadable_since_ = kNever;
-  Time look_at_ = kLongAgo;
-  int requests_in_a_row_ = 0;
+  bool has_published_ = false;
 };
 
 Result<std::unique_ptr<Store>> Store::open(disk::FileSystem& disk, Config config, Outputs& outputs) {
@@ -192,7 +172,14 @@ Store::~Store() = default;
 
 const crypto::Secret& Store::identity() const { return parts_->identity(); }
 void Store::submit(Request request) { parts_->submit(std::move(request)); }
-Time Store::step(Lane lane, Time now) { return lane == Lane::serve ? parts_->serve(now) : parts_->work(now); }
-void Store::flush(Time now, Pruning pruning) { parts_->flush(now, pruning); }
+Time Store::step(Lane lane, Time now) { return parts_->step(lane, now); }
+void Store::close(Pruning pruning) { parts_->set_closing(pruning); }
+bool Store::closed(Time now) const { return parts_->closed(now); }
+
+void Store::flush(Time now, Pruning pruning) {
+  close(pruning);
+  for (Time next = now; !closed(now);) next = step(Lane::work, next);
+  parts_->set_closing(std::nullopt);
+}
 
 }  // namespace kestrel::store

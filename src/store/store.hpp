@@ -4,6 +4,9 @@
 // The owner runs each lane as: `Time next = store.step(lane, now)`, then sleep until `next` or until
 // Outputs::wake(lane), and again. The daemon gives each lane a thread, so serving never waits behind a sync or a copy.
 // The simulator steps both from its one thread.
+//
+// Each bundle has a job of its own in each lane, and a step is a step of one job. If a step does not return, another
+// thread may take over the lane. It steps the other bundles, and names the one that has hung.
 #pragma once
 
 #include "base/time.hpp"
@@ -14,7 +17,7 @@ namespace kestrel::store {
 
 enum class Lane : std::uint8_t {
   serve,  // ReadSegment and ReadPage, whose answers may overtake those of earlier requests of other kinds
-  work,   // all other requests, in order, and background work
+  work,   // all other requests, in order for each bundle, and background work
 };
 inline constexpr std::array kLanes{Lane::serve, Lane::work};
 
@@ -56,10 +59,14 @@ class Store {
   // From any thread. Never touches the disk.
   void submit(Request request);
   // Does one short piece of the lane's work, such as one request, one commit or the check of one segment. Returns when
-  // to call again: `now` if more is waiting, and kNever if only a wake can bring more. One thread at a time for a lane.
+  // to call again: `now` if more is waiting, and kNever if only a wake can bring more. From any threads at once.
   Time step(Lane lane, Time now);
-  // Before an orderly exit, in place of a step of the work lane: saves what has been submitted, and prunes the versions
+  // Before an orderly exit: from now on the work lane's steps only save what has been submitted, and prune the versions
   // that an install has replaced.
+  void close(Pruning pruning);
+  // Whether all that is done, but for bundles that have hung.
+  [[nodiscard]] bool closed(Time now) const;
+  // The same for an owner with one thread. The store may be used again afterwards.
   void flush(Time now, Pruning pruning = Pruning::finish);
 
  private:

@@ -181,6 +181,7 @@ void Swarm::notify(Time now, const store::Notice& notice) {
                  [&](const store::BlobRead& n) { server_.on_read(now, n); },
                  [&](const store::Stored& n) { gatherer_.on_stored(n); },
                  [](const store::Remark&) {},
+                 [](const store::Hung&) {},
                  [&](const auto& n) {
                    if (Transfer* transfer = state_.transfer(n.version)) about_transfer(*transfer, n);
                    server_.on_holdings_changed();

@@ -114,6 +114,7 @@ class Peer : private Outputs {
   void hear(const Discarded& notice);
   void hear(const Completed& notice);
   void hear(const Blocked& notice);
+  void hear(const Hung& /*notice*/) {}
   void hear(const Remark& notice) { remarks.push_back(notice.message); }
 
   std::unique_ptr<Store> store_;

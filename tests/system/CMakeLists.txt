@@ -1,3 +1,5 @@
 # Goes beside the binary, where test_field.py looks for it.
 add_library(field_shim MODULE field_shim.cpp)
 set_target_properties(field_shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_library(share_shim MODULE share_shim.cpp)
+set_target_properties(share_shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,116 @@
+#include "store/bundle_jobs.hpp"
+
+#include "base/overloaded.hpp"
+#include "bundle/names.hpp"
+
+namespace kestrel::store {
+namespace {
+
+// Background work, which includes commits, gets a turn after this many requests in a row.
+constexpr int kRequestsInARowMax = 8;
+
+// A step that takes this long has hung. One sync of a slow disk can take seconds, and one read cannot.
+constexpr Duration kReadPatience = 5s, kWorkPatience = 15s;
+
+bool is_read(const Request& request) {
+  return std::holds_alternative<ReadSegment>(request) || std::holds_alternative<ReadPage>(request);
+}
+
+}  // namespace
+
+Lanes::Lanes(Outputs& outputs)
+    : serve(kReadPatience, [&outputs] { outputs.wake(Lane::serve); }),
+      work(kWorkPatience, [&outputs] { outputs.wake(Lane::work); }) {}
+
+void decline(Outputs& outputs, const Request& request) {
+  const auto no_blob = [&](const auto& read) { outputs.notify(BlobRead{read.version, read.blob, nullptr}); };
+  std::visit(Overloaded{[&](const ReadSegment& read) { no_blob(read); }, [&](const ReadPage& read) { no_blob(read); },
+                        [&](const PutSegment& put) {
+                          outputs.notify(Stored{put.version, put.segment});
+                        },
+                        [](const auto&) {}},
+             request);
+}
+
+BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Outputs& outputs)
+    : name_(std::move(name)),
+      lanes_(lanes),
+      outputs_(outputs),
+      server_(shared.disk, *this),
+      context_{shared, *this, server_},
+      keeper_(context_) {
+  for (const Lane lane : kLanes) {
+    jobs_[static_cast<std::size_t>(lane)] =
+        lanes[lane].add({[this, lane](Time now) { return lane == Lane::serve ? serve(now) : work(now); },
+                         [this, lane](bool hung) { on_hang(lane, hung); }});
+  }
+}
+
+void BundleJobs::add(std::vector<Ledger> versions) {
+  found_.push(std::move(versions));
+  wake(Lane::work);
+}
+
+void BundleJobs::submit(Request request) {
+  const Lane lane = is_read(request) ? Lane::serve : Lane::work;
+  (lane == Lane::serve ? reads_ : work_).push(std::move(request));
+  if (reads_hung_) decline_reads();
+  wake(lane);
+}
+
+Time BundleJobs::serve(Time now) {
+  const std::optional<Request> request = reads_.pop();
+  if (!request) return kNever;
+  if (const auto* page = std::get_if<ReadPage>(&*request)) server_.answer(*page);
+  if (const auto* segment = std::get_if<ReadSegment>(&*request)) server_.answer(*segment);
+  return reads_.empty() ? kNever : now;
+}
+
+Time BundleJobs::work(Time now) {
+  for (std::vector<Ledger>& versions : found_.take_all()) {
+    for (Ledger& ledger : versions) keeper_.add(std::move(ledger));
+  }
+  for (const Server::Doubt& doubt : server_.take_doubts()) keeper_.doubt(doubt);
+  const std::optional<Pruning> closing = lanes_.closing;
+  if (keeper_.ready() && (closing || requests_in_a_row_++ < kRequestsInARowMax) && handle_request()) return now;
+  requests_in_a_row_ = 0;
+  note_path(keeper_.path());
+  if (closing && work_.empty()) {
+    keeper_.flush();
+    return closing == Pruning::finish && keeper_.prune() ? now : kNever;
+  }
+  const Time next = keeper_.step(now);
+  return work_.empty() ? next : now;
+}
+
+bool BundleJobs::handle_request() {
+  const std::optional<Request> request = work_.pop();
+  if (request && !keeper_.handle(*request)) decline(outputs_, *request);
+  return request.has_value();
+}
+
+void BundleJobs::note_path(const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  path_ = path;
+}
+
+void BundleJobs::decline_reads() {
+  for (const Request& read : reads_.take_all()) decline(outputs_, read);
+}
+
+void BundleJobs::on_hang(Lane lane, bool hung) {
+  const std::scoped_lock lock(mutex_);
+  if (lane == Lane::serve) reads_hung_ = hung;
+  if (lane == Lane::work) work_hung_ = hung;
+  Hung notice{.name = name_, .serves = !reads_hung_};
+  if (reads_hung_ || work_hung_) {
+    notice.reason = fmt::format(
+        "{} is stuck, since a call to the disk does not return: check the drive or share that "
+        "holds {}. Other bundles carry on",
+        name_, bundle::shown(path_));
+  }
+  outputs_.notify(std::move(notice));
+  if (reads_hung_) decline_reads();
+}
+
+}  // namespace kestrel::store

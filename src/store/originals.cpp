@@ -1,0 +1,71 @@
+#include "store/originals.hpp"
+
+#include "bundle/names.hpp"
+#include "store/paths.hpp"
+#include "store/proof.hpp"
+
+namespace kestrel::store {
+
+Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work)
+    : disk_(disk), work_(work) {
+  for (const std::string& path : config.seed_from) {
+    Seed& seed = seeds_.emplace_back();
+    seed.path = path;
+    const auto probe = [&disk, &seed](Time now) {
+      // Opening it asks a share's server, where a look at its name may be answered from a cache.
+      if (!disk.list(seed.path)) std::ignore = disk.open(seed.path, disk::Access::read);
+      seed.answered_at = now;
+      return kNever;
+    };
+    const auto on_hang = [&outputs, &seed](bool hung) {
+      seed.hung = hung;
+      if (!hung) return;
+      outputs.notify(
+          Remark{fmt::format("the seed {} does not answer, so bundles are fetched without it: check its "
+                             "drive or share",
+                             bundle::shown(seed.path))});
+    };
+    seed.probe = work.add({probe, on_hang});
+  }
+}
+
+void Originals::add_publication(std::string record, std::string path) {
+  const std::scoped_lock lock(mutex_);
+  publications_.push_back({std::move(record), std::move(path)});
+}
+
+std::optional<std::string> Originals::in_the_way(const std::string& target, bool installed) const {
+  const auto overlaps = [&](const std::string& top) {
+    return paths::within(top, target) || paths::within(target, top);
+  };
+  if (const auto seed = std::ranges::find_if(seeds_, overlaps, &Seed::path); seed != seeds_.end()) return seed->path;
+  if (installed) return std::nullopt;
+  std::vector<Publication> overlapping;
+  std::unique_lock lock(mutex_);
+  std::ranges::copy_if(publications_, std::back_inserter(overlapping), overlaps, &Publication::path);
+  lock.unlock();
+  const auto remains = [&](const std::string& path) {
+    const auto found = disk_.stat(path);
+    return found || !means_absent(found.error());
+  };
+  for (const auto& [record, path] : overlapping) {
+    if (remains(record) && remains(path)) return path;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::vector<std::string>> Originals::answering_seeds(Time asked_at) {
+  std::vector<std::string> answering;
+  bool waiting = false;
+  for (const Seed& seed : seeds_) {
+    if (seed.answered_at.load() >= asked_at) {
+      answering.push_back(seed.path);
+    } else if (!seed.hung) {
+      work_.wake(seed.probe);
+      waiting = true;
+    }
+  }
+  return waiting ? std::nullopt : std::optional(std::move(answering));
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,44 @@
+// The user's own files that bundles are served from, and that the store never changes: seeds and published paths.
+// They may lie on a share that stops answering. Thread-safe.
+#pragma once
+
+#include <atomic>
+
+#include "store/schedule.hpp"
+#include "store/store.hpp"
+
+namespace kestrel::store {
+
+class Originals {
+ public:
+  Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work);
+
+  // `record` is the version's folder in the state folder, which goes when a later version is complete.
+  void add_publication(std::string record, std::string path);
+  // The seed or published path that a copy at `target` would move or change, if there is one. Files that were
+  // published from an `installed` copy do not stop its upkeep.
+  [[nodiscard]] std::optional<std::string> in_the_way(const std::string& target, bool installed) const;
+
+  // The seeds that have answered since `asked_at`, or nothing while some may yet. Any seed may hold any bundle, so a
+  // bundle looks only at these, and one that hangs holds up only its probe.
+  std::optional<std::vector<std::string>> answering_seeds(Time asked_at);
+
+ private:
+  struct Publication {
+    std::string record, path;
+  };
+  struct Seed {
+    std::string path;
+    Schedule::JobId probe = 0;
+    std::atomic<Time> answered_at = kLongAgo;
+    std::atomic<bool> hung = false;
+  };
+
+  disk::FileSystem& disk_;
+  Schedule& work_;
+  std::deque<Seed> seeds_;
+  mutable std::mutex mutex_;
+  std::vector<Publication> publications_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,29 @@
+// Preloaded into a peer to stand for a network share whose server goes away: while the file SHIM_SHARE.away exists,
+// calls that open something beneath the folder SHIM_SHARE do not return. Each that waits makes SHIM_SHARE.waiting.
+#include <dlfcn.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <string>
+#include <string_view>
+
+namespace {
+
+long call_once_it_answers(const char* name, const char* path, long flags, long mode) {
+  const char* const share = std::getenv("SHIM_SHARE");
+  if (share != nullptr && std::string_view(path).starts_with(share)) {
+    while (::access((std::string(share) + ".away").c_str(), F_OK) == 0) {
+      ::mkdir((std::string(share) + ".waiting").c_str(), 0700);
+      ::usleep(20'000);
+    }
+  }
+  return reinterpret_cast<long (*)(const char*, long, long)>(::dlsym(RTLD_NEXT, name))(path, flags, mode);
+}
+
+}  // namespace
+
+extern "C" long open(const char* path, long flags, long mode) {
+  return call_once_it_answers("open", path, flags, mode);
+}
+extern "C" long opendir(const char* path) { return call_once_it_answers("opendir", path, 0, 0); }

@@ -1,0 +1,51 @@
+"""A share that stops answering holds up only the bundles that lie on it."""
+
+import os
+from pathlib import Path
+
+import pytest
+from harness import KESTREL, snapshot, wait_until, write_random, write_tree
+
+
+@pytest.fixture
+def share(tmp_path):
+    return tmp_path / "share"
+
+
+def with_share(share):
+    shim = Path(KESTREL).with_name("libshare_shim.so")
+    return {**os.environ, "LD_PRELOAD": str(shim), "SHIM_SHARE": str(share), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+
+def test_other_bundles_are_served_and_the_hung_one_is_named_and_the_peer_still_stops(fleet, tmp_path, share):
+    source = fleet.source(write_tree(share / "maps"), env=with_share(share))
+    share.with_suffix(".away").touch()
+    peer = fleet.machine().start(peers=[source])
+    wait_until(share.with_suffix(".waiting").exists)
+
+    orders = write_random(tmp_path / "orders", 50_000)
+    source.publish(orders, "orders")
+    peer.wait_for("complete", name="orders")
+    assert snapshot(peer.out / "orders") == snapshot(orders)
+    source.wait_for_log(f'check the drive or share that holds "{share}/maps"')
+    assert source.stop() == 0
+
+
+def test_the_hung_bundle_carries_on_once_its_share_answers(fleet, share):
+    source = fleet.source(write_tree(share / "maps"), env=with_share(share))
+    share.with_suffix(".away").touch()
+    peer = fleet.machine().start(peers=[source])
+    source.wait_for_log("maps is stuck")
+    share.with_suffix(".away").unlink()
+    peer.wait_for("complete")
+    assert snapshot(peer.out / "maps") == snapshot(share / "maps")
+
+
+def test_a_hung_seed_is_named_and_done_without(fleet, tmp_path, share):
+    source = fleet.source(write_tree(tmp_path / "maps"))
+    write_tree(share / "old", seed=5)
+    share.with_suffix(".away").touch()
+    peer = fleet.machine().start("--seed-from", share / "old", peers=[source], env=with_share(share))
+    peer.wait_for("complete")
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "maps")
+    assert f'the seed "{share}/old" does not answer' in peer.log()
