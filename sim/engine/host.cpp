@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sim/hollow_coder.hpp"
 #include "sim/null_cipher.hpp"
 
 namespace kestrel::sim {
@@ -35,7 +36,7 @@ Host::Host(const Scenario& scenario, std::uint32_t index, Network& network, std:
   const SiteSpec& site = scenario.sites[spec().site];
   config.link.fleet_secret = crypto::sha256(as_bytes("simulated fleet"));
   config.link.site = site.labelled ? site.name : "";
-  config.payloads = scenario.payloads;
+  if (!scenario.payloads) config.coder = std::make_shared<HollowCoder>();
   if (!scenario.payloads) config.link.cryptography = kNullCipher;
   config.publisher = Content::publisher();
   config.name = spec().name;

@@ -2,7 +2,7 @@
 
 #include "crypto/aead.hpp"
 #include "link/datagram.hpp"
-#include "swarm/messages.hpp"
+#include "wire/messages.hpp"
 
 namespace kestrel::sim {
 
@@ -53,7 +53,7 @@ bool Liar::on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, By
   const ByteSpan message = ByteSpan(datagram).subspan(kSealHeaderBytes, datagram.size() - link::kOverheadBytes);
   if (link::channel_of(message[0]) != link::Channel::data) return true;
   Reader reader(message);
-  if (lie_ == Lie::wrong_recodes && !swarm::DataHeader::read(reader).recoded) return true;
+  if (lie_ == Lie::wrong_recodes && !wire::DataHeader::read(reader).recoded) return true;
   ++lies_told_;
   if (!claims_all()) spoil_unnoticed(message, random_);
   return lie_ != Lie::mute_holder;

@@ -5,11 +5,16 @@
 
 #include "bundle/head.hpp"
 #include "link/endpoint.hpp"
-#include "swarm/packet_counts.hpp"
 
 namespace kestrel::node {
 
-using swarm::PacketCounts;
+// Data packets of one version in this process.
+struct PacketCounts {
+  std::uint64_t received = 0;    // late ones too
+  std::uint64_t innovative = 0;  // raised a joint rank
+  std::uint64_t recoded = 0;     // came from a holder that had not decoded the segment
+  std::uint64_t sent = 0;
+};
 
 // Why a bundle is not complete yet.
 enum class Phase : std::uint8_t {

@@ -12,38 +12,34 @@ namespace {
 
 constexpr Duration kReviewEvery = 250ms, kTradingLasts = 3s, kStarvedAfter = 2s;
 
-swarm::Settings settings_of(const Config& config) {
+Swarm::Settings settings_of(const Config& config) {
   const auto cap = [](double bits) { return bits > 0 ? bits / 8 : rate::kUnlimited; };
   return {.publisher = config.publisher,
           .site = config.link.site.substr(0, link::kSiteBytesMax),
           .seed = Random::mix(config.seed + 1),
-          .up_cap = cap(config.up_bits_per_second),
-          .down_cap = cap(config.down_bits_per_second),
-          .caps_exempt_site = config.caps_exempt_site,
-          .recode = config.recode,
-          .payloads = config.payloads};
+          .caps = {cap(config.up_bits_per_second), cap(config.down_bits_per_second), config.caps_exempt_site},
+          .coding = {config.recode, config.coder}};
 }
 
-membership::Post post_of(const swarm::Site& site, Time now) {
+membership::Post post_of(const site::Site& site, Time now) {
   if (site.represents(now)) return membership::Post::gateway;
   return site.shares_link() || !site.may_fetch_outside(now) ? membership::Post::sheltered : membership::Post::alone;
 }
 
-std::uint32_t count_agreed(const swarm::State& state) {
-  return static_cast<std::uint32_t>(std::ranges::count_if(state.transfers, [&](const auto& transfer) {
-    return std::ranges::any_of(state.neighbours, [&](const auto& n) { return n->offer(*transfer) != nullptr; });
-  }));
+std::uint32_t count_agreed(const Swarm& swarm) {
+  const auto offered = [&](const catalogue::Version& version) { return swarm.fetcher().is_offered(version.head.id()); };
+  return static_cast<std::uint32_t>(std::ranges::count_if(swarm.catalogue().versions(), offered));
 }
 
 }  // namespace
 
-class Node::Parts final : link::Listener, swarm::Surroundings {
+class Node::Parts final : link::Listener, Swarm::Surroundings {
  public:
   Parts(const Config& config, Ports& ports)
       : ports_(ports),
         endpoint_(config.link, ports, *this),
         membership_(endpoint_, config.link.site, Random::mix(config.seed + 2)),
-        swarm_(settings_of(config), endpoint_, *this),
+        swarm_(settings_of(config), endpoint_, timers_, *this),
         progress_(swarm_, ports),
         census_(
             endpoint_, config.link,
@@ -79,7 +75,7 @@ class Node::Parts final : link::Listener, swarm::Surroundings {
   }
 
   void on_closed(Time now, link::ConnectionId connection) override {
-    if (swarm_.state().neighbour(connection) != nullptr) census_.on_closed(now, connection);
+    if (swarm_.neighbours().contains(connection)) census_.on_closed(now, connection);
     swarm_.on_closed(connection);
     membership_.on_closed(now, connection);
   }
@@ -109,30 +105,28 @@ class Node::Parts final : link::Listener, swarm::Surroundings {
 
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
-    reviewed_at_ = now;
-    const swarm::State& state = swarm_.state();
-    for (const auto& n : state.neighbours) {
-      const bool trading = now - std::max(n->parent.delivered_at, n->child.sent_at) < kTradingLasts ||
-                           census_.uses(n->connection) || swarm_.site().is_candidate(n->remote.id);
-      membership_.set_standing(n->connection, {.near = n->near, .trading = trading});
+    for (const auto& neighbour : swarm_.neighbours()) {
+      const link::ConnectionId connection = neighbour->connection();
+      const Time traded_at =
+          std::max(swarm_.fetcher().parents().at(connection).delivered_at, swarm_.uploader().sent_at(connection));
+      const bool trading = now - traded_at < kTradingLasts || census_.uses(connection) ||
+                           swarm_.site().is_candidate(neighbour->remote().id);
+      membership_.set_standing(connection, {.near = swarm_.site().is_near(connection), .trading = trading});
     }
-    bool hungry = false;
-    for (const auto& transfer : state.transfers) {
-      hungry |= transfer->wanting() && !transfer->blocked;
-      fed_at_ = std::max(fed_at_, transfer->gained_at);
-    }
-    if (!hungry || fed_at_ == kLongAgo) fed_at_ = now;
+    fed_at_ = std::max(fed_at_, swarm_.assembler().gained_at());
+    if (!swarm_.assembler().wanting() || fed_at_ == kLongAgo) fed_at_ = now;
     membership_.set_starved(now - fed_at_ > kStarvedAfter);
   }
 
   Ports& ports_;
+  Timers timers_;
   link::Endpoint endpoint_;
   membership::Membership membership_;
-  swarm::Swarm swarm_;
+  Swarm swarm_;
   Progress progress_;
   Holdings holdings_;
   census::Census census_;
-  Time reviewed_at_ = kLongAgo, fed_at_ = kLongAgo;
+  Time fed_at_ = kLongAgo;
   std::uint64_t shunned_ = 0;
 };
 
@@ -160,35 +154,39 @@ void Node::notify(Time now, const store::Notice& notice) {
 
 Time Node::poll(Time now) {
   Parts& parts = *parts_;
+  Timers& timers = parts.timers_;
   parts.endpoint_.poll(now);
-  if (now - parts.reviewed_at_ >= kReviewEvery) parts.review(now);
-  const Time swarm_due = parts.swarm_.poll(now);
+  if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
+  parts.swarm_.poll(now);
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));
-  const Time next =
-      std::min({swarm_due, parts.membership_.poll(now), parts.census_.poll(now), parts.progress_.poll(now)});
-  return std::min(next, parts.endpoint_.due());
+  timers.set(Timer::membership, parts.membership_.poll(now));
+  timers.set(Timer::census, parts.census_.poll(now));
+  timers.set(Timer::progress, parts.progress_.poll(now));
+  timers.set(Timer::link, parts.endpoint_.due());
+  return timers.next_wake();
 }
 
 void Node::leave(Time now) {
-  for (const auto& neighbour : parts_->swarm_.state().neighbours) parts_->endpoint_.close(now, neighbour->connection);
+  for (const auto& neighbour : parts_->swarm_.neighbours()) neighbour->close(now);
 }
 
 NodeStatus Node::status(Time now) const {
-  const swarm::Swarm& swarm = parts_->swarm_;
+  const Swarm& swarm = parts_->swarm_;
+  const fetch::Downlink& downlink = swarm.fetcher().downlink();
   const link::Counters& counters = parts_->endpoint_.counters();
   return {.id = parts_->endpoint_.id(),
           .bundles = parts_->progress_.statuses(now),
-          .neighbours = static_cast<std::uint32_t>(swarm.state().neighbours.size()),
-          .parents = swarm.parents(),
-          .children = swarm.server().admission().children(),
-          .bundles_agreed = count_agreed(swarm.state()),
-          .loss = swarm.state().data_bytes_received > 0 ? swarm.receiver().loss().share : 0,
+          .neighbours = static_cast<std::uint32_t>(swarm.neighbours().size()),
+          .parents = swarm.fetcher().active_parents(),
+          .children = swarm.uploader().admission().children(),
+          .bundles_agreed = count_agreed(swarm),
+          .loss = downlink.bytes_received() > 0 ? downlink.loss().share : 0,
           .data_bytes_sent = counters.data_bytes_sent,
           .control_bytes_sent = counters.control_bytes_sent,
           .bytes_received = counters.bytes_received,
-          .datagrams_dropped = counters.datagrams_dropped + swarm.state().malformed,
+          .datagrams_dropped = counters.datagrams_dropped + swarm.malformed(),
           .foreign_initiations = counters.foreign_initiations,
-          .segments_failed = swarm.gatherer().failures(),
+          .segments_failed = swarm.assembler().failures(),
           .peers_shunned = parts_->shunned_};
 }
 

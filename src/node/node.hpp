@@ -2,6 +2,7 @@
 // deadline come out. The daemon and the simulator drive this same class, from one thread.
 #pragma once
 
+#include "assemble/coder.hpp"
 #include "link/endpoint.hpp"
 #include "node/events.hpp"
 #include "store/messages.hpp"
@@ -27,7 +28,7 @@ struct Config {
   double up_bits_per_second = 0, down_bits_per_second = 0;  // caps on whole IP packets; zero is none
   bool caps_exempt_site = false;                            // traffic inside the site does not count against them
   bool recode = true;                                       // false only to measure what recoding gains
-  bool payloads = true;  // false only in simulations: packets, pages and segments are empty, and no hash is checked
+  std::shared_ptr<const assemble::Coder> coder = std::make_shared<assemble::Coder>();
 };
 
 class Node {

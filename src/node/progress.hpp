@@ -4,13 +4,13 @@
 #include <set>
 
 #include "node/node.hpp"
-#include "swarm/swarm.hpp"
+#include "node/swarm.hpp"
 
 namespace kestrel::node {
 
 class Progress {
  public:
-  Progress(const swarm::Swarm& swarm, Ports& ports) : swarm_(swarm), ports_(ports) {}
+  Progress(const Swarm& swarm, Ports& ports) : swarm_(swarm), ports_(ports) {}
 
   // Call after the swarm has had the notice. Returns whether a bundle became complete, or stopped being so.
   bool notify(Time now, const store::Notice& notice);
@@ -27,13 +27,13 @@ class Progress {
     std::uint64_t innovative = 0;  // at the last tick
   };
 
-  [[nodiscard]] BundleStatus status(Time now, const swarm::Transfer& transfer) const;
-  [[nodiscard]] Phase phase(Time now, const swarm::Transfer& transfer) const;
-  bool take(Time now, const swarm::Transfer& transfer, const store::Notice& notice);
+  [[nodiscard]] BundleStatus status(Time now, const assemble::Assembly& assembly) const;
+  [[nodiscard]] Phase phase(Time now, const assemble::Assembly& assembly) const;
+  bool take(Time now, const assemble::Assembly& assembly, const store::Notice& notice);
 
-  const swarm::Swarm& swarm_;
+  const Swarm& swarm_;
   Ports& ports_;
-  std::map<swarm::Slot, Record> records_;
+  std::map<wire::Slot, Record> records_;
   std::set<std::string> hung_;  // bundles
   Time ticked_at_ = kLongAgo;
 };

@@ -3,11 +3,11 @@
 #include <cstdlib>
 
 #include "base/overloaded.hpp"
-#include "tests/swarm/mixes.hpp"
+#include "tests/node/mixes.hpp"
 
 using namespace kestrel;
-using namespace kestrel::swarm;
-using namespace kestrel::swarm::testing;
+using namespace kestrel::wire;
+using namespace kestrel::node::testing;
 
 namespace {
 
@@ -33,7 +33,7 @@ class Play {
         puppet.tell(parse_notes(in.raw(in.u8() % 32)).value_or(std::vector<Note>{}));
         break;
       case 2:
-        puppet.tell({}, Report::parse(in.raw(in.u8())).value_or(Report{}).asks);
+        puppet.tell({}, Report::parse(in.raw(in.u8())).value_or(Report{}).requests);
         break;
       case 3:
         send_mixes(puppet, in.u8());
@@ -69,11 +69,13 @@ class Play {
   }
 
   void send_mixes(Puppet& puppet, std::uint8_t how) {
-    if (puppet.asks.empty()) return;
-    const Ask& ask = puppet.asks[how / 32 % puppet.asks.size()];
-    const Bytes blob = Version::content(ask.segment.value_or(0) + (how / 16 % 2), kSegmentBytes);  // perhaps another's
+    if (puppet.requests.empty()) return;
+    const Request& request = puppet.requests[how / 32 % puppet.requests.size()];
+    const Bytes blob =
+        Version::content(request.segment.value_or(0) + (how / 16 % 2), kSegmentBytes);  // perhaps another's
     for (int left = how % 8; left >= 0; --left) {
-      puppet.say(mix_of(blob, kGeometry, {.recoded = (how & 8) != 0, .ask = ask.id, .sequence = sequence_++}, puppet));
+      puppet.say(
+          mix_of(blob, kGeometry, {.recoded = (how & 8) != 0, .request = request.id, .sequence = sequence_++}, puppet));
     }
   }
 
@@ -100,10 +102,10 @@ class Play {
   }
 
   void check() const {
-    const Transfer& transfer = rig_.transfer();
+    const assemble::Assembly& assembly = rig_.assembly();
     for (std::uint32_t segment = 0; segment < kSegments; ++segment) {
-      const std::array places{transfer.holds(segment), transfer.unopened.test(segment),
-                              transfer.pieces.contains(segment)};
+      const std::array places{rig_.marks(Mark::held).test(segment), assembly.segments.unopened().test(segment),
+                              assembly.pieces.contains(segment)};
       if (std::ranges::count(places, true) != 1) std::abort();
     }
   }

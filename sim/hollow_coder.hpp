@@ -1,0 +1,17 @@
+// Packets without payloads, for large fleets. Ranks are true, every blob decodes to no bytes, and no hash is checked.
+#pragma once
+
+#include "assemble/coder.hpp"
+
+namespace kestrel::sim {
+
+class HollowCoder final : public assemble::Coder {
+ public:
+  [[nodiscard]] std::uint32_t payload_bytes(std::uint32_t /*symbol_bytes*/) const override { return 0; }
+  [[nodiscard]] std::optional<Bytes> decode(const code::Decoder& /*decoder*/,
+                                            const bundle::BlobRef& /*blob*/) const override {
+    return Bytes{};
+  }
+};
+
+}  // namespace kestrel::sim

@@ -1,0 +1,1 @@
+kestrel_library(assemble kestrel_wire kestrel_code kestrel_bundle)

@@ -1,0 +1,306 @@
+#include "assemble/assembler.hpp"
+
+namespace kestrel::assemble {
+namespace {
+
+constexpr std::uint64_t kOpenBytesMax = 96 << 20, kUnwrittenBytesMax = 32 << 20;
+constexpr std::size_t kPagesOpenMax = 128, kRecalledAheadMax = 64;
+// A piece that finishes sooner is written once, decoded. One that takes longer has its packets logged first.
+constexpr Duration kSaveAfter = 3s;
+constexpr Duration kSetAsideAfter = 10s;  // with no useful packet
+
+void add_known(code::Decoder& decoder, const store::Recalled::Range& range, std::uint32_t blob_bytes) {
+  const std::size_t unit = decoder.layout().symbol_bytes(), end = range.offset + range.bytes.size();
+  for (std::size_t start = divide_up<std::size_t>(range.offset, unit) * unit; start < blob_bytes; start += unit) {
+    const std::size_t length = std::min(unit, blob_bytes - start);
+    if (start + length > end) break;
+    decoder.add_symbol(static_cast<std::uint32_t>(start / unit),
+                       ByteView(range.bytes).subspan(start - range.offset, length));
+  }
+}
+
+}  // namespace
+
+void Assembler::close(wire::Slot slot) {
+  const Assembly& assembly = assemblies_.at(slot);
+  for (const auto& page : assembly.pages) page->state_ = Piece::State::closed;
+  for (const auto& [segment, piece] : assembly.pieces) piece->state_ = Piece::State::closed;
+  assemblies_.remove(slot);
+}
+
+Time Assembler::gained_at() const {
+  Time latest = kLongAgo;
+  for (const Assembly& assembly : assemblies_) latest = std::max(latest, assembly.gained_at);
+  return latest;
+}
+
+bool Assembler::disk_behind() const { return unwritten_bytes_ >= kUnwrittenBytesMax; }
+
+Assembler::Room Assembler::room() const {
+  if (disk_behind()) return {};
+  std::uint64_t open_bytes = 0;
+  for (const Assembly& assembly : assemblies_) {
+    for (const auto& [segment, piece] : assembly.pieces)
+      open_bytes += std::uint64_t{piece->blob_.bytes} * (piece->evidence_ ? 2 : 1);
+  }
+  return {.for_whole = open_bytes < kOpenBytesMax, .for_unfinished = open_bytes < kOpenBytesMax / 2};
+}
+
+void Assembler::on_pages_wanted(wire::Slot slot, std::span<const store::WantedPage> pages, bool are_lists) {
+  Assembly& assembly = assemblies_.at(slot);
+  assembly.pages_wanted.insert(assembly.pages_wanted.end(), pages.begin(), pages.end());
+  assembly.fetches_lists |= are_lists;
+}
+
+void Assembler::on_planned(wire::Slot slot, const store::Planned& planned) {
+  Assembly& assembly = assemblies_.at(slot);
+  assert(planned.segments->size() == assembly.segments.size());
+  assembly.blobs = planned.segments;
+  const auto state_of = [&](std::uint32_t segment) {
+    if (planned.held.test(segment)) return SegmentState::held;
+    if (planned.local.test(segment)) return SegmentState::absent;
+    return planned.saved.test(segment) || planned.reusable.test(segment) ? SegmentState::saved : SegmentState::wanted;
+  };
+  for (std::uint32_t segment = 0; segment < assembly.segments.size(); ++segment)
+    settle(assembly, segment, state_of(segment));
+}
+
+void Assembler::on_held(wire::Slot slot, const store::Held& held) {
+  Assembly& assembly = assemblies_.at(slot);
+  for (const std::uint32_t segment : held.segments) settle(assembly, segment, SegmentState::held);
+}
+
+void Assembler::on_lost(wire::Slot slot, const store::Lost& lost) {
+  Assembly& assembly = assemblies_.at(slot);
+  for (const std::uint32_t segment : lost.segments) {
+    if (lost.fetch && assembly.segments.has_piece(segment)) continue;
+    // The packets that it was decoded from may still be on the disk.
+    settle(assembly, segment, lost.fetch ? SegmentState::saved : SegmentState::absent);
+  }
+}
+
+void Assembler::on_recalled(Time now, wire::Slot slot, const store::Recalled& recalled) {
+  Assembly& assembly = assemblies_.at(slot);
+  const auto found = assembly.pieces.find(recalled.segment);
+  if (found == assembly.pieces.end() || !found->second->recalling()) return;
+  const std::shared_ptr<Piece> piece = found->second;
+  code::Decoder& decoder = piece->decoder_;
+  assert(decoder.rank() == 0);
+  for (const code::Packet& packet : recalled.packets) {
+    if (decoder.fits(packet.view())) decoder.add(packet.view());
+  }
+  if (decoder.rank() > 0) offer(*piece);
+  for (const auto& range : recalled.known) add_known(decoder, range, piece->blob_.bytes);
+  while (piece->provenance_.packets() < decoder.rank()) piece->provenance_.add(std::nullopt);
+  piece->state_ = Piece::State::filling;
+  piece->gained_at_ = now;
+  piece->rank_saved_ = piece->rank_announced_ = decoder.rank();
+  if (decoder.full()) finish(now, assembly, *piece);
+}
+
+void Assembler::on_stored(const store::Stored& stored) {
+  const auto found = std::ranges::find_if(
+      unwritten_, [&](const Unwritten& u) { return u.segment == stored.segment && u.version == stored.version; });
+  if (found == unwritten_.end()) return;
+  unwritten_bytes_ -= found->size;
+  unwritten_.erase(found);
+}
+
+std::shared_ptr<Piece> Assembler::open_piece(Time now, Assembly& assembly, const BlobId& id,
+                                             const bundle::BlobRef& blob) {
+  const code::Geometry& geometry = assembly.head->geometry;
+  code::Decoder decoder(code::Layout::of(geometry, blob.bytes), coder().payload_bytes(geometry.symbol_bytes) > 0);
+  auto piece = std::make_shared<Piece>(now, PieceId{pieces_opened_++}, id, blob, std::move(decoder));
+  if (id.page) return assembly.pages.emplace_back(std::move(piece));
+  assert(assembly.segments.unopened().test(*id.segment) && !assembly.pieces.contains(*id.segment));
+  assembly.segments.set(*id.segment, SegmentState::open);
+  return assembly.pieces[*id.segment] = std::move(piece);
+}
+
+std::shared_ptr<Piece> Assembler::open_segment(Time now, wire::Slot slot, std::uint32_t segment) {
+  Assembly& assembly = assemblies_.at(slot);
+  const bool saved = assembly.segments[segment] == SegmentState::saved;
+  auto piece = open_piece(now, assembly, {slot, segment}, assembly.blobs->at(segment));
+  if (!saved) return piece;
+  piece->state_ = Piece::State::recalling;
+  outputs_.submit(store::Recall{assembly.head.id(), segment});
+  return piece;
+}
+
+void Assembler::open_ahead(Time now, wire::Slot slot) {
+  Assembly& assembly = assemblies_.at(slot);
+  for (; !assembly.pages_wanted.empty() && assembly.pages.size() < kPagesOpenMax; assembly.pages_wanted.pop_front()) {
+    const store::WantedPage& page = assembly.pages_wanted.front();
+    open_piece(now, assembly, {slot, page.of_segment, page.blob}, page.blob);
+  }
+
+  const Bitmap& saved = assembly.segments.saved();
+  if (saved.count() == 0) return;
+  std::size_t ahead = std::ranges::count_if(assembly.pieces, [](const auto& p) { return p.second->senders() == 0; });
+  // Peers take them in different orders, so that they have something for each other.
+  for (; ahead < kRecalledAheadMax && saved.count() > 0 && room().for_unfinished; ++ahead)
+    open_segment(now, slot, saved.draw(true, random_));
+}
+
+void Assembler::close_piece(Assembly& assembly, Piece& piece, SegmentState next) {
+  assert(!piece.closed());
+  piece.state_ = Piece::State::closed;
+  if (piece.is_page()) {
+    std::erase_if(assembly.pages, [id = piece.id()](const auto& page) { return page->id() == id; });
+    return;
+  }
+  const std::uint32_t segment = *piece.segment();
+  assembly.segments.set(segment, next);
+  assembly.pieces.erase(segment);
+  assert(!assembly.segments.has_piece(segment));
+}
+
+void Assembler::settle(Assembly& assembly, std::uint32_t segment, SegmentState state) {
+  if (assembly.segments.has_piece(segment)) return close_piece(assembly, *assembly.pieces.at(segment), state);
+  assembly.segments.set(segment, state);
+}
+
+void Assembler::add_sender(Piece& piece, bool outside) {
+  assert(!piece.closed() && !piece.recalling());
+  ++piece.senders_;
+  if (outside && !piece.is_page()) assemblies_.at(piece.slot()).segments.claim(*piece.segment(), true);
+}
+
+void Assembler::remove_sender(Piece& piece) {
+  assert(piece.senders_ > 0);
+  if (--piece.senders_ > 0 || piece.closed() || piece.is_page()) return;
+  Assembly& assembly = assemblies_.at(piece.slot());
+  const std::uint32_t rank = piece.decoder_.rank();
+  if (rank == 0 && piece.failures_ == 0) return close_piece(assembly, piece, SegmentState::wanted);
+  assembly.segments.claim(*piece.segment(), false);
+  if (std::exchange(piece.rank_announced_, rank) != rank) outputs_.on_paused(piece.slot(), *piece.segment());
+}
+
+void Assembler::offer(const Piece& piece) {
+  assert(!piece.closed());
+  if (piece.is_page() || !settings_.recode) return;
+  SegmentTable& segments = assemblies_.at(piece.slot()).segments;
+  if (segments[*piece.segment()] == SegmentState::open) segments.set(*piece.segment(), SegmentState::started);
+}
+
+std::shared_ptr<Piece> Assembler::find_or_open(Time now, const BlobId& blob) {
+  const Assembly* assembly = assemblies_.find(blob.slot);
+  if (assembly == nullptr || assembly->blocked) return nullptr;
+  if (blob.page) {
+    const auto found = std::ranges::find(assembly->pages, blob, &Piece::blob_id);
+    return found == assembly->pages.end() ? nullptr : *found;
+  }
+  if (!blob.segment) return nullptr;
+  if (assembly->segments.has_piece(*blob.segment)) return assembly->pieces.at(*blob.segment);
+  const bool opens = assembly->segments.unopened().test(*blob.segment) && room().for_whole;
+  return opens ? open_segment(now, blob.slot, *blob.segment) : nullptr;
+}
+
+Assembler::Outcome Assembler::accept(Time now, const BlobId& blob, code::PacketView packet,
+                                     const std::optional<Origin>& origin) {
+  const std::shared_ptr<Piece> piece = find_or_open(now, blob);
+  return piece ? accept(now, *piece, packet, origin) : Outcome::unwanted;
+}
+
+Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView packet,
+                                     const std::optional<Origin>& origin) {
+  // What is saved must stay independent, so the disk's packets go in first.
+  if (piece.closed() || piece.recalling()) return Outcome::unwanted;
+  if (!piece.decoder_.fits(packet)) return Outcome::malformed;
+  if (!piece.decoder_.add(packet)) return Outcome::useless;
+  Assembly& assembly = assemblies_.at(piece.slot());
+  piece.provenance_.add(origin);
+  piece.began_at_ = std::min(piece.began_at_, now);
+  piece.gained_at_ = assembly.gained_at = now;
+  assembly.useful_packets += piece.is_page() ? 0 : 1;
+  if (piece.decoder_.full()) {
+    finish(now, assembly, piece);
+    return Outcome::finished;
+  }
+  offer(piece);
+  return Outcome::gained;
+}
+
+void Assembler::finish(Time now, Assembly& assembly, Piece& piece) {
+  std::optional<Bytes> decoded = coder().decode(piece.decoder_, piece.blob_);
+  if (!decoded) return start_over(now, assembly, piece);
+  if (piece.evidence_) reputation_.judge(now, piece.blob_id(), *piece.evidence_, *decoded);
+  const auto bytes = std::make_shared<const Bytes>(std::move(*decoded));
+  outputs_.on_decoded(now, piece.blob_, bytes);
+  if (piece.is_page()) {
+    outputs_.submit(store::PutPage{assembly.head.id(), piece.blob_, bytes});
+  } else {
+    unwritten_.push_back({assembly.head.id(), *piece.segment(), piece.blob_.bytes, bytes});
+    unwritten_bytes_ += piece.blob_.bytes;
+    outputs_.submit(store::PutSegment{assembly.head.id(), *piece.segment(), bytes});
+  }
+  close_piece(assembly, piece, SegmentState::held);
+}
+
+// A new piece takes the place of the spoilt one, so that no packet still on its way for the old one can join it.
+void Assembler::start_over(Time now, Assembly& assembly, Piece& piece) {
+  ++failures_;
+  failed_at_ = now;
+  const BlobId id = piece.blob_id();
+  const bundle::BlobRef blob = piece.blob_;
+  const int failures = piece.failures_ + 1;
+  std::unique_ptr<Evidence> evidence = std::move(piece.evidence_);
+  if (!reputation_.judge_at_once(now, id, piece.provenance_))
+    evidence = std::make_unique<Evidence>(Evidence{piece.decoder_, piece.provenance_});
+  discard(assembly, piece);
+
+  const auto fresh = open_piece(now, assembly, id, blob);
+  fresh->failures_ = failures;
+  fresh->evidence_ = std::move(evidence);
+}
+
+void Assembler::discard(Assembly& assembly, Piece& piece) {
+  const BlobId id = piece.blob_id();
+  close_piece(assembly, piece, SegmentState::wanted);
+  if (id.page) return;
+  outputs_.on_spoilt(id.slot, *id.segment);
+  outputs_.submit(store::DiscardPackets{assembly.head.id(), *id.segment});
+}
+
+void Assembler::drop_tainted(Time now) {
+  if (!reputation_.shuns_anyone(now)) return;
+  const auto convicted = [&](const Origin& origin) { return reputation_.shuns(now, origin.peer); };
+  for (Assembly& assembly : assemblies_) {
+    std::vector<std::shared_ptr<Piece>> tainted;
+    for (const auto& [segment, piece] : assembly.pieces) {
+      if (std::ranges::any_of(piece->provenance_.origins(), convicted)) tainted.push_back(piece);
+    }
+    for (const auto& piece : tainted) discard(assembly, *piece);
+  }
+}
+
+void Assembler::save(Time now) {
+  for (Assembly& assembly : assemblies_) {
+    if (assembly.blocked) continue;
+    for (const auto& [segment, piece] : assembly.pieces) {
+      const code::Decoder& decoder = piece->decoder_;
+      if (piece->began_at_ > now - kSaveAfter || piece->rank_saved_ == decoder.rank()) continue;
+      store::SavePackets request{assembly.head.id(), segment};
+      for (; piece->rank_saved_ < decoder.rank(); ++piece->rank_saved_)
+        request.packets.push_back(code::Packet::copy(decoder.packet(piece->rank_saved_)));
+      outputs_.submit(std::move(request));
+    }
+    set_aside(now, assembly);
+  }
+}
+
+// Pieces that nobody can add to must not keep others out for good, whether those wait on the disk or in another bundle.
+void Assembler::set_aside(Time now, Assembly& assembly) const {
+  if (now - assembly.gained_at < kSetAsideAfter) return;
+  if (assembly.segments.saved().count() == 0 && room().for_unfinished) return;
+  std::vector<std::shared_ptr<Piece>> stuck;
+  for (const auto& [segment, piece] : assembly.pieces) {
+    const bool saved = piece->rank_saved_ == piece->decoder_.rank() && !piece->recalling() && piece->failures_ == 0;
+    if (saved && piece->senders_ == 0 && now - piece->gained_at_ >= kSetAsideAfter) stuck.push_back(piece);
+  }
+  std::ranges::stable_sort(stuck, {}, &Piece::gained_at);
+  for (const auto& piece : std::span(stuck).first(divide_up(stuck.size(), 16)))
+    close_piece(assembly, *piece, piece->decoder_.rank() > 0 ? SegmentState::saved : SegmentState::wanted);
+}
+
+}  // namespace kestrel::assemble

@@ -1,0 +1,126 @@
+// The life of a piece: opened, filled from the disk and by any sender, saved, decoded, checked and handed to the store.
+#pragma once
+
+#include "assemble/assembly.hpp"
+#include "assemble/coder.hpp"
+#include "assemble/reputation.hpp"
+#include "base/id_map.hpp"
+
+namespace kestrel::assemble {
+
+// They must not call back into the Assembler, except to read it.
+class Outputs {
+ public:
+  virtual ~Outputs() = default;
+  virtual void submit(store::Request request) = 0;
+  // The bytes have passed their hash.
+  virtual void on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) = 0;
+  // The segment's packets have been thrown away as wrong, and so were any that this peer recoded from them.
+  virtual void on_spoilt(wire::Slot slot, std::uint32_t segment) = 0;
+  // The segment has lost its last sender, and has more packets than when that last happened.
+  virtual void on_paused(wire::Slot slot, std::uint32_t segment) = 0;
+};
+
+class Assembler {
+ public:
+  struct Settings {
+    bool recode = true;  // whether unfinished segments are offered
+    std::shared_ptr<const Coder> coder = std::make_shared<Coder>();
+  };
+  // Whether memory and the disk have room for one more piece.
+  struct Room {
+    bool for_whole = false;       // one that a sender holds whole
+    bool for_unfinished = false;  // one that perhaps nobody can finish. Those get only half of the memory
+  };
+  // What became of a packet.
+  enum class Outcome {
+    unwanted,   // its blob is not being fetched, or there is no room for it
+    malformed,  // it does not fit its blob
+    useless,    // it added nothing to those before it
+    gained,
+    finished,  // it was the last, and the piece is closed, whether or not it passed its hash
+  };
+
+  Assembler(Settings settings, Reputation& reputation, Random& random, Outputs& outputs)
+      : settings_(std::move(settings)), reputation_(reputation), random_(random), outputs_(outputs) {}
+
+  void open(wire::Slot slot, const bundle::SignedHead& head) { assemblies_.add(slot, {slot, head}); }
+  void close(wire::Slot slot);
+
+  // The store's notices.
+  void on_pages_wanted(wire::Slot slot, std::span<const store::WantedPage> pages, bool are_lists);
+  void on_planned(wire::Slot slot, const store::Planned& planned);
+  void on_held(wire::Slot slot, const store::Held& held);
+  void on_lost(wire::Slot slot, const store::Lost& lost);
+  void on_recalled(Time now, wire::Slot slot, const store::Recalled& recalled);
+  void on_blocked(wire::Slot slot, const store::Blocked& blocked) { assemblies_.at(slot).blocked = blocked.reason; }
+  void on_stored(const store::Stored& stored);
+
+  // Takes a packet that came by any route, requested or not, and opens its segment if that is wanted and there is room.
+  // Give no origin if the route does not prove who sent it.
+  Outcome accept(Time now, const BlobId& blob, code::PacketView packet, const std::optional<Origin>& origin);
+  // The same for one attempt at a blob, so that a packet which was on its way to a spoilt one cannot join the next.
+  Outcome accept(Time now, Piece& piece, code::PacketView packet, const std::optional<Origin>& origin);
+
+  // Requires a segment that is wanted or saved.
+  std::shared_ptr<Piece> open_segment(Time now, wire::Slot slot, std::uint32_t segment);
+  // Opens wanted pages, and segments of which the disk has a part, ahead of any sender.
+  void open_ahead(Time now, wire::Slot slot);
+  // A piece stays in memory while it has a sender. One from `outside` the site claims its segment.
+  void add_sender(Piece& piece, bool outside);
+  // A segment that is left with neither sender nor packets is closed.
+  void remove_sender(Piece& piece);
+  // Offers an open segment for recoding. That happens by itself with its first packet.
+  void offer(const Piece& piece);
+
+  // Gives up the pieces to which a convicted peer has added, before they cost more or spread further.
+  void drop_tainted(Time now);
+  // Hands the packets of pieces that have been open for a while to the store. If room is short, stuck pieces then
+  // leave memory, to be recalled in their turn.
+  void save(Time now);
+
+  [[nodiscard]] const IdMap<wire::Slot, Assembly>& assemblies() const { return assemblies_; }
+  [[nodiscard]] const Assembly& at(wire::Slot slot) const { return assemblies_.at(slot); }
+  // The first two say whether any Assembly is, and the third is the latest of theirs.
+  [[nodiscard]] bool lacking() const { return std::ranges::any_of(assemblies_, &Assembly::lacking); }
+  [[nodiscard]] bool wanting() const { return std::ranges::any_of(assemblies_, &Assembly::wanting); }
+  [[nodiscard]] Time gained_at() const;
+  [[nodiscard]] Room room() const;
+  [[nodiscard]] bool disk_behind() const;
+  // Decodings that failed their hash, and the time of the latest.
+  [[nodiscard]] std::uint64_t failures() const { return failures_; }
+  [[nodiscard]] Time failed_at() const { return failed_at_; }
+  [[nodiscard]] bool recodes() const { return settings_.recode; }
+  [[nodiscard]] const Coder& coder() const { return *settings_.coder; }
+
+ private:
+  struct Unwritten {
+    bundle::VersionId version;
+    std::uint32_t segment, size;
+    SharedBytes bytes;  // keeps it in memory, where it can be served, until the store can read it back
+  };
+
+  // Makes an empty piece, and enters it in the assembly.
+  std::shared_ptr<Piece> open_piece(Time now, Assembly& assembly, const BlobId& id, const bundle::BlobRef& blob);
+  std::shared_ptr<Piece> find_or_open(Time now, const BlobId& blob);
+  // Takes the piece out of its assembly, which may destroy it. `next` is for its segment, if it is one.
+  static void close_piece(Assembly& assembly, Piece& piece, SegmentState next);
+  // Puts a segment in a state that has no piece.
+  static void settle(Assembly& assembly, std::uint32_t segment, SegmentState state);
+  void finish(Time now, Assembly& assembly, Piece& piece);
+  void start_over(Time now, Assembly& assembly, Piece& piece);
+  // Closes a spoilt piece, and has the store drop its packets.
+  void discard(Assembly& assembly, Piece& piece);
+  void set_aside(Time now, Assembly& assembly) const;
+
+  Settings settings_;
+  Reputation& reputation_;
+  Random& random_;
+  Outputs& outputs_;
+  IdMap<wire::Slot, Assembly> assemblies_;
+  std::vector<Unwritten> unwritten_;
+  std::uint64_t unwritten_bytes_ = 0, pieces_opened_ = 0, failures_ = 0;
+  Time failed_at_ = kLongAgo;
+};
+
+}  // namespace kestrel::assemble

@@ -1,0 +1,46 @@
+// What this peer has of one version, and what it is putting together.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "assemble/piece.hpp"
+#include "assemble/segment_table.hpp"
+#include "store/messages.hpp"
+
+namespace kestrel::assemble {
+
+// The Assembler gives it out only to be read.
+struct Assembly {
+  Assembly(wire::Slot own_slot, bundle::SignedHead signed_head)
+      : slot(own_slot), head(std::move(signed_head)), segments(head->segment_count) {}
+
+  wire::Slot slot;
+  bundle::SignedHead head;
+  std::optional<Error> blocked;  // why the store takes no data
+
+  std::deque<store::WantedPage> pages_wanted;  // and not opened yet
+  std::vector<std::shared_ptr<Piece>> pages;
+  bool fetches_lists = false;  // of chunks, for an update
+
+  std::shared_ptr<const std::vector<bundle::BlobRef>> blobs;  // of the segments. Null until the store has planned
+  SegmentTable segments;
+  std::map<std::uint32_t, std::shared_ptr<Piece>> pieces;  // by segment
+
+  Time gained_at = kLongAgo;         // the latest useful packet
+  std::uint64_t useful_packets = 0;  // of segments
+
+  [[nodiscard]] bool wants_pages() const { return !pages.empty() || !pages_wanted.empty(); }
+  // Whether there is anything to fetch, now or once the index is here.
+  [[nodiscard]] bool lacking() const {
+    return !blobs || segments.unopened().count() > 0 || !pieces.empty() || wants_pages();
+  }
+  // Whether the store would also take it.
+  [[nodiscard]] bool wanting() const { return lacking() && !blocked; }
+  [[nodiscard]] std::uint32_t segment_bytes_mean() const {
+    const std::uint64_t mean = head->total_bytes / std::max(head->segment_count, 1U) + 1;
+    return static_cast<std::uint32_t>(std::min<std::uint64_t>(mean, 1 << 30));
+  }
+};
+
+}  // namespace kestrel::assemble

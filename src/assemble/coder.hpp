@@ -1,0 +1,26 @@
+// How a blob's packets become its checked bytes. A simulation of a large fleet puts a cheaper one in its place.
+#pragma once
+
+#include <optional>
+
+#include "bundle/head.hpp"
+#include "code/decoder.hpp"
+
+namespace kestrel::assemble {
+
+class Coder {
+ public:
+  virtual ~Coder() = default;
+
+  // The length of a packet's payload.
+  [[nodiscard]] virtual std::uint32_t payload_bytes(std::uint32_t symbol_bytes) const { return symbol_bytes; }
+  // Requires a full decoder. Nothing if the bytes do not match the blob's hash.
+  [[nodiscard]] virtual std::optional<Bytes> decode(const code::Decoder& decoder, const bundle::BlobRef& blob) const {
+    Bytes solved = decoder.solve();
+    solved.resize(blob.bytes);
+    if (!blob.matches(solved)) return std::nullopt;
+    return solved;
+  }
+};
+
+}  // namespace kestrel::assemble

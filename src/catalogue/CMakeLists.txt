@@ -1,0 +1,1 @@
+kestrel_library(catalogue kestrel_wire kestrel_bundle)

@@ -1,0 +1,1 @@
+kestrel_library(fetch kestrel_assemble kestrel_catalogue kestrel_site)

@@ -1,0 +1,246 @@
+#include "fetch/blob_chooser.hpp"
+
+namespace kestrel::fetch {
+namespace {
+
+using assemble::Piece;
+using site::Reach;
+using wire::Mark;
+using wire::Stage;
+
+// Wide enough that peers have plenty for each other, and narrow enough to stay in the page cache.
+constexpr std::uint64_t kWindowBytes = 400'000'000, kWindowSegmentsMin = 256;
+constexpr int kParentsOfPieceMax = 4;   // more gained nothing
+constexpr std::size_t kGuessesMax = 3;  // at who may have a list of chunks, before it is left to sure holders
+
+// After a failed hash, a piece takes packets from complete holders alone, for as long as that gets anywhere. After a
+// second, from just one, which is slow if that one is but leaves no doubt who is at fault.
+bool careful(Time now, const Piece& piece, int after_failures) {
+  return piece.failures() >= after_failures && now - piece.gained_at() < 10s;
+}
+
+}  // namespace
+
+void BlobChooser::Counts::add(std::uint64_t segments) {
+  const std::uint64_t rising = segments & ~(ones & twos & fours);
+  fours |= twos & ones & rising;
+  twos ^= ones & rising;
+  ones ^= rising;
+}
+
+std::uint32_t BlobChooser::Counts::keep_lowest(std::uint64_t& segments) const {
+  std::uint32_t count = 0;
+  for (const std::uint64_t plane : {fours, twos, ones}) {
+    const std::uint64_t lower = segments & ~plane;
+    count = 2 * count + (lower == 0 ? 1 : 0);
+    if (lower != 0) segments = lower;
+  }
+  return count;
+}
+
+const std::vector<BlobChooser::Holder>& BlobChooser::holders() {
+  if (holders_) return *holders_;
+  holders_.emplace().reserve(view_.parents.size());
+  for (const Parent& parent : view_.parents) {
+    const Offer* offer = parent.offers.find(assembly().head.id());
+    if (offer != nullptr) holders_->push_back({parent, offer->marks});
+  }
+  return *holders_;
+}
+
+bool BlobChooser::idle(const Piece& piece, const Parent& parent) const {
+  return piece.senders() == 0 && !piece.recalling() && !view_.attempts.of(piece).avoids(parent.connection(), now_);
+}
+
+std::uint64_t BlobChooser::inside(const Holder& holder, std::uint32_t word) const {
+  const auto& [parent, marks] = holder;
+  if (!parent.near || !parent.reliability.dependable()) return 0;
+  const bool alive = now_ - parent.remote().heard_at < 2s + 2 * parent.path().rtt();
+  return marks[Mark::held].word(word) | (alive ? marks[Mark::claimed].word(word) : 0);
+}
+
+bool BlobChooser::coming_inside(std::uint32_t segment) {
+  return std::ranges::any_of(
+      holders(), [&](const Holder& holder) { return (inside(holder, segment / 64) >> (segment % 64) & 1) != 0; });
+}
+
+bool BlobChooser::reachable(const Parent& parent, std::uint32_t segment) {
+  if (parent.near || view_.reach == Reach::anywhere) return true;
+  if (view_.reach == Reach::inside) return false;
+  return view_.reach == Reach::copies ? coming_inside(segment) : !coming_inside(segment);
+}
+
+bool BlobChooser::has_whole_holder(std::uint32_t segment, Busy busy) {
+  return std::ranges::any_of(holders(), [&](const Holder& holder) {
+    const auto& [parent, marks] = holder;
+    if (busy == Busy::excluded && now_ < parent.busy_until) return false;
+    return parent.reliability.dependable() && marks[Mark::held].test(segment) && reachable(parent, segment);
+  });
+}
+
+const std::vector<BlobChooser::Word>& BlobChooser::window() {
+  if (window_) return *window_;
+  window_.emplace();
+  const Bitmap& wanted = unopened();
+  const std::uint64_t segments_max = std::max(kWindowSegmentsMin, kWindowBytes / assembly().segment_bytes_mean());
+  std::uint64_t segments = 0;
+  for (std::uint32_t at = wanted.find(true); at < wanted.size() && segments < segments_max;
+       at = wanted.find(true, (at / 64 + 1) * 64)) {
+    Word word{at / 64};
+    for (const Holder& holder : holders()) {
+      if (holder.parent.reliability.dependable()) word.holders.add(holder.marks.offered(word.index));
+      const std::uint64_t in_site = inside(holder, word.index);
+      word.inside |= in_site;
+      word.held_inside |= in_site & holder.marks[Mark::held].word(word.index);
+    }
+    // Segments that nobody offers do not hold the window back.
+    segments += std::popcount(wanted.word(word.index) & word.holders.any());
+    window_->push_back(word);
+  }
+  return *window_;
+}
+
+std::optional<std::uint32_t> BlobChooser::rarest(const Parent& parent, const wire::Marks& marks, Mark mark) {
+  const auto& offered = marks[mark];
+  if (offered.count() == 0) return std::nullopt;
+  std::optional<std::uint32_t> chosen;
+  std::uint64_t fewest = UINT64_MAX, ties = 0;
+  for (const Word& word : window()) {
+    std::uint64_t bits = unopened().word(word.index) & offered.word(word.index);
+    if (view_.reach == Reach::one_copy && !parent.near) bits &= ~word.inside;
+    if (view_.reach == Reach::copies && !parent.near) bits &= word.held_inside;
+    if (bits == 0) continue;
+    const std::uint32_t count = word.holders.keep_lowest(bits);
+    if (count > fewest) continue;
+    // Each of the equally rare segments so far has the same chance to be the chosen one.
+    const std::uint64_t here = std::popcount(bits);
+    ties = (count == fewest ? ties : 0) + here;
+    fewest = count;
+    std::uint64_t draw = random_.below(ties);
+    if (draw >= here) continue;
+    for (; draw > 0; --draw) bits &= bits - 1;
+    chosen = word.index * 64 + std::countr_zero(bits);
+  }
+  return chosen;
+}
+
+std::optional<Pick> BlobChooser::page(const Parent& parent, const Offer& offer) const {
+  // Until a neighbour has the index, the one who brought the head is the closest to it, and passes pages on as they
+  // come.
+  const bool early = offer.stage == Stage::head;
+  if (early && (!offer.first || stage() != Stage::head || any_has_index(view_.parents, offer.version)))
+    return std::nullopt;
+  for (const auto& piece : assembly().pages) {
+    if (!idle(*piece, parent)) continue;
+    if (early) return Pick{.piece = piece, .mode = Mode::follow};
+    // A list of chunks is with holders of its segment, and perhaps with those who fetched it for the same update.
+    const bool sure = !piece->segment() || offer.holds(*piece->segment());
+    if (!sure && view_.attempts.of(*piece).avoid_until.size() >= kGuessesMax) continue;
+    if (sure || offer.stage == Stage::listed) return Pick{piece};
+  }
+  return std::nullopt;
+}
+
+std::optional<Pick> BlobChooser::orphan(const Parent& parent, const Offer& offer) {
+  std::optional<Pick> pick;
+  std::pair<std::ptrdiff_t, std::uint64_t> fewest{PTRDIFF_MAX, 0};  // holders, and a draw to break ties
+  for (const auto& [segment, piece] : assembly().pieces) {
+    if (!offer.holds(segment) || !idle(*piece, parent) || !reachable(parent, segment)) continue;
+    const auto holds = [wanted = segment](const Holder& holder) { return holder.marks[Mark::held].test(wanted); };
+    const std::pair rarity{std::ranges::count_if(holders(), holds), random_.below(64)};
+    if (rarity >= fewest) continue;
+    fewest = rarity;
+    pick = Pick{piece};
+  }
+  return pick;
+}
+
+std::optional<Pick> BlobChooser::whole_piece(const Parent& parent, const Offer& offer) {
+  const auto pick = page(parent, offer);
+  return pick ? pick : orphan(parent, offer);
+}
+
+bool BlobChooser::takes_suggestion(const Parent& parent, const Offer& offer, std::uint32_t segment) {
+  if (!unopened().test(segment) || !offer.holds(segment)) return false;
+  const bool has_spread = std::ranges::any_of(holders(), [&](const Holder& holder) {
+    const wire::Marks& marks = holder.marks;
+    return !marks[Mark::held].all() && (marks[Mark::held].test(segment) || marks[Mark::started].test(segment));
+  });
+  const bool in_window = !window().empty() && segment / 64 <= window().back().index;
+  return !has_spread && in_window && reachable(parent, segment);
+}
+
+std::optional<Pick> BlobChooser::whole_segment(const Parent& parent, const Offer& offer) {
+  const auto segment = rarest(parent, offer.marks, Mark::held);
+  return segment ? std::optional(Pick{.segment = *segment}) : std::nullopt;
+}
+
+// Ranks show all that a holder can add only if it has been the sole parent. With nothing else left, try it and see.
+bool BlobChooser::needs_probe(const Piece& piece, Duration rtt) {
+  // Inside a site that is left to the gateway, since the rest cannot tell a stuck piece from a slow link.
+  if (view_.reach == Reach::inside || view_.reach == Reach::copies) return false;
+  const Duration patience = 2s + 6 * rtt;
+  if (!view_.attempts.of(piece).probing && now_ - piece.gained_at() <= patience) return false;
+  // While anything comes by other means, a quiet piece is more likely waiting for a slow source than stuck.
+  if (now_ - view_.fed_at <= patience + 1s) return false;
+  return !has_whole_holder(*piece.segment(), Busy::included) && !coming_inside(*piece.segment());
+}
+
+std::optional<Pick> BlobChooser::unfinished(const Parent& parent, const Offer& offer, bool may_open) {
+  const Duration rtt = parent.path().rtt();
+  for (const auto& [segment, piece] : assembly().pieces) {
+    if (!offer.marks[Mark::started].test(segment) || !idle(*piece, parent) || careful(now_, *piece, 1)) continue;
+    if (!reachable(parent, segment)) continue;
+    // A piece that has gone quiet waits for a whole holder, if there is one with room for it.
+    const bool quiet = view_.attempts.of(*piece).probing || now_ - piece->gained_at() > 1s + 2 * rtt;
+    if (quiet && has_whole_holder(segment, Busy::excluded)) continue;
+    return Pick{piece, segment, needs_probe(*piece, rtt) ? Mode::probe : Mode::follow};
+  }
+  const auto segment = may_open ? rarest(parent, offer.marks, Mark::started) : std::nullopt;
+  return segment ? std::optional(Pick{nullptr, *segment, Mode::follow}) : std::nullopt;
+}
+
+std::optional<Pick> BlobChooser::straggler(const Parent& parent, const Offer& offer) {
+  // Help takes a round trip to arrive, and must leave time to be of use.
+  double longest = 2 * to_seconds(parent.path().rtt()) + 0.1;
+  std::optional<Pick> pick;
+  const auto consider = [&](const std::shared_ptr<Piece>& piece) {
+    if (piece->senders() == 0 || piece->senders() >= kParentsOfPieceMax) return;
+    const auto segment = piece->segment();
+    if (segment && !offer.holds(*segment)) return;
+    const Attempt& attempt = view_.attempts.of(*piece);
+    if (attempt.seconds_left <= longest || careful(now_, *piece, 2) || attempt.avoids(parent.connection(), now_))
+      return;
+    if (segment && !reachable(parent, *segment)) return;
+    if (std::ranges::find(parent.requests, piece, &OpenRequest::piece) != parent.requests.end()) return;
+    longest = attempt.seconds_left;
+    pick = Pick{piece};
+  };
+  if (offer.stage != Stage::head) std::ranges::for_each(assembly().pages, consider);
+  for (const auto& [segment, piece] : assembly().pieces) consider(piece);
+  return pick;
+}
+
+bool BlobChooser::sole_holder(const Parent& parent) {
+  return std::ranges::none_of(holders(), [&](const Holder& holder) {
+    if (&holder.parent == &parent) return false;
+    return holder.parent.active() || std::ranges::any_of(window(), [&](const Word& word) {
+             return (unopened().word(word.index) & holder.marks.offered(word.index)) != 0;
+           });
+  });
+}
+
+std::uint32_t BlobChooser::backlog_inside(bool gateway) {
+  std::uint32_t count = 0;
+  for (const Word& word : window()) count += std::popcount(unopened().word(word.index) & word.held_inside);
+  // For most members, open pieces are late rather than behind, and fetching them again would crowd out the gateway.
+  if (!gateway && unopened().count() > 0) return count;
+  for (const auto& entry : assembly().pieces) {
+    count += std::ranges::any_of(holders(), [&](const Holder& holder) {
+      return holder.parent.near && holder.marks[Mark::held].test(entry.first);
+    });
+  }
+  return count;
+}
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,35 @@
+#include "fetch/downlink.hpp"
+
+namespace kestrel::fetch {
+namespace {
+
+constexpr double kControlShare = 0.012;  // of a capped downlink, left for reports
+
+}  // namespace
+
+void Downlink::on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes) {
+  rate::Intake& intake = intakes_[parent.near];
+  rate::Path& path = parent.neighbour->path();
+  const double known_rate = std::max(parent.inflow.through_peak(), intake.budget().capacity());
+  const double queue = path.on_data(now, header.stamp, known_rate);
+  intake.on_data(now, parent.inflow, {header.sequence, packet_bytes, header.stamp, queue, path.jitter(), header.spare});
+  bytes_received_ += packet_bytes;
+}
+
+void Downlink::update_grants(Time now, Parents& parents) {
+  site::Sides<std::vector<rate::Intake::Flow>> flows;
+  for (Parent& parent : parents) {
+    if (parent.active()) flows[parent.near].push_back({&parent.inflow, &parent.neighbour->path()});
+  }
+  const double cap = caps_.down * (1 - kControlShare);
+  if (caps_.exempt_site || cap == rate::kUnlimited) {
+    intakes_.far.update(now, flows.far, cap);
+    intakes_.near.update(now, flows.near, rate::kUnlimited);
+    return;
+  }
+  // What comes from outside feeds the whole site, so it has the first call on the cap.
+  intakes_.far.update(now, flows.far, std::max(cap / 2, cap - intakes_.near.through()));
+  intakes_.near.update(now, flows.near, std::max(cap / 20, cap - intakes_.far.through()));
+}
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,106 @@
+#include "fetch/fetcher.hpp"
+
+namespace kestrel::fetch {
+namespace {
+
+using Testimony = assemble::Reputation::Testimony;
+
+constexpr double kPacketsPerReport = 20;  // of a flow, and half as many when round trips set the time
+constexpr std::size_t kEagerPagesMax = 4;
+
+}  // namespace
+
+void Fetcher::remove(link::ConnectionId connection) {
+  requests_.forget(parents_.at(connection));
+  parents_.remove(connection);
+}
+
+void Fetcher::close(wire::Slot slot) {
+  for (Parent& parent : parents_)
+    requests_.end(parent, [&](const OpenRequest& request) { return request.piece->slot() == slot; });
+  transfers_.remove(slot);
+}
+
+void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Report& report) {
+  Parent& parent = parents_.at(connection);
+  parent.promised_rate = report.child_rate;
+  parent.busy_until = report.busy ? now + 1s + 2 * parent.path().rtt() : kLongAgo;
+}
+
+void Fetcher::on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first) {
+  Parent& parent = parents_.at(connection);
+  // It could not serve the version that this one has replaced.
+  if (parent.offers.on_head(its_slot, head, first)) parent.reliability.forgive();
+}
+
+void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::StageNote& note) {
+  parents_.at(connection).offers.on_stage(note);
+}
+
+void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::MarkNote& note) {
+  Parent& parent = parents_.at(connection);
+  const Offer* offer = parent.offers.on_marks(note);
+  if (offer == nullptr) return;
+  if (note.mark == wire::Mark::held && !note.value) parent.reliability.forgive();  // it has owned up to a loss
+  const catalogue::Version* version = catalogue_.find(offer->version);
+  if (version == nullptr || !note.value) return;
+  const auto& pieces = assembler_.at(version->slot).pieces;
+  for (auto at = pieces.lower_bound(note.first); at != pieces.end() && at->first < note.first + note.count; ++at)
+    requests_.stop_avoiding(at->second, parent);
+}
+
+void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::SuggestNote& note) {
+  parents_.at(connection).offers.on_suggestion(note);
+}
+
+void Fetcher::on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note) {
+  watchdog_.on_refusal(now, parents_.at(connection), note);
+}
+
+PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {
+  watchdog_.review(now, parents_);
+  requests_.estimate(now, parents_, downlink_.loss());  // to see who needs work, and which pieces are late
+  const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy);
+  downlink_.update_grants(now, parents_);
+  requests_.estimate(now, parents_, downlink_.loss());  // to split needs by the new requests and grants
+  return outcome;
+}
+
+std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
+  if (!parent.active()) return std::nullopt;
+  const assemble::Piece& first = *parent.requests.front().piece;
+  const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
+  const double packets = hurry ? kPacketsPerReport / 2 : kPacketsPerReport;
+  const Duration interval =
+      from_seconds(std::min(packets * rate::kPacketBytes / std::max(parent.inflow.expected(), 1.0), 0.25));
+  return std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
+}
+
+bool Fetcher::is_eager(const assemble::Piece& piece) const {
+  if (!piece.is_page()) return transfers_.at(piece.slot()).ending;
+  return !piece.segment() && assembler_.at(piece.slot()).pages.size() <= kEagerPagesMax;
+}
+
+void Fetcher::fill(Time now, const Parent& parent, wire::Report& report) const {
+  if (!parent.active()) return;
+  report.feedback = parent.inflow.feedback(now, parent.path());
+  for (const OpenRequest& request : parent.requests)
+    report.requests.push_back(statement_of(parent, request, is_eager(*request.piece)));
+}
+
+Testimony Fetcher::testimony(const assemble::Reputation::Case& open) const {
+  // A retraction reaches only the connection that carried the packets.
+  const auto relay = std::ranges::find_if(parents_, [&](const Parent& parent) {
+    return parent.remote().salt == open.relay.connection_salt && parent.remote().id == open.relay.peer;
+  });
+  const catalogue::Version* version = catalogue_.versions().find(open.slot);
+  const Offer* offer = relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
+  if (offer == nullptr || offer->retracted.test(open.segment)) return Testimony::retracted;
+  return offer->holds(open.segment) ? Testimony::held : Testimony::pending;
+}
+
+bool Fetcher::is_offered(const bundle::VersionId& version) const {
+  return std::ranges::any_of(parents_, [&](const Parent& parent) { return parent.offers.find(version) != nullptr; });
+}
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,71 @@
+// Decides what to request of whom, and takes what comes back. Joins the classes of this folder.
+#pragma once
+
+#include "fetch/planner.hpp"
+#include "fetch/receiver.hpp"
+#include "fetch/watchdog.hpp"
+
+namespace kestrel::fetch {
+
+class Fetcher {
+ public:
+  Fetcher(const site::Caps& caps, const catalogue::Catalogue& catalogue, assemble::Assembler& assembler,
+          const assemble::Reputation& reputation, Random& random, assemble::Accuser& accuser)
+      : catalogue_(catalogue),
+        assembler_(assembler),
+        downlink_(caps),
+        watchdog_(assembler, downlink_, requests_, random, accuser),
+        planner_(catalogue, assembler, reputation, downlink_, requests_, random) {}
+
+  void add(const std::shared_ptr<wire::Neighbour>& neighbour) { parents_.add(neighbour->connection(), {neighbour}); }
+  void remove(link::ConnectionId connection);
+  void set_near(link::ConnectionId connection, bool near) { parents_.at(connection).near = near; }
+  void open(wire::Slot slot, const bundle::SignedHead& head) { transfers_.add(slot, {Bitmap(head->segment_count)}); }
+  void close(wire::Slot slot);
+
+  // What a neighbour sends.
+  assemble::Assembler::Outcome on_data(Time now, link::ConnectionId connection, ByteView message) {
+    return receiver_.on_data(now, parents_.at(connection), transfers_, message);
+  }
+  void on_report(Time now, link::ConnectionId connection, const wire::Report& report);
+  // `first` says that this peer had not heard of the version.
+  void on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first);
+  void on_note(Time now, link::ConnectionId connection, const wire::StageNote& note);
+  void on_note(Time now, link::ConnectionId connection, const wire::MarkNote& note);
+  void on_note(Time now, link::ConnectionId connection, const wire::SuggestNote& note);
+  void on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note);
+
+  // One round: ends the requests that are over, makes new ones, and renews the grants.
+  PlanOutcome plan(Time now, const site::Policy& policy);
+  // How often the parent needs a report to go on sending. Nothing if it has no requests.
+  [[nodiscard]] std::optional<Duration> report_interval(const Parent& parent) const;
+  // Adds the requests and the grant.
+  void fill(Time now, const Parent& parent, wire::Report& report) const;
+  // What the accused relay has said since.
+  [[nodiscard]] assemble::Reputation::Testimony testimony(const assemble::Reputation::Case& open) const;
+
+  // Every neighbour, whether or not it has requests.
+  [[nodiscard]] const Parents& parents() const { return parents_; }
+  [[nodiscard]] std::uint32_t active_parents() const {
+    return static_cast<std::uint32_t>(std::ranges::count_if(parents_, &Parent::active));
+  }
+  // Whether any neighbour has named that version.
+  [[nodiscard]] bool is_offered(const bundle::VersionId& version) const;
+  [[nodiscard]] const Transfer& transfer(wire::Slot slot) const { return transfers_.at(slot); }
+  [[nodiscard]] const Downlink& downlink() const { return downlink_; }
+
+ private:
+  [[nodiscard]] bool is_eager(const assemble::Piece& piece) const;
+
+  const catalogue::Catalogue& catalogue_;
+  assemble::Assembler& assembler_;
+  Parents parents_;
+  Transfers transfers_;
+  Downlink downlink_;
+  Requests requests_{assembler_};
+  Receiver receiver_{assembler_, downlink_};
+  Watchdog watchdog_;
+  Planner planner_;
+};
+
+}  // namespace kestrel::fetch

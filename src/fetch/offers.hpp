@@ -1,0 +1,46 @@
+// What one neighbour has said that it holds.
+#pragma once
+
+#include "wire/marks.hpp"
+
+namespace kestrel::fetch {
+
+// Of one version.
+struct Offer {
+  wire::Slot slot;  // the neighbour's
+  std::string name;
+  bundle::VersionId version;
+  wire::Marks marks;
+  wire::Stage stage = wire::Stage::head;
+  bool first = false;  // this peer learnt of the version from it
+  std::vector<std::uint32_t> suggested;
+  Bitmap retracted;  // segments that it started and then gave up as spoilt. Empty until the first
+
+  [[nodiscard]] bool holds(std::uint32_t segment) const { return marks[wire::Mark::held].test(segment); }
+};
+
+class Offers {
+ public:
+  // It replaces the offer of that slot or that name. Returns false if it was known.
+  bool on_head(wire::Slot slot, const bundle::SignedHead& head, bool first);
+  void on_stage(const wire::StageNote& note);
+  // Returns the offer, or null if the note fits none.
+  const Offer* on_marks(const wire::MarkNote& note);
+  void on_suggestion(const wire::SuggestNote& note);
+  // Removes and returns the latest.
+  std::optional<std::uint32_t> take_suggestion(wire::Slot slot);
+
+  [[nodiscard]] const Offer* find(const bundle::VersionId& version) const {
+    const auto found = std::ranges::find(offers_, version, &Offer::version);
+    return found == offers_.end() ? nullptr : &*found;
+  }
+  [[nodiscard]] bool empty() const { return offers_.empty(); }
+  [[nodiscard]] bool hold_anything() const;
+
+ private:
+  Offer* in_slot(wire::Slot slot);
+
+  std::vector<Offer> offers_;
+};
+
+}  // namespace kestrel::fetch

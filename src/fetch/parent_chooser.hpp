@@ -1,0 +1,49 @@
+// Chooses how many parents to have on one side of the site's link, and which.
+#pragma once
+
+#include "fetch/parent.hpp"
+#include "rate/intake.hpp"
+
+namespace kestrel::fetch {
+
+class ParentChooser {
+ public:
+  struct View {
+    const Parents& parents;
+    const rate::Intake& intake;  // of this side
+    bool in_site;                // some neighbours are near
+    bool indexing;               // busy neighbours then count too, since they still serve the top page
+  };
+  struct Choice {
+    std::vector<link::ConnectionId> kept;  // parents that may be given more, the best first. Others run out of work
+    std::vector<link::ConnectionId> idle;  // neighbours that could become parents
+    std::size_t recruits = 0;              // how many of those should
+  };
+
+  explicit ParentChooser(bool near) : near_(near) {}
+
+  // Call once a round.
+  Choice choose(Time now, const View& view);
+  // When this side last carried nearly all of its budget.
+  [[nodiscard]] Time full_at() const { return full_at_; }
+
+ private:
+  struct Survey {
+    Choice choice;
+    std::size_t parents = 0;  // resting ones too
+    Duration closest = 10s;   // round trip to one that has something
+  };
+
+  void watch(Time now, const rate::Intake& intake);
+  [[nodiscard]] Survey survey(Time now, const View& view) const;
+  [[nodiscard]] std::size_t count_recruits(Time now, const rate::Intake& intake, const Survey& found) const;
+
+  bool near_;
+  Time recruited_at_ = kLongAgo, had_room_at_ = kLongAgo, sated_at_ = kLongAgo, full_at_ = kLongAgo;
+};
+
+// A random order that leans towards short round trips and those who have not let this peer down.
+std::vector<link::ConnectionId> recruiting_order(std::span<const link::ConnectionId> idle, const Parents& parents,
+                                                 Random& random);
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,167 @@
+#include "fetch/planner.hpp"
+
+namespace kestrel::fetch {
+namespace {
+
+constexpr std::size_t kRequestsMax = 96;  // of one parent
+static_assert(kRequestsMax <= wire::Report::kRequestsMax);
+// A parent's requests must outlast the round trip that the next one takes, and the wait for the report that carries
+// it. That wait is allowed 20 ms and the time of 100 packets, up to kReportWaitMax.
+constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 4;
+// What an unfinished holder will deliver is unknown, so this many such requests count as enough, whatever their size.
+constexpr double kFollowedMax = 3;
+// Requests turn eager once what is missing would take fewer round trips than this. A longer endgame gained nothing.
+constexpr double kEndingRoundTrips = 2;
+// While data flows anyway, a peer that has met wrong data does without recoded packets, through which it spreads.
+constexpr Duration kFedLasts = 2s, kWaryLasts = 30s;
+
+}  // namespace
+
+PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy) {
+  Round round{now, parents, transfers, policy};
+  for (const catalogue::Version& version : catalogue_.versions()) prepare(round, version);
+  if (round.choosers.empty()) return round.outcome;
+  room_ = assembler_.room();
+  plan_side(round, true);
+  if (policy.reach != site::Reach::inside) plan_side(round, false);
+  if (round.helped) requests_.end_overtaken(parents);
+  return round.outcome;
+}
+
+void Planner::prepare(Round& round, const catalogue::Version& version) {
+  const assemble::Assembly& assembly = assembler_.at(version.slot);
+  if (!assembly.wanting()) return;
+  assembler_.open_ahead(round.now, version.slot);
+  Transfer& transfer = round.transfers.at(version.slot);
+  transfer.ending = is_ending(assembly, round.parents);
+  const BlobChooser::View view{assembly,      round.parents,   requests_.attempts(),
+                               version.stage, transfer.fed_at, round.policy.reach};
+  round.outcome.behind_site |= is_behind_site(round, round.choosers.emplace_back(round.now, view, random_));
+}
+
+bool Planner::is_ending(const assemble::Assembly& assembly, const Parents& parents) const {
+  if (assembly.segments.unopened().count() > 0) return false;
+  double missing = 0, rtt = 0;
+  for (const auto& [segment, piece] : assembly.pieces) missing += piece->missing();
+  for (const Parent& parent : parents) {
+    if (parent.active()) rtt = std::max(rtt, to_seconds(parent.path().rtt()));
+  }
+  const double capacity =
+      std::max(downlink_.intake(true).budget().capacity(), downlink_.intake(false).budget().capacity());
+  return missing * rate::kPacketBytes < kEndingRoundTrips * (rtt + rate::kFeedbackDelay) * capacity;
+}
+
+bool Planner::is_behind_site(const Round& round, BlobChooser& chooser) const {
+  if (!round.policy.shares_link || !room_.for_whole) return false;
+  // A downlink that seems full is less likely to gain from outsiders.
+  const double seconds = round.now - parent_choosers_.near.full_at() > 3s ? 3 : 8;
+  const double segment_bytes = chooser.assembly().segment_bytes_mean();
+  const double backlog = chooser.backlog_inside(round.policy.gateway) * segment_bytes;
+  // At the end the link is idle, and even one segment that only a slow member holds keeps the whole site waiting.
+  const bool link_idle = round.policy.gateway && chooser.assembly().segments.unopened().count() == 0;
+  return backlog > std::max(link_idle ? 0 : 2 * segment_bytes, seconds * downlink_.through());
+}
+
+void Planner::plan_side(Round& round, bool near) {
+  for (Parent& parent : round.parents) {
+    if (parent.out_of_ids() && parent.near == near && !parent.active()) parent.neighbour->close(round.now);
+  }
+  const bool indexing = std::ranges::count(round.choosers, wire::Stage::head, &BlobChooser::stage) > 0;
+  const ParentChooser::Choice choice = parent_choosers_[near].choose(
+      round.now, {round.parents, downlink_.intake(near), round.policy.has_inside, indexing});
+  for (const link::ConnectionId connection : choice.kept) top_up(round, round.parents.at(connection));
+  if (choice.recruits > 0) recruit(round, recruiting_order(choice.idle, round.parents, random_), choice.recruits);
+}
+
+void Planner::top_up(Round& round, Parent& parent) {
+  while (needs_work(parent)) {
+    if (std::ranges::none_of(kWorks, [&](Work work) { return give(round, parent, work); })) return;
+  }
+}
+
+void Planner::recruit(Round& round, std::span<const link::ConnectionId> idle, std::size_t count) {
+  for (const Work work : kWorks) {
+    for (const link::ConnectionId connection : idle) {
+      Parent& parent = round.parents.at(connection);
+      if (!parent.active() && give(round, parent, work) && --count == 0) return;
+    }
+  }
+}
+
+bool Planner::needs_work(const Parent& parent) const {
+  if (parent.requests.size() >= kRequestsMax || parent.out_of_ids()) return false;
+  const rate::Intake& intake = downlink_.intake(parent.near);
+  // A grant is only an offer, so the rate counts just so far beyond what the parent has delivered.
+  const double proven = (2 * parent.inflow.through() + intake.rate() / 4) / rate::kPacketBytes;
+  const double rate = std::min(parent.goodput(intake.loss()), proven);
+  const double report_wait = std::min(kReportWaitMax, 0.02 + 100 / rate);
+  const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait;
+  const double enough = std::max(rate * seconds_ahead, kPacketsAheadMin);
+  const double of_followed_max = enough / kFollowedMax + 0.01;  // so that rounding cannot leave them short of it
+
+  double backlog = 0;
+  for (const OpenRequest& request : parent.requests) {
+    const double missing = request.piece->missing() * request.share;
+    backlog += parent.serves_whole(request) ? missing : std::min(missing, of_followed_max);
+  }
+  return backlog < enough;
+}
+
+std::optional<Pick> Planner::pick_whole(BlobChooser& chooser, Parent& parent, const Offer& offer) const {
+  if (auto pick = chooser.whole_piece(parent, offer)) return pick;
+  if (!room_.for_whole) return std::nullopt;
+  while (!offer.suggested.empty()) {
+    const std::uint32_t segment = *parent.offers.take_suggestion(offer.slot);
+    if (chooser.takes_suggestion(parent, offer, segment)) return Pick{.segment = segment};
+  }
+  return chooser.whole_segment(parent, offer);
+}
+
+std::optional<Pick> Planner::pick(Time now, BlobChooser& chooser, Parent& parent, const Offer& offer, Work work) {
+  const bool fed = now - chooser.assembly().gained_at < kFedLasts;
+  if (fed && work == Work::unfinished && now - assembler_.failed_at() < kWaryLasts) return std::nullopt;
+  if (reputation_.on_probation(now, parent.remote().id) && !chooser.sole_holder(parent)) return std::nullopt;
+  switch (work) {
+    case Work::whole:
+      return pick_whole(chooser, parent, offer);
+    case Work::unfinished:
+      if (!assembler_.recodes() || offer.marks[wire::Mark::started].count() == 0) return std::nullopt;
+      if (!reputation_.takes_recoded(now, parent.remote().id)) return std::nullopt;
+      return chooser.unfinished(parent, offer, room_.for_unfinished);
+    case Work::straggler:
+      return chooser.straggler(parent, offer);
+  }
+  return std::nullopt;
+}
+
+// Along a line of relays, the next one's request then arrives with the first packets, not a round trip after them.
+// Where there is a choice of holders that does not pay. Once for each segment, or two peers could follow each other for
+// ever.
+void Planner::foretell(Round& round, BlobChooser& chooser, const Parent& parent, const assemble::Piece& piece) {
+  if (piece.is_page() || !assembler_.recodes() || !chooser.sole_holder(parent)) return;
+  if (round.transfers.at(piece.slot()).foretold.set(*piece.segment())) assembler_.offer(piece);
+}
+
+bool Planner::give(Round& round, Parent& parent, Work work) {
+  // Bundles take turns, so that a small one does not wait for a large one.
+  const std::size_t count = round.choosers.size(), first = random_.below(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    BlobChooser& chooser = round.choosers[(first + i) % count];
+    const Offer* offer = parent.offers.find(chooser.assembly().head.id());
+    auto chosen = offer == nullptr ? std::nullopt : pick(round.now, chooser, parent, *offer, work);
+    if (!chosen) continue;
+    if (!chosen->piece) {
+      chosen->piece = assembler_.open_segment(round.now, chooser.assembly().slot, chosen->segment);
+      room_ = assembler_.room();
+      if (chosen->piece->recalling()) continue;
+    }
+    round.helped |= work == Work::straggler;
+    round.outcome.went_outside |= !parent.near;
+    foretell(round, chooser, parent, *chosen->piece);
+    requests_.make(round.now, parent, std::move(chosen->piece), chosen->mode);
+    return true;
+  }
+  return false;
+}
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,26 @@
+// Takes a parent's data messages: finds the piece that each is for, and hands its packet to the Assembler.
+#pragma once
+
+#include "assemble/assembler.hpp"
+#include "fetch/downlink.hpp"
+#include "fetch/transfer.hpp"
+
+namespace kestrel::fetch {
+
+class Receiver {
+ public:
+  Receiver(assemble::Assembler& assembler, Downlink& downlink) : assembler_(assembler), downlink_(downlink) {}
+
+  assemble::Assembler::Outcome on_data(Time now, Parent& parent, Transfers& transfers, ByteView message);
+
+ private:
+  // What follows the header. Valid until the next call. A malformed packet fits no decoder.
+  code::PacketView read_packet(Reader& in, const wire::DataHeader& header, const code::Layout& layout,
+                               std::uint64_t salt);
+
+  assemble::Assembler& assembler_;
+  Downlink& downlink_;
+  Bytes coefficients_;
+};
+
+}  // namespace kestrel::fetch

@@ -1,0 +1,19 @@
+// How the fetching of one version is going.
+#pragma once
+
+#include "base/bitmap.hpp"
+#include "base/id_map.hpp"
+#include "wire/messages.hpp"
+
+namespace kestrel::fetch {
+
+struct Transfer {
+  Bitmap foretold;         // segments that were offered for recoding when requested, ahead of any packet
+  bool ending = false;     // so little is missing that round trips set the time, not the links
+  Time fed_at = kLongAgo;  // the latest useful packet that no probe brought
+  std::uint64_t received = 0, recoded = 0;  // packets of segments, late ones too
+};
+
+using Transfers = IdMap<wire::Slot, Transfer>;
+
+}  // namespace kestrel::fetch

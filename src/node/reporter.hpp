@@ -1,0 +1,42 @@
+// Decides when each neighbour gets a report, and has the parts fill it. Reports cost about 1% of the data they steer.
+#pragma once
+
+#include "fetch/fetcher.hpp"
+#include "serve/announcer.hpp"
+#include "serve/uploader.hpp"
+
+namespace kestrel::node {
+
+class Reporter {
+ public:
+  Reporter(const fetch::Fetcher& fetcher, serve::Uploader& uploader, serve::Announcer& announcer)
+      : fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
+
+  void add(const std::shared_ptr<wire::Neighbour>& neighbour) { recipients_.add(neighbour->connection(), {neighbour}); }
+  void remove(link::ConnectionId connection) { recipients_.remove(connection); }
+  // `wants_news` says from which neighbours this peer could use news of holdings. Returns when to call again.
+  Time poll(Time now, const site::Sides<bool>& wants_news);
+
+ private:
+  struct Recipient {
+    std::shared_ptr<wire::Neighbour> neighbour;
+    bool news_requested = true;
+  };
+
+  // For the sake of this peer's requests, or of something urgent.
+  [[nodiscard]] Time flow_due(const wire::Neighbour& neighbour, const fetch::Parent& parent) const;
+  [[nodiscard]] Time news_due(Time now, const Recipient& to, const fetch::Parent& parent, Duration interval) const;
+  Duration news_interval(Time now);
+  // Sends a report if one is due. Returns when the next one is.
+  Time attend(Time now, Recipient& to, const fetch::Parent& parent, Duration interval);
+  // Returns its size on the wire.
+  std::uint32_t send(Time now, Recipient& to, const fetch::Parent& parent);
+
+  const fetch::Fetcher& fetcher_;
+  serve::Uploader& uploader_;
+  serve::Announcer& announcer_;
+  wire::PerNeighbour<Recipient> recipients_;
+  rate::Bucket news_bucket_;
+};
+
+}  // namespace kestrel::node

@@ -1,0 +1,261 @@
+#include "node/swarm.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace kestrel::node {
+namespace {
+
+// The upkeep follows an input within kUpkeepSpacing. Plans and grants are renewed at the next two paces.
+constexpr Duration kUpkeepSpacing = 2ms, kPlanWhileFetching = 16ms, kPlanWhileWaiting = 100ms, kSaveEvery = 1s;
+
+}  // namespace
+
+Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings)
+    : endpoint_(endpoint),
+      timers_(timers),
+      surroundings_(surroundings),
+      random_(settings.seed),
+      site_(endpoint.id(), settings.site, settings.caps, random_, *this),
+      catalogue_(settings.publisher),
+      reputation_(surroundings),
+      assembler_(settings.coding, reputation_, random_, *this),
+      fetcher_(settings.caps, catalogue_, assembler_, reputation_, random_, surroundings),
+      uploader_(settings.caps, catalogue_, assembler_, random_, *this),
+      announcer_(catalogue_, assembler_),
+      reporter_(fetcher_, uploader_, announcer_) {
+  timers_.set(Timer::upkeep, kNever);
+}
+
+// ---- The parts' outputs ----
+
+void Swarm::send(Time now, link::ConnectionId connection, ByteView message, std::uint32_t omitted_bytes) {
+  endpoint_.send(now, connection, message, omitted_bytes);
+}
+
+void Swarm::close(Time now, link::ConnectionId connection) { endpoint_.close(now, connection); }
+
+void Swarm::on_side_changed(link::ConnectionId connection, bool near) {
+  fetcher_.set_near(connection, near);
+  uploader_.set_near(connection, near);
+  announcer_.set_near(connection, near);
+}
+
+void Swarm::on_redirected(link::ConnectionId connection, bool redirected) {
+  announcer_.set_redirected(connection, redirected);
+}
+
+void Swarm::seek(Time now, const link::PeerId& peer, const link::Address& address) {
+  surroundings_.seek(now, peer, address);
+}
+
+void Swarm::submit(store::Request request) { surroundings_.submit(std::move(request)); }
+
+void Swarm::on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) {
+  uploader_.on_decoded(now, blob, bytes);
+}
+
+// All who have been its children may have had wrong mixes from it.
+void Swarm::on_spoilt(wire::Slot slot, std::uint32_t segment) {
+  for (const auto& neighbour : neighbours_) {
+    const link::ConnectionId connection = neighbour->connection();
+    if (uploader_.sent_at(connection) != kLongAgo) announcer_.retract(connection, slot, segment);
+  }
+}
+
+void Swarm::on_paused(wire::Slot slot, std::uint32_t segment) { announcer_.repeat(slot, segment); }
+
+// ---- Neighbours ----
+
+void Swarm::on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays) {
+  wire::Transport& transport = *this;
+  const auto& neighbour = neighbours_.add(
+      connection, std::make_shared<wire::Neighbour>(connection, endpoint_.remote(connection), transport));
+  fetcher_.add(neighbour);
+  uploader_.add(neighbour);
+  announcer_.add(neighbour);
+  reporter_.add(neighbour);
+  site_.add(now, neighbour);  // last, since it tells the others where the neighbour is
+  neighbour->report_soon();
+  for (const wire::Note& note : wire::parse_notes(greeting).value_or(std::vector<wire::Note>{}))
+    on_note(now, *neighbour, note);
+  stirred_ = replan_ = true;
+  if (!stays) on_closed(connection);
+}
+
+void Swarm::on_closed(link::ConnectionId connection) {
+  if (!neighbours_.contains(connection)) return;
+  site_.remove(connection);
+  fetcher_.remove(connection);
+  uploader_.remove(connection);
+  announcer_.remove(connection);
+  reporter_.remove(connection);
+  assert(neighbours_.at(connection).use_count() == 1);  // its link::Remote is about to go
+  neighbours_.remove(connection);
+  stirred_ = replan_ = true;
+}
+
+void Swarm::on_message(Time now, link::ConnectionId connection, ByteView message) {
+  const auto* neighbour = neighbours_.find(connection);
+  if (neighbour == nullptr) return;
+  const link::Channel channel = link::channel_of(message[0]);
+  if (channel == link::Channel::data) return on_data(now, connection, message);
+  stirred_ = true;
+  if (channel != link::Channel::site) return on_report(now, **neighbour, message);
+  if (!site_.on_message(now, connection, message)) ++malformed_;
+}
+
+void Swarm::on_data(Time now, link::ConnectionId connection, ByteView message) {
+  using Outcome = assemble::Assembler::Outcome;
+  const Outcome outcome = fetcher_.on_data(now, connection, message);
+  if (outcome == Outcome::malformed) ++malformed_;
+  if (outcome == Outcome::gained || outcome == Outcome::finished) uploader_.on_holdings_changed();
+  if (outcome == Outcome::finished) stirred_ = replan_ = true;
+}
+
+void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
+  auto heard = neighbour.receive_report(now, message);
+  if (!heard) {
+    if (heard.error() == wire::Neighbour::Rejection::malformed) ++malformed_;
+    return;
+  }
+  const link::ConnectionId connection = neighbour.connection();
+  site_.on_report(connection);
+  fetcher_.on_report(now, connection, heard->report);
+  for (const wire::Note& note : heard->notes) on_note(now, neighbour, note);
+  malformed_ += uploader_.on_report(now, connection, heard->report);
+}
+
+void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note) {
+  const link::ConnectionId connection = neighbour.connection();
+  std::visit(Overloaded{
+                 [&](const wire::HeadNote& head) { on_head(neighbour, head); },
+                 [](const wire::PingNote&) {},
+                 [&](const auto& other) { fetcher_.on_note(now, connection, other); },
+             },
+             note);
+  // While the downlink is full, news can wait for the next plan.
+  replan_ |= std::holds_alternative<wire::RefuseNote>(note) ||
+             !fetcher_.downlink().intake(site_.is_near(connection)).saturated();
+}
+
+void Swarm::on_head(const wire::Neighbour& neighbour, const wire::HeadNote& note) {
+  if (const auto verified = catalogue_.verify(note.head)) {
+    fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new);
+    if (catalogue_.adopt(verified->head)) submit(store::Adopt{verified->head});
+    return;
+  }
+  ++malformed_;
+  if (!bundle::SignedHead::has_later_format(note.head) || std::exchange(warned_of_later_head_, true)) return;
+  surroundings_.warn(fmt::format("{} offers a version in a later format, which this program cannot read: upgrade it",
+                                 neighbour.remote().address.text()));
+}
+
+// ---- Versions ----
+
+void Swarm::open_version(const bundle::SignedHead& head) {
+  const catalogue::Catalogue::Opening opening = catalogue_.open(head);
+  for (const wire::Slot slot : opening.closed) close_version(slot);
+  assembler_.open(opening.slot, head);
+  fetcher_.open(opening.slot, head);
+  uploader_.open(opening.slot, head);
+  replan_ = true;
+  for (const auto& neighbour : neighbours_) neighbour->report_soon();
+}
+
+void Swarm::close_version(wire::Slot slot) {
+  fetcher_.close(slot);
+  uploader_.close(slot);
+  announcer_.close(slot);
+  assembler_.close(slot);
+}
+
+void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
+  if (!catalogue_.set_stage(version.slot, stage)) return;
+  for (const fetch::Parent& parent : fetcher_.parents()) {
+    const fetch::Offer* offer = parent.offers.find(version.head.id());
+    if (offer == nullptr || offer->stage < stage) parent.neighbour->report_soon(1);
+  }
+}
+
+void Swarm::notify(Time now, const store::Notice& notice) {
+  stirred_ = true;
+  std::visit(Overloaded{
+                 [&](const store::Opened& opened) { open_version(opened.head); },
+                 [&](const store::BlobRead& read) { uploader_.on_read(now, read); },
+                 [&](const store::Stored& stored) { assembler_.on_stored(stored); },
+                 [](const store::Remark&) {},
+                 [](const store::Hung&) {},
+                 [&](const auto& about) {
+                   if (const auto* version = catalogue_.find(about.version)) notify_version(now, *version, notice);
+                   uploader_.on_holdings_changed();
+                   replan_ = true;
+                 },
+             },
+             notice);
+}
+
+void Swarm::notify_version(Time now, const catalogue::Version& version, const store::Notice& notice) {
+  const wire::Slot slot = version.slot;
+  std::visit(Overloaded{
+                 [&](const store::PagesWanted& wanted) {
+                   assembler_.on_pages_wanted(slot, wanted.pages, version.stage != wire::Stage::head);
+                 },
+                 [&](const store::Indexed&) { set_stage(version, wire::Stage::indexed); },
+                 [&](const store::Planned& planned) { assembler_.on_planned(slot, planned); },
+                 [&](const store::Held& held) { assembler_.on_held(slot, held); },
+                 [&](const store::Lost& lost) { assembler_.on_lost(slot, lost); },
+                 [&](const store::Recalled& recalled) { assembler_.on_recalled(now, slot, recalled); },
+                 [&](const store::Blocked& blocked) { assembler_.on_blocked(slot, blocked); },
+                 [](const auto&) {},
+             },
+             notice);
+}
+
+// ---- Time ----
+
+Time Swarm::plan(Time now) {
+  const bool fetching = fetcher_.active_parents() > 0;
+  if (!fetching && !assembler_.lacking()) return kNever;
+  const Duration pace = fetching ? kPlanWhileFetching : kPlanWhileWaiting;
+  if (replan_ || now - planned_at_ >= pace) {
+    const fetch::PlanOutcome outcome = fetcher_.plan(now, site_.policy(now));
+    if (outcome.behind_site) site_.on_fallen_behind(now);
+    if (outcome.went_outside) site_.on_claimed();
+    planned_at_ = now;
+  }
+  return planned_at_ + (replan_ ? kPlanWhileFetching : pace);
+}
+
+void Swarm::keep_house(Time now) {
+  timers_.set(Timer::site, site_.poll(now, {.lacking = assembler_.lacking(),
+                                            .wanting = assembler_.wanting(),
+                                            .gained_at = assembler_.gained_at(),
+                                            .through = fetcher_.downlink().through(),
+                                            .uplink = uploader_.admission().capacity(true)}));
+  timers_.set(Timer::plan, plan(now));
+  for (const assemble::Assembly& assembly : assembler_.assemblies()) {
+    if (assembly.fetches_lists && !assembly.wants_pages())
+      set_stage(catalogue_.versions().at(assembly.slot), wire::Stage::listed);
+  }
+  reputation_.review(now, [&](const assemble::Reputation::Case& open) { return fetcher_.testimony(open); });
+  assembler_.drop_tainted(now);
+  if (timers_.repeat(Timer::save, now, kSaveEvery)) assembler_.save(now);
+  stirred_ = replan_ = false;
+  kept_at_ = now;
+
+  const bool wants_news = assembler_.lacking() || catalogue_.versions().empty();
+  timers_.set(Timer::report,
+              reporter_.poll(now, {.far = wants_news && site_.may_fetch_outside(now), .near = wants_news}));
+  timers_.set(Timer::cache, uploader_.trim_cache(now));
+}
+
+void Swarm::poll(Time now) {
+  timers_.set(Timer::upload, uploader_.poll(now));
+  if (stirred_) timers_.set(Timer::upkeep, kept_at_ + kUpkeepSpacing);
+  if (now < timers_[Timer::upkeep]) return;
+  keep_house(now);
+  const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::report, Timer::cache});
+  timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
+}
+
+}  // namespace kestrel::node

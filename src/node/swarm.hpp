@@ -1,0 +1,94 @@
+// Moves bundles between this peer's store and its neighbours. It joins site, catalogue, assemble, fetch and serve: it
+// hands each input to the parts that it concerns, and each part's events to the others.
+#pragma once
+
+#include "node/reporter.hpp"
+#include "node/timers.hpp"
+#include "site/site.hpp"
+
+namespace kestrel::node {
+
+class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Outputs {
+ public:
+  // What it needs from the peer around it.
+  class Surroundings : public assemble::Accuser {
+   public:
+    virtual void submit(store::Request request) = 0;
+    virtual void seek(Time now, const link::PeerId& peer, const link::Address& address) = 0;
+    virtual void warn(std::string message) = 0;
+  };
+  struct Settings {
+    crypto::PublicKey publisher{};
+    std::string site;
+    std::uint64_t seed = 0;
+    site::Caps caps;
+    assemble::Assembler::Settings coding;
+  };
+
+  Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings);
+
+  [[nodiscard]] Bytes greeting() const { return announcer_.greeting(); }
+  // A greeting's heads count even if its sender does not stay as a neighbour.
+  void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
+  void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::data, report and site
+  void on_closed(link::ConnectionId connection);
+  void notify(Time now, const store::Notice& notice);
+  // Does what is due, and sets Timer::upload and Timer::upkeep. Cheap when nothing is due.
+  void poll(Time now);
+
+  [[nodiscard]] const wire::PerNeighbour<std::shared_ptr<wire::Neighbour>>& neighbours() const { return neighbours_; }
+  [[nodiscard]] const site::Site& site() const { return site_; }
+  [[nodiscard]] const catalogue::Catalogue& catalogue() const { return catalogue_; }
+  [[nodiscard]] const assemble::Assembler& assembler() const { return assembler_; }
+  [[nodiscard]] const fetch::Fetcher& fetcher() const { return fetcher_; }
+  [[nodiscard]] const serve::Uploader& uploader() const { return uploader_; }
+  // Authentic messages, and parts of them, that made no sense.
+  [[nodiscard]] std::uint64_t malformed() const { return malformed_; }
+
+ private:
+  // The parts' outputs.
+  void send(Time now, link::ConnectionId connection, ByteView message, std::uint32_t omitted_bytes) override;
+  void close(Time now, link::ConnectionId connection) override;
+  void on_side_changed(link::ConnectionId connection, bool near) override;
+  void on_redirected(link::ConnectionId connection, bool redirected) override;
+  void seek(Time now, const link::PeerId& peer, const link::Address& address) override;
+  void submit(store::Request request) override;
+  void on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) override;
+  void on_spoilt(wire::Slot slot, std::uint32_t segment) override;
+  void on_paused(wire::Slot slot, std::uint32_t segment) override;
+
+  void on_data(Time now, link::ConnectionId connection, ByteView message);
+  void on_report(Time now, wire::Neighbour& neighbour, ByteView message);
+  void on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note);
+  void on_head(const wire::Neighbour& neighbour, const wire::HeadNote& note);
+  void open_version(const bundle::SignedHead& head);
+  void close_version(wire::Slot slot);
+  void notify_version(Time now, const catalogue::Version& version, const store::Notice& notice);
+  void set_stage(const catalogue::Version& version, wire::Stage stage);
+  void keep_house(Time now);
+  // Returns when the next plan is due.
+  Time plan(Time now);
+
+  link::Endpoint& endpoint_;
+  Timers& timers_;
+  Surroundings& surroundings_;
+  Random random_;
+  wire::PerNeighbour<std::shared_ptr<wire::Neighbour>> neighbours_;
+  site::Site site_;
+  catalogue::Catalogue catalogue_;
+  assemble::Reputation reputation_;
+  assemble::Assembler assembler_;
+  fetch::Fetcher fetcher_;
+  serve::Uploader uploader_;
+  serve::Announcer announcer_;
+  Reporter reporter_;
+
+  // What has happened since the last upkeep.
+  bool stirred_ = false;  // any input but a data packet that finished nothing
+  bool replan_ = false;   // something that the next upkeep should plan for
+  Time kept_at_ = kLongAgo, planned_at_ = kLongAgo;
+  bool warned_of_later_head_ = false;
+  std::uint64_t malformed_ = 0;
+};
+
+}  // namespace kestrel::node

@@ -1,0 +1,1 @@
+kestrel_library(serve kestrel_assemble kestrel_catalogue kestrel_site)

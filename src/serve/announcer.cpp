@@ -1,0 +1,109 @@
+#include "serve/announcer.hpp"
+
+namespace kestrel::serve {
+namespace {
+
+using wire::Mark;
+
+// The members of `segments` from 64 * word on.
+std::uint64_t word_of(const std::set<std::uint32_t>& segments, std::uint32_t word) {
+  std::uint64_t bits = 0;
+  for (auto at = segments.lower_bound(word * 64); at != segments.end() && *at / 64 == word; ++at)
+    bits |= std::uint64_t{1} << (*at % 64);
+  return bits;
+}
+
+}  // namespace
+
+void Announcer::close(wire::Slot slot) {
+  for (Listener& listener : listeners_) listener.told.remove(slot);
+}
+
+Bytes Announcer::greeting() const {
+  Bytes notes;
+  Writer out(notes);
+  for (const catalogue::Version& version : catalogue_.versions()) {
+    const std::size_t size_before = notes.size();
+    wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
+    wire::write_note(out, wire::StageNote{version.slot, version.stage});
+    if (notes.size() > link::kGreetingBytesMax) notes.resize(size_before);
+  }
+  return notes;
+}
+
+bool Announcer::owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly) {
+  return told.revision != assembly.segments.revision() && listener.neighbour->wants_news() &&
+         !(listener.redirected && assembly.lacking());
+}
+
+bool Announcer::has_news(link::ConnectionId connection) const {
+  const Listener& listener = listeners_.at(connection);
+  return std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
+    const Told* told = listener.told.find(version.slot);
+    return told == nullptr || told->stage != version.stage || owes_marks(listener, *told, assembler_.at(version.slot));
+  });
+}
+
+void Announcer::tell_news(link::ConnectionId connection) {
+  Listener& listener = listeners_.at(connection);
+  wire::Neighbour& neighbour = *listener.neighbour;
+  for (const catalogue::Version& version : catalogue_.versions()) {
+    if (!neighbour.notes().has_room()) return;
+    if (!listener.told.contains(version.slot)) {
+      neighbour.tell(wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
+      listener.told.add(version.slot, {wire::Marks(version.head->segment_count)});
+    }
+    Told& told = listener.told.at(version.slot);
+    if (std::exchange(told.stage, version.stage) != version.stage)
+      neighbour.tell(wire::StageNote{version.slot, version.stage});
+    const assemble::Assembly& assembly = assembler_.at(version.slot);
+    if (!owes_marks(listener, told, assembly)) continue;
+    const auto tells = [&](Mark mark) { return tell_marks(neighbour, told, assembly, mark); };
+    if (tells(Mark::held) && tells(Mark::started) && (!listener.near || tells(Mark::claimed)))
+      told.revision = assembly.segments.revision();
+  }
+}
+
+bool Announcer::tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, Mark mark) {
+  const auto &own = assembly.segments.marks()[mark], &said = told.marks[mark];
+  const bool repeats = mark == Mark::started;
+  const auto owed = [&](std::uint32_t word) {
+    return (own.word(word) ^ said.word(word)) | (repeats ? word_of(told.repeats, word) : 0);
+  };
+  for (std::uint32_t word = 0; word < divide_up(own.size(), 64); ++word) {
+    while (const std::uint64_t segments = owed(word)) {
+      if (!neighbour.notes().has_room()) return false;
+      const std::uint32_t first = word * 64 + std::countr_zero(segments);
+      const bool value = own.test(first);
+      std::uint32_t end = said.find(value, first);
+      while (value && repeats && told.repeats.contains(end)) end = said.find(value, end + 1);
+      end = std::min(end, own.find(!value, first));
+      tell(neighbour, told, {assembly.slot, mark, value, first, end - first});
+    }
+  }
+  return true;
+}
+
+void Announcer::tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note) {
+  assert(note.count > 0);
+  neighbour.tell(note);
+  told.marks.apply(note);
+  if (note.mark == Mark::started || (note.mark == Mark::held && note.value))
+    told.repeats.erase(told.repeats.lower_bound(note.first), told.repeats.lower_bound(note.first + note.count));
+}
+
+void Announcer::repeat(wire::Slot slot, std::uint32_t segment) {
+  for (Listener& listener : listeners_) {
+    Told* told = listener.told.find(slot);
+    if (told == nullptr) continue;
+    told->revision.reset();
+    if (told->marks[Mark::started].test(segment)) told->repeats.insert(segment);
+  }
+}
+
+void Announcer::retract(link::ConnectionId connection, wire::Slot slot, std::uint32_t segment) {
+  Listener& listener = listeners_.at(connection);
+  if (Told* told = listener.told.find(slot)) tell(*listener.neighbour, *told, {slot, Mark::started, false, segment, 1});
+}
+
+}  // namespace kestrel::serve

@@ -1,0 +1,61 @@
+// Tells each neighbour what this peer holds: it remembers what was said, and sends the difference as notes.
+#pragma once
+
+#include <set>
+
+#include "assemble/assembler.hpp"
+#include "catalogue/catalogue.hpp"
+#include "wire/neighbour.hpp"
+
+namespace kestrel::serve {
+
+class Announcer {
+ public:
+  Announcer(const catalogue::Catalogue& catalogue, const assemble::Assembler& assembler)
+      : catalogue_(catalogue), assembler_(assembler) {}
+
+  void add(const std::shared_ptr<wire::Neighbour>& neighbour) { listeners_.add(neighbour->connection(), {neighbour}); }
+  void remove(link::ConnectionId connection) { listeners_.remove(connection); }
+  // Only members of the site are told of claims.
+  void set_near(link::ConnectionId connection, bool near) { listeners_.at(connection).near = near; }
+  // An outsider that is sent to the gateway is told of no segments of what this peer is still fetching.
+  void set_redirected(link::ConnectionId connection, bool redirected) {
+    listeners_.at(connection).redirected = redirected;
+  }
+  void close(wire::Slot slot);
+
+  // The heads that fit in a handshake's reply.
+  [[nodiscard]] Bytes greeting() const;
+  [[nodiscard]] bool has_news(link::ConnectionId connection) const;
+  // Tells it the news, as far as its next report has room.
+  void tell_news(link::ConnectionId connection);
+  // Says once more that a segment is started, so that neighbours who found nothing new in it try again.
+  void repeat(wire::Slot slot, std::uint32_t segment);
+  // Says that a segment has failed its hash here. Unlike other news, no later change overtakes this.
+  void retract(link::ConnectionId connection, wire::Slot slot, std::uint32_t segment);
+
+ private:
+  // What a neighbour has been told about one version.
+  struct Told {
+    wire::Marks marks;
+    wire::Stage stage = wire::Stage::head;
+    std::optional<std::uint64_t> revision;  // of the segments, if nothing more is owed about that one
+    std::set<std::uint32_t> repeats;        // started segments that it is to be told of again
+  };
+  struct Listener {
+    std::shared_ptr<wire::Neighbour> neighbour;
+    bool near = false, redirected = false;
+    IdMap<wire::Slot, Told> told;
+  };
+
+  [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);
+  // Returns whether all of it fitted.
+  static bool tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, wire::Mark mark);
+  static void tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note);
+
+  const catalogue::Catalogue& catalogue_;
+  const assemble::Assembler& assembler_;
+  wire::PerNeighbour<Listener> listeners_;
+};
+
+}  // namespace kestrel::serve

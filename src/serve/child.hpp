@@ -1,0 +1,57 @@
+// A neighbour as a receiver of data.
+#pragma once
+
+#include "code/geometry.hpp"
+#include "rate/train_schedule.hpp"
+#include "wire/neighbour.hpp"
+
+namespace kestrel::serve {
+
+using Mode = wire::Request::Mode;
+
+// The serving of one of a child's requests.
+struct Upload {
+  wire::Request request;  // with its need and ranks spelt out
+  bundle::VersionId version;
+  bundle::BlobRef blob;
+  std::shared_ptr<const code::Layout> layout;
+  SharedBytes bytes;  // null until read, and while the segment is unfinished
+  bool reading = false;
+  wire::GroupCounts in_flight;
+  std::uint32_t in_flight_total = 0, need_total = 0;
+
+  // Takes a newer statement of the request. Returns whether it fits the blob.
+  bool restate(wire::Request newer);
+};
+
+struct Child {
+  struct Sent {
+    Time at;
+    wire::RequestId request;
+    std::uint8_t group;
+  };
+  std::shared_ptr<wire::Neighbour> neighbour;
+  bool near = false;            // in this peer's site
+  std::vector<Upload> uploads;  // by rising id
+  std::vector<Sent> in_flight;
+  std::vector<bundle::BlobRef> reads;  // submitted to the store for this child, and not answered yet
+  std::uint16_t next_sequence = 0;
+  int highest_request = -1;
+  rate::TrainSchedule trains;
+  rate::Feedback feedback;
+  rate::Bucket bucket;
+  Time requested_at = kLongAgo, sent_at = kLongAgo, spilled_at = kLongAgo, admitted_at = kLongAgo;
+  bool drained = false;  // nothing to send until a report, a read or a new packet changes that
+
+  [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
+  [[nodiscard]] bool admitted() const { return admitted_at != kLongAgo; }
+  [[nodiscard]] Upload* upload(wire::RequestId id) {
+    const auto found = std::ranges::find(uploads, id, [](const Upload& known) { return known.request.id; });
+    return found == uploads.end() ? nullptr : &*found;
+  }
+  // Forgets the packets that a report accounts for, whether they arrived or not: those before `sequence`, and those
+  // sent before `horizon`.
+  void settle(std::uint16_t sequence, Time horizon);
+};
+
+}  // namespace kestrel::serve

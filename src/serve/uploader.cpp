@@ -1,0 +1,215 @@
+#include "serve/uploader.hpp"
+
+namespace kestrel::serve {
+namespace {
+
+using Reason = wire::RefuseNote::Reason;
+
+constexpr Duration kAbandonAfter = 5s;
+constexpr std::size_t kInFlightMax = 30'000;  // under half of the sequence numbers
+constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
+constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;      // however little it needs of each blob
+constexpr std::uint32_t kSuggestWithinBytes = 256'000'000;  // inside a child's window, or it would pass it over
+constexpr int kRoundsMax = 4;                               // in one poll, so that input is read between them
+
+bool listening(const Child& child, Time now) { return now - child.requested_at < 1s + child.path().rtt(); }
+
+// A request ends by being left out, unless the report had no room for it.
+bool still_requests(const wire::Report& report, wire::RequestId id) {
+  if (report.more_requests && (report.requests.empty() || id > report.requests.back().id)) return true;
+  return std::ranges::binary_search(report.requests, id, {}, &wire::Request::id);
+}
+
+void refuse(Child& child, wire::RequestId id, Reason reason) {
+  child.neighbour->tell(wire::RefuseNote{id, reason});
+  child.neighbour->report_soon();
+}
+
+}  // namespace
+
+void Uploader::remove(link::ConnectionId connection) {
+  std::erase(turns_, connection);
+  children_.remove(connection);
+}
+
+void Uploader::close(wire::Slot slot) {
+  for (Child& child : children_)
+    std::erase_if(child.uploads, [&](const Upload& upload) { return upload.request.slot == slot; });
+  served_.remove(slot);
+}
+
+void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
+  const bool near = children_.at(connection).near;
+  report.busy = admission_.busy(near);
+  report.child_rate = admission_.child_rate(near);
+}
+
+int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& report) {
+  Child& child = children_.at(connection);
+  std::erase_if(child.uploads, [&](const Upload& upload) { return !still_requests(report, upload.request.id); });
+  if (!report.feedback) {
+    child.in_flight.clear();
+    return 0;
+  }
+  take_feedback(now, child, report);
+  int malformed = 0;
+  for (wire::Request& request : report.requests) {
+    if (Upload* upload = child.upload(request.id)) {
+      malformed += upload->restate(std::move(request)) ? 0 : 1;
+    } else if (request.id > child.highest_request) {
+      child.highest_request = request.id;
+      take_request(now, child, std::move(request));
+    }
+  }
+  if (!child.uploads.empty()) next_send_ = now;
+  return malformed;
+}
+
+void Uploader::take_feedback(Time now, Child& child, const wire::Report& report) {
+  child.feedback = *report.feedback;
+  child.requested_at = now;
+  child.drained = false;
+  // Packets can overtake each other, and a queue can grow: only those well before the echo are surely lost.
+  const Duration doubt = 10ms + child.path().rtt() / 16 + from_seconds(3 * child.feedback.noise);
+  child.settle(child.feedback.sequence, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
+  const bool flowing = now - child.sent_at < child.path().rtt() + 100ms;
+  if (flowing) admission_.outlet(child.near).on_feedback(now, child.feedback);
+}
+
+void Uploader::take_request(Time now, Child& child, wire::Request request) {
+  const wire::RequestId id = request.id;
+  const bool has_room = child.uploads.size() < wire::Report::kRequestsMax;
+  auto upload = has_room ? source_.upload_for(std::move(request)) : std::nullopt;
+  if (!upload || !source_.supply(child, *upload, false)) return refuse(child, id, Reason::lacking);
+  const assemble::Assembly& assembly = assembler_.at(upload->request.slot);
+  // The top page is small, and nobody can do anything without it.
+  if (upload->blob != assembly.head->root) {
+    if (!child.admitted()) take_stock(now);
+    if (!admission_.admit(now, child)) return refuse(child, id, Reason::busy);
+  }
+
+  const link::ConnectionId connection = child.neighbour->connection();
+  if (std::ranges::find(turns_, connection) == turns_.end()) turns_.push_back(connection);
+  serving_ = true;
+  if (!upload->request.page) served_.at(assembly.slot).handed_out.set(*upload->request.segment);
+  child.uploads.push_back(std::move(*upload));
+  if (!assembly.lacking() && child.neighbour->notes().has_room()) suggest_segment(child, assembly);
+}
+
+// Children choose the rarest segments that they can see, but only the holder knows what it has given to others.
+void Uploader::suggest_segment(Child& child, const assemble::Assembly& assembly) {
+  Bitmap& handed_out = served_.at(assembly.slot).handed_out;
+  if (handed_out.all()) return;
+  const std::uint32_t segment =
+      handed_out.draw(false, random_, kSuggestWithinBytes / assembly.segment_bytes_mean() + 1);
+  handed_out.set(segment);
+  child.neighbour->tell(wire::SuggestNote{assembly.slot, segment});
+}
+
+void Uploader::take_stock(Time now) {
+  site::Sides<Admission::Load> loads;
+  std::erase_if(turns_, [&](link::ConnectionId connection) {
+    Child& child = children_.at(connection);
+    if (now - child.requested_at > kAbandonAfter) {
+      for (const Upload& upload : child.uploads) refuse(child, upload.request.id, Reason::busy);
+      child.uploads.clear();
+    }
+    if (child.uploads.empty()) {
+      child.admitted_at = kLongAgo;
+      return true;
+    }
+    if (listening(child, now)) loads[child.near].add(child);
+    return false;
+  });
+  serving_ = !turns_.empty();
+  admission_.update(now, loads);
+}
+
+void Uploader::on_read(Time now, const store::BlobRead& read) {
+  if (read.bytes) source_.cache().put(now, read.blob, read.bytes);
+  for (Child& child : children_) {
+    const auto own = std::ranges::find(child.reads, read.blob);
+    bool concerned = own != child.reads.end();
+    if (concerned) child.reads.erase(own);
+    std::erase_if(child.uploads, [&](Upload& upload) {
+      if (!upload.reading || upload.blob != read.blob || upload.version != read.version) return false;
+      concerned = true;
+      upload.reading = false;
+      upload.bytes = read.bytes;
+      if (!read.bytes) refuse(child, upload.request.id, Reason::lacking);
+      return !read.bytes;
+    });
+    if (!concerned) continue;
+    child.drained = false;
+    next_send_ = now;
+  }
+}
+
+void Uploader::on_holdings_changed() {
+  const auto has_blob = [](const Upload& upload) { return upload.bytes != nullptr; };
+  for (const link::ConnectionId connection : turns_) {
+    Child& child = children_.at(connection);
+    if (!child.drained || std::ranges::all_of(child.uploads, has_blob)) continue;
+    child.drained = false;
+    next_send_ = kLongAgo;
+  }
+}
+
+Time Uploader::poll(Time now) {
+  if (!serving_) return kNever;
+  if (admission_.update_due(now)) take_stock(now);
+  for (int round = 0; round < kRoundsMax && now >= next_send_; ++round) serve_round(now);
+  return std::clamp(next_send_, now + 1us, now + 100ms);
+}
+
+// A child that is sent something goes to the back of the line.
+void Uploader::serve_round(Time now) {
+  next_send_ = kNever;
+  auto turn = turns_.begin();
+  for (std::size_t waiting = turns_.size(); waiting > 0; --waiting) {
+    Child& child = children_.at(*turn);
+    const std::uint16_t sequence = child.next_sequence;
+    next_send_ = std::min(next_send_, serve(now, child));
+    if (child.next_sequence == sequence) {
+      ++turn;
+    } else {
+      std::rotate(turn, turn + 1, turns_.end());
+    }
+  }
+}
+
+Time Uploader::serve(Time now, Child& child) {
+  if (child.drained || !listening(child, now) || child.in_flight.size() > kInFlightMax) return kNever;
+  const Transmitter::Burst burst = transmitter_.next_burst(now, child);
+  if (burst.ready_at > now) return burst.ready_at;
+  const int sent = work_through(now, child, burst.packets);
+  child.trains.on_burst(now, sent, child.next_sequence);
+  child.drained = sent < burst.packets;
+  return child.drained ? kNever : now;
+}
+
+int Uploader::work_through(Time now, Child& child, int packets_max) {
+  const double read_ahead = std::min(kReadAheadSeconds * child.feedback.grant, kReadAheadBytesMax) + rate::kPacketBytes;
+  int sent = 0;
+  double bytes_ahead = 0;        // still to send, of the blobs so far
+  std::uint64_t blob_bytes = 0;  // their whole size
+  std::erase_if(child.uploads, [&](Upload& upload) {
+    if (!source_.supply(child, upload, bytes_ahead < read_ahead && blob_bytes < kChildBlobBytesMax)) {
+      refuse(child, upload.request.id, Reason::lacking);
+      return true;
+    }
+    if (sent < packets_max) {
+      const int packets = transmitter_.send(now, child, upload, source_.unfinished(upload), packets_max - sent);
+      served_.at(upload.request.slot).packets += packets;
+      sent += packets;
+    }
+    if (upload.bytes || upload.reading) {
+      blob_bytes += upload.blob.bytes;
+      bytes_ahead += std::max(0.0, 1.0 * upload.need_total - upload.in_flight_total) * rate::kPacketBytes;
+    }
+    return false;
+  });
+  return sent;
+}
+
+}  // namespace kestrel::serve

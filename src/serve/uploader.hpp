@@ -1,0 +1,80 @@
+// Serves children: takes their requests as uploads, and gives each child its turn with the Transmitter.
+#pragma once
+
+#include "serve/blob_source.hpp"
+#include "serve/transmitter.hpp"
+
+namespace kestrel::serve {
+
+class Uploader {
+ public:
+  Uploader(const site::Caps& caps, const catalogue::Catalogue& catalogue, const assemble::Assembler& assembler,
+           Random& random, Outputs& outputs)
+      : assembler_(assembler),
+        random_(random),
+        source_(catalogue, assembler, outputs),
+        admission_(caps),
+        transmitter_(caps, assembler.coder(), admission_, random) {}
+
+  void add(const std::shared_ptr<wire::Neighbour>& neighbour) { children_.add(neighbour->connection(), {neighbour}); }
+  void remove(link::ConnectionId connection);
+  void set_near(link::ConnectionId connection, bool near) { children_.at(connection).near = near; }
+  void open(wire::Slot slot, const bundle::SignedHead& head) { served_.add(slot, {Bitmap(head->segment_count)}); }
+  void close(wire::Slot slot);
+
+  // Takes the requests out of `report`. Returns how many of them were malformed.
+  int on_report(Time now, link::ConnectionId connection, wire::Report& report);
+  void on_read(Time now, const store::BlobRead& read);
+  void on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) {
+    source_.cache().put(now, blob, bytes);
+  }
+  // An unfinished segment gained a packet, or a segment was finished or lost.
+  void on_holdings_changed();
+  // Says whether there is room for the neighbour as a child.
+  void fill(link::ConnectionId connection, wire::Report& report) const;
+  // Counts other traffic to the neighbour against --up.
+  void charge(link::ConnectionId connection, double bytes) {
+    transmitter_.charge(children_.at(connection).near, bytes);
+  }
+
+  // Each returns when to call it again.
+  Time poll(Time now);
+  Time trim_cache(Time now) { return source_.cache().trim(now); }
+
+  // The latest data packet to that neighbour.
+  [[nodiscard]] Time sent_at(link::ConnectionId connection) const { return children_.at(connection).sent_at; }
+  [[nodiscard]] std::uint64_t packets_sent(wire::Slot slot) const { return served_.at(slot).packets; }
+  [[nodiscard]] const Admission& admission() const { return admission_; }
+  [[nodiscard]] double through() const { return serving_ ? admission_.through() : 0; }
+
+ private:
+  // Of one version.
+  struct Served {
+    Bitmap handed_out;  // segments that a child has requested, or that were suggested to one
+    std::uint64_t packets = 0;
+  };
+
+  void take_feedback(Time now, Child& child, const wire::Report& report);
+  void take_request(Time now, Child& child, wire::Request request);
+  void suggest_segment(Child& child, const assemble::Assembly& assembly);
+  // Drops the children that want nothing more, and tells Admission of the rest.
+  void take_stock(Time now);
+  void serve_round(Time now);
+  // Sends one burst if it may. Returns when it could next send.
+  Time serve(Time now, Child& child);
+  // Goes through the child's uploads in order, and has the next blobs read. Returns how many packets it sent.
+  int work_through(Time now, Child& child, int packets_max);
+
+  const assemble::Assembler& assembler_;
+  Random& random_;
+  BlobSource source_;
+  Admission admission_;
+  Transmitter transmitter_;
+  wire::PerNeighbour<Child> children_;  // every neighbour
+  IdMap<wire::Slot, Served> served_;
+  std::vector<link::ConnectionId> turns_;  // all that have uploads, least recently served first
+  bool serving_ = false;                   // from the first upload until take_stock finds none
+  Time next_send_ = kNever;
+};
+
+}  // namespace kestrel::serve

@@ -1,0 +1,1 @@
+kestrel_library(site kestrel_wire)

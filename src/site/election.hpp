@@ -1,0 +1,54 @@
+// Chooses a site's gateway.
+//
+// Members that could fetch from outside are candidates, ranked by how fast they can send. Everyone passes on the best
+// few that it has lately heard of, so all agree on them. The first is the gateway, and the others watch it.
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "wire/site_message.hpp"
+
+namespace kestrel::site {
+
+// A gateway that has got nothing for so long lets another member try.
+constexpr Duration kResignAfter = 15s, kResignFor = 60s;
+
+class Election {
+ public:
+  // This peer's own fitness.
+  struct Standing {
+    bool eligible;
+    double uplink;   // the rate at which it can send inside the site
+    Time gained_at;  // when it last got anything, or wanted nothing
+  };
+  using IsNeighbour = std::function<bool(const link::PeerId&)>;
+
+  explicit Election(const link::PeerId& own_id) : own_id_(own_id) {}
+
+  // Takes a member's list. Returns whether that member overrates its own place.
+  bool hear(Time now, const link::PeerId& member, std::span<const wire::Candidate> list);
+  // For a peer that was fetching by itself when it met its site.
+  void assume_office(Time now);
+  // Puts this peer on the list or takes it off, and decides whether it is the gateway.
+  void stand(Time now, const Standing& standing, const IsNeighbour& is_neighbour);
+  // Whether a newcomer has come to lead the list since the last call.
+  bool take_change() { return std::exchange(changed_, false); }
+
+  [[nodiscard]] bool changed() const { return changed_; }
+  [[nodiscard]] const std::vector<wire::Candidate>& candidates() const { return best_; }
+  [[nodiscard]] bool is_candidate(const link::PeerId& peer) const;
+  [[nodiscard]] bool is_gateway() const { return gateway_; }
+
+ private:
+  void consider(const wire::Candidate& candidate);
+  [[nodiscard]] bool has_successor() const;
+
+  link::PeerId own_id_;
+  std::vector<wire::Candidate> best_;  // the best first
+  bool gateway_ = false, changed_ = false;
+  Time candidate_since_ = kNever, first_since_ = kNever, resigned_until_ = kLongAgo;
+  Time overtaken_at_ = kNever;  // as the gateway
+};
+
+}  // namespace kestrel::site

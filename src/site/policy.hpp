@@ -1,0 +1,21 @@
+// What a peer's place in its site means for its fetching.
+#pragma once
+
+namespace kestrel::site {
+
+// What a peer may fetch from outside its site.
+enum class Reach {
+  inside,    // nothing
+  one_copy,  // what no member holds or is fetching
+  copies,    // only what a member does: new segments could be slow to leave this peer
+  anywhere,
+};
+
+struct Policy {
+  Reach reach = Reach::one_copy;
+  bool has_inside = false;   // some neighbours are in the site
+  bool shares_link = false;  // and the site reaches others through one link
+  bool gateway = false;
+};
+
+}  // namespace kestrel::site

@@ -1,1 +1,0 @@
-kestrel_library(swarm kestrel_link kestrel_rate kestrel_code kestrel_bundle)

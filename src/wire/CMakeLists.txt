@@ -1,0 +1,1 @@
+kestrel_library(wire kestrel_link kestrel_rate kestrel_bundle)

@@ -1,0 +1,1 @@
+kestrel_test(serve kestrel_serve)

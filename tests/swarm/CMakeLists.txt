@@ -1,1 +1,0 @@
-kestrel_test(swarm kestrel_swarm kestrel_netem kestrel_null_cipher)

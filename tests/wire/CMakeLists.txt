@@ -1,0 +1,1 @@
+kestrel_test(wire kestrel_wire)
