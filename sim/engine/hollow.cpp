@@ -157,6 +157,7 @@ class HollowStorage final : public Storage {
     std::ranges::move(request.packets, std::back_inserter(disk_.packets[request.segment]));
     commit_at_ = std::min(commit_at_, now + kCommitPeriod);
   }
+  void handle(Time /*now*/, const SavePagePackets& /*request*/) {}
   void handle(Time /*now*/, const DiscardPackets& request) {
     if (current(request.version)) disk_.packets.erase(request.segment);
   }

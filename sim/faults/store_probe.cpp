@@ -21,7 +21,7 @@ void StoreProbe::supply_pages(const RealContent::Truth& truth) {
   for (std::size_t i = 0; i < all<store::PagesWanted>().size(); ++i) {
     const store::PagesWanted wanted = all<store::PagesWanted>()[i];
     if (wanted.version != truth.head.id()) continue;
-    for (const auto& [blob, segment] : wanted.pages) {
+    for (const auto& [blob, segment, saved] : wanted.pages) {
       submit(store::PutPage{wanted.version, blob, segment ? truth.chunk_lists[*segment] : truth.index.pages.at(blob)});
     }
     settle();

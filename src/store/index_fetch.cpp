@@ -1,21 +1,20 @@
 #include "store/index_fetch.hpp"
 
-#include "store/page_file.hpp"
-
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kReadAgainEvery = 10s;
+constexpr Duration kReadAgainEvery = 10s, kSyncDelay = 1s;
 
 }  // namespace
 
 IndexFetch::IndexFetch(const Context& context, SavedVersion& version)
-    : context_(context), version_(version), assembler_(*version.head()) {}
+    : context_(context), version_(version), assembler_(*version.head()), arriving_(context.disk, version) {}
 
 Status IndexFetch::start(const std::vector<VersionId>& earlier) {
   StoredPages own = KESTREL_TRY(read_pages(context_.disk, context_.config.state, version_.head().id()));
   const std::size_t own_count = own.pages.size();
   at_hand_ = std::move(own.pages);
+  if (!version_.ledger().indexed) saved_ = arriving_.read_packets();
   doubts_disk_ = !own.sound || version_.ledger().indexed;
   for (const VersionId& id : earlier) {
     if (auto stored = read_pages(context_.disk, context_.config.state, id)) at_hand_.merge(stored->pages);
@@ -26,10 +25,25 @@ Status IndexFetch::start(const std::vector<VersionId>& earlier) {
 }
 
 void IndexFetch::put(const BlobRef& page, const SharedBytes& bytes) {
-  if (refusal_ || !assembler_.wanted().contains(page)) return;
+  if (refusal_ || !bytes || !assembler_.wanted().contains(page)) return;
   at_hand_[page] = bytes;
   seek({page});
-  if (!done()) std::ignore = append_page(context_.disk, version_, *bytes);
+  if (!done()) arriving_.add_page(*bytes);
+}
+
+void IndexFetch::save(const SavePagePackets& request) {
+  if (assembler_.wanted().contains(request.page)) arriving_.add_packets(request.page, request.packets);
+}
+
+Time IndexFetch::step(Time now) {
+  if (sync_at_ == kNever && arriving_.unsynced()) sync_at_ = now + kSyncDelay;
+  if (now >= sync_at_) flush();
+  return std::min(sync_at_, read_again(now));
+}
+
+void IndexFetch::flush() {
+  if (arriving_.unsynced()) arriving_.sync();
+  sync_at_ = kNever;
 }
 
 Time IndexFetch::read_again(Time now) {
@@ -50,7 +64,7 @@ void IndexFetch::seek(std::vector<BlobRef> pages) {
   for (std::size_t i = 0; i < pages.size(); ++i) {
     const auto found = at_hand_.find(pages[i]);
     if (found == at_hand_.end()) {
-      wanted.pages.push_back({.blob = pages[i]});
+      wanted.pages.push_back({.blob = pages[i], .saved = std::move(saved_[pages[i]])});
     } else if (const auto more = assembler_.add(found->first, found->second)) {
       pages.insert(pages.end(), more->begin(), more->end());
     } else {

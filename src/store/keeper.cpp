@@ -14,6 +14,13 @@ constexpr Duration kBackoffMaxWhenFull = 1s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
 
+Indexed indexed(const VersionId& version, const bundle::Index& index) {
+  if (std::ranges::none_of(index.segments, &bundle::Segment::packed)) return {version};
+  auto plain = std::make_shared<std::vector<BlobRef>>();
+  std::ranges::transform(index.segments, std::back_inserter(*plain), &bundle::Segment::plain);
+  return {version, std::move(plain)};
+}
+
 }  // namespace
 
 void Keeper::add(Ledger ledger) {
@@ -84,6 +91,10 @@ void Keeper::take(const SavePackets& request) {
   if (download_) note(download_->save(request));
 }
 
+void Keeper::take(const SavePagePackets& request) {
+  if (stage_ == Stage::indexing) index_fetch_->save(request);
+}
+
 void Keeper::take(const DiscardPackets& request) {
   if (download_) download_->discard(request);
 }
@@ -140,7 +151,7 @@ Result<Time> Keeper::advance(Time now) {
     KESTREL_TRY(hold());
     return now;
   }
-  if (stage_ == Stage::indexing) return index_fetch_->read_again(now);
+  if (stage_ == Stage::indexing) return index_fetch_->step(now);
   return stage_ == Stage::holding ? step_holding(now) : kNever;
 }
 
@@ -216,7 +227,7 @@ std::shared_ptr<Location> Keeper::offer(const std::string& top) {
   location->top = top;
   location->shelf = disk::join(version_->folder(), "packed");
   context_.server.offer(newest().id(), location);
-  context_.outputs.notify(Indexed{newest().id()});
+  context_.outputs.notify(indexed(newest().id(), *index_));
   return location;
 }
 
@@ -291,6 +302,7 @@ bool Keeper::prune() {
 }
 
 void Keeper::flush() {
+  if (index_fetch_) index_fetch_->flush();
   if (holding() != nullptr) note(holding()->commit());
 }
 

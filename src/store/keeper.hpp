@@ -38,6 +38,7 @@ class Keeper {
   void take(const PutPage& request);
   void take(const PutSegment& request);
   void take(const SavePackets& request);
+  void take(const SavePagePackets& request);
   void take(const DiscardPackets& request);
   void take(const Recall& request);
 

@@ -21,35 +21,48 @@ using bundle::VersionId;
 struct Adopt {
   bundle::SignedHead head;
 };
-// A wanted page. It has passed its hash.
+// A wanted page. It has passed its hash, or is null for a list of chunks that no holder can make.
 struct PutPage {
   VersionId version;
   BlobRef page;
   SharedBytes bytes;
 };
-// A decoded segment. It has passed its hash. Answered by Stored.
+// A decoded segment, as its blob or its plain bytes. It has passed its hash. Answered by Stored.
 struct PutSegment {
   VersionId version;
   std::uint32_t segment;
   SharedBytes bytes;
 };
-// More packets of an unfinished segment, each of which raised its joint rank.
+// More packets of an unfinished segment, each of which raised its joint rank. A packed segment's plain bytes are
+// another blob, and only one of the two has saved packets.
 struct SavePackets {
   VersionId version;
   std::uint32_t segment;
   std::vector<code::Packet> packets;
+  bool plain = false;
 };
-// The segment decoded to wrong bytes: forget its saved packets.
+// The same for a page of the index. With no packets: the page decoded to wrong bytes, so forget those that were saved.
+struct SavePagePackets {
+  VersionId version;
+  BlobRef page;
+  std::vector<code::Packet> packets;
+};
+// Forget a segment's saved packets.
 struct DiscardPackets {
+  enum class Cause : std::uint8_t {
+    wrong,       // it decoded to wrong bytes
+    only_plain,  // its holders can serve only its plain bytes
+  };
   VersionId version;
   std::uint32_t segment;
+  Cause cause = Cause::wrong;
 };
 // Asks for what the disk has towards an unfinished segment. Answered by Recalled.
 struct Recall {
   VersionId version;
   std::uint32_t segment;
 };
-// Answered by BlobRead.
+// Answered by BlobRead. `blob` names the segment's blob or its plain bytes.
 struct ReadSegment {
   VersionId version;
   std::uint32_t segment;
@@ -62,7 +75,8 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request = std::variant<Adopt, PutPage, PutSegment, SavePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
+using Request = std::variant<Adopt, PutPage, PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall,
+                             ReadSegment, ReadPage>;
 
 // ---- Notices ----
 
@@ -74,6 +88,7 @@ struct Opened {
 struct WantedPage {
   BlobRef blob;
   std::optional<std::uint32_t> of_segment;  // set for a list of chunks, which any holder of that segment can serve
+  std::vector<code::Packet> saved;
 };
 // More pages to fetch. Each stays wanted until its PutPage.
 struct PagesWanted {
@@ -83,6 +98,7 @@ struct PagesWanted {
 // The whole index is here, and ReadPage can serve it.
 struct Indexed {
   VersionId version;
+  std::shared_ptr<const std::vector<BlobRef>> plain;  // of each segment. Null if none is packed
 };
 // Follows Indexed, once the store knows what it has. Segments can be fetched and served from now on.
 struct Planned {
@@ -120,13 +136,15 @@ struct Recalled {
   VersionId version;
   std::uint32_t segment;
   std::vector<code::Packet> packets;
-  std::vector<Range> known;  // checked plain bytes, in order, with touching ranges joined
+  std::vector<Range> known;  // checked bytes of its blob, in order, with touching ranges joined
+  bool plain = false;        // the packets are of its plain bytes
 };
 // `bytes` has passed its hash, or is null if the blob cannot be served.
 struct BlobRead {
   VersionId version;
   BlobRef blob;
   SharedBytes bytes;
+  bool only_plain = false;  // the segment is here, but this program's zstd does not pack it as it was signed
 };
 // Durable totals. They fall only after a Discarded.
 struct Progress {

@@ -7,7 +7,8 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::size_t kRecordPacketsMax = 16;  // the most that one flipped byte can cost
+constexpr std::uint32_t kPlainBit = 1 << 24;
+static_assert(bundle::kSegmentsMax < kPlainBit);
 // Dead records may take the space of the live ones, or this share of the bundle within these bounds.
 constexpr std::uint64_t kSlackShare = 32;
 constexpr std::uint64_t kSlackBytesMin = 64 << 10;
@@ -21,24 +22,34 @@ std::uint32_t payload_bytes(std::span<const code::Packet> packets) {
 
 }  // namespace
 
-Bytes PacketRecord::encode(std::uint32_t segment, std::span<const code::Packet> packets) {
-  Bytes body;
-  Writer out(body);
-  out.varint(segment);
+void write_packets(Writer& out, std::span<const code::Packet> packets) {
   for (const code::Packet& packet : packets) {
     out.varint(packet.group);
     out.sized(packet.coefficients);
     out.sized(packet.payload);
   }
+}
+
+std::vector<code::Packet> read_packets(Reader& in) {
+  std::vector<code::Packet> packets;
+  while (in.left() > 0 && packets.size() < kRecordPacketsMax) {
+    packets.push_back({in.varint32(), to_bytes(in.sized()), to_bytes(in.sized())});
+  }
+  return packets;
+}
+
+Bytes PacketRecord::encode(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
+  Bytes body;
+  Writer out(body);
+  out.varint(segment + (plain ? kPlainBit : 0));
+  write_packets(out, packets);
   return body;
 }
 
 std::optional<PacketRecord> PacketRecord::parse(ByteView body) {
   Reader in(body);
-  PacketRecord record{.segment = in.varint32()};
-  while (in.left() > 0 && record.packets.size() < kRecordPacketsMax) {
-    record.packets.push_back({in.varint32(), to_bytes(in.sized()), to_bytes(in.sized())});
-  }
+  const std::uint32_t blob = in.varint32(2 * kPlainBit - 1);
+  PacketRecord record{blob % kPlainBit, read_packets(in), blob >= kPlainBit};
   if (!in.done()) return std::nullopt;
   return record;
 }
@@ -61,33 +72,38 @@ Status PacketLog::load(const Bitmap& finished) {
       extents_.erase(record->segment);
     } else {
       const auto bytes = static_cast<std::uint32_t>(Records::kHeaderBytes + body.size());
-      extents_[record->segment].push_back({offset, bytes, payload_bytes(record->packets)});
+      add(record->segment, {offset, bytes, payload_bytes(record->packets), record->plain});
     }
   }));
   return {};
 }
 
-Result<PacketLog::Extent> PacketLog::write(std::uint32_t segment, std::span<const code::Packet> packets) {
+void PacketLog::add(std::uint32_t segment, const Extent& extent) {
+  std::vector<Extent>& extents = extents_[segment];
+  if (!extents.empty() && extents.back().plain != extent.plain) extents.clear();
+  extents.push_back(extent);
+}
+
+Result<PacketLog::Extent> PacketLog::write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
   if (!file_) {
     file_ = KESTREL_TRY(disk_.open(path_, disk::Access::create));
     file_bytes_ = 0;
     needs_rewrite_ = true;  // which also makes its name durable
   }
   Bytes record;
-  records_.append(record, PacketRecord::encode(segment, packets));
+  records_.append(record, PacketRecord::encode(segment, packets, plain));
   KESTREL_TRY(file_->write(file_bytes_, record));
-  const Extent extent{file_bytes_, static_cast<std::uint32_t>(record.size()), payload_bytes(packets)};
+  const Extent extent{file_bytes_, static_cast<std::uint32_t>(record.size()), payload_bytes(packets), plain};
   file_bytes_ += record.size();
   unsynced_ = true;
   return extent;
 }
 
-Status PacketLog::append(std::uint32_t segment, std::span<const code::Packet> packets) {
+Status PacketLog::append(std::uint32_t segment, std::span<const code::Packet> packets, bool plain) {
   KESTREL_TRY(bury(segment));  // its old packets might be wrong, or not independent of these
   for (std::size_t at = 0; at < packets.size(); at += kRecordPacketsMax) {
     const auto some = packets.subspan(at, std::min(kRecordPacketsMax, packets.size() - at));
-    const Extent extent = KESTREL_TRY(write(segment, some));
-    extents_[segment].push_back(extent);
+    add(segment, KESTREL_TRY(write(segment, some, plain)));
   }
   return {};
 }
@@ -100,7 +116,7 @@ std::uint64_t PacketLog::discard(std::uint32_t segment) {
 }
 
 Status PacketLog::bury(std::uint32_t segment) {
-  if (forgotten_.contains(segment)) KESTREL_TRY(write(segment, {}));
+  if (forgotten_.contains(segment)) KESTREL_TRY(write(segment, {}, false));
   forgotten_.erase(segment);
   return {};
 }
@@ -113,20 +129,21 @@ Result<Bytes> PacketLog::read_record(const Extent& extent) {
   return record;
 }
 
-Result<std::vector<code::Packet>> PacketLog::read(std::uint32_t segment) {
-  std::vector<code::Packet> packets;
+Result<PacketRecord> PacketLog::read(std::uint32_t segment) {
+  PacketRecord all{segment};
   const auto saved = extents_.find(segment);
-  if (saved == extents_.end()) return packets;
+  if (saved == extents_.end()) return all;
   std::vector<Extent> sound;
   for (const Extent& extent : saved->second) {
     const Bytes framed = KESTREL_TRY(read_record(extent));
     auto record = framed.empty() ? std::nullopt : PacketRecord::parse(ByteView(framed).subspan(Records::kHeaderBytes));
     if (!record || record->segment != segment) continue;
-    std::ranges::move(record->packets, std::back_inserter(packets));
+    std::ranges::move(record->packets, std::back_inserter(all.packets));
+    all.plain = record->plain;
     sound.push_back(extent);
   }
   saved->second = std::move(sound);
-  return packets;
+  return all;
 }
 
 Bitmap PacketLog::segments() const {
@@ -183,7 +200,7 @@ Status PacketLog::rewrite() {
         const Bytes record = KESTREL_TRY(read_record(extent));
         if (record.empty()) continue;
         KESTREL_TRY(file.write(size, record));
-        moved[segment].push_back({size, extent.bytes, extent.payload_bytes});
+        moved[segment].push_back({size, extent.bytes, extent.payload_bytes, extent.plain});
         size += record.size();
       }
     }

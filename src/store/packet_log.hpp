@@ -15,10 +15,16 @@ namespace kestrel::store {
 struct PacketRecord {
   std::uint32_t segment = 0;
   std::vector<code::Packet> packets;
+  bool plain = false;  // they are mixes of a packed segment's plain bytes
 
   static std::optional<PacketRecord> parse(ByteView body);
-  static Bytes encode(std::uint32_t segment, std::span<const code::Packet> packets);
+  static Bytes encode(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
 };
+
+// The most packets in one record, and so the most that one flipped byte can cost.
+constexpr std::size_t kRecordPacketsMax = 16;
+void write_packets(Writer& out, std::span<const code::Packet> packets);
+std::vector<code::Packet> read_packets(Reader& in);
 
 class PacketLog {
  public:
@@ -28,14 +34,15 @@ class PacketLog {
   // Reads what an earlier process left, but for the packets of `finished` segments.
   Status load(const Bitmap& finished);
 
-  Status append(std::uint32_t segment, std::span<const code::Packet> packets);
+  // Packets of the segment's other blob stop counting.
+  Status append(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
   // Stops counting a segment's packets, and returns the bytes that they counted for. They stay in the file until
   // bury().
   std::uint64_t discard(std::uint32_t segment);
   // Marks a segment's packets in the file as dead, if they no longer count.
   Status bury(std::uint32_t segment);
   // Leaves out any that have been damaged since.
-  Result<std::vector<code::Packet>> read(std::uint32_t segment);
+  Result<PacketRecord> read(std::uint32_t segment);
 
   [[nodiscard]] Bitmap segments() const;
   // What the packets of all but `finished` segments count for. No segment's count passes its length.
@@ -51,10 +58,12 @@ class PacketLog {
     std::uint64_t offset;
     std::uint32_t bytes;
     std::uint32_t payload_bytes;
+    bool plain;
   };
   using Extents = std::map<std::uint32_t, std::vector<Extent>>;
 
-  Result<Extent> write(std::uint32_t segment, std::span<const code::Packet> packets);
+  Result<Extent> write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
+  void add(std::uint32_t segment, const Extent& extent);
   // Empty if it is damaged.
   Result<Bytes> read_record(const Extent& extent);
   [[nodiscard]] std::uint64_t counted(std::uint32_t segment, const std::vector<Extent>& extents) const;

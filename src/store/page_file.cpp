@@ -1,11 +1,15 @@
 #include "store/page_file.hpp"
 
+#include <utility>
+
+#include "store/packet_log.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
 
 std::string pages_path(const std::string& folder) { return disk::join(folder, "pages"); }
+std::string packets_path(const std::string& folder) { return disk::join(folder, "page-packets"); }
 
 }  // namespace
 
@@ -34,14 +38,61 @@ Status save_pages(disk::FileSystem& disk, SavedVersion& version, const bundle::P
   };
   KESTREL_TRY(disk::replace_file(disk, pages_path(version.folder()), fill));
   version.set_indexed(true);
+  if (disk.stat(packets_path(version.folder()))) std::ignore = disk.remove(packets_path(version.folder()));
   return {};
 }
 
-Status append_page(disk::FileSystem& disk, const SavedVersion& version, ByteView page) {
+std::optional<PagePackets> PagePackets::parse(ByteView body) {
+  Reader in(body);
+  PagePackets record{{in.array<sizeof(crypto::Hash)>(), in.varint32()}, read_packets(in)};
+  if (!in.done()) return std::nullopt;
+  return record;
+}
+
+void ArrivingPages::add_page(ByteView page) {
+  std::ignore = append(pages_path(version_.folder()), Records::Kind::page, page);
+}
+
+void ArrivingPages::add_packets(const bundle::BlobRef& page, std::span<const code::Packet> packets) {
+  do {
+    const auto some = packets.first(std::min(kRecordPacketsMax, packets.size()));
+    packets = packets.subspan(some.size());
+    Bytes body;
+    Writer out(body);
+    out.raw(page.hash);
+    out.varint(page.bytes);
+    write_packets(out, some);
+    std::ignore = append(packets_path(version_.folder()), Records::Kind::page_packets, body);
+  } while (!packets.empty());
+}
+
+PacketsOfPages ArrivingPages::read_packets() const {
+  PacketsOfPages saved;
+  const auto file = disk_.open(packets_path(version_.folder()), disk::Access::read);
+  if (!file) return saved;
+  const Records records(Records::Kind::page_packets, version_.head().id());
+  std::ignore = records.scan(**file, Unreadable::skip, [&](std::uint64_t, ByteView body) {
+    auto record = PagePackets::parse(body);
+    if (!record) return;
+    if (record->packets.empty()) saved.erase(record->page);
+    std::ranges::move(record->packets, std::back_inserter(saved[record->page]));
+  });
+  return saved;
+}
+
+Status ArrivingPages::append(const std::string& path, Records::Kind kind, ByteView body) {
   Bytes framed;
-  Records(Records::Kind::page, version.head().id()).append(framed, page);
-  const auto file = KESTREL_TRY(disk.open(pages_path(version.folder()), disk::Access::create));
+  Records(kind, version_.head().id()).append(framed, body);
+  const auto file = KESTREL_TRY(disk_.open(path, disk::Access::create));
+  unsynced_.insert(path);
   return file->write(KESTREL_TRY(file->stat()).size, framed);
+}
+
+void ArrivingPages::sync() {
+  for (const std::string& path : std::exchange(unsynced_, {})) {
+    if (const auto file = disk_.open(path, disk::Access::write)) std::ignore = (*file)->sync();
+  }
+  std::ignore = disk_.sync_folder(version_.folder());
 }
 
 }  // namespace kestrel::store

@@ -52,8 +52,8 @@ void Salvage::settle(std::uint32_t segment) {
 void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes) {
   const auto list = lists_.find(page);
   if (list == lists_.end()) return;
-  list->second = bytes;
-  context_.server.offer_list(version_, page, bytes);
+  list->second = bytes ? bytes : std::make_shared<const Bytes>();  // which lists nothing
+  if (bytes) context_.server.offer_list(version_, page, bytes);
   patience_ends_ = kNever;
 }
 

@@ -44,24 +44,13 @@ std::vector<Server::Doubt> Server::take_doubts() {
   return std::exchange(doubts_, {});
 }
 
-Server::Read Server::read(const VersionId& version, Location& location, std::uint32_t segment) {
+SharedBytes Server::read(const VersionId& version, Location& location, std::uint32_t segment) {
   const bundle::Segment& wanted = location.index->segments[segment];
   auto plain = std::make_shared<Bytes>(wanted.plain.bytes);
   std::shared_lock gate(location.gate);
   const Status filled = bundle::read_stream(disk_, location.top, location.index->tree, wanted.offset, *plain);
-  const std::string top = location.top;
   gate.unlock();
-  if (filled && wanted.plain.matches(*plain)) {
-    const SharedBytes blob = blob_to_serve(disk_, location.shelf, *location.index, segment, plain);
-    if (!blob && !location.told_of_packer.exchange(true)) {
-      outputs_.notify(
-          Remark{fmt::format("parts of {} cannot be served from here, since they were compressed by zstd {} and this "
-                             "program has {}. If no "
-                             "other peer has them, publish again",
-                             bundle::shown(top), location.index->packer, bundle::packer())});
-    }
-    return {plain, blob};
-  }
+  if (filled && wanted.plain.matches(*plain)) return plain;
 
   std::unique_lock lock(mutex_);
   doubts_.push_back({version, segment});
@@ -70,32 +59,50 @@ Server::Read Server::read(const VersionId& version, Location& location, std::uin
   return {};
 }
 
-void Server::answer(const ReadSegment& request) {
-  SharedBytes bytes;
-  const auto location = find(request.version);
-  if (location && request.segment < location->index->segments.size() &&
-      location->index->segments[request.segment].blob == request.blob) {
-    bytes = read(request.version, *location, request.segment).blob;
+SharedBytes Server::pack(Location& location, std::uint32_t segment, const SharedBytes& plain) {
+  if (!plain) return nullptr;
+  SharedBytes blob = blob_to_serve(disk_, location.shelf, *location.index, segment, plain);
+  if (!blob && !location.told_of_packer.exchange(true)) {
+    const std::shared_lock gate(location.gate);
+    outputs_.notify(Remark{fmt::format(
+        "parts of {} are served uncompressed, since they were compressed by zstd {} and this program has {}",
+        bundle::shown(location.top), location.index->packer, bundle::packer())});
   }
-  outputs_.notify(BlobRead{request.version, request.blob, std::move(bytes)});
+  return blob;
+}
+
+void Server::answer(const ReadSegment& request) {
+  BlobRead answer{request.version, request.blob};
+  const auto location = find(request.version);
+  if (location && request.segment < location->index->segments.size()) {
+    const bundle::Segment& segment = location->index->segments[request.segment];
+    if (request.blob == segment.plain) {
+      answer.bytes = read(request.version, *location, request.segment);
+    } else if (request.blob == segment.blob) {
+      const SharedBytes plain = read(request.version, *location, request.segment);
+      answer.bytes = pack(*location, request.segment, plain);
+      answer.only_plain = plain && !answer.bytes;
+    }
+  }
+  outputs_.notify(std::move(answer));
 }
 
 void Server::answer(const ReadPage& request) {
-  SharedBytes bytes = find_list(request.version, request.blob);
-  if (const auto location = find(request.version); location && !bytes) {
+  BlobRead answer{request.version, request.blob, find_list(request.version, request.blob)};
+  if (const auto location = find(request.version); location && !answer.bytes) {
     const bundle::Index& index = *location->index;
     if (const auto page = index.pages.find(request.blob); page != index.pages.end()) {
-      bytes = page->second;
+      answer.bytes = page->second;
     } else if (request.of_segment && *request.of_segment < index.segments.size() &&
                index.segments[*request.of_segment].chunk_list == request.blob) {
-      const Read segment = read(request.version, *location, *request.of_segment);
-      if (segment.blob)
-        bytes = std::make_shared<const Bytes>(
-            bundle::make_chunk_list(index.segments[*request.of_segment], *segment.plain, *segment.blob));
-      if (bytes && !request.blob.matches(*bytes)) bytes = nullptr;
+      const SharedBytes plain = read(request.version, *location, *request.of_segment);
+      const SharedBytes blob = pack(*location, *request.of_segment, plain);
+      answer.only_plain = plain && !blob;
+      Bytes list = blob ? bundle::make_chunk_list(index.segments[*request.of_segment], *plain, *blob) : Bytes{};
+      if (blob && request.blob.matches(list)) answer.bytes = std::make_shared<const Bytes>(std::move(list));
     }
   }
-  outputs_.notify(BlobRead{request.version, request.blob, std::move(bytes)});
+  outputs_.notify(std::move(answer));
 }
 
 }  // namespace kestrel::store

@@ -15,7 +15,7 @@ struct Location {
   std::shared_ptr<const bundle::Index> index;
   std::string top;
   std::string shelf;                         // see shelf.hpp
-  std::atomic<bool> told_of_packer = false;  // that some segment cannot be served for want of its blob
+  std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
   // The serve lane holds this shared while it has a file open. The work lane holds it to change `top`, and for the
   // length of a lease, which no other open handle may overlap.
   std::shared_mutex gate;
@@ -42,13 +42,11 @@ class Server {
   std::vector<Doubt> take_doubts();
 
  private:
-  struct Read {
-    SharedBytes plain, blob;
-  };
-
   std::shared_ptr<Location> find(const VersionId& version);
   SharedBytes find_list(const VersionId& version, const BlobRef& page);
-  Read read(const VersionId& version, Location& location, std::uint32_t segment);
+  // A segment's plain bytes, and its blob from those. Each has passed its hash, or is null.
+  SharedBytes read(const VersionId& version, Location& location, std::uint32_t segment);
+  SharedBytes pack(Location& location, std::uint32_t segment, const SharedBytes& plain);
 
   disk::FileSystem& disk_;
   Outputs& outputs_;

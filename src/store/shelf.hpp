@@ -7,7 +7,7 @@
 
 namespace kestrel::store {
 
-// Does nothing if this program can make `blob` again from `plain`. A failure only keeps the segment from being served.
+// Does nothing if this program can make `blob` again from `plain`. After a failure it is served as plain bytes.
 void shelve(disk::FileSystem& disk, const std::string& shelf, const bundle::Index& index, std::uint32_t segment,
             const SharedBytes& plain, ByteView blob);
 

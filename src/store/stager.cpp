@@ -46,12 +46,14 @@ Status Stager::put(const PutSegment& request) {
 Status Stager::save(const SavePackets& request) {
   if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return {};
   unsaved_ = true;
-  return packets_.append(request.segment, request.packets);
+  return packets_.append(request.segment, request.packets, request.plain);
 }
 
 void Stager::discard(const DiscardPackets& request) {
   const std::uint64_t bytes = packets_.discard(request.segment);
-  account_.discard(bytes, "a segment decoded to bytes that failed its hash");
+  account_.discard(bytes, request.cause == DiscardPackets::Cause::wrong
+                              ? "a segment decoded to bytes that failed its hash"
+                              : "a segment's holders can serve it only uncompressed");
   unsaved_ = true;
   discarded_bytes_ += bytes;
   discarded_.push_back(request.segment);
@@ -70,7 +72,10 @@ Status Stager::commit_discards() {
 
 void Stager::recall(const Recall& request) {
   Recalled answer{request.version, request.segment};
-  if (auto packets = packets_.read(request.segment)) answer.packets = std::move(*packets);
+  if (auto saved = packets_.read(request.segment)) {
+    answer.packets = std::move(saved->packets);
+    answer.plain = saved->plain;
+  }
   if (salvage_) return salvage_->recall(std::move(answer));
   context_.outputs.notify(std::move(answer));
 }

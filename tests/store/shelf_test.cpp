@@ -37,7 +37,7 @@ TEST(AnotherZstd, APeerServesTheBlobThatItFetchedUntilThatIsDamaged) {
   EXPECT_EQ(serve(peer, release), nullptr);
 }
 
-TEST(AnotherZstd, AHolderOfPlainFilesIsCompleteAndSaysOnceWhyItCannotServe) {
+TEST(AnotherZstd, AHolderOfPlainFilesIsCompleteAndServesThePlainBytes) {
   const Release release = packed_elsewhere();
   Peer peer;
   peer.publish(release, "/top");
@@ -45,6 +45,8 @@ TEST(AnotherZstd, AHolderOfPlainFilesIsCompleteAndSaysOnceWhyItCannotServe) {
   ASSERT_TRUE(peer.complete(release));
   EXPECT_EQ(serve(peer, release), nullptr);
   EXPECT_EQ(serve(peer, release), nullptr);
+  EXPECT_THAT(peer.ask(ReadSegment{release.head.id(), 0, release.index.segments[0].plain}),
+              testing::Pointee(release.files.at("")));
   EXPECT_THAT(peer.remarks, testing::ElementsAre(testing::HasSubstr("zstd")));
 }
 
