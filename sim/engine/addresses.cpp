@@ -53,11 +53,14 @@ void Addresses::forget(std::uint32_t host) {
   if (seats_[host].nat) seats_[host].table->forget();
 }
 
-void Addresses::rebind(std::uint32_t host) {
+void Addresses::forget_all(std::uint32_t host) {
   if (!seats_[host].nat) return;
-  Nat& nat = nats_[*seats_[host].nat];
-  nat.ip += kOwnersMax;
-  for (const std::uint32_t each : nat.hosts) forget(each);
+  for (const std::uint32_t each : nats_[*seats_[host].nat].hosts) forget(each);
+}
+
+void Addresses::rebind(std::uint32_t host) {
+  if (seats_[host].nat) nats_[*seats_[host].nat].ip += kOwnersMax;
+  forget_all(host);
 }
 
 bool Addresses::resolve(Time now, Datagram& datagram) {

@@ -25,7 +25,9 @@ class Addresses {
   void readdress(std::uint32_t host);
   // The host's NAT, if it has one, loses what it knew of this host.
   void forget(std::uint32_t host);
-  // The host's NAT, if it has one, gets a new outside address and loses what it knew of all its hosts.
+  // The same, for all of that NAT's hosts.
+  void forget_all(std::uint32_t host);
+  // The same, and the NAT gets a new outside address too.
   void rebind(std::uint32_t host);
 
   // ---- On the thread of the sender, and of the receiver ----

@@ -26,9 +26,12 @@ std::span<const Faults::Kind> Faults::kinds() {
       {"pause", false, &Faults::pause},
       {"long_sleep", false, &Faults::long_sleep},
       {"clock_jump", false, &Faults::clock_jump},
+      {"clock_drift", false, &Faults::clock_drift},
       {"cut", false, &Faults::cut},
       {"partition", false, &Faults::partition},
       {"readdress", true, &Faults::readdress},
+      {"nat_forgets", false, &Faults::nat_forgets},
+      {"nat_rebinds", false, &Faults::nat_rebinds},
       {"mischief", false, &Faults::mischief},
       {"lose_contacts", true, &Faults::lose_contacts},
       {"stranger", false, &Faults::stranger},
@@ -202,6 +205,12 @@ void Faults::long_sleep(Host& host) {
 
 void Faults::clock_jump(Host& host) { host.jump_clock(draw_time(10h)); }
 
+// For good, from a sound crystal's 10 ppm to the 10% at which a time daemon may slew a clock.
+void Faults::clock_drift(Host& host) {
+  const double ppm = 10 * std::pow(1e4, random_.uniform());
+  host.set_clock_ppm(now(), random_.chance(0.5) ? ppm : -ppm);
+}
+
 void Faults::cut(Host& host) {
   int& cuts = fleet_.network().access(host.index()).mischief.cuts;
   ++cuts;
@@ -219,6 +228,22 @@ void Faults::partition(Host& /*host*/) {
 void Faults::readdress(Host& host) {
   fleet_.network().addresses().readdress(host.index());
   contacts_moved_ = contacts_moved_ || host.spec().role == Role::source;
+}
+
+// As when the router restarts: all who are behind it lose their ports.
+void Faults::nat_forgets(Host& /*host*/) {
+  if (const auto host = draw_host_behind_nat()) fleet_.network().addresses().forget_all(*host);
+}
+
+void Faults::nat_rebinds(Host& /*host*/) {
+  if (const auto host = draw_host_behind_nat()) fleet_.network().addresses().rebind(*host);
+}
+
+std::optional<std::uint32_t> Faults::draw_host_behind_nat() {
+  std::vector<std::uint32_t> hosts = trial_.honest();
+  std::erase_if(hosts, [&](std::uint32_t host) { return !fleet_.network().addresses().is_behind_nat(host); });
+  if (hosts.empty()) return std::nullopt;
+  return hosts[random_.below(hosts.size())];
 }
 
 void Faults::mischief(Host& /*host*/) {

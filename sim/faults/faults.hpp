@@ -42,9 +42,12 @@ class Faults {
   void pause(Host& host);
   void long_sleep(Host& host);
   void clock_jump(Host& host);
+  void clock_drift(Host& host);
   void cut(Host& host);
   void partition(Host& host);
   void readdress(Host& host);
+  void nat_forgets(Host& host);
+  void nat_rebinds(Host& host);
   void mischief(Host& host);
   void lose_contacts(Host& host);
   void stranger(Host& host);
@@ -57,6 +60,8 @@ class Faults {
   [[nodiscard]] Time now() const { return fleet_.now(); }
   // From 10 ms up to `most`, evenly on a log scale.
   Duration draw_time(Duration most = 20s);
+  // An honest one, if there is any.
+  std::optional<std::uint32_t> draw_host_behind_nat();
   void restart(Host& host, Duration after, bool power_cut = false);
   // Calls `undo` after a while, or at calm() if that is sooner.
   void for_a_while(std::function<void()> undo);

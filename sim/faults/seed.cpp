@@ -61,6 +61,29 @@ Scenario draw_fleet(std::uint64_t seed, double seconds, Dice& dice) {
   return scenario;
 }
 
+// The sources and the first two peers can still be dialled, so that the fleet has a way to meet.
+void add_nats(Scenario& scenario, Dice& dice) {
+  const auto draw = [&] {
+    return NatSpec{dice.one_of({NatKind::ordinary, NatKind::port_changing}), dice.one_of({30.0, 30.0, 120.0}),
+                   dice.chance(0.5)};
+  };
+  scenario.sites[1].nat = draw();
+  const std::vector<std::uint32_t> peers = scenario.hosts_with(Role::peer);
+  HostSpec roamer = scenario.hosts[peers.front()];
+  roamer.group = "roamer";
+  roamer.nat = draw();
+  for (const std::uint32_t peer : std::span(peers).subspan(2)) {
+    if (scenario.hosts[peer].site == 0 && dice.chance(0.5)) scenario.hosts[peer].nat = draw();
+  }
+  scenario.add_hosts(1, roamer);
+}
+
+// The clocks part meanwhile.
+void add_idle_hours(Scenario& scenario, Dice& dice) {
+  scenario.idle_hours = dice.log_between(0.5, 4);
+  for (HostSpec& host : scenario.hosts) host.clock_ppm = dice.one_of({-1, 1}) * dice.log_between(5, 200);
+}
+
 void vary_disks(Trial& trial, Dice& dice) {
   for (const std::uint32_t host : trial.honest()) {
     MemoryDisk::Options& options = trial.storage(host).disk.options();
@@ -80,12 +103,17 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   };
   const bool no_holder = arises("no_holder", 0.08);
   const bool liars = arises("liars", 0.15) && !no_holder;
-  const bool update = arises("update", 0.25) && !no_holder;
-  outcome.struck = {{"no_holder", no_holder}, {"liars", liars}, {"update", update}};
+  const bool idle = arises("idle_hours", 0.05) && !no_holder;
+  const bool update = (arises("update", 0.25) || idle) && !no_holder;
+  const bool nats = arises("nats", 0.3) || arises("nat_forgets", 0) || arises("nat_rebinds", 0);
+  outcome.struck = {
+      {"no_holder", no_holder}, {"liars", liars}, {"idle_hours", idle}, {"update", update}, {"nats", nats}};
 
   const double seconds = dice.log_between(3, 15);
   Scenario scenario = draw_fleet(seed, seconds, dice);
   if (update) scenario.bundle.changed_percent = dice.log_between(2, 50);
+  if (idle) add_idle_hours(scenario, dice);
+  if (nats) add_nats(scenario, dice);
   Trial trial(scenario, options.history);
   vary_disks(trial, dice);
   if (liars) trial.make_liar(scenario.hosts_with(Role::peer).front(), static_cast<Lie>(dice.below(kLieNames.size())));
@@ -118,7 +146,7 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
 }  // namespace
 
 std::vector<std::string> situations() {
-  std::vector<std::string> names{"liars", "no_holder", "update"};
+  std::vector<std::string> names{"liars", "no_holder", "update", "idle_hours", "nats"};
   for (const Faults::Kind& kind : Faults::kinds()) names.emplace_back(kind.name);
   return names;
 }

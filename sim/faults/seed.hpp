@@ -19,7 +19,7 @@ struct SeedOutcome {
   double calm_s = 0;                  // from the end of the faults until all had finished
 };
 
-// Each kind of fault, and "liars", "no_holder" and "update".
+// Each kind of fault, and "liars", "no_holder", "update", "idle_hours" and "nats".
 std::vector<std::string> situations();
 SeedOutcome run_seed(std::uint64_t seed, const SeedOptions& options = {});
 
