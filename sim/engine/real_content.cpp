@@ -44,9 +44,10 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
                                         .state = on.config.state,
                                         .key = publisher_key(),
                                         .number = number,
-                                        .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups}};
+                                        .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
+                                        .allow_shrink = true};
   write_tree(on.disk, request.path, tree);
-  const bundle::SignedHead head = KESTREL_TRY(release::publish(on.disk.outside(), request)).head;
+  const bundle::SignedHead head = *KESTREL_TRY(release::publish(on.disk.outside(), request)).signed_head;
   Truth truth{head, std::move(tree), request.path,
               KESTREL_TRY(store::read_index(on.disk.outside(), request.state, head))};
   for (std::uint32_t i = 0; i < head->segment_count; ++i) {

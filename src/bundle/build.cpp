@@ -5,7 +5,6 @@
 #include "bundle/names.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
-#include "bundle/scan.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
 
@@ -81,13 +80,9 @@ Status make_segments(disk::FileSystem& disk, const std::string& top, Index& inde
   return {};
 }
 
-Result<Scan> scan_input(disk::FileSystem& disk, const std::string& top, const BuildOptions& options) {
-  return scan(disk, top, options.skip_outside_links ? Unfit::skip_outside_links : Unfit::refuse, options.parallel);
-}
-
 Status check_same_names_and_times(disk::FileSystem& disk, const std::string& top, const Built& built,
                                   const BuildOptions& options) {
-  const Scan now = KESTREL_TRY(scan_input(disk, top, options));
+  const Scan now = KESTREL_TRY(scan(disk, top, options.scan_options()));
   const Tree& tree = built.index.tree;
   for (std::uint32_t i = 0; i < std::max(now.stats.size(), built.stats.size()); ++i) {
     if (i == now.stats.size()) return changed(disk::join(top, tree.path(i)));
@@ -129,10 +124,12 @@ std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& ge
 }
 
 Result<Built> build_version(disk::FileSystem& disk, const std::string& path, const BuildOptions& options) {
+  return build_version(disk, path, KESTREL_TRY(scan(disk, path, options.scan_options())), options);
+}
+
+Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Scan found, const BuildOptions& options) {
   KESTREL_TRY(code::check(options.geometry));
-  Scan found = KESTREL_TRY(scan_input(disk, path, options));
-  Built built{
-      .index = {.tree = std::move(found.tree)}, .stats = std::move(found.stats), .left_out = std::move(found.left_out)};
+  Built built{.index = {.tree = std::move(found.tree)}, .stats = std::move(found.stats)};
   Index& index = built.index;
   const std::uint64_t total = index.tree.total_bytes();
   index.segment_target = options.segment_groups != 0 ? fit(options.segment_groups, options.geometry)
@@ -155,6 +152,14 @@ Result<Built> build_version(disk::FileSystem& disk, const std::string& path, con
                 .segment_count = static_cast<std::uint32_t>(index.segments.size()),
                 .geometry = options.geometry,
                 .root = root};
+  return built;
+}
+
+Result<Built> build_empty() {
+  Built built;
+  KESTREL_TRY(built.index.tree.add({}));
+  built.index.segment_target = segment_target(0, built.head.geometry, 0);
+  built.head.root = KESTREL_TRY(make_pages(built.index));
   return built;
 }
 

@@ -1,9 +1,7 @@
 // Makes a version out of a file or folder.
 #pragma once
 
-#include "bundle/index.hpp"
-#include "bundle/work.hpp"
-#include "disk/file_system.hpp"
+#include "bundle/scan.hpp"
 
 namespace kestrel::bundle {
 
@@ -15,6 +13,7 @@ struct BuildOptions {
   std::uint32_t segment_groups = 0;   // for measurements: the target size of a segment. 0 leaves it to segment_target()
   bool compress = true;
   bool skip_outside_links = false;  // rather than refuse them
+  Exclusions exclusions;
   ParallelFor parallel;
   OnProgress progress;
   // Shown each segment's list of chunks, in order, on the calling thread. May be empty.
@@ -22,18 +21,25 @@ struct BuildOptions {
   // Shown the whole stream, in ranges that overlap by kInspectionOverlapBytes or more, on any thread. A failure ends
   // the build. May be empty.
   std::function<Status(const Tree&, std::uint64_t offset, ByteView bytes)> inspect;
+
+  [[nodiscard]] ScanOptions scan_options() const {
+    return {skip_outside_links ? Unfit::skip_outside_links : Unfit::refuse, exclusions, parallel};
+  }
 };
 
 struct Built {
   Head head;  // all but its name and number
   Index index;
-  std::vector<disk::Stat> stats;      // of each entry, the same before and after it was read
-  std::vector<std::string> left_out;  // the outside links, relative to the top
+  std::vector<disk::Stat> stats;  // of each entry, the same before and after it was read
 };
 
 // Reads all of `path`, which must not be a link itself. Fails, naming the file, if something cannot be carried or
 // changes meanwhile. The same content and options always give the same content hash.
 Result<Built> build_version(disk::FileSystem& disk, const std::string& path, const BuildOptions& options = {});
+// The same, from an earlier scan with those options. Whatever has changed since that scan fails it too.
+Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Scan found, const BuildOptions& options);
+// A version that is an empty folder.
+Result<Built> build_empty();
 
 // The size in bytes that a version's segments aim for. `previous` is the last version's, or 0.
 std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous);

@@ -60,7 +60,7 @@ void Reuse::cut_unknown_copy() {
   LocalCopy& copy = copies_[unknown_.back()];
   if (!copy.index) {
     copy.top = disk_.resolve(copy.top).value_or(copy.top);
-    Result<Scan> found = scan(disk_, copy.top, Unfit::skip);
+    Result<Scan> found = scan(disk_, copy.top, {.unfit = Unfit::skip});
     copy.index = std::make_shared<const Index>(Index{.tree = found ? std::move(found->tree) : Tree{}});
     cut_bytes_ = 0;
   }

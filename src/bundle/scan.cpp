@@ -11,8 +11,8 @@ constexpr std::size_t kStatsPerTask = 256;
 
 class Scanner {
  public:
-  Scanner(disk::FileSystem& disk, const std::string& top, Unfit unfit, const ParallelFor& parallel)
-      : disk_(disk), top_(top), unfit_(unfit), parallel_(parallel) {}
+  Scanner(disk::FileSystem& disk, const std::string& top, const ScanOptions& options)
+      : disk_(disk), top_(top), options_(options) {}
 
   Status add(const std::string& path, std::uint32_t parent, const std::string& name, const Result<disk::Stat>& found) {
     const disk::Stat stat = KESTREL_TRY(found);
@@ -27,14 +27,24 @@ class Scanner {
   Scan take() { return std::move(found_); }
 
  private:
+  [[nodiscard]] std::string relative(const std::string& path) const {
+    return path.substr(top_.size() + (top_.ends_with('/') ? 0 : 1));
+  }
+
   // The folder is the last entry added.
   Status add_contents(const std::string& folder) {
     const auto parent = static_cast<std::uint32_t>(found_.stats.size() - 1);
     std::vector<disk::Entry> names = KESTREL_TRY(disk_.list(folder));
     std::ranges::sort(names, {}, &disk::Entry::name);
+    std::erase_if(names, [&](const disk::Entry& entry) {
+      std::string path = relative(disk::join(folder, entry.name));
+      auto pattern = options_.exclusions.match(path, entry.kind == disk::Kind::folder);
+      if (pattern) found_.excluded.push_back({std::move(path), std::move(*pattern)});
+      return pattern.has_value();
+    });
     std::vector<Result<disk::Stat>> stats(names.size());
     const std::size_t tasks = divide_up(names.size(), kStatsPerTask);
-    KESTREL_TRY(for_each(tasks > 1 ? parallel_ : ParallelFor{}, tasks, [&](std::size_t task) {
+    KESTREL_TRY(for_each(tasks > 1 ? options_.parallel : ParallelFor{}, tasks, [&](std::size_t task) {
       for (std::size_t i = task * kStatsPerTask; i < std::min(names.size(), (task + 1) * kStatsPerTask); ++i) {
         stats[i] = disk_.stat(disk::join(folder, names[i].name));
       }
@@ -43,17 +53,16 @@ class Scanner {
     for (std::size_t i = 0; i < names.size(); ++i) {
       const std::string path = disk::join(folder, names[i].name);
       Status added = add(path, parent, names[i].name, stats[i]);
-      if (added || unfit_ == Unfit::skip) continue;
-      if (unfit_ == Unfit::refuse || !is_outside_link(disk_, top_, path)) return added;
-      found_.left_out.push_back(path.substr(top_.size() + 1));
+      if (added || options_.unfit == Unfit::skip) continue;
+      if (options_.unfit == Unfit::refuse || !is_outside_link(disk_, top_, path)) return added;
+      found_.left_out.push_back(relative(path));
     }
     return {};
   }
 
   disk::FileSystem& disk_;
   const std::string& top_;
-  Unfit unfit_;
-  const ParallelFor& parallel_;
+  const ScanOptions& options_;
   Scan found_;
 };
 
@@ -82,8 +91,8 @@ bool is_outside_link(disk::FileSystem& disk, const std::string& top, const std::
   return !link_stays_inside(*target, std::ranges::count(path.substr(top.size() + 1), '/'));
 }
 
-Result<Scan> scan(disk::FileSystem& disk, const std::string& top, Unfit unfit, const ParallelFor& parallel) {
-  Scanner scanner(disk, top, unfit, parallel);
+Result<Scan> scan(disk::FileSystem& disk, const std::string& top, const ScanOptions& options) {
+  Scanner scanner(disk, top, options);
   KESTREL_TRY(scanner.add(top, 0, "", disk.stat(top)));
   return scanner.take();
 }

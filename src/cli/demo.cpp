@@ -93,12 +93,14 @@ class Demo final : public Command {
     request.build.parallel = host::parallel_for;
     request.build.skip_outside_links = true;
     request.build.progress = screen_->progress_bar("Publishing");
-    const release::Published published = KESTREL_TRY(release::publish(disk_, request));
-    for (const std::string& link : published.left_out) {
+    release::Input input = KESTREL_TRY(release::inspect_input(disk_, original_, request.build.scan_options()));
+    for (const bundle::Scan::Excluded& one : input.scan.excluded) left_out_.insert(disk::join(original_, one.path));
+    for (const std::string& link : input.scan.left_out) {
       left_out_.insert(disk::join(original_, link));
       screen_->say(fmt::format("Leaving out {}, a link that could lead outside.", bundle::shown(link)));
     }
-    job_.total_bytes = published.head->total_bytes;
+    const release::Published published = KESTREL_TRY(release::publish(disk_, request, std::move(input)));
+    job_.total_bytes = published.head.total_bytes;
     job_.wire_bytes = published.wire_bytes;
     KESTREL_TRY(check_room(folder, job_.total_bytes, job_.peers));
     const Fleet fleet{crypto::public_key(request.key), host::random_secret()};

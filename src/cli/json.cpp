@@ -27,6 +27,11 @@ std::string string_text(const std::string& text) {
 std::string json_text(const JsonFields& fields) {
   const Overloaded text_of{
       [](const std::string& text) { return string_text(text); },
+      [](const std::vector<std::string>& texts) {
+        std::vector<std::string> items(texts.size());
+        std::ranges::transform(texts, items.begin(), string_text);
+        return fmt::format("[{}]", fmt::join(items, ","));
+      },
       [](double number) { return std::isfinite(number) ? fmt::to_string(std::round(number * 1e4) / 1e4) : "null"; },
       [](const auto& plain) { return dumped(plain); }};
   std::string line;

@@ -10,7 +10,7 @@
 
 namespace kestrel::cli {
 
-using JsonValue = std::variant<std::nullptr_t, bool, std::uint64_t, double, std::string>;
+using JsonValue = std::variant<std::nullptr_t, bool, std::uint64_t, double, std::string, std::vector<std::string>>;
 using JsonFields = std::vector<std::pair<std::string, JsonValue>>;
 
 // ASCII, with no line break. A string that is not UTF-8 is given as printable() shows it.

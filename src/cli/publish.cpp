@@ -1,20 +1,15 @@
-#include "release/publish.hpp"
-
 #include <fmt/format.h>
 
 #include "bundle/names.hpp"
 #include "cli/commands.hpp"
-#include "cli/fleet_file.hpp"
-#include "cli/places.hpp"
-#include "cli/screen.hpp"
+#include "cli/signing.hpp"
 #include "cli/text.hpp"
-#include "disk/files.hpp"
-#include "host/parallel.hpp"
-#include "host/posix_file_system.hpp"
-#include "store/state_folder.hpp"
+#include "host/system.hpp"
 
 namespace kestrel::cli {
 namespace {
+
+constexpr std::size_t kExcludedShownMax = 10;
 
 class Publish final : public Command {
  public:
@@ -25,60 +20,111 @@ class Publish final : public Command {
         .required = true;
     options.value("name", "NAME", request_.name, parse_text, "The bundle's name, which is also its name on every peer")
         .required = true;
-    options.path("key", "FILE", key_path_, "The publisher's key (default: publisher.key beside fleet.toml)");
-    options.fleet(fleet_path_);
-    options.state(request_.state);
-    options.value("number", "N", request_.number, parse_count,
-                  "The version's number (default: one more than the newest that this machine knows)");
+    options.list("exclude", "PATTERN", patterns_, parse_text,
+                 "Leave out what matches, such as '*.tmp' or drafts/old. May be repeated");
+    options.flag("allow-shrink", request_.allow_shrink, "Sign a version even if it drops most of the last one");
     options.flag("no-compress", no_compress_, "Send the bytes as they are, even where compression would shrink them");
     options.flag("skip-outside-links", request_.build.skip_outside_links,
                  "Leave out symbolic links that could lead outside PATH, and name them");
-    options.json(json_);
+    signing_.describe(options);
   }
 
   Result<Exit> run() override {
-    const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
-    if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
-    request_.key = KESTREL_TRY(read_publisher_key(key_path_, fleet));
-    host::PosixFileSystem disk;
-    KESTREL_TRY(enter_state(disk, request_.state));
+    KESTREL_TRY(signing_.read_keys());
+    KESTREL_TRY(take_patterns());
+    release::Input input = KESTREL_TRY(inspect_and_enter_state());
+    if (signing_.peer) KESTREL_TRY(signing_.peer->check_can_read(input));
 
-    Screen screen(json_);
-    request_.secrets = {key_path_, fleet_path_};
-    request_.fleet_secret = fleet.secret;
+    Screen screen(signing_.json);
+    warn_about(screen, input);
+    std::vector<std::string> sentences = remarks_on(input);
+    JsonFields fields{{"links_left_out", input.scan.left_out.size()}, {"excluded", input.scan.excluded.size()}};
     request_.build.compress = !no_compress_;
-    request_.build.parallel = host::parallel_for;
     request_.build.progress = screen.progress_bar("Reading");
-    const release::Published published = KESTREL_TRY(release::publish(disk, request_));
+    const release::Published published = KESTREL_TRY(release::publish(signing_.disk, request_, std::move(input)));
 
-    const bundle::Head& head = *published.head;
-    screen.result(
-        version_event("published", head,
-                      {{"content_hash", content_hash(head)},
-                       {"total_bytes", head.total_bytes},
-                       {"files", published.files},
-                       {"wire_bytes", published.wire_bytes},
-                       {"links_left_out", published.left_out.size()},
-                       {"new_bytes", published.new_bytes}}),
-        fmt::format("Published {}: {}, {} ({} to send).", version_text(head), counted(published.files, "file"),
-                    size_text(head.total_bytes), size_text(published.wire_bytes)));
-    if (published.previous_number) {
-      screen.say(fmt::format("New since v{}: {}.", *published.previous_number, size_text(published.new_bytes)));
-    }
-    for (const std::string& link : published.left_out) {
-      screen.say(fmt::format("Left out {}, a link that could lead outside.", bundle::shown(link)));
-    }
-    screen.say(fmt::format("Content hash: {}", content_hash(head)));
-    screen.say(store::peer_is_running(disk, request_.state)
-                   ? "The peer on this machine is serving it now."
-                   : fmt::format("To serve it: kestrel run --fleet {} --state {}", fleet_path_, request_.state));
-    return Exit::done;
+    const bundle::Head& head = published.head;
+    sentences.insert(sentences.begin(), {headline(published), fmt::format("Content hash: {}", content_hash(head))});
+    fields.insert(fields.begin(), {{"content_hash", content_hash(head)},
+                                   {"total_bytes", head.total_bytes},
+                                   {"files", published.files},
+                                   {"wire_bytes", published.wire_bytes},
+                                   {"new_bytes", published.new_bytes},
+                                   {"private", head.is_private}});
+    return signing_.report(screen, "published", published, fields, sentences);
   }
 
  private:
-  release::PublishRequest request_;
-  std::string key_path_, fleet_path_;
-  bool json_ = false, no_compress_ = false;
+  // A shell completes a path with PATH in front, so such a pattern is also taken from the top.
+  Status take_patterns() {
+    const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
+    for (const std::string& pattern : patterns_) {
+      request_.build.exclusions.add(pattern);
+      for (const std::string& lead : {top, request_.path}) {
+        if (pattern.starts_with(lead + '/')) request_.build.exclusions.add(pattern.substr(lead.size()), pattern);
+      }
+    }
+    return {};
+  }
+
+  // Root sees the writers of every file, but on a network share it may be refused what the state's owner can read.
+  Result<release::Input> inspect_and_enter_state() {
+    const auto inspect = [&] {
+      return release::inspect_input(signing_.disk, request_.path, request_.build.scan_options());
+    };
+    const bool was_administrator = host::is_administrator();
+    Result<release::Input> input = inspect();
+    if (!input && input.error().kind != Error::Kind::denied) return input;
+    KESTREL_TRY(signing_.enter_state());
+    if (input || was_administrator == host::is_administrator()) return input;
+    return inspect();
+  }
+
+  void warn_about(Screen& screen, const release::Input& input) const {
+    if (input.unproven_files > 0) {
+      screen.warn(
+          fmt::format("cannot tell whether other programs are writing {}: only a file's owner and root can, and only "
+                      "on a local disk",
+                      counted(input.unproven_files, "file")));
+    }
+    for (const std::string& pattern : patterns_) {
+      if (std::ranges::count(input.scan.excluded, pattern, &bundle::Scan::Excluded::pattern) > 0) continue;
+      screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));
+    }
+  }
+
+  static std::vector<std::string> remarks_on(const release::Input& input) {
+    std::vector<std::string> remarks;
+    if (!input.first_private.empty()) {
+      remarks.push_back(fmt::format(
+          "It is private, since not every user may read {}. On each machine only one group can read the bundle.",
+          bundle::shown(input.first_private)));
+    }
+    for (const std::string& link : input.scan.left_out) {
+      remarks.push_back(fmt::format("Left out {}, a link that could lead outside.", bundle::shown(link)));
+    }
+    const std::span excluded(input.scan.excluded);
+    for (const bundle::Scan::Excluded& one : excluded.first(std::min(excluded.size(), kExcludedShownMax))) {
+      remarks.push_back(fmt::format("Left out {}.", bundle::shown(one.path)));
+    }
+    if (excluded.size() > kExcludedShownMax) {
+      remarks.push_back(fmt::format("Left out {} more.", excluded.size() - kExcludedShownMax));
+    }
+    return remarks;
+  }
+
+  [[nodiscard]] std::string headline(const release::Published& published) const {
+    const bundle::Head& head = published.head;
+    if (published.unchanged) return fmt::format("Nothing has changed: {} has these very files.", version_text(head));
+    return fmt::format("{} {}: {}, {} ({} to send).", request_.dry_run ? "Would publish" : "Published",
+                       version_text(head), counted(published.files, "file"), size_text(head.total_bytes),
+                       size_text(published.wire_bytes));
+  }
+
+  Signing signing_;
+  release::PublishRequest& request_ = signing_.request;
+  std::vector<std::string> patterns_;
+  bool no_compress_ = false;
 };
 
 }  // namespace

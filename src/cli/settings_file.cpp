@@ -4,7 +4,7 @@
 
 #include "cli/values.hpp"
 #include "host/system.hpp"
-#include "release/publish.hpp"
+#include "release/secrets.hpp"
 
 #include "cli/toml.hpp"
 

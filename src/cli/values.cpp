@@ -42,6 +42,15 @@ const Units& byte_units() {
   return units;
 }
 
+template <class Whole>
+Result<Whole> parse_whole(std::string_view text) {
+  const std::string_view digits = trimmed(text);
+  Whole count = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), count);
+  if (error != std::errc{} || end != digits.end()) return not_a(text, "a whole number such as 1000");
+  return count;
+}
+
 }  // namespace
 
 std::string_view trimmed(std::string_view text) {
@@ -77,13 +86,9 @@ Result<std::string> parse_text(std::string_view text) {
   return std::string(trimmed(text));
 }
 
-Result<std::uint32_t> parse_count(std::string_view text) {
-  const std::string_view digits = trimmed(text);
-  std::uint32_t count = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), count);
-  if (error != std::errc{} || end != digits.end()) return not_a(text, "a whole number such as 1000");
-  return count;
-}
+Result<std::uint32_t> parse_count(std::string_view text) { return parse_whole<std::uint32_t>(text); }
+
+Result<std::uint64_t> parse_version_number(std::string_view text) { return parse_whole<std::uint64_t>(text); }
 
 Result<double> parse_number(std::string_view text) {
   if (const auto number = quantity(text, {{"", 1}})) return *number;

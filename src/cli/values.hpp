@@ -17,6 +17,8 @@ Result<std::string> parse_path(std::string_view text);
 // Trimmed, and not empty.
 Result<std::string> parse_text(std::string_view text);
 Result<std::uint32_t> parse_count(std::string_view text);
+// As large as a head holds, so that a date and time such as 202701060800 will do.
+Result<std::uint64_t> parse_version_number(std::string_view text);
 // A plain number from zero up.
 Result<double> parse_number(std::string_view text);
 // In bits a second, from such as 20mbit, 20 Mbit/s, 20Mbps or 2.5MB/s. 0 and "none" give zero.

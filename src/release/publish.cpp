@@ -1,149 +1,166 @@
 #include "release/publish.hpp"
 
-#include <cctype>
-
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "release/lineage.hpp"
 #include "release/novelty.hpp"
-#include "store/paths.hpp"
-#include "store/state_folder.hpp"
+#include "release/secrets.hpp"
 
 namespace kestrel::release {
 namespace {
 
-using bundle::shown;
+// Each publication sets this much aside, so that a withdrawal can be recorded when the disk has filled up. It is eight
+// clusters of a large FAT32 volume.
+constexpr std::size_t kSpareBytes = 256 << 10;
+constexpr std::string_view kSpareFile = "_spare";
 
-tl::unexpected<Error> would_leak(const std::string& top, const std::string& path) {
-  return failure(Error::Kind::bad_input,
-                 "publishing {} would give the secret in {} to the whole fleet: keep it elsewhere", shown(top),
-                 shown(path));
+std::string memo_path(const Lineage& lineage, const std::string& name) { return lineage.own_file(name + ".chunks"); }
+
+// The state folder holds this peer's own key.
+Status check_secrets(disk::FileSystem& disk, const PublishRequest& request, const Input& input) {
+  KESTREL_TRY(check_nothing_secret(disk, input, request.secrets));
+  return check_nothing_secret(disk, input, std::span(&request.state, 1));
 }
 
-// Everyone in the fleet gets what is published, and the state folder holds this peer's own key.
-Status check_nothing_secret(disk::FileSystem& disk, const PublishRequest& request, const std::string& top) {
-  std::vector<std::string> secrets = request.secrets;
-  secrets.push_back(request.state);
-  for (const std::string& secret : secrets) {
-    const Result<std::string> path = disk.resolve(secret);
-    if (path && store::paths::within(*path, top)) return would_leak(top, *path);
-  }
-  return {};
-}
-
-// In either letter case, as the files may have it.
-bool holds(ByteView bytes, const crypto::Secret& secret) {
-  static_assert(2 * sizeof secret <= bundle::kInspectionOverlapBytes);
-  const std::string hex = to_hex(secret);
-  const auto same = [](std::uint8_t byte, char digit) { return (byte | 0x20) == digit; };
-  // A copy covers one of these places, and few of them hold a hex digit.
-  for (std::size_t place = hex.size() - 1; place < bytes.size(); place += hex.size()) {
-    if (std::isxdigit(bytes[place]) == 0) continue;
-    const ByteView from = bytes.subspan(place + 1 - hex.size());
-    if (std::ranges::search(from.first(std::min(from.size(), 2 * hex.size() - 1)), hex, same)) return true;
-  }
-  return false;
-}
-
-// A backup of the key or of the fleet file is as secret as the original, whatever its name. A large file may hold the
-// fleet's secret on purpose, as a disk image for new machines would.
-Status check_no_copy_of_a_secret(const PublishRequest& request, const std::string& top, const bundle::Tree& tree,
-                                 std::uint64_t offset, ByteView bytes) {
-  for (const bundle::Slice& slice : tree.slices(offset, bytes.size())) {
-    const ByteView content = bytes.subspan(slice.range_offset, slice.size);
-    const bool small = tree.entries()[slice.entry].size <= kSecretFileBytesMax;
-    if (holds(content, request.key) || (small && request.fleet_secret && holds(content, *request.fleet_secret))) {
-      return would_leak(top, disk::join(top, tree.path(slice.entry)));
-    }
-  }
-  return {};
-}
-
-// One publisher at a time for each name, or two could take the same number.
-Result<std::unique_ptr<disk::File>> lock_name(disk::FileSystem& disk, const std::string& folder,
-                                              const std::string& name) {
-  auto file = KESTREL_TRY(disk.open(disk::join(folder, name + ".lock"), disk::Access::create));
-  const Status locked = file->lock();
-  if (!locked && locked.error().kind == Error::Kind::busy) {
-    return failure(Error::Kind::busy, "{} is being published by another command: wait for it to end", name);
-  }
-  KESTREL_TRY(locked);
-  return file;
-}
-
-Result<std::optional<bundle::SignedHead>> newest_head(disk::FileSystem& disk, const PublishRequest& request) {
-  const auto bundles = KESTREL_TRY(store::read_bundles(disk, request.state, crypto::public_key(request.key)));
-  for (const store::BundleStatus& known : bundles) {
-    if (known.newest.head->name == request.name) return known.newest.head;
-  }
-  // A slip here would give every machine a second bundle for good.
-  const auto folded = [](unsigned char letter) { return std::tolower(letter); };
-  for (const store::BundleStatus& known : bundles) {
-    const std::string& name = known.newest.head->name;
-    if (!std::ranges::equal(name, request.name, {}, folded, folded)) continue;
-    return failure(Error::Kind::bad_input,
-                   "{0} differs from the bundle {1} only in letter case: use the name {1}, or a wholly new one",
-                   request.name, name);
-  }
-  return std::nullopt;
-}
-
-Result<std::uint64_t> next_number(const PublishRequest& request, const std::optional<bundle::SignedHead>& newest) {
-  const std::uint64_t next = newest ? (*newest)->number + 1 : 1;
-  if (request.number.value_or(next) < next) {
-    return failure(Error::Kind::bad_input, "the next version of {} must have the number {} or a higher one",
-                   request.name, next);
-  }
-  return request.number.value_or(next);
-}
-
-void count(const bundle::Index& index, Published& published) {
+Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request, const std::string& top,
+                           const bundle::Index& index, const std::optional<Lineage::Indexed>& old) {
+  Published published;
   published.files = std::ranges::count(index.tree.entries(), bundle::Entry::Kind::file, &bundle::Entry::kind);
   for (const bundle::Segment& segment : index.segments) published.wire_bytes += segment.blob.bytes;
   for (const auto& [page, bytes] : index.pages) published.wire_bytes += page.bytes;
+  const bundle::Index none;
+  published.changes = KESTREL_TRY(find_changes(disk, top, index, old ? old->index : none, request.build.parallel));
+  if (old) published.compared_number = old->head->number;
+  return published;
+}
+
+// An unmounted drive or a wrong folder would empty every laptop. Content that has only moved is not dropped.
+Status check_not_shrunk(const Published& next, const bundle::Head& newest, const std::optional<Lineage::Indexed>& old) {
+  const auto refuse = [&](const std::string& what) {
+    return failure(Error::Kind::bad_input,
+                   "this would drop most of {}: {}. Check that it is the right folder, and that its drive is mounted. "
+                   "If you mean it, add --allow-shrink. To end the bundle, use kestrel withdraw",
+                   newest.name, what);
+  };
+  const Changes& changes = next.changes;
+  const std::uint64_t old_bytes = old ? old->head->total_bytes : 0;
+  const std::uint64_t kept_bytes = std::max(changes.kept_bytes, next.head.total_bytes - next.new_bytes);
+  const bool few_files = 2 * changes.removed.size() > changes.old_items + 2 * changes.added.size();
+  if (few_files || 2 * kept_bytes < old_bytes) {
+    return refuse(fmt::format("it removes {} of the {} files of version {}{}, and keeps {} of its {} bytes",
+                              changes.removed.size(), changes.old_items, old->head->number,
+                              changes.removed.empty() ? "" : ", such as " + bundle::shown(changes.removed.front()),
+                              std::min(kept_bytes, old_bytes), old_bytes));
+  }
+  if (next.compared_number == newest.number || 2 * next.head.total_bytes >= newest.total_bytes) return {};
+  return refuse(
+      fmt::format("it has {} bytes, and version {} has {}", next.head.total_bytes, newest.number, newest.total_bytes));
+}
+
+// Sees to it that this machine can serve the newest version, whose files are at `top`. False if it cannot.
+Result<bool> hold_again(Lineage& lineage, const PublishRequest& request, const Lineage::Indexed& newest,
+                        const std::string& top) {
+  using Place = store::VersionStatus::Place;
+  const store::VersionStatus* record = lineage.record();
+  if (record == nullptr) return false;
+  if (record->place == Place::installed) return record->complete;
+  if (request.dry_run || (record->place == Place::published && record->path == top)) return true;
+  if (request.peer != nullptr) return request.peer->serve_from(newest.head, top).has_value();
+  KESTREL_TRY(lineage.record(newest.head, newest.index, top));
+  return true;
+}
+
+Published as_unchanged(Published published, const bundle::SignedHead& newest) {
+  published.head = *newest;
+  published.signed_head = newest;
+  published.unchanged = true;
+  published.new_bytes = 0;
+  return published;
+}
+
+Status sign_and_record(Lineage& lineage, const PublishRequest& request, const bundle::Index& index,
+                       const std::string& top, Published& published) {
+  published.signed_head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  return lineage.record(*published.signed_head, index, top);
 }
 
 }  // namespace
 
 Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request) {
-  KESTREL_TRY(bundle::check_bundle_name(request.name));
-  const std::string top = KESTREL_TRY(disk.resolve(request.path));
-  KESTREL_TRY(check_nothing_secret(disk, request, top));
-  const std::string folder = disk::join(request.state, "publisher");
-  KESTREL_TRY(disk::make_folders(disk, request.state));
-  const Status made = disk.make_private_folder(folder);  // it will hold the bundles' names and hashes of their chunks
-  if (!made && made.error().kind != Error::Kind::exists) return tl::unexpected(made.error());
-  KESTREL_TRY(check_nothing_secret(disk, request, top));  // again, since the state folder may be new
-  const auto lock = KESTREL_TRY(lock_name(disk, folder, request.name));
+  Input input = KESTREL_TRY(inspect_input(disk, request.path, request.build.scan_options()));
+  return publish(disk, request, std::move(input));
+}
 
-  const std::optional<bundle::SignedHead> previous = KESTREL_TRY(newest_head(disk, request));
-  KESTREL_TRY(next_number(request, previous));
-  const std::string memo = disk::join(folder, request.name + ".chunks");
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input) {
+  const std::string top = input.top;
+  KESTREL_TRY(check_secrets(disk, request, input));
+  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  KESTREL_TRY(check_secrets(disk, request, input));  // again, since the state folder may be new
+  KESTREL_TRY(lineage.as_next({}));                  // before the long read
+  if (!request.dry_run) KESTREL_TRY(sync_input(disk, input));
+
+  const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
+  const std::string memo = memo_path(lineage, request.name);
   bundle::BuildOptions options = request.build;
+  options.exclusions = input.options.exclusions;
   Novelty novelty;
-  if (previous) {
-    if (const Result<bundle::Index> index = store::read_index(disk, request.state, *previous)) {
-      options.previous_target = index->segment_target;
-      novelty = Novelty(*index, previous->id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
-    }
+  if (old) {
+    options.previous_target = old->index.segment_target;
+    novelty =
+        Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
   }
   options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
-  options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(request), top);
-  bundle::Built built = KESTREL_TRY(bundle::build_version(disk, top, options));
+  options.inspect = std::bind_front(check_no_copy_of_a_secret, request.key, request.fleet_secret, top);
+  bundle::Built built = KESTREL_TRY(bundle::build_version(disk, top, std::move(input.scan), options));
+  built.head.is_private = !input.first_private.empty();
 
-  // A running peer may have heard of a newer version while the files were read.
-  const std::optional<bundle::SignedHead> newest = KESTREL_TRY(newest_head(disk, request));
-  built.head.name = request.name;
-  built.head.number = KESTREL_TRY(next_number(request, newest));
-  const bundle::SignedHead head = KESTREL_TRY(bundle::SignedHead::sign(built.head, request.key));
-  Published published{.head = head, .path = top};
-  KESTREL_TRY(store::record_publication(disk, request.state, crypto::public_key(request.key), published.head,
-                                        built.index, top));
-  std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, head.id()); });
-
-  if (previous) published.previous_number = (*previous)->number;
-  published.left_out = std::move(built.left_out);
+  Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
   published.new_bytes = novelty.new_bytes();
-  count(built.index, published);
+  KESTREL_TRY(lineage.refresh());
+  published.head = KESTREL_TRY(lineage.as_next(built.head));
+  if (const std::optional<bundle::SignedHead>& newest = lineage.newest()) {
+    published.previous_number = (*newest)->number;
+    const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
+                      old->head->is_private == built.head.is_private;
+    if (same && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
+      return as_unchanged(std::move(published), *newest);
+    }
+    if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, **newest, old));
+  }
+  if (request.dry_run) return published;
+
+  KESTREL_TRY(sign_and_record(lineage, request, built.index, top, published));
+  const bundle::VersionId id = published.signed_head->id();
+  std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
+  const std::string spare = lineage.own_file(kSpareFile);
+  if (!disk.stat(spare)) std::ignore = disk::replace_file(disk, spare, Bytes(kSpareBytes));
+  return published;
+}
+
+Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request) {
+  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  const std::optional<bundle::SignedHead>& newest = lineage.newest();
+  if (!newest && !request.number) {
+    return failure(Error::Kind::not_found,
+                   "this machine knows no bundle named {}: check the name with kestrel status. If the state folder "
+                   "was lost, let its peer hear from the fleet first",
+                   request.name);
+  }
+  bundle::Built empty = KESTREL_TRY(bundle::build_empty());
+  empty.head.withdrawn = true;
+  const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
+  Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
+  if (newest) published.previous_number = (*newest)->number;
+  if (newest && (*newest)->withdrawn && !request.number) return as_unchanged(std::move(published), *newest);
+  published.head = KESTREL_TRY(lineage.as_next(empty.head));
+  if (request.dry_run) return published;
+
+  Status recorded = sign_and_record(lineage, request, empty.index, top, published);
+  if (!recorded && recorded.error().kind == Error::Kind::no_space && disk.remove(lineage.own_file(kSpareFile))) {
+    recorded = sign_and_record(lineage, request, empty.index, top, published);
+  }
+  KESTREL_TRY(recorded);
+  std::ignore = disk.remove(memo_path(lineage, request.name));
   return published;
 }
 

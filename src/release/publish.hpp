@@ -1,12 +1,20 @@
-// Signs a file or folder as the next version of a bundle.
+// Signs a file or folder as the next version of a bundle, or signs the bundle's end.
 #pragma once
 
-#include "bundle/build.hpp"
+#include "release/changes.hpp"
+#include "release/input.hpp"
 
 namespace kestrel::release {
 
-// No key file or fleet file is larger.
-constexpr std::size_t kSecretFileBytesMax = 32 << 10;
+// The peer that is running on the state folder.
+class RunningPeer {
+ public:
+  virtual ~RunningPeer() = default;
+  // The heads of a name that it knows, which a full disk may have kept out of its records.
+  virtual std::vector<bundle::SignedHead> heads(const std::string& name) = 0;
+  // Has it serve a version that it knows from these files. While it runs, that version's record is its alone.
+  virtual Status serve_from(const bundle::SignedHead& head, const std::string& top) = 0;
+};
 
 struct PublishRequest {
   std::string path;
@@ -21,21 +29,33 @@ struct PublishRequest {
   // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
   std::optional<crypto::Secret> fleet_secret;
   bundle::BuildOptions build;  // `previous_target`, `on_segment` and `inspect` are set by publish()
+  bool allow_shrink = false;   // signs even a version that drops most of the one before
+  bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
+  RunningPeer* peer = nullptr;
 };
 
 struct Published {
-  bundle::SignedHead head;
-  std::string path;  // absolute
+  bundle::Head head;
+  // Empty after a dry run. If `unchanged`, it is the head that was there.
+  std::optional<bundle::SignedHead> signed_head;
+  bool unchanged = false;  // the newest version is just this already, so there is no new one
   std::uint64_t files = 0;
-  std::vector<std::string> left_out;  // the outside links that were skipped, relative to `path`
-  std::uint64_t wire_bytes = 0;       // what a peer with nothing must fetch: after compression, with the index
+  std::uint64_t wire_bytes = 0;  // what a peer with nothing must fetch: after compression, with the index
   std::optional<std::uint64_t> previous_number;
-  // Bytes of the files, in chunks that the previous version lacks. If that version was published on another machine,
-  // whole segments are counted, which gives more.
+  // Since the newest version whose index is on this machine, or else since nothing.
+  Changes changes;
+  std::optional<std::uint64_t> compared_number;
+  // Bytes of the files, in chunks that that version lacks. If it was published on another machine, whole segments are
+  // counted, which gives more.
   std::uint64_t new_bytes = 0;
 };
 
-// Safe while a peer runs on the same state folder. A failure records nothing.
+// All three are safe while a peer runs on the same state folder. A failure records nothing. On success, the files and
+// the record outlive a power cut.
 Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request);
+// For a caller that has inspected `request.path` itself, with rights that it has since dropped.
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input);
+// Signs a version that has every peer remove the bundle, and install none of its earlier versions.
+Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request);
 
 }  // namespace kestrel::release

@@ -1,7 +1,6 @@
 #include "store/source.hpp"
 
 #include "bundle/names.hpp"
-#include "bundle/scan.hpp"
 #include "disk/files.hpp"
 
 namespace kestrel::store {
@@ -23,13 +22,11 @@ class Inspector final : public Survey::Visitor {
   Status on_missing(std::uint32_t entry) override { return found(tree_.path(entry), "is missing"); }
   Status on_wrong(std::uint32_t entry) override { return found(tree_.path(entry), "differs from what was signed"); }
   Status on_stranger(const std::string& relative) override {
-    const bool left_out =
-        publisher_disk_ != nullptr && bundle::is_outside_link(*publisher_disk_, top_, disk::join(top_, relative));
-    return left_out ? Status{} : found(relative, "is not part of what was signed");
+    return place_ == Place::published ? Status{} : found(relative, "is not part of what was signed");
   }
 
   std::string run(disk::FileSystem& disk, Place place) {
-    publisher_disk_ = place == Place::published ? &disk : nullptr;
+    place_ = place;
     const Status surveyed = Survey(disk, tree_, *this).run(top_);
     return surveyed ? "" : surveyed.error().message;
   }
@@ -42,7 +39,7 @@ class Inspector final : public Survey::Visitor {
   const std::string& top_;
   const bundle::Tree& tree_;
   Proof* proof_;
-  disk::FileSystem* publisher_disk_ = nullptr;  // set where publish may have left links out
+  Place place_ = Place::seed;  // a published folder may hold what publish left out
 };
 
 }  // namespace

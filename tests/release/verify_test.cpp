@@ -9,7 +9,7 @@ TEST_F(Verify, PassesUntouchedFilesAndReadsEveryByte) {
   const Published published = must(publish(disk, request()));
   const std::uint64_t before = disk.counts().bytes_read;
   EXPECT_TRUE(verdict("/office").ok());
-  EXPECT_GE(disk.counts().bytes_read - before, published.head->total_bytes);
+  EXPECT_GE(disk.counts().bytes_read - before, published.head.total_bytes);
 }
 
 TEST_F(Verify, NamesExactlyTheFilesThatDifferAreMissingOrAreExtra) {

@@ -58,6 +58,8 @@ def snapshot(path):
     """All that a bundle carries of a file or tree, as a value to compare."""
     if path.is_symlink():
         return ("link", os.readlink(path))
+    if path.is_socket():
+        return ("socket", path.stat().st_ino)
     if path.is_dir():
         return {child.name: snapshot(child) for child in path.iterdir()}
     return ("file", bool(path.stat().st_mode & stat.S_IXUSR), path.read_bytes())

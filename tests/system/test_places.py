@@ -81,14 +81,15 @@ def test_a_bundle_is_never_installed_over_the_published_files_of_another(fleet, 
     office.verify("--name", "forms")
 
 
-def test_nor_over_files_that_are_published_during_its_download(fleet, tmp_path):
+def test_files_in_the_way_of_a_download_are_not_published_and_not_lost(fleet, tmp_path):
     source, office = fleet.source(write_tree(tmp_path / "tree", 3_000_000)), fleet.machine()
     office.start("--down", "4Mbit", peers=[source]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
-    office.publish(write_random(office.out / "maps/leave", 5000), "forms")
-    wait_until(lambda: "never changed" in office.log() or office.events("complete")[1:])
-    office.verify("--name", "forms")
-    (office.out / "maps/leave").rename(tmp_path / "leave")
+    leave = write_random(office.out / "maps/leave", 5000)
+    written = leave.read_bytes()
+    assert "output folder" in kestrel("publish", leave, "--name", "forms", *office.places[:6], code=2).stderr
     office.wait_for("complete", name="maps")
+    assert [status["name"] for status in office.status()] == ["maps"]
+    wait_until(lambda: [path.read_bytes() for path in office.out.glob("_aside/**/leave")] == [written])
 
 
 def test_an_install_goes_ahead_once_the_published_files_in_its_way_have_been_moved(fleet, tmp_path):

@@ -1,0 +1,83 @@
+#include "cli/local_peer.hpp"
+
+#include "bundle/names.hpp"
+#include "host/clock.hpp"
+#include "host/control_socket.hpp"
+#include "host/waiter.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+namespace control = host::control;
+
+constexpr Duration kAnswerPatience = 5s;  // for what the peer has in its memory
+constexpr Duration kDiskPatience = 1min;  // for one batch of files
+constexpr Duration kConfirmPatience = 5s, kConfirmEvery = 10ms;
+constexpr std::size_t kItemsPerBatch = 1000;
+static_assert(kItemsPerBatch * (bundle::kPathBytesMax + 32) < control::kRequestBytesMax);
+
+}  // namespace
+
+LocalPeer::LocalPeer(std::string state, const crypto::PublicKey& publisher, const std::string& name)
+    : state_(std::move(state)), publisher_(publisher) {
+  status(name);
+}
+
+std::optional<control::PeerStatus> LocalPeer::status(const std::string& name) {
+  if (!answers_) return std::nullopt;
+  Result<control::Answer> answer = control::ask(state_, control::AskStatus{name}, kAnswerPatience);
+  answers_ = answer && std::holds_alternative<control::PeerStatus>(*answer);
+  if (!answers_) return std::nullopt;
+  return std::get<control::PeerStatus>(std::move(*answer));
+}
+
+std::vector<bundle::SignedHead> LocalPeer::heads(const std::string& name) {
+  std::vector<bundle::SignedHead> heads;
+  for (const auto& version : status(name).value_or(control::PeerStatus{}).versions) {
+    if (auto head = bundle::SignedHead::parse(version.head, publisher_)) heads.push_back(std::move(*head));
+  }
+  return heads;
+}
+
+Status LocalPeer::serve_from(const bundle::SignedHead& /*head*/, const std::string& /*top*/) {
+  return failure(Error::Kind::busy, "the peer cannot move a version that it knows");
+}
+
+Status LocalPeer::check_can_read(const release::Input& input) {
+  const std::vector<disk::Stat>& stats = input.scan.stats;
+  for (std::uint32_t next = 0; answers_ && next < stats.size();) {
+    control::CheckReadable batch{input.top};
+    for (; next < stats.size() && batch.items.size() < kItemsPerBatch; ++next) {
+      batch.items.push_back({input.scan.tree.path(next), stats[next].kind, stats[next].size});
+    }
+    const Result<control::Answer> answer = control::ask(state_, batch, kDiskPatience);
+    if (answer) continue;
+    return failure(Error::Kind::bad_input,
+                   "the peer on this machine cannot read {}, so it could not serve it ({}). Put the files where the "
+                   "peer's user can read them. The service cannot see /tmp or /var/tmp, so use a folder such as /srv",
+                   bundle::shown(input.top), answer.error().message);
+  }
+  return {};
+}
+
+LocalPeer::Confirmation LocalPeer::confirm(const bundle::SignedHead& head) {
+  Confirmation found;
+  host::Waiter waiter;
+  for (const Time deadline = host::now() + kConfirmPatience; host::now() < deadline;) {
+    const std::optional<control::PeerStatus> peer = status(head->name);
+    if (!peer) break;
+    found.alone = peer->neighbours == 0;
+    for (const control::PeerStatus::Version& version : peer->versions) {
+      const auto known = bundle::SignedHead::parse(version.head, publisher_);
+      if (known && known->supersedes(head)) found.winner = *known;
+      // It offers what it has on record while it checks the files once more, since every read is checked too.
+      const bool offered = version.phase == node::Phase::checking && version.decoded_bytes == head->total_bytes;
+      found.serving |= known && known->id() == head.id() && (offered || version.phase == node::Phase::complete);
+    }
+    if (found.serving || found.winner) break;
+    waiter.wait(host::now() + kConfirmEvery);
+  }
+  return found;
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,36 @@
+// The peer that runs on a state folder, as a command that signs versions needs it.
+#pragma once
+
+#include "host/control_protocol.hpp"
+#include "release/publish.hpp"
+
+namespace kestrel::cli {
+
+class LocalPeer final : public release::RunningPeer {
+ public:
+  // Finds out whether it answers. One that is frozen, or has no control socket, is not asked again.
+  LocalPeer(std::string state, const crypto::PublicKey& publisher, const std::string& name);
+
+  std::vector<bundle::SignedHead> heads(const std::string& name) override;
+  Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
+
+  // The peer may be another user, or have other mounts, than this command.
+  Status check_can_read(const release::Input& input);
+
+  struct Confirmation {
+    bool serving = false;
+    bool alone = false;                        // it has no neighbour
+    std::optional<bundle::SignedHead> winner;  // a version that the fleet will prefer
+  };
+  // Waits a moment for the peer to take up a version that has just been recorded.
+  Confirmation confirm(const bundle::SignedHead& head);
+
+ private:
+  std::optional<host::control::PeerStatus> status(const std::string& name);
+
+  std::string state_;
+  crypto::PublicKey publisher_;
+  bool answers_ = true;
+};
+
+}  // namespace kestrel::cli

@@ -1,0 +1,103 @@
+#include "cli/signing.hpp"
+
+#include <fmt/format.h>
+
+#include "bundle/names.hpp"
+#include "cli/fleet_file.hpp"
+#include "cli/places.hpp"
+#include "cli/text.hpp"
+#include "disk/files.hpp"
+#include "host/parallel.hpp"
+#include "store/state_folder.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr std::size_t kPathsShownMax = 10;  // of each kind, unless it is a dry run
+
+void say_changes(Screen& screen, const release::Published& published, bool all) {
+  if (published.unchanged || (!published.compared_number && published.head.withdrawn)) return;
+  const release::Changes& changes = published.changes;
+  if (published.previous_number != published.compared_number) {
+    screen.say(fmt::format("This machine has no list of the files of v{}.", *published.previous_number));
+  }
+  screen.say(fmt::format(
+      "{}: {} added, {} changed, {} removed. New content: {}.",
+      published.compared_number ? fmt::format("Files since v{}", *published.compared_number) : "Files",
+      changes.added.size(), changes.changed.size(), changes.removed.size(), size_text(published.new_bytes)));
+  for (const auto& [verb, paths] : {std::pair{"added", &changes.added}, std::pair{"changed", &changes.changed},
+                                    std::pair{"removed", &changes.removed}}) {
+    const std::size_t shown = all ? paths->size() : std::min(paths->size(), kPathsShownMax);
+    for (const std::string& path : std::span(*paths).first(shown)) {
+      screen.say(fmt::format("  {:7} {}", verb, path == "." ? published.head.name : path));
+    }
+    if (shown < paths->size()) screen.say(fmt::format("  {:7} and {} more", verb, paths->size() - shown));
+  }
+}
+
+}  // namespace
+
+void Signing::describe(Options& options) {
+  options.path("key", "FILE", key_path_, "The publisher's key (default: publisher.key beside fleet.toml)");
+  options.fleet(fleet_path_);
+  options.state(request.state);
+  options.value("number", "N", request.number, parse_version_number,
+                "The version's number (default: one more than the newest that this machine knows)");
+  options.flag("dry-run", request.dry_run, "Show what would change, and sign nothing");
+  options.json(json);
+}
+
+Status Signing::read_keys() {
+  const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
+  if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
+  request.key = KESTREL_TRY(read_publisher_key(key_path_, fleet));
+  request.secrets = {key_path_, fleet_path_};
+  request.fleet_secret = fleet.secret;
+  request.build.parallel = host::parallel_for;
+  return bundle::check_bundle_name(request.name);
+}
+
+Status Signing::enter_state() {
+  KESTREL_TRY(cli::enter_state(disk, request.state));
+  if (store::peer_is_running(disk, request.state)) {
+    request.peer = &peer.emplace(request.state, crypto::public_key(request.key), request.name);
+  }
+  return {};
+}
+
+Exit Signing::report(Screen& screen, const std::string& event, const release::Published& published,
+                     const JsonFields& more, const std::vector<std::string>& sentences) {
+  for (const std::string& sentence : sentences) screen.say(sentence);
+  say_changes(screen, published, request.dry_run);
+  const auto confirmed = peer && !request.dry_run ? peer->confirm(*published.signed_head) : LocalPeer::Confirmation{};
+  const bool serving = confirmed.serving && !confirmed.winner;
+
+  JsonFields fields = version_event(request.dry_run ? "dry_run" : event, published.head, more);
+  fields.insert(fields.end(),
+                {{"unchanged", published.unchanged},
+                 {"serving", serving},
+                 {"compared_with", published.compared_number ? JsonValue(*published.compared_number) : JsonValue()},
+                 {"added", published.changes.added},
+                 {"changed", published.changes.changed},
+                 {"removed", published.changes.removed}});
+  screen.result(fields, "");
+
+  if (request.dry_run) {
+    screen.say("This was a dry run: nothing is signed.");
+  } else if (confirmed.winner) {
+    screen.warn(fmt::format("the fleet will ignore this, since it has another {}, which wins. Run this command again",
+                            version_text(**confirmed.winner)));
+    return Exit::incomplete;
+  } else if (serving) {
+    screen.say(fmt::format("The peer on this machine is serving it now{}.",
+                           confirmed.alone ? ", but is not in touch with any other machine" : ""));
+  } else if (peer) {
+    screen.warn(
+        "it is on record, but the peer on this machine has not confirmed that it serves it: see kestrel status");
+  } else {
+    screen.say(fmt::format("To serve it: kestrel run --fleet {} --state {}", fleet_path_, request.state));
+  }
+  return Exit::done;
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,33 @@
+// What the commands that sign a version have in common: their options, their set-up and their report.
+#pragma once
+
+#include "cli/command.hpp"
+#include "cli/local_peer.hpp"
+#include "cli/screen.hpp"
+#include "host/posix_file_system.hpp"
+
+namespace kestrel::cli {
+
+class Signing {
+ public:
+  void describe(Options& options);
+
+  // In this order. Between them the process still has the rights that it started with.
+  Status read_keys();
+  Status enter_state();
+
+  // Prints the event with `more` fields, or for people the sentences and the changes. Then says what the peer makes of
+  // the version, and gives the exit code.
+  Exit report(Screen& screen, const std::string& event, const release::Published& published, const JsonFields& more,
+              const std::vector<std::string>& sentences);
+
+  host::PosixFileSystem disk;
+  release::PublishRequest request;
+  std::optional<LocalPeer> peer;  // if one is running
+  bool json = false;
+
+ private:
+  std::string key_path_, fleet_path_;
+};
+
+}  // namespace kestrel::cli

@@ -1,0 +1,149 @@
+#include "release/input.hpp"
+
+#include <atomic>
+
+#include "bundle/names.hpp"
+#include "bundle/stream.hpp"
+#include "disk/database_log.hpp"
+#include "store/paths.hpp"
+
+namespace kestrel::release {
+namespace {
+
+using bundle::shown;
+
+constexpr std::size_t kEntriesPerTask = 64;
+// Beyond this many, one sync of the whole file system is cheaper than one for each entry.
+constexpr std::size_t kSingleSyncsMax = 256;
+
+Status for_each_entry(const Input& input, const std::function<Status(std::uint32_t)>& task) {
+  const std::size_t count = input.scan.stats.size();
+  return bundle::for_each(input.options.parallel, divide_up(count, kEntriesPerTask), [&](std::size_t batch) -> Status {
+    for (std::size_t i = batch * kEntriesPerTask; i < std::min(count, (batch + 1) * kEntriesPerTask); ++i) {
+      KESTREL_TRY(task(static_cast<std::uint32_t>(i)));
+    }
+    return {};
+  });
+}
+
+std::string path_of(const Input& input, std::uint32_t entry) {
+  return disk::join(input.top, input.scan.tree.path(entry));
+}
+
+// The folder, and each above it.
+std::vector<std::string> way_up(std::string folder) {
+  std::vector<std::string> folders{folder};
+  for (; folder != "/"; folders.push_back(folder)) folder = disk::parent_of(folder);
+  return folders;
+}
+
+// A peer undoes changes to its installed files, so what is there need not be what the operator left.
+Status check_not_output(disk::FileSystem& disk, const std::string& top, const std::string& folder) {
+  if (!disk.stat(store::paths::lock(store::paths::workshop(folder)))) return {};
+  return failure(Error::Kind::bad_input,
+                 "{} {} the output folder {}, where the peer undoes changes: copy the files elsewhere, make your "
+                 "changes there, and publish that",
+                 shown(top), store::paths::within(top, folder) ? "lies in" : "holds", shown(folder));
+}
+
+Status check_log_folded(disk::FileSystem& disk, const std::string& database) {
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, database));
+  if (!log || !KESTREL_TRY(disk::has_log_header(disk, *log))) return {};
+  return failure(Error::Kind::busy,
+                 "the database {} has changes that are only in its log {}: close every program that uses it. If the "
+                 "log stays, open the database with its program and close it again, then publish",
+                 shown(database), shown(*log));
+}
+
+// A log counts even if it is left out, since its database is then the less whole.
+Status check_logs_folded(disk::FileSystem& disk, const Input& input) {
+  const bundle::Tree& tree = input.scan.tree;
+  const auto check = [&](const std::string& log) {
+    const std::optional<std::string> database = disk::logged_file(log);
+    return database && tree.find(*database) ? check_log_folded(disk, disk::join(input.top, *database)) : Status{};
+  };
+  if (input.scan.stats[0].kind == disk::Kind::file) return check_log_folded(disk, input.top);
+  for (const bundle::Scan::Excluded& excluded : input.scan.excluded) KESTREL_TRY(check(excluded.path));
+  for (std::uint32_t i = 0; i < tree.entries().size(); ++i) {
+    if (disk::logged_file(tree.entries()[i].name)) KESTREL_TRY(check(tree.path(i)));
+  }
+  return {};
+}
+
+// Gives the number of files that could not be judged.
+Result<std::uint64_t> check_no_writers(disk::FileSystem& disk, const Input& input) {
+  std::atomic<std::uint64_t> unproven = 0;
+  const auto check = [&](std::uint32_t i) -> Status {
+    if (input.scan.stats[i].kind != disk::Kind::file) return {};
+    const auto file = KESTREL_TRY(bundle::open_entry(disk, input.top, input.scan.tree, i, disk::Access::read));
+    const disk::Writers writers = file->writers();
+    if (writers == disk::Writers::unknown) ++unproven;
+    if (writers != disk::Writers::some) return {};
+    return failure(Error::Kind::busy,
+                   "another program has {} open for writing, so it may not be whole: publish again once that program "
+                   "has closed it",
+                   shown(path_of(input, i)));
+  };
+  KESTREL_TRY(for_each_entry(input, check));
+  return unproven.load();
+}
+
+bool is_private(const disk::Stat& stat) {
+  constexpr std::uint32_t kOthersMayRead = 04, kOthersMayEnter = 01;
+  const std::uint32_t needed = kOthersMayRead | (stat.kind == disk::Kind::folder ? kOthersMayEnter : 0);
+  return stat.kind != disk::Kind::link && (stat.mode & needed) != needed;
+}
+
+// The top of a drive has this folder of root's, which is the file system's own for as long as it is empty.
+bool has_unused_lost_and_found(disk::FileSystem& disk, const std::string& top) {
+  const auto found = disk.list(disk::join(top, "lost+found"));
+  return found ? found->empty() : found.error().kind == Error::Kind::denied;
+}
+
+// A read-only medium refuses a sync, and needs none. Nor can this process sync a folder that it may only pass through.
+Status unless_refused(Status synced) {
+  if (synced || synced.error().kind == Error::Kind::denied || synced.error().kind == Error::Kind::bad_input) return {};
+  return synced;
+}
+
+Status sync_entry(disk::FileSystem& disk, const Input& input, std::uint32_t entry) {
+  const disk::Kind kind = input.scan.stats[entry].kind;
+  if (kind == disk::Kind::link) return {};  // it is kept with its folder
+  if (kind == disk::Kind::folder) return unless_refused(disk.sync_folder(path_of(input, entry)));
+  const auto file = KESTREL_TRY(bundle::open_entry(disk, input.top, input.scan.tree, entry, disk::Access::read));
+  return unless_refused(file->sync());
+}
+
+}  // namespace
+
+Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bundle::ScanOptions options) {
+  Input input{.top = KESTREL_TRY(disk.resolve(path)), .options = std::move(options)};
+  for (const std::string& folder : way_up(input.top)) KESTREL_TRY(check_not_output(disk, input.top, folder));
+  if (has_unused_lost_and_found(disk, input.top)) input.options.exclusions.add("/lost+found/");
+  input.scan = KESTREL_TRY(bundle::scan(disk, input.top, input.options));
+
+  const std::string workshop = store::paths::workshop("");
+  for (std::uint32_t i = 0; i < input.scan.stats.size(); ++i) {
+    const bundle::Entry& entry = input.scan.tree.entries()[i];
+    if (entry.name == workshop) KESTREL_TRY(check_not_output(disk, input.top, path_of(input, entry.parent)));
+    if (input.first_private.empty() && is_private(input.scan.stats[i])) input.first_private = path_of(input, i);
+  }
+  input.unproven_files = KESTREL_TRY(check_no_writers(disk, input));
+  KESTREL_TRY(check_logs_folded(disk, input));
+  return input;
+}
+
+Status sync_input(disk::FileSystem& disk, const Input& input) {
+  const std::vector<disk::Stat>& stats = input.scan.stats;
+  const bool one_device = std::ranges::count(stats, stats[0].device, &disk::Stat::device) == std::ssize(stats);
+  // A sync of all also fails for the lost writes of other files, so each file is then asked for itself.
+  if (stats.size() <= kSingleSyncsMax || !one_device || !disk.can_sync_all(input.top) || !disk.sync_all(input.top)) {
+    KESTREL_TRY(for_each_entry(input, std::bind_front(sync_entry, std::ref(disk), std::cref(input))));
+  }
+  for (const std::string& folder : way_up(disk::parent_of(input.top))) {
+    KESTREL_TRY(unless_refused(disk.sync_folder(folder)));
+  }
+  return {};
+}
+
+}  // namespace kestrel::release

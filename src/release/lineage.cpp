@@ -1,0 +1,91 @@
+#include "release/lineage.hpp"
+
+#include <cctype>
+
+#include "disk/files.hpp"
+
+namespace kestrel::release {
+
+Result<Lineage> Lineage::open(disk::FileSystem& disk, const PublishRequest& request) {
+  KESTREL_TRY(bundle::check_bundle_name(request.name));
+  Lineage lineage(disk, request);
+  if (!request.dry_run) KESTREL_TRY(lineage.lock());
+  KESTREL_TRY(lineage.refresh());
+  return lineage;
+}
+
+std::string Lineage::own_file(std::string_view name) const {
+  return disk::join(disk::join(request_.state, "publisher"), name);
+}
+
+Status Lineage::lock() {
+  KESTREL_TRY(disk::make_folders(disk_, request_.state));
+  Status made = disk_.make_private_folder(own_file(""));  // it will hold the bundles' names and hashes of their chunks
+  if (!made && made.error().kind != Error::Kind::exists) return made;
+  lock_ = KESTREL_TRY(disk_.open(own_file(request_.name + ".lock"), disk::Access::create));
+  Status locked = lock_->lock();
+  if (locked || locked.error().kind != Error::Kind::busy) return locked;
+  return failure(Error::Kind::busy, "{} is being published by another command: wait for it to end", request_.name);
+}
+
+Status Lineage::refresh() {
+  std::vector<store::BundleStatus> bundles;
+  if (!request_.dry_run || disk_.stat(request_.state)) {
+    bundles = KESTREL_TRY(store::read_bundles(disk_, request_.state, crypto::public_key(request_.key)));
+  }
+  const auto name_of = [](const store::BundleStatus& bundle) { return bundle.newest.head->name; };
+  if (const auto known = std::ranges::find(bundles, request_.name, name_of); known != bundles.end()) recorded_ = *known;
+
+  std::vector<bundle::SignedHead> heads;
+  if (request_.peer != nullptr) heads = request_.peer->heads(request_.name);
+  if (recorded_) heads.push_back(recorded_->newest.head);
+  for (const bundle::SignedHead& head : heads) {
+    if (!newest_ || head.supersedes(*newest_)) newest_ = head;
+  }
+  if (newest_) return {};
+
+  // A slip here would give every machine a second bundle.
+  const auto folded = [](unsigned char letter) { return std::tolower(letter); };
+  for (const store::BundleStatus& known : bundles) {
+    if (known.newest.head->withdrawn || !std::ranges::equal(name_of(known), request_.name, {}, folded, folded))
+      continue;
+    return failure(Error::Kind::bad_input,
+                   "{0} differs from the bundle {1} only in letter case: use the name {1}, or a wholly new one",
+                   request_.name, name_of(known));
+  }
+  return {};
+}
+
+const store::VersionStatus* Lineage::record() const {
+  return recorded_ && recorded_->newest.head.id() == newest_->id() ? &recorded_->newest : nullptr;
+}
+
+std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
+  if (newest_ && (*newest_)->withdrawn) return {{*newest_, bundle::build_empty().value().index}};
+  if (!recorded_) return std::nullopt;
+  for (const auto& version : {std::optional(recorded_->newest), recorded_->installed}) {
+    if (!version) continue;
+    if (auto index = store::read_index(disk_, request_.state, version->head))
+      return {{version->head, std::move(*index)}};
+  }
+  return std::nullopt;
+}
+
+Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
+  const std::uint64_t next = newest_ ? (*newest_)->number + 1 : 1;
+  head.name = request_.name;
+  head.number = request_.number.value_or(next);
+  if (head.number < next) {
+    return failure(Error::Kind::bad_input, "the next version of {} must have the number {} or a higher one",
+                   request_.name, next);
+  }
+  if (newest_) head.floor = (*newest_)->floor;
+  if (head.withdrawn) head.floor = head.number;
+  return head;
+}
+
+Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
+  return store::record_publication(disk_, request_.state, crypto::public_key(request_.key), head, index, top);
+}
+
+}  // namespace kestrel::release

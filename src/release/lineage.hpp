@@ -1,0 +1,47 @@
+// What the publisher's machine knows of one bundle's versions, and the right to add the next.
+#pragma once
+
+#include "release/publish.hpp"
+#include "store/state_folder.hpp"
+
+namespace kestrel::release {
+
+class Lineage {
+ public:
+  // Keeps other commands from signing under this name until it ends, or two could take the same number. A dry run
+  // takes no lock and makes no folder. `disk` and `request` must outlive it.
+  static Result<Lineage> open(disk::FileSystem& disk, const PublishRequest& request);
+
+  // A running peer may have heard of a newer version since.
+  Status refresh();
+
+  [[nodiscard]] const std::optional<bundle::SignedHead>& newest() const { return newest_; }
+  // The state folder's record of the newest version, if it has one.
+  [[nodiscard]] const store::VersionStatus* record() const;
+  // The newest version whose index is on this machine.
+  struct Indexed {
+    bundle::SignedHead head;
+    bundle::Index index;
+  };
+  [[nodiscard]] std::optional<Indexed> newest_indexed() const;
+
+  // Gives a head its name, number and floor.
+  [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
+  // Durably records that a version's files are at `top`.
+  Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
+
+  // A file of the publisher's own, such as "maps.chunks".
+  [[nodiscard]] std::string own_file(std::string_view name) const;
+
+ private:
+  Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
+  Status lock();
+
+  disk::FileSystem& disk_;
+  const PublishRequest& request_;
+  std::unique_ptr<disk::File> lock_;
+  std::optional<store::BundleStatus> recorded_;
+  std::optional<bundle::SignedHead> newest_;
+};
+
+}  // namespace kestrel::release

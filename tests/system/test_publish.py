@@ -1,0 +1,148 @@
+"""What `publish` refuses to sign, and what it says about what it signs."""
+
+import ctypes
+import mmap
+import os
+import shutil
+import signal
+import sqlite3
+import subprocess
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
+
+NOBODY = 65534
+as_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+def publish(machine, path, *options, code=0):
+    return kestrel("publish", path, "--name", "maps", *machine.places[:6], *options, code=code)
+
+
+@pytest.fixture
+def service(fleet):
+    """A machine whose state folder is another user's, and a folder of root's files that this user can read."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        folder.chmod(0o755)
+        machine = fleet.machine()
+        machine.state = folder / "state"
+        machine.state.mkdir()
+        os.chown(machine.state, NOBODY, NOBODY)
+        yield machine, write_tree(folder / "tree")
+
+
+@as_root
+def test_a_writer_is_found_although_the_command_becomes_a_user_who_could_not_see_it(service):
+    machine, tree = service
+    with (tree / "notes.txt").open("a"):
+        assert 'notes.txt" open for writing' in publish(machine, tree, code=2).stderr
+    assert machine.status() == []
+    assert publish(machine, tree).stderr == ""
+
+
+def test_a_mapping_is_a_writer_after_its_file_is_closed(fleet, tmp_path):
+    tree, machine = write_tree(tmp_path / "tree"), fleet.machine()
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    with (tree / "tool").open("r+b") as file:
+        place = libc.mmap(
+            None, ctypes.c_size_t(4096), mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)
+        )
+    assert 'tool" open for writing' in publish(machine, tree, code=2).stderr
+    libc.munmap(ctypes.c_void_p(place), ctypes.c_size_t(4096))
+    publish(machine, tree)
+
+
+def test_a_database_is_signed_only_once_its_log_is_folded(fleet, tmp_path):
+    (tmp_path / "live").mkdir()
+    with closing(sqlite3.connect(tmp_path / "live/doses.db", isolation_level=None)) as base:
+        base.executescript("pragma journal_mode = wal; create table dose(mg); insert into dose values (5);")
+        shutil.copytree(tmp_path / "live", tmp_path / "crashed")
+    machine = fleet.machine()
+    for path in ["crashed", "crashed/doses.db"]:
+        assert "doses.db-wal" in publish(machine, tmp_path / path, code=2).stderr
+    with closing(sqlite3.connect(tmp_path / "crashed/doses.db")) as base:
+        base.execute("select * from dose").fetchall()
+    publish(machine, tmp_path / "crashed")
+
+
+@as_root
+def test_what_the_running_peer_cannot_see_is_not_signed(fleet, tmp_path):
+    machine, tree = fleet.machine(), write_tree(tmp_path / "tree")
+    hide = ["unshare", "-m", "sh", "-c", f'mount -t tmpfs none {tree}/maps && exec "$@"', "sh"]
+    if subprocess.run([*hide, "true"], check=False).returncode != 0:
+        pytest.skip("may not mount")
+    machine.launch([*hide, *machine.command()])
+    machine.wait_for("listening")
+    refusal = publish(machine, tree, code=2).stderr
+    assert "the peer on this machine cannot read" in refusal
+    assert "north.bin" in refusal
+    assert machine.status() == []
+
+
+def test_it_says_that_a_version_is_served_only_when_the_peer_does(fleet, tmp_path):
+    machine, tree = fleet.machine(), write_tree(tmp_path / "tree")
+    assert machine.publish(tree)["serving"] is False
+    machine.start().wait_for("complete")
+    wait_until(lambda: machine.publish(tree)["serving"], "the peer's word")
+    machine.process.send_signal(signal.SIGSTOP)
+    (tree / "news").touch()
+    done = publish(machine, tree)
+    assert "serving it now" not in done.stdout
+    assert "has not confirmed" in done.stderr
+
+
+def test_it_says_what_changes_and_refuses_an_empty_mount_point(fleet, tmp_path):
+    machine, tree = fleet.machine(), write_tree(tmp_path / "tree")
+    machine.publish(tree)
+    (tree / "tool").unlink()
+    (tree / "notes.txt").write_text("Supplies\n" * 2000)
+    (tree / "new\nfile").touch()
+    said = publish(machine, tree, "--dry-run").stdout
+    for line in ["1 added, 1 changed, 1 removed", r"added   new\nfile", "changed notes.txt", "removed tool"]:
+        assert line in said
+    event = machine.publish(tree)
+    assert event["version"] == 2
+    assert (event["added"], event["changed"], event["removed"]) == (["new\nfile"], ["notes.txt"], ["tool"])
+    assert {"version": 2, "unchanged": True}.items() <= machine.publish(tree).items()
+
+    assert "--allow-shrink" in publish(machine, tree / "nothing", code=2).stderr
+    assert machine.publish(tree / "nothing", "maps", "--allow-shrink")["version"] == 3
+
+
+def test_what_is_left_out_stays_at_home_and_does_not_spoil_the_publishers_copy(fleet, tmp_path):
+    machine, tree = fleet.machine(), write_tree(tmp_path / "tree")
+    wanted = snapshot(tree)
+    write_random(tree / "maps/draft.tmp", 100).chmod(0o600)
+    write_random(tree / "old/plan", 100)
+    done = publish(machine, tree, "--exclude", "*.tmp", "--exclude", f"{tree}/old/", "--exclude", "typo")
+    assert done.stderr.count("leaves nothing out") == 1
+    assert "typo" in done.stderr
+    assert "private" not in done.stdout
+    machine.start().wait_for("complete")
+    peer = fleet.machine().start(peers=[machine])
+    peer.wait_for("complete")
+    assert snapshot(peer.out / "maps") == wanted
+    assert "lies in the output folder" in publish(peer, peer.out / "maps", code=2).stderr
+
+
+def test_it_says_why_a_bundle_is_private(fleet, tmp_path):
+    machine, tree = fleet.machine(), write_tree(tmp_path / "tree")
+    (tree / "maps").chmod(0o750)
+    assert f'private, since not every user may read "{tree}/maps"' in publish(machine, tree).stdout
+    assert machine.publish(tree)["private"] is True
+
+
+def test_a_withdrawal_frees_the_space_on_every_machine(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "tree"))
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    [event] = events_in(kestrel("withdraw", "maps", *source.places[:6], "--json").stdout)
+    assert (event["event"], event["version"]) == ("withdrawn", 2)
+    wait_until(lambda: not (peer.out / "maps/tool").exists(), "the removal")
+    assert (tmp_path / "tree/tool").exists()
+    assert "no bundle named mops" in kestrel("withdraw", "mops", *source.places[:6], code=2).stderr
