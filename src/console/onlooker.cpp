@@ -51,9 +51,8 @@ bool Onlooker::run_until(Time until, host::StopSignals& signals) {
 }
 
 Time Onlooker::take_turn() {
-  network_.receive(kTurnDatagramsMax, [this](Time /*arrived_at*/, const link::Address& from, ByteSpan datagram) {
-    endpoint_.receive(now_, from, datagram);
-  });
+  network_.receive(kTurnDatagramsMax, [this](Time /*arrived_at*/, const link::Address& from, ByteSpan datagram,
+                                             const link::Local& /*at*/) { endpoint_.receive(now_, from, datagram); });
   mailbox_->run();
   if (resolver_.take_change()) membership_.set_contacts(now_, resolver_.addresses());
   endpoint_.poll(now_);

@@ -66,9 +66,10 @@ void Daemon::run(StopSignals& signals) {
   const int socket_fd = network_.socket().fd.get();
   Waiter waiter;
   const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd()), signal = waiter.add(signals.fd());
-  const auto lan = waiter.add(lan_ ? lan_->fd() : -1);
+  const auto lan = waiter.add(lan_ ? lan_->fd() : -1), spare = waiter.add(-1);
   for (Cadence::Rest rest{reader_.now()}; !stopping_;) {
     waiter.set(datagrams, rest.listen ? socket_fd : -1);
+    waiter.set(spare, rest.listen ? network_.spare_fd() : -1);
     waiter.wait(rest.until);
     if (waiter.ready(signal) && signals.take()) break;
     rest = cadence_.after(take_turn({waiter.ready(mail), waiter.ready(lan)}));
@@ -119,9 +120,7 @@ void Daemon::on_notice(store::Notice notice) {
 Cadence::Turn Daemon::take_turn(Ready ready) {
   Cadence::Turn turn{.started_at = host::now()};
   // Datagrams go first: their times lie in the past, and the Node's time never goes back.
-  turn.received = reader_.read(turn.started_at, [this](Time at, const link::Address& from, ByteSpan datagram) {
-    node_->receive(at, from, datagram);
-  });
+  turn.received = reader_.read(turn.started_at, std::bind_front(&node::Node::receive, &*node_));
   const Time now = reader_.now();
 
   if (ready.mail) mailbox_->run();
@@ -176,8 +175,12 @@ control::PostToLoop Daemon::poster() {
 }
 
 void Daemon::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
+  send_from({}, to, datagram);
+}
+
+void Daemon::send_from(const link::Local& from, const link::Address& to, ByteView datagram) {
   ++sent_;
-  network_.send(reader_.now(), to, datagram);
+  network_.send(reader_.now(), to, datagram, from);
 }
 
 Warn Daemon::warner() {

@@ -56,6 +56,7 @@ class Daemon final : private node::Ports {
 
  private:
   void send(const link::Address& to, ByteView datagram, std::uint32_t omitted_bytes) override;
+  void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
   void emit(node::Event event) override { events_.push_back(std::move(event)); }
 

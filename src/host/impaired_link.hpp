@@ -27,7 +27,7 @@ class DelayLine {
   DelayLine(const netem::LinkConfig& config, std::uint64_t seed) : model_(config, seed) {}
 
   // `now` must not go back.
-  void enter(Time now, const link::Address& address, ByteView datagram);
+  void enter(Time now, const link::Address& address, ByteView datagram, const link::Local& local = {});
   // Hands over all that has crossed by `now`, each with the time at which it did.
   void release(Time now, const Deliver& deliver);
   [[nodiscard]] Time next_due() const { return held_.empty() ? kNever : held_.front().due; }
@@ -36,6 +36,7 @@ class DelayLine {
   struct Held {
     Time due;
     link::Address address;
+    link::Local local;
     Bytes bytes;
   };
   netem::Link model_;

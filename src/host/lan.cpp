@@ -34,15 +34,11 @@ link::Address broadcast_of(link::Address address, const link::Address& netmask) 
 Result<Lan> Lan::open(const UdpSocket& peer, const crypto::Secret& fleet_secret, std::uint64_t seed) {
   Lan lan(peer, link::Beacons(fleet_secret, seed));
   if (peer.address.is_loopback()) return lan;
-  lan.fd_ = Fd(::socket(lan.family_, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const auto set = [&](int level, int name, int value) {
-    return ::setsockopt(lan.fd(), level, name, &value, sizeof value) == 0;
-  };
+  lan.fd_ = open_udp(lan.family_);
   const link::Address any =
       lan.family_ == AF_INET ? link::Address::v4(INADDR_ANY, kLanPort) : link::Address{{}, kLanPort};
   const SocketAddress raw = SocketAddress::of(any, lan.family_);
-  if (!lan.fd_ || !set(SOL_SOCKET, SO_REUSEADDR, 1) || !set(SOL_SOCKET, SO_BROADCAST, 1) ||
-      (lan.family_ == AF_INET6 && !set(IPPROTO_IPV6, IPV6_V6ONLY, 0)) || ::bind(lan.fd(), &raw.any, raw.size()) < 0) {
+  if (!lan.fd_ || !set_option(lan.fd_, SOL_SOCKET, SO_REUSEADDR, 1) || ::bind(lan.fd(), &raw.any, raw.size()) < 0) {
     return system_failure("look for peers on the LAN with UDP", any.text());
   }
   return lan;
@@ -96,7 +92,9 @@ Time Lan::poll(Time now) {
       SocketAddress to = SocketAddress::of(segment.everyone, family_);
       if (!segment.everyone.is_v4()) to.v6.sin6_scope_id = segment.interface;
       const Bytes beacon = beacons_.make(segment.own);
-      ::sendto(fd(), beacon.data(), beacon.size(), 0, &to.any, to.size());  // a refusal is like any other loss
+      const Fd sender = open_udp(family_);  // a shared one would fill up if one interface is stuck
+      set_option(sender, SOL_SOCKET, SO_BROADCAST, 1);
+      ::sendto(sender.get(), beacon.data(), beacon.size(), 0, &to.any, to.size());  // a refusal is like any other loss
     }
   }
   return std::min(look_at_, beacons_.due());

@@ -1,4 +1,5 @@
-// The way between a peer and the world: its socket, and the impaired link in front of it if there is one.
+// The way between a peer and the world: its socket, a spare one at times, and the impaired link in front of them if
+// there is one.
 #pragma once
 
 #include "host/impaired_link.hpp"
@@ -9,28 +10,47 @@ namespace kestrel::host {
 
 class Network {
  public:
+  // The spare port is opened by the first datagram that is sent from it, and closed once it has heard nothing for this
+  // long. So a spare that does not work is soon followed by another.
+  static constexpr Duration kSpareSilenceMax = 30s;
+
   Network(UdpSocket socket, const Impairment& impairment, std::uint64_t seed, Warn warn);
 
-  // Delivers what has arrived, but stops soon after `datagrams_max`. Returns the count read from the socket.
+  // Delivers what has arrived, but stops soon after `datagrams_max`. Returns the count read from the sockets.
   std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
   // Delivers what the impaired link has finished carrying inwards.
   void release(Time now, const Deliver& deliver);
   // `now` must not go back.
-  void send(Time now, const link::Address& to, ByteView datagram);
+  void send(Time now, const link::Address& to, ByteView datagram, const link::Local& from = {});
   // Sends all that is ready, and returns when to call release and flush again.
   Time flush(Time now);
 
-  [[nodiscard]] const UdpSocket& socket() const { return socket_; }
-  std::optional<std::string> take_refusal() { return sender_.take_refusal(); }
+  [[nodiscard]] const UdpSocket& socket() const { return own_.socket; }
+  // Negative if there is none. It may change in send and flush.
+  [[nodiscard]] int spare_fd() const { return spare_ ? spare_->socket.fd.get() : -1; }
+  std::optional<std::string> take_refusal() { return own_.sender.take_refusal(); }
 
  private:
+  struct Port {
+    Port(UdpSocket opened, bool is_spare, Warn warn)
+        : socket(std::move(opened)), receiver(socket, is_spare), sender(socket, std::move(warn)) {}
+
+    UdpSocket socket;
+    UdpReceiver receiver;
+    UdpSender sender;
+  };
   struct Lines {
     DelayLine up, down;
   };
-  UdpSocket socket_;
-  ReplySources sources_;
-  UdpReceiver receiver_;
-  UdpSender sender_;
+
+  std::size_t read_sockets(std::size_t datagrams_max, const Deliver& deliver);
+  void transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from);
+
+  Warn warn_;
+  Port own_;
+  std::optional<Port> spare_;
+  Time spare_closes_at_ = kNever;
+  bool spare_heard_ = false;  // since the last flush
   std::optional<Lines> lines_;
 };
 

@@ -14,7 +14,9 @@ Resolver::Resolver(const std::vector<HostPort>& contacts, std::shared_ptr<Mailbo
 
 void Resolver::poll(Time now, bool alone) {
   for (auto& [place, contact] : contacts_) {
-    if (contact.literal || contact.asking || now < contact.asked_at + (alone ? kRetryEvery : kRefreshEvery)) continue;
+    if (contact.literal || contact.asking ||
+        now < contact.asked_at + (alone || contact.failing ? kRetryEvery : kRefreshEvery))
+      continue;
     contact.asking = true;
     contact.asked_at = now;
     // A look-up cannot be cancelled. On a thread that nobody waits for, it holds up neither other names nor the exit.

@@ -5,8 +5,8 @@
 namespace kestrel::host {
 
 std::size_t TurnReader::read(Time started_at, const Deliver& deliver) {
-  const Deliver in_order = [&](Time arrived_at, const link::Address& from, ByteSpan datagram) {
-    deliver(advance(arrived_at), from, datagram);
+  const Deliver in_order = [&](Time arrived_at, const link::Address& from, ByteSpan datagram, const link::Local& at) {
+    deliver(advance(arrived_at), from, datagram, at);
   };
   // A backlog that outlasts a turn counts as a queue, so that this peer asks for less.
   if (behind_) advance(started_at);

@@ -13,7 +13,7 @@ constexpr std::size_t kSlots = 16;
 constexpr std::size_t kSlotBytes = 65536 + 1280;
 
 struct Details {
-  std::optional<link::Address> local;
+  link::Local local;
   std::optional<Duration> stamp;
   int segment_bytes = 0;
 };
@@ -24,9 +24,9 @@ Details details_of(msghdr& message) {
     if (timespec stamp{}; read_control(*header, SOL_SOCKET, SCM_TIMESTAMPNS, stamp)) {
       details.stamp = duration_of(stamp);
     } else if (in_pktinfo v4{}; read_control(*header, IPPROTO_IP, IP_PKTINFO, v4)) {
-      details.local = link::Address::v4(ntohl(v4.ipi_spec_dst.s_addr), 0);
+      details.local.ip = link::Address::v4(ntohl(v4.ipi_spec_dst.s_addr), 0).ip;
     } else if (in6_pktinfo v6{}; read_control(*header, IPPROTO_IPV6, IPV6_PKTINFO, v6)) {
-      std::memcpy(details.local.emplace().ip.data(), &v6.ipi6_addr, sizeof v6.ipi6_addr);
+      std::memcpy(details.local.ip.data(), &v6.ipi6_addr, sizeof v6.ipi6_addr);
     } else {
       read_control(*header, SOL_UDP, UDP_GRO, details.segment_bytes);
     }
@@ -54,8 +54,8 @@ struct UdpReceiver::Batch {
   }
 };
 
-UdpReceiver::UdpReceiver(const UdpSocket& socket, ReplySources& sources)
-    : socket_(socket), sources_(sources), batch_(std::make_unique_for_overwrite<Batch>()) {
+UdpReceiver::UdpReceiver(const UdpSocket& socket, bool is_spare)
+    : socket_(socket), is_spare_(is_spare), batch_(std::make_unique_for_overwrite<Batch>()) {
   for (std::size_t slot = 0; slot < kSlots; ++slot) batch_->prepare(slot);
 }
 
@@ -80,9 +80,9 @@ std::size_t UdpReceiver::receive(std::size_t datagrams_max, const Deliver& deliv
 
 std::size_t UdpReceiver::unpack(std::size_t slot, Time now, Duration calendar, const Deliver& deliver) {
   mmsghdr& message = batch_->messages[slot];
-  const Details details = details_of(message.msg_hdr);
+  Details details = details_of(message.msg_hdr);
   const link::Address from = batch_->senders[slot].address();
-  if (details.local) sources_.note(now, from, *details.local);
+  details.local.spare_port = is_spare_;
   // Only the stamp's age is used, and a jump of the date can at worst pin it to one end of this range.
   latest_ = std::clamp(now - (calendar - details.stamp.value_or(calendar)), latest_, now);
 
@@ -92,7 +92,7 @@ std::size_t UdpReceiver::unpack(std::size_t slot, Time now, Duration calendar, c
   for (; !rest.empty(); ++count) {
     const ByteSpan datagram = rest.first(std::min(step, rest.size()));
     rest = rest.subspan(datagram.size());
-    deliver(latest_, from, datagram);
+    deliver(latest_, from, datagram, details.local);
   }
   return std::max<std::size_t>(count, 1);
 }

@@ -3,14 +3,13 @@
 
 #include <memory>
 
-#include "host/reply_sources.hpp"
 #include "host/udp_socket.hpp"
 
 namespace kestrel::host {
 
 class UdpReceiver {
  public:
-  UdpReceiver(const UdpSocket& socket, ReplySources& sources);
+  UdpReceiver(const UdpSocket& socket, bool is_spare);
   ~UdpReceiver();
 
   // Delivers what is waiting, but stops soon after `datagrams_max`. Returns the count. Times never go back.
@@ -22,7 +21,7 @@ class UdpReceiver {
   std::size_t unpack(std::size_t slot, Time now, Duration calendar, const Deliver& deliver);
 
   const UdpSocket& socket_;
-  ReplySources& sources_;
+  bool is_spare_;
   std::unique_ptr<Batch> batch_;
   Time latest_ = kLongAgo;
 };

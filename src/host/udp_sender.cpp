@@ -19,31 +19,39 @@ bool may_be_about_segments(int code) {
 
 }  // namespace
 
-UdpSender::UdpSender(const UdpSocket& socket, ReplySources& sources, Warn warn)
-    : socket_(socket), sources_(sources), warn_(std::move(warn)) {
+UdpSender::UdpSender(const UdpSocket& socket, Warn warn) : socket_(socket), detours_(socket), warn_(std::move(warn)) {
   bytes_.reserve(kBatchBytesMax);
 }
 
-void UdpSender::send(const link::Address& to, ByteView datagram) {
+void UdpSender::send(const link::Address& to, ByteView datagram, const link::Local& from) {
   if (datagram.empty() || (socket_.family == AF_INET && !to.is_v4())) return;
-  if (bytes_.size() + datagram.size() > kBatchBytesMax) flush();
-  if (runs_.empty() || !can_extend(runs_.back(), to, datagram.size())) {
-    if (runs_.size() == kRunsMax) flush();
-    runs_.push_back({.to = to, .offset = bytes_.size(), .segment_bytes = datagram.size()});
+  if (bytes_.size() + datagram.size() > kBatchBytesMax) send_runs();
+  if (runs_.empty() || !can_extend(runs_.back(), to, from, datagram.size())) {
+    if (runs_.size() == kRunsMax) send_runs();
+    runs_.push_back({.to = to, .from = from, .offset = bytes_.size(), .segment_bytes = datagram.size()});
   }
   runs_.back().bytes += datagram.size();
   bytes_.insert(bytes_.end(), datagram.begin(), datagram.end());
 }
 
-bool UdpSender::can_extend(const Run& run, const link::Address& to, std::size_t bytes) const {
-  return socket_.can_segment && run.to == to && bytes <= run.segment_bytes && run.bytes % run.segment_bytes == 0 &&
-         run.bytes < kSegmentsMax * run.segment_bytes && !unsegmented_.contains(to);
+bool UdpSender::can_extend(const Run& run, const link::Address& to, const link::Local& from, std::size_t bytes) const {
+  return socket_.can_segment && run.to == to && run.from == from && bytes <= run.segment_bytes &&
+         run.bytes % run.segment_bytes == 0 && run.bytes < kSegmentsMax * run.segment_bytes &&
+         !unsegmented_.contains(to);
 }
 
-void UdpSender::flush() {
+void UdpSender::flush(Time now) {
+  detours_.poll(now);
+  send_runs();
+}
+
+void UdpSender::send_runs() {
   for (std::size_t i = 0; i < runs_.size(); ++i) messages_[i].msg_hdr = address(runs_[i], envelopes_[i]);
   for (std::size_t next = 0; next < runs_.size();) {
-    const int sent = ::sendmmsg(socket_.fd.get(), &messages_[next], static_cast<unsigned>(runs_.size() - next), 0);
+    const int fd = detours_.towards(runs_[next].to);
+    unsigned count = 1;
+    while (next + count < runs_.size() && detours_.towards(runs_[next + count].to) == fd) ++count;
+    const int sent = ::sendmmsg(fd, &messages_[next], count, 0);
     if (sent > 0) {
       next += static_cast<std::size_t>(sent);
     } else {
@@ -65,8 +73,8 @@ msghdr UdpSender::address(const Run& run, Envelope& envelope) {
   if (run.bytes > run.segment_bytes) {
     append_control(message, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment_bytes));
   }
-  if (const auto local = sources_.find(run.to)) {
-    const SocketAddress source = SocketAddress::of(*local, socket_.family);
+  if (run.from.ip != link::Local{}.ip) {
+    const SocketAddress source = SocketAddress::of({run.from.ip}, socket_.family);
     if (socket_.family == AF_INET) {
       append_control(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.v4.sin_addr});
     } else {
@@ -79,12 +87,17 @@ msghdr UdpSender::address(const Run& run, Envelope& envelope) {
 bool UdpSender::send_now(const Run& run) {
   Envelope envelope;
   const msghdr message = address(run, envelope);
-  return ::sendmsg(socket_.fd.get(), &message, 0) >= 0;
+  return ::sendmsg(detours_.towards(run.to), &message, 0) >= 0;
 }
 
-void UdpSender::recover(const Run& run, int code) {
+void UdpSender::recover(Run run, int code) {
+  if (code == EAGAIN) {
+    const int full = detours_.towards(run.to);
+    detours_.on_full();
+    if (detours_.towards(run.to) != full) send_now(run);
+  }
   if (is_congestion(code)) return;
-  sources_.forget(run.to);  // this machine may no longer have that address
+  run.from = {};  // this machine may no longer have that address
   if (send_now(run)) return;
   code = errno;
 
@@ -92,7 +105,7 @@ void UdpSender::recover(const Run& run, int code) {
   if (run.bytes > run.segment_bytes && may_be_about_segments(code)) {
     for (std::size_t at = 0; at < run.bytes; at += run.segment_bytes) {
       const std::size_t bytes = std::min(run.segment_bytes, run.bytes - at);
-      plain_works = send_now({run.to, run.offset + at, bytes, bytes}) || plain_works;
+      plain_works = send_now({run.to, run.from, run.offset + at, bytes, bytes}) || plain_works;
     }
   }
   if (!plain_works) {

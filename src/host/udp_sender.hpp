@@ -4,18 +4,17 @@
 #include <set>
 
 #include "host/control_message.hpp"
-#include "host/reply_sources.hpp"
-#include "host/udp_socket.hpp"
+#include "host/detours.hpp"
 
 namespace kestrel::host {
 
 class UdpSender {
  public:
-  UdpSender(const UdpSocket& socket, ReplySources& sources, Warn warn);
+  UdpSender(const UdpSocket& socket, Warn warn);
 
   // Copies the datagram, which leaves by the next flush. One that the system refuses is lost, like any other.
-  void send(const link::Address& to, ByteView datagram);
-  void flush();
+  void send(const link::Address& to, ByteView datagram, const link::Local& from);
+  void flush(Time now);
 
   // The system's reason for the latest refusal since the last call, if there was one.
   std::optional<std::string> take_refusal();
@@ -27,6 +26,7 @@ class UdpSender {
   // Datagrams that lie one after another in `bytes_`. Only the last may be shorter than `segment_bytes`.
   struct Run {
     link::Address to;
+    link::Local from;
     std::size_t offset = 0, bytes = 0, segment_bytes = 0;
   };
   // What a message's header points at.
@@ -36,13 +36,15 @@ class UdpSender {
     ControlBuffer control{};
   };
 
-  [[nodiscard]] bool can_extend(const Run& run, const link::Address& to, std::size_t bytes) const;
+  [[nodiscard]] bool can_extend(const Run& run, const link::Address& to, const link::Local& from,
+                                std::size_t bytes) const;
+  void send_runs();
   msghdr address(const Run& run, Envelope& envelope);
   bool send_now(const Run& run);
-  void recover(const Run& run, int code);
+  void recover(Run run, int code);
 
   const UdpSocket& socket_;
-  ReplySources& sources_;
+  Detours detours_;
   Warn warn_;
   // A refusal belongs to a route: its driver, its tunnel, or its MTU, which any ICMP message can lower.
   std::set<link::Address> unsegmented_;

@@ -9,17 +9,12 @@ namespace {
 constexpr int kBufferBytesWanted = 4 << 20;  // about 10 ms at 2 Gbit/s, once the kernel has added its bookkeeping
 constexpr std::size_t kBufferBytesEnough = 1 << 20;
 
-bool set_option(const Fd& fd, int level, int name, int value) {
-  return ::setsockopt(fd.get(), level, name, &value, sizeof value) == 0;
+// An administrator may pass the system's limit. For others, the second call is cut down to it.
+void enlarge_buffer(const Fd& fd, int forced, int limited) {
+  if (!set_option(fd, SOL_SOCKET, forced, kBufferBytesWanted)) set_option(fd, SOL_SOCKET, limited, kBufferBytesWanted);
 }
 
-// Returns the size for receiving.
-std::size_t enlarge_buffers(const Fd& fd) {
-  // An administrator may pass the system's limit. For others, the second call is cut down to it.
-  for (const auto& [forced, limited] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, std::pair{SO_SNDBUFFORCE, SO_SNDBUF}}) {
-    if (!set_option(fd, SOL_SOCKET, forced, kBufferBytesWanted))
-      set_option(fd, SOL_SOCKET, limited, kBufferBytesWanted);
-  }
+std::size_t receive_buffer_bytes(const Fd& fd) {
   int doubled = 0;
   socklen_t size = sizeof doubled;
   ::getsockopt(fd.get(), SOL_SOCKET, SO_RCVBUF, &doubled, &size);
@@ -30,17 +25,15 @@ std::size_t enlarge_buffers(const Fd& fd) {
 void tune(UdpSocket& socket, bool wildcard) {
   const Fd& fd = socket.fd;
   if (socket.family == AF_INET6) {
-    set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, wildcard ? 1 : 0);
   } else {
     set_option(fd, IPPROTO_IP, IP_PKTINFO, wildcard ? 1 : 0);
   }
-  // An IPv4 path below 1,280 bytes can still carry the datagrams, if its routers may cut them up.
-  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
   set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd, SOL_UDP, UDP_GRO, 1);
   socket.can_segment = set_option(fd, SOL_UDP, UDP_SEGMENT, 0);
-  socket.buffer_bytes = enlarge_buffers(fd);
+  enlarge_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF);
+  socket.buffer_bytes = receive_buffer_bytes(fd);
 }
 
 tl::unexpected<Error> bind_failure(const link::Address& address, int code) {
@@ -54,9 +47,23 @@ tl::unexpected<Error> bind_failure(const link::Address& address, int code) {
 
 }  // namespace
 
+bool set_option(const Fd& fd, int level, int name, int value) {
+  return ::setsockopt(fd.get(), level, name, &value, sizeof value) == 0;
+}
+
+Fd open_udp(int family) {
+  Fd fd(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd) return fd;
+  if (family == AF_INET6) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // An IPv4 path below 1,280 bytes can still carry the datagrams, if its routers may cut them up.
+  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  enlarge_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF);
+  return fd;
+}
+
 Result<UdpSocket> UdpSocket::open(const link::Address& address) {
   UdpSocket socket{.family = address.is_v4() ? AF_INET : AF_INET6};
-  socket.fd = Fd(::socket(socket.family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  socket.fd = open_udp(socket.family);
   if (!socket.fd && errno == EAFNOSUPPORT && socket.family == AF_INET6 && is_wildcard(address)) {
     return open(link::Address::v4(INADDR_ANY, address.port));
   }

@@ -11,10 +11,15 @@
 
 namespace kestrel::host {
 
-// Takes a datagram and the time at which it reached this machine. It may change the bytes.
-using Deliver = std::function<void(Time arrived_at, const link::Address& from, ByteSpan datagram)>;
+// Takes a datagram and the time at which it reached this machine, and where. It may change the bytes.
+using Deliver =
+    std::function<void(Time arrived_at, const link::Address& from, ByteSpan datagram, const link::Local& at)>;
 // Takes something that the person at this machine should read.
 using Warn = std::function<void(std::string message)>;
+
+// Non-blocking, not bound, and set up for sending. With AF_INET6 it takes IPv4 too.
+Fd open_udp(int family);
+bool set_option(const Fd& fd, int level, int name, int value);
 
 // A bound, non-blocking socket.
 struct UdpSocket {

@@ -31,4 +31,12 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+// This machine's end of a path. The default is the peer's own port, at whichever address the system's routes choose.
+struct Local {
+  std::array<std::uint8_t, 16> ip{};
+  bool spare_port = false;  // a second port, chosen at random, for when a router is stuck on the first
+
+  bool operator==(const Local&) const = default;
+};
+
 }  // namespace kestrel::link

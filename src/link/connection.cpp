@@ -6,11 +6,11 @@ namespace kestrel::link {
 namespace {
 
 // Every timer of a connection.
-constexpr Duration kConfirmTime = 2 * kDialTime;  // for the dialler to show that it got the reply
-constexpr Duration kDiallerIdleTime = 20s;        // before a ping; NATs forget a quiet port after 30 s or more
-constexpr Duration kResponderIdleTime = 24s;      // longer, so that only one end pings
-constexpr Duration kOwedTime = 3s;                // from sending, with nothing heard, to a ping
-constexpr Duration kConfirmGapMin = 30ms;         // between the pings that confirm a handshake
+constexpr Duration kConfirmTime = 2 * kDialTime + kRoundTripMax;  // for the dialler to show that it got the reply
+constexpr Duration kDiallerIdleTime = 20s;    // before a ping; NATs forget a quiet port after 30 s or more
+constexpr Duration kResponderIdleTime = 24s;  // longer, so that only one end pings
+constexpr Duration kOwedTime = 3s;            // from sending, with nothing heard, to a ping
+constexpr Duration kConfirmGapMin = 30ms;     // between the pings that confirm a handshake
 constexpr Duration kPingGapMin = 400ms;
 constexpr Duration kPingGapMax = 1s;
 constexpr Duration kDoubtTime = 2s;  // from the first unanswered ping to a dial, in case the other end restarted
@@ -31,6 +31,7 @@ Connection::Connection(Time now, const Agreement& agreement, Sender& sender, Han
       sender_(sender),
       handshaker_(handshaker),
       remote_(agreement.remote),
+      local_(agreement.local),
       id_(agreement.id),
       remote_id_(agreement.hello.connection),
       run_(agreement.hello.run),
@@ -38,30 +39,40 @@ Connection::Connection(Time now, const Agreement& agreement, Sender& sender, Han
       ends_at_(now + kConfirmTime),
       state_(remote_.dialled ? State::open : State::unconfirmed) {}
 
-void Connection::transmit(const Address& to, ByteView message, std::uint32_t omitted_bytes) {
+void Connection::transmit(const Local& from, const Address& to, ByteView message, std::uint32_t omitted_bytes) {
   std::array<std::uint8_t, kDatagramBytesMax> buffer;  // NOLINT(*-member-init): sealing writes all that is sent
-  sender_.send(to, session_.seal(message, buffer), channel_of(message[0]) == Channel::data, omitted_bytes);
+  sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]), omitted_bytes);
 }
 
-void Connection::signal(const Address& to, Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
+Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
   Bytes message;
   message.reserve(kPingBytes);
   message.push_back(first_byte(Channel::link, static_cast<std::uint8_t>(kind)));
   if (kind == Signal::ping || kind == Signal::pong) Writer(message).fixed(token);
   if (kind == Signal::pong && token == kSizeToken) Writer(message).fixed(std::exchange(largest_arrived_, 0));
   if (kind == Signal::filler) message.resize(datagram_bytes - kOverheadBytes);
-  transmit(to, message);
+  return message;
+}
+
+void Connection::signal(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
+  transmit(local_, remote_.address, compose(kind, token, datagram_bytes));
+}
+
+void Connection::signal_both_ways(Signal kind) {
+  signal(kind);
+  if (local_ != Local{}) transmit({}, remote_.address, compose(kind));
 }
 
 void Connection::send(Time now, ByteView message, std::uint32_t omitted_bytes) {
   if (state_ != State::open) return;
   if (session_.worn_out()) return close(now);
-  transmit(remote_.address, message, omitted_bytes);
+  transmit(local_, remote_.address, message, omitted_bytes);
   size_check_.on_sent(now, message.size() + kOverheadBytes);
-  signal_at_ = std::min(signal_at_, now + kOwedTime);
+  if (!passive_) signal_at_ = std::min(signal_at_, now + kOwedTime);
 }
 
-std::optional<Connection::Arrival> Connection::receive(Time now, const Address& from, ByteSpan datagram) {
+std::optional<Connection::Arrival> Connection::receive(Time now, const Address& from, const Local& at,
+                                                       ByteSpan datagram) {
   const auto opened = session_.open(datagram);
   if (session_.worn_out()) close(now);
   if (!opened) return std::nullopt;
@@ -73,7 +84,8 @@ std::optional<Connection::Arrival> Connection::receive(Time now, const Address& 
   on_heard(now);
   largest_arrived_ = std::max(largest_arrived_, static_cast<std::uint16_t>(datagram.size()));
   if (const auto token = validation_token(opened->message)) {
-    signal(from, Signal::pong, *token);  // not to the known address, because both ends may have moved
+    local_ = remote_.dialled ? Local{.spare_port = at.spare_port} : at;  // the other end is moving here
+    transmit(at, from, compose(Signal::pong, *token));  // not to the known address, because both ends may have moved
     return arrival;
   }
   if (channel_of(opened->message[0]) != Channel::link) {
@@ -82,7 +94,7 @@ std::optional<Connection::Arrival> Connection::receive(Time now, const Address& 
     arrival.trouble = trouble;
   }
   // An address that has not proved itself gets no more bytes than came from it.
-  if (from != remote_.address && opened->newest && datagram.size() >= kPingBytes) validate(now, from);
+  if (from != remote_.address && opened->newest && datagram.size() >= kPingBytes) validate(now, from, at);
   return arrival;
 }
 
@@ -103,7 +115,7 @@ void Connection::on_heard(Time now) {
   ever_heard_ = true;
   remote_.heard_at = now;
   remote_.unanswered_since = kNever;
-  signal_at_ = now + (remote_.dialled ? kDiallerIdleTime : kResponderIdleTime);
+  signal_at_ = passive_ ? kNever : now + (remote_.dialled ? kDiallerIdleTime : kResponderIdleTime);
   ends_at_ = now + kSilenceMax;
 }
 
@@ -115,7 +127,7 @@ std::optional<Trouble> Connection::on_signal(ByteView message) {
     state_ = State::ended;
     signal_at_ = remote_.heard_at;
   } else if (kind == Signal::ping) {
-    signal(remote_.address, Signal::pong, token);
+    signal(Signal::pong, token);
   } else if (kind == Signal::pong && move_ && token == move_->token) {
     remote_.address = move_->to;
     move_.reset();
@@ -125,11 +137,11 @@ std::optional<Trouble> Connection::on_signal(ByteView message) {
   return std::nullopt;
 }
 
-void Connection::validate(Time now, const Address& from) {
+void Connection::validate(Time now, const Address& from, const Local& at) {
   if (move_ && now < move_->asked_at + kValidationGap) return;
   if (!move_ || move_->to != from) move_ = std::make_unique<Move>(Move{from, handshaker_.fresh_token()});
   move_->asked_at = now;
-  signal(from, Signal::ping, move_->token);
+  transmit(at, from, compose(Signal::ping, move_->token));
 }
 
 void Connection::close(Time now) {
@@ -146,7 +158,13 @@ void Connection::challenge_identity(Time now) {
   check(now);
 }
 
-void Connection::reassure() { signal(remote_.address, Signal::pong); }
+void Connection::reassure() { signal_both_ways(Signal::pong); }
+
+void Connection::set_passive(Time now, bool passive) {
+  if (state_ != State::open || std::exchange(passive_, passive) == passive || challenged_) return;
+  signal_at_ = passive ? kNever : std::max(now, remote_.heard_at + kDiallerIdleTime);
+  if (passive) remote_.unanswered_since = kNever;
+}
 
 Time Connection::due() const {
   if (state_ == State::closing || state_ == State::ended) return signal_at_;
@@ -162,8 +180,8 @@ bool Connection::poll(Time now) {
     return false;
   }
   if (now >= size_check_.due()) {
-    if (const std::size_t bytes = size_check_.on_asking(now)) signal(remote_.address, Signal::filler, 0, bytes);
-    signal(remote_.address, Signal::ping, kSizeToken);
+    if (const std::size_t bytes = size_check_.on_asking(now)) signal(Signal::filler, 0, bytes);
+    signal(Signal::ping, kSizeToken);
   }
   if (now < signal_at_) return false;
   ping(now);
@@ -178,13 +196,17 @@ void Connection::ping(Time now) {
     remote_.unanswered_since = now;
     doubt_at_ = now + kDoubtTime + remote_.rtt;
   }
-  signal(remote_.address, Signal::ping);
+  if (local_.spare_port) {
+    signal_both_ways(Signal::ping);  // the spare is only for as long as the peer's own port does not work
+  } else {
+    signal(Signal::ping);
+  }
   const Duration gap_min = ever_heard_ && !challenged_ ? kPingGapMin : kConfirmGapMin;
   signal_at_ = now + std::clamp((now - remote_.unanswered_since) / 2, gap_min, kPingGapMax);
 }
 
 void Connection::say_goodbye(Time now) {
-  signal(remote_.address, Signal::goodbye);
+  signal(Signal::goodbye);
   signal_at_ = now + kGoodbyeGap * (1 << (2 * goodbyes_));
   if (++goodbyes_ == kGoodbyes) state_ = State::ended;
 }

@@ -24,7 +24,7 @@ class Connection {
 
   void send(Time now, ByteView message, std::uint32_t omitted_bytes);
   // Empty if the datagram is not authentic and new.
-  std::optional<Arrival> receive(Time now, const Address& from, ByteSpan datagram);
+  std::optional<Arrival> receive(Time now, const Address& from, const Local& at, ByteSpan datagram);
   void close(Time now);
   // Pings now, and not when the connection has been idle for a while.
   void check(Time now);
@@ -32,6 +32,8 @@ class Connection {
   void challenge_identity(Time now);
   // Shows the other end that this one is alive.
   void reassure();
+  void set_passive(Time now, bool passive);
+  void drop_earlier() { session_.drop_earlier(); }
 
   [[nodiscard]] Time due() const;
   // Does what is due. Returns true if the other end may have forgotten the connection, and should be dialled.
@@ -61,12 +63,15 @@ class Connection {
     Time asked_at = kLongAgo;
   };
 
-  void transmit(const Address& to, ByteView message, std::uint32_t omitted_bytes = 0);
-  void signal(const Address& to, Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
+  void transmit(const Local& from, const Address& to, ByteView message, std::uint32_t omitted_bytes = 0);
+  Bytes compose(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
+  void signal(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
+  // Also signals by the system's own choice of address and port. If that gets through, the other end moves there.
+  void signal_both_ways(Signal kind);
   static std::optional<std::uint64_t> validation_token(ByteView message);
   void on_heard(Time now);
   std::optional<Trouble> on_signal(ByteView message);
-  void validate(Time now, const Address& from);
+  void validate(Time now, const Address& from, const Local& at);
   void ping(Time now);
   void say_goodbye(Time now);
 
@@ -74,6 +79,9 @@ class Connection {
   Sender& sender_;
   Handshaker& handshaker_;
   Remote remote_;
+  // A firewall or NAT drops a reply that does not come from the address that was dialled, so a responder keeps to that.
+  // A dialler leaves its address to the system's routes, and so follows them when they change.
+  Local local_;
   ConnectionId id_, remote_id_;
   std::uint64_t run_;
   Time signal_at_;          // the next ping or goodbye
@@ -85,7 +93,7 @@ class Connection {
   std::uint16_t largest_arrived_ = 0;  // since the other end last asked
   State state_;
   std::uint8_t goodbyes_ = 0;
-  bool ever_heard_ = false, challenged_ = false, doubting_ = false;
+  bool ever_heard_ = false, challenged_ = false, doubting_ = false, passive_ = false;
 };
 
 }  // namespace kestrel::link

@@ -5,8 +5,9 @@
 
 namespace kestrel::link {
 
-// A datagram's first byte. Its top four bits are the format's version.
-enum class Kind : std::uint8_t { initiation = 0x11, reply, sealed, beacon };
+// A datagram's first byte. Its top four bits are the format's version. Beacons are still of version 1, so that peers of
+// either wire on one LAN dial each other, and the mismatch shows in the log.
+enum class Kind : std::uint8_t { beacon = 0x14, initiation = kWireVersion << 4 | 1, reply, sealed, deferral };
 
 // The part of a connection's id that datagrams carry.
 constexpr std::uint16_t index_of(ConnectionId id) { return static_cast<std::uint16_t>(id); }
@@ -16,9 +17,13 @@ class Sender {
  public:
   explicit Sender(Wire& wire) : wire_(wire) {}
 
-  void send(const Address& to, ByteView datagram, bool is_data = false, std::uint32_t omitted_bytes = 0) {
-    (is_data ? counters_.data_bytes_sent : counters_.control_bytes_sent) += ip_bytes(to, datagram) + omitted_bytes;
-    wire_.send(to, datagram, omitted_bytes);
+  void send(const Local& from, const Address& to, ByteView datagram, Channel channel = Channel::link,
+            std::uint32_t omitted_bytes = 0) {
+    const std::size_t bytes = ip_bytes(to, datagram) + omitted_bytes;
+    (channel == Channel::data ? counters_.data_bytes_sent : counters_.control_bytes_sent) += bytes;
+    if (channel == Channel::census) counters_.census_bytes_sent += bytes;
+    if (from == Local{} || omitted_bytes > 0) return wire_.send(to, datagram, omitted_bytes);
+    wire_.send_from(from, to, datagram);
   }
   Counters& counters() { return counters_; }
 

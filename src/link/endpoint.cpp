@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kConnectionsMax = 32768;  // half of the indexes, so that a free one is never far
 constexpr DialOptions kDoubtDial{.gap_first = 250ms};
+constexpr std::size_t kOtherWiresMax = 16;
+constexpr Duration kOtherWiresGap = 1h;
+constexpr std::size_t kAnyInitiationBytesMin = 500;  // in every version of the wire
 
 bool is_open(const Connection& connection) { return connection.state() == Connection::State::open; }
 
@@ -80,6 +83,17 @@ void Endpoint::close(Time now, ConnectionId connection) {
   }
 }
 
+void Endpoint::set_passive(Time now, ConnectionId connection, bool passive) {
+  if (Connection* found = find(connection)) {
+    found->set_passive(now, passive);
+    schedule(*found);
+  }
+}
+
+void Endpoint::drop_earlier(ConnectionId connection) {
+  if (Connection* found = find(connection)) found->drop_earlier();
+}
+
 Time Endpoint::due() const { return std::min(handshaker_->due(), timers_.empty() ? kNever : timers_.top().first); }
 
 Time Endpoint::poll(Time now) {
@@ -106,23 +120,47 @@ void Endpoint::attend(Time now, Connection& connection) {
   }
 }
 
-void Endpoint::receive(Time now, const Address& from, ByteSpan datagram) {
+void Endpoint::receive(Time now, const Address& from, ByteSpan datagram, const Local& at) {
   Counters& counters = sender_->counters();
   counters.bytes_received += Sender::ip_bytes(from, datagram);
   const auto kind = static_cast<Kind>(datagram.empty() || datagram.size() > kDatagramBytesMax ? 0 : datagram[0]);
-  const bool used = (kind == Kind::sealed && receive_sealed(now, from, datagram)) ||
-                    (kind == Kind::initiation && receive_initiation(now, from, datagram)) ||
-                    (kind == Kind::reply && receive_reply(now, datagram));
-  if (!used) ++counters.datagrams_dropped;
+  const bool used = (kind == Kind::sealed && receive_sealed(now, from, at, datagram)) ||
+                    (kind == Kind::initiation && receive_initiation(now, from, at, datagram)) ||
+                    (kind == Kind::reply && receive_reply(now, datagram)) ||
+                    (kind == Kind::deferral && receive_deferral(now, datagram));
+  if (used) return;
+  ++counters.datagrams_dropped;
+  notice_other_wire(now, from, datagram);
 }
 
-bool Endpoint::receive_initiation(Time now, const Address& from, ByteView datagram) {
-  auto knock = handshaker_->read_initiation(from, datagram);
+void Endpoint::notice_other_wire(Time now, const Address& from, ByteView datagram) {
+  if (datagram.size() < kAnyInitiationBytesMin || datagram.size() > kDatagramBytesMax) return;
+  const unsigned version = datagram[0] >> 4;
+  if ((datagram[0] & 0xf) != 1 || version == 0 || version == kWireVersion || version >= 8) return;
+  if (now >= named_at_ + kOtherWiresGap) {
+    named_at_ = now;
+    other_wires_.clear();
+  }
+  if (other_wires_.size() == kOtherWiresMax || std::ranges::count(other_wires_, from) != 0) return;
+  other_wires_.push_back(from);
+  listener_.on_other_wire(now, from, version);
+}
+
+bool Endpoint::receive_initiation(Time now, const Address& from, const Local& at, ByteView datagram) {
+  auto knock = handshaker_->read_initiation(from, at, datagram);
   if (!knock) return false;
-  if (handshaker_->handle_known(*knock)) return true;
+  if (handshaker_->is_spent(*knock)) return true;
+  // From another address it needs a new connection, since a pong would go to the old one.
   Connection* doubted = find(knock->hello.doubted);
-  if (doubted != nullptr && is_open(*doubted) && doubted->run() == knock->hello.run) {
+  if (doubted != nullptr && is_open(*doubted) && doubted->run() == knock->hello.run &&
+      doubted->remote().address == from) {
     doubted->reassure();
+    return true;
+  }
+  const Reception reception = listener_.screen(now, knock->hello.describe(now, from));
+  if (reception.kind == Reception::Kind::ignore || handshaker_->repeat_answer(*knock)) return true;
+  if (reception.kind == Reception::Kind::defer) {
+    handshaker_->defer(*knock, reception.wait, reception.advice);
     return true;
   }
   const auto agreement = handshaker_->answer(now, std::move(*knock), fresh_id(), listener_.greeting());
@@ -144,12 +182,18 @@ bool Endpoint::receive_reply(Time now, ByteView datagram) {
   return true;
 }
 
-bool Endpoint::receive_sealed(Time now, const Address& from, ByteSpan datagram) {
+bool Endpoint::receive_deferral(Time now, ByteSpan datagram) {
+  const auto deferral = handshaker_->read_deferral(datagram);
+  if (deferral) listener_.on_deferred(now, deferral->from, deferral->wait, deferral->advice);
+  return deferral.has_value();
+}
+
+bool Endpoint::receive_sealed(Time now, const Address& from, const Local& at, ByteSpan datagram) {
   const auto found = connections_.find(Reader(datagram.subspan(1)).fixed<std::uint16_t>());
   if (found == connections_.end()) return false;
   Connection& connection = *found->second;
   const bool was_open = is_open(connection);
-  const auto arrival = connection.receive(now, from, datagram);
+  const auto arrival = connection.receive(now, from, at, datagram);
   schedule(connection);
   if (!arrival) return false;
   if (!was_open && is_open(connection)) admit(now, connection, {});

@@ -16,14 +16,22 @@ namespace kestrel::link {
 constexpr std::size_t kDatagramBytesMax = 1232;  // fits a 1,280-byte IPv6 path
 constexpr std::size_t kOverheadBytes = 22;       // what sealing adds to a message
 constexpr std::size_t kMessageBytesMax = kDatagramBytesMax - kOverheadBytes;
-constexpr std::size_t kGreetingBytesMax = 256;
+constexpr std::size_t kGreetingBytesMax = 352;
+constexpr std::size_t kAdviceBytesMax = 256;
 constexpr std::size_t kSiteBytesMax = 64;  // a longer label is cut to this
-constexpr Duration kDialTime = 5s;         // a dial gives up after this
+constexpr Duration kDialTime = 5s;         // a dial sends copies for so long, and then only listens
+constexpr Duration kRoundTripMax = 8s;     // with queues
+constexpr unsigned kWireVersion = 2;
 
 // Names one connection within one Endpoint. Never reused.
 enum class ConnectionId : std::uint32_t {};
 // A peer's lasting identity: its Ed25519 public key.
 using PeerId = crypto::PublicKey;
+// Of a peer's program: major, minor and patch.
+using Release = std::array<std::uint8_t, 3>;
+// What a peer can do, as bits. A feature that not every release of this wire has takes the next one.
+using Capabilities = std::uint64_t;
+constexpr Capabilities kHasAes = 1;  // in hardware
 
 // The top four bits of a message's first byte say which part of the peer it is for. The rest are that part's.
 enum class Channel : std::uint8_t { link, data, report, membership, site, census };
@@ -38,6 +46,8 @@ class Wire {
   virtual ~Wire() = default;
   // `omitted_bytes` is payload that a simulation left out but that still takes airtime. Otherwise it is zero.
   virtual void send(const Address& to, ByteView datagram, std::uint32_t omitted_bytes) = 0;
+  // For a wire with more than one address or port. It is not called with the default Local.
+  virtual void send_from(const Local& /*from*/, const Address& to, ByteView datagram) { send(to, datagram, 0); }
 };
 
 struct Remote {
@@ -50,18 +60,31 @@ struct Remote {
   Time heard_at{};                 // its latest authentic datagram
   Time unanswered_since = kNever;  // the first ping since then
   std::uint8_t note = 0;           // from its DialOptions, if it dialled
+  Release release{};
+  Capabilities capabilities = 0;
+  std::optional<Address> seen_as;  // where this end's dial came from, as the other end saw it
 };
 
 // A dial sends spaced copies of one datagram, each gap about twice the last.
 struct DialOptions {
   Duration gap_first = 25ms, gap_max = 1s;
   std::uint8_t note = 0;  // for the other end's Remote
+  bool spare_port = false;
+};
+
+// What to do about a dial, before it has cost a key agreement.
+struct Reception {
+  enum class Kind : std::uint8_t { answer, defer, ignore };
+  Kind kind = Kind::answer;
+  Duration wait{};  // a deferral says "come back in so long"
+  Bytes advice;     // and carries up to kAdviceBytesMax, which any holder of the fleet's secret can read
 };
 
 // Byte counts include IP and UDP headers.
 struct Counters {
   std::uint64_t data_bytes_sent = 0;     // Channel::data
   std::uint64_t control_bytes_sent = 0;  // all else, handshakes included
+  std::uint64_t census_bytes_sent = 0;   // those of them on Channel::census
   std::uint64_t bytes_received = 0;
   std::uint64_t datagrams_dropped = 0;    // not authentic, malformed, replayed or for no connection
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret
@@ -78,8 +101,12 @@ class Listener {
  public:
   virtual ~Listener() = default;
   // Up to kGreetingBytesMax for the handshake's reply, so that the dialler can act one round trip sooner.
-  // It is left out if it and the site label come to more than 283 bytes.
+  // It is left out if the reply would be larger than the dial.
   virtual Bytes greeting() = 0;
+  // For each copy of a dial. The caller holds the fleet's secret, but nothing that it says is proved yet.
+  virtual Reception screen(Time /*now*/, const Remote& /*caller*/) { return {}; }
+  // The dial to this address has ended with a deferral.
+  virtual void on_deferred(Time /*now*/, const Address& /*address*/, Duration /*wait*/, ByteView /*advice*/) {}
   // The other end holds the fleet's secret and receives at its address. Only a dialler gets a greeting.
   virtual void on_connected(Time now, ConnectionId connection, ByteView greeting) = 0;
   // Authentic, never empty and never a repeat, but perhaps out of order.
@@ -87,6 +114,9 @@ class Listener {
   // Once for each on_connected, whichever end closed it.
   virtual void on_closed(Time now, ConnectionId connection) = 0;
   virtual void on_trouble(Time /*now*/, Trouble /*trouble*/, const Remote& /*remote*/) {}
+  // Something at this address dials as another version of the wire does. That is not authenticated, so it is said of
+  // only a few addresses in an hour.
+  virtual void on_other_wire(Time /*now*/, const Address& /*address*/, unsigned /*version*/) {}
 };
 
 class Suite;
@@ -126,7 +156,7 @@ class Endpoint {
   // Does nothing if the address is being dialled. A peer never connects to itself.
   void dial(Time now, const Address& address, const DialOptions& options = {});
   // May decrypt in place.
-  void receive(Time now, const Address& from, ByteSpan datagram);
+  void receive(Time now, const Address& from, ByteSpan datagram, const Local& at = {});
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time poll(Time now);
   // When to call poll. Any other call may bring it forward.
@@ -136,6 +166,10 @@ class Endpoint {
   void send(Time now, ConnectionId connection, ByteView message, std::uint32_t omitted_bytes = 0);
   // on_closed follows in the next poll.
   void close(Time now, ConnectionId connection);
+  // A passive end answers pings but sends none, so the connection lasts only as long as the other end cares for it.
+  void set_passive(Time now, ConnectionId connection, bool passive);
+  // From within on_message: whatever the other end sent before this message, and has yet to arrive, is dropped.
+  void drop_earlier(ConnectionId connection);
 
   [[nodiscard]] const PeerId& id() const;
   // Valid from on_connected until on_closed returns.
@@ -152,9 +186,11 @@ class Endpoint {
   Connection* add(Time now, const Agreement& agreement);
   void schedule(Connection& connection);
   void attend(Time now, Connection& connection);
-  bool receive_initiation(Time now, const Address& from, ByteView datagram);
+  bool receive_initiation(Time now, const Address& from, const Local& at, ByteView datagram);
   bool receive_reply(Time now, ByteView datagram);
-  bool receive_sealed(Time now, const Address& from, ByteSpan datagram);
+  bool receive_deferral(Time now, ByteSpan datagram);
+  bool receive_sealed(Time now, const Address& from, const Local& at, ByteSpan datagram);
+  void notice_other_wire(Time now, const Address& from, ByteView datagram);
   [[nodiscard]] std::vector<Connection*> connections_to(const PeerId& peer) const;
   void admit(Time now, Connection& connection, ByteView greeting);
   void retire(Time now, Connection& connection);
@@ -166,6 +202,8 @@ class Endpoint {
   std::multimap<PeerId, ConnectionId> announced_;                               // between on_connected and on_closed
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;       // may hold outdated entries
   std::uint32_t last_id_ = 0;
+  std::vector<Address> other_wires_;  // named since named_at_
+  Time named_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::link

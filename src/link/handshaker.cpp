@@ -1,9 +1,15 @@
 #include "link/handshaker.hpp"
 
+#include <cassert>
+
+#include "crypto/hash.hpp"
+
 namespace kestrel::link {
 namespace {
 
 constexpr std::size_t kReplyHeaderBytes = 1 + sizeof(Hello::ticket);
+constexpr std::size_t kDeferralHeaderBytes = kReplyHeaderBytes + sizeof(std::uint64_t);
+constexpr Duration kDeferralMax = 10min;
 constexpr std::size_t kOwnAddressesMax = 32;
 
 }  // namespace
@@ -11,25 +17,29 @@ constexpr std::size_t kOwnAddressesMax = 32;
 Handshaker::Handshaker(const EndpointConfig& config, Sender& sender)
     : sender_(sender),
       suite_(config.cryptography.suite(config)),
+      deferral_key_(crypto::hmac(config.fleet_secret, as_bytes("kestrel link 2 deferral"))),
       own_{.id = crypto::public_key(config.identity),
            .certificate = suite_->certificate(),
            .run = fresh_token(),
-           .has_aes = crypto::has_aes_instructions(),
+           .release = own_release(),
+           .capabilities = crypto::has_aes_instructions() ? kHasAes : 0,
            .site = config.site.substr(0, kSiteBytesMax)},
       random_(fresh_token()) {}
 
 bool Handshaker::is_own(const Address& address) const { return std::ranges::count(own_addresses_, address) != 0; }
 
 void Handshaker::dial(Time now, const Address& to, ConnectionId id, const DialOptions& options, Doubt doubt) {
-  if (dials_.size() >= kDialsMax || std::ranges::count(dials_, to, &Dial::to) != 0) return;
+  const auto is_under_way = [&](const Dial& dial) { return dial.to == to && dial.sends_copies(now); };
+  if (dials_.size() >= kDialsMax || std::ranges::any_of(dials_, is_under_way)) return;
   Hello hello = own_;
   hello.connection = id;
   hello.ticket = fresh_token();
   hello.doubted = doubt.theirs;
   hello.note = options.note;
-  Bytes payload = hello.encode(true);
+  Bytes payload = hello.encode();
   payload.resize(kInitiationBytes - 1 - kExchangeOverheadBytes);
   Dial dial{.to = to,
+            .from = {.spare_port = options.spare_port},
             .id = id,
             .doubted = doubt.own,
             .ticket = hello.ticket,
@@ -43,10 +53,10 @@ void Handshaker::dial(Time now, const Address& to, ConnectionId id, const DialOp
 }
 
 void Handshaker::send_copy(Time now, Dial& dial) {
-  sender_.send(dial.to, dial.datagram);
+  sender_.send(dial.from, dial.to, dial.datagram);
   // The jitter spreads out peers that started together.
   const Duration gap = from_seconds(to_seconds(dial.gap) * (0.75 + random_.uniform() / 2));
-  dial.next_at = std::min(now + gap, dial.started_at + kDialTime);
+  dial.next_at = dial.sends_copies(now + gap) ? now + gap : dial.ends_at();
   dial.gap = std::min(dial.gap * 2, dial.gap_max);
   due_ = std::min(due_, dial.next_at);
 }
@@ -57,7 +67,7 @@ void Handshaker::cancel_dial(const Address& to) {
 
 void Handshaker::poll(Time now) {
   if (now < due_) return;
-  std::erase_if(dials_, [&](const Dial& dial) { return now >= dial.started_at + kDialTime; });
+  std::erase_if(dials_, [&](const Dial& dial) { return now >= dial.ends_at(); });
   if (dials_.empty()) dials_.shrink_to_fit();
   due_ = kNever;
   for (Dial& dial : dials_) {
@@ -76,29 +86,64 @@ std::optional<Agreement> Handshaker::read_reply(Time now, ByteView datagram) {
   const Dial ended = std::move(*dial);
   dials_.erase(dial);
   std::erase(own_addresses_, ended.to);
-  auto hello = Hello::parse(*payload, false);
+  auto hello = Hello::parse(*payload);
   if (!hello || !ended.exchange->is_certified(hello->id, hello->certificate)) return std::nullopt;
   Agreement agreement = agree(now, ended.id, ended.to, std::move(*hello), *ended.exchange);
+  agreement.local = ended.from;
   agreement.remote.dialled = true;
   agreement.remote.rtt = now - ended.started_at;
   agreement.doubted = ended.doubted;
   return agreement;
 }
 
-std::optional<Knock> Handshaker::read_initiation(const Address& from, ByteView datagram) {
-  if (datagram.size() != kInitiationBytes) return std::nullopt;
+std::unique_ptr<Seal> Handshaker::deferral_seal(ByteView ticket) const {
+  return suite_->seal(crypto::Cipher::chacha20_poly1305, crypto::hmac(deferral_key_, ticket));
+}
+
+void Handshaker::defer(const Knock& knock, Duration wait, ByteView advice) {
+  assert(advice.size() <= kAdviceBytesMax);
+  Bytes plain, datagram{static_cast<std::uint8_t>(Kind::deferral)};
+  Writer(plain).varint(static_cast<std::uint64_t>(std::min(wait, kDeferralMax) / 1ms));
+  Writer(plain).raw(advice);
+  const std::uint64_t nonce = random_.next();
+  Writer(datagram).fixed(knock.hello.ticket);
+  Writer(datagram).fixed(nonce);
+  datagram.resize(kDeferralHeaderBytes + plain.size() + crypto::kTagBytes);
+  const ByteSpan all(datagram);
+  deferral_seal(all.first(kReplyHeaderBytes))->seal(nonce, {}, plain, all.subspan(kDeferralHeaderBytes));
+  sender_.send(knock.at, knock.from, datagram);
+}
+
+std::optional<Deferral> Handshaker::read_deferral(ByteSpan datagram) {
+  Reader in(datagram.subspan(1));
+  const auto dial = std::ranges::find(dials_, in.fixed<std::uint64_t>(), &Dial::ticket);
+  const auto nonce = in.fixed<std::uint64_t>();
+  if (dial == dials_.end() || dial->deferred || in.left() < crypto::kTagBytes) return std::nullopt;
+  const ByteSpan sealed = datagram.subspan(kDeferralHeaderBytes);
+  if (!deferral_seal(datagram.first(kReplyHeaderBytes))->open(nonce, {}, sealed)) return std::nullopt;
+  Reader plain(sealed.first(sealed.size() - crypto::kTagBytes));
+  const Deferral deferral{dial->to, 1ms * plain.varint32(kDeferralMax / 1ms), plain.rest()};
+  if (!plain.ok()) return std::nullopt;
+  // It goes on listening, since another copy may have been answered.
+  dial->next_at = dial->ends_at();
+  dial->deferred = true;
+  return deferral;
+}
+
+std::optional<Knock> Handshaker::read_initiation(const Address& from, const Local& at, ByteView datagram) {
+  if (datagram.size() < kInitiationBytes) return std::nullopt;
   auto exchange = suite_->begin(false);
   const auto payload = exchange->read(datagram.subspan(1));
   if (!payload) {
     ++sender_.counters().foreign_initiations;
     return std::nullopt;
   }
-  auto hello = Hello::parse(*payload, true);
+  auto hello = Hello::parse(*payload);
   if (!hello) return std::nullopt;
-  return Knock{from, std::move(*hello), std::move(exchange)};
+  return Knock{from, at, datagram.size(), std::move(*hello), std::move(exchange)};
 }
 
-bool Handshaker::handle_known(const Knock& knock) {
+bool Handshaker::is_spent(const Knock& knock) {
   const std::uint64_t ticket = knock.hello.ticket;
   if (knock.hello.run == own_.run) {
     // The dial goes on, because an eavesdropper can send a peer its own initiation.
@@ -108,10 +153,14 @@ bool Handshaker::handle_known(const Knock& knock) {
     own_addresses_.push_back(dial->to);
     return true;
   }
-  const auto answer = answers_.find(ticket);
-  if (answer == answers_.end()) return tickets_.contains(ticket);
+  return tickets_.contains(ticket) && !answers_.contains(ticket);
+}
+
+bool Handshaker::repeat_answer(const Knock& knock) {
+  const auto answer = answers_.find(knock.hello.ticket);
+  if (answer == answers_.end()) return false;
   // A confirmation proves an address only because the reply went nowhere else.
-  if (answer->second.to == knock.from) sender_.send(knock.from, answer->second.datagram);
+  if (answer->second.to == knock.from) sender_.send(knock.at, knock.from, answer->second.datagram);
   return true;
 }
 
@@ -123,15 +172,18 @@ std::optional<Agreement> Handshaker::answer(Time now, Knock knock, ConnectionId 
 
   Hello hello = own_;
   hello.connection = id;
-  const std::size_t room = kInitiationBytes - kReplyHeaderBytes - kExchangeOverheadBytes - hello.encode(false).size();
-  if (greeting.size() < room && greeting.size() <= kGreetingBytesMax) hello.greeting = std::move(greeting);
+  hello.seen_as = knock.from;
+  hello.greeting = std::move(greeting);
+  if (kReplyHeaderBytes + kExchangeOverheadBytes + hello.encode().size() > knock.bytes) hello.greeting.clear();
   Bytes datagram{static_cast<std::uint8_t>(Kind::reply)};
   Writer(datagram).fixed(ticket);
-  if (!knock.exchange->write(suite_->fresh(), hello.encode(false), datagram)) return std::nullopt;
-  sender_.send(knock.from, datagram);
+  if (!knock.exchange->write(suite_->fresh(), hello.encode(), datagram)) return std::nullopt;
+  sender_.send(knock.at, knock.from, datagram);
   answers_.emplace(ticket, Answer{knock.from, std::move(datagram)});
   answer_tickets_.emplace(id, ticket);
-  return agree(now, id, knock.from, std::move(knock.hello), *knock.exchange);
+  Agreement agreement = agree(now, id, knock.from, std::move(knock.hello), *knock.exchange);
+  agreement.local = knock.at;
+  return agreement;
 }
 
 void Handshaker::end_answer(ConnectionId id) {
@@ -149,14 +201,10 @@ void Handshaker::remember(std::uint64_t ticket) {
 Agreement Handshaker::agree(Time now, ConnectionId id, const Address& address, Hello hello,
                             const Exchange& exchange) const {
   Agreement agreement{.id = id, .hello = std::move(hello), .keys = exchange.keys()};
-  const Hello& theirs = agreement.hello;
-  agreement.remote = {.id = theirs.id,
-                      .address = address,
-                      .site = theirs.site,
-                      .salt = agreement.keys.salt,
-                      .heard_at = now,
-                      .note = theirs.note};
-  agreement.cipher = own_.has_aes && theirs.has_aes ? crypto::Cipher::aes256_gcm : crypto::Cipher::chacha20_poly1305;
+  agreement.remote = agreement.hello.describe(now, address);
+  agreement.remote.salt = agreement.keys.salt;
+  const bool aes = (own_.capabilities & agreement.hello.capabilities & kHasAes) != 0;
+  agreement.cipher = aes ? crypto::Cipher::aes256_gcm : crypto::Cipher::chacha20_poly1305;
   return agreement;
 }
 

@@ -11,13 +11,14 @@
 
 namespace kestrel::link {
 
-// Padded to this, so that no reply is larger.
-constexpr std::size_t kInitiationBytes = 500;
+// Padded to this, because no reply may be larger. A later release may send more.
+constexpr std::size_t kInitiationBytes = 600;
 
 // A finished handshake.
 struct Agreement {
   ConnectionId id{};
   Remote remote;
+  Local local;
   Hello hello;  // the other end's
   SessionKeys keys;
   crypto::Cipher cipher{};
@@ -27,8 +28,17 @@ struct Agreement {
 // An initiation from a holder of the fleet's secret. It may be a replay, and its source may be forged.
 struct Knock {
   Address from;
+  Local at;
+  std::size_t bytes;
   Hello hello;
   std::unique_ptr<Exchange> exchange;
+};
+
+// An answer to a dial that says "come back in so long".
+struct Deferral {
+  Address from;
+  Duration wait;
+  ByteView advice;
 };
 
 // A silent connection, by each end's id for it.
@@ -38,7 +48,7 @@ struct Doubt {
 
 class Handshaker {
  public:
-  static constexpr std::size_t kDialsMax = 256;
+  static constexpr std::size_t kDialsMax = 512;
   static constexpr std::size_t kAnswersMax = 8192;   // awaiting confirmation
   static constexpr std::size_t kTicketsMax = 65536;  // remembered, so that a replay costs no key agreement
 
@@ -48,14 +58,20 @@ class Handshaker {
   void cancel_dial(const Address& to);
   // Empty unless it is the first good reply to a dial.
   std::optional<Agreement> read_reply(Time now, ByteView datagram);
+  // Decrypts in place. That dial sends no more copies.
+  std::optional<Deferral> read_deferral(ByteSpan datagram);
   // Sends the copies that are due.
   void poll(Time now);
   [[nodiscard]] Time due() const { return due_; }
 
   // Does no key agreement.
-  std::optional<Knock> read_initiation(const Address& from, ByteView datagram);
-  // Deals with a knock that needs no new answer: this peer's own, or a copy. Returns whether it was one.
-  bool handle_known(const Knock& knock);
+  std::optional<Knock> read_initiation(const Address& from, const Local& at, ByteView datagram);
+  // Whether it is this peer's own, or of a handshake that has ended.
+  bool is_spent(const Knock& knock);
+  // Returns whether it is a copy of one that has been answered.
+  bool repeat_answer(const Knock& knock);
+  // Replies with no key agreement, and keeps nothing.
+  void defer(const Knock& knock, Duration wait, ByteView advice);
   // Replies, and goes on replying to copies until end_answer. Empty if too many await confirmation.
   std::optional<Agreement> answer(Time now, Knock knock, ConnectionId id, Bytes greeting);
   void end_answer(ConnectionId id);
@@ -68,12 +84,17 @@ class Handshaker {
  private:
   struct Dial {
     Address to;
+    Local from;
     ConnectionId id, doubted;
     std::uint64_t ticket;
     std::unique_ptr<Exchange> exchange;
     Bytes datagram;
     Time started_at, next_at;
     Duration gap, gap_max;
+    bool deferred = false;
+
+    [[nodiscard]] bool sends_copies(Time now) const { return !deferred && now < started_at + kDialTime; }
+    [[nodiscard]] Time ends_at() const { return started_at + kDialTime + kRoundTripMax; }
   };
   struct Answer {
     Address to;
@@ -82,11 +103,13 @@ class Handshaker {
 
   [[nodiscard]] Agreement agree(Time now, ConnectionId id, const Address& address, Hello hello,
                                 const Exchange& exchange) const;
+  [[nodiscard]] std::unique_ptr<Seal> deferral_seal(ByteView ticket) const;
   void send_copy(Time now, Dial& dial);
   void remember(std::uint64_t ticket);
 
   Sender& sender_;
   std::unique_ptr<Suite> suite_;
+  crypto::Secret deferral_key_;
   Hello own_;
   Random random_;
   std::vector<Dial> dials_;

@@ -1,43 +1,78 @@
 #include "link/hello.hpp"
 
-namespace kestrel::link {
+#include "base/tagged.hpp"
 
-Bytes Hello::encode(bool initiation) const {
+namespace kestrel::link {
+namespace {
+
+enum class Field : std::uint8_t { site = 1, ticket, doubted, note, seen_as, greeting };
+
+Bytes encode_fields(const Hello& hello) {
+  Bytes fields;
+  Writer out(fields);
+  if (!hello.site.empty()) write_field(out, Field::site, as_bytes(hello.site));
+  write_number_field(out, Field::ticket, hello.ticket);
+  write_number_field(out, Field::doubted, static_cast<std::uint32_t>(hello.doubted));
+  write_number_field(out, Field::note, hello.note);
+  if (hello.seen_as) {
+    Bytes address;
+    Writer value(address);
+    hello.seen_as->write(value);
+    write_field(out, Field::seen_as, address);
+  }
+  if (!hello.greeting.empty()) write_field(out, Field::greeting, hello.greeting);
+  return fields;
+}
+
+void take_field(Hello& hello, Field field, Reader& value) {
+  if (field == Field::site) hello.site = as_text(value.rest());
+  if (field == Field::ticket) hello.ticket = value.varint();
+  if (field == Field::doubted) hello.doubted = ConnectionId{value.varint32()};
+  if (field == Field::note) hello.note = static_cast<std::uint8_t>(value.varint());
+  if (field == Field::seen_as) hello.seen_as = Address::read(value);
+  if (field == Field::greeting) hello.greeting = to_bytes(value.rest());
+}
+
+}  // namespace
+
+Release own_release() { return {KESTREL_RELEASE}; }
+
+Bytes Hello::encode() const {
   Bytes bytes;
   Writer out(bytes);
   out.raw(id);
   out.raw(certificate);
   out.fixed(run);
   out.fixed(static_cast<std::uint32_t>(connection));
-  out.u8(has_aes ? 1 : 0);
-  out.sized(as_bytes(site));
-  if (initiation) {
-    out.fixed(ticket);
-    out.fixed(static_cast<std::uint32_t>(doubted));
-    out.u8(note);
-  } else {
-    out.sized(greeting);
-  }
+  out.raw(release);
+  out.varint(capabilities);
+  out.sized(encode_fields(*this));
   return bytes;
 }
 
-std::optional<Hello> Hello::parse(ByteView bytes, bool initiation) {
+std::optional<Hello> Hello::parse(ByteView bytes) {
   Reader in(bytes);
   Hello hello{.id = in.array<sizeof id>(),
               .certificate = in.array<sizeof certificate>(),
               .run = in.fixed<std::uint64_t>(),
               .connection = ConnectionId{in.fixed<std::uint32_t>()},
-              .has_aes = (in.u8() & 1) != 0,
-              .site = std::string(as_text(in.sized(kSiteBytesMax)))};
-  if (initiation) {
-    hello.ticket = in.fixed<std::uint64_t>();
-    hello.doubted = ConnectionId{in.fixed<std::uint32_t>()};
-    hello.note = in.u8();
-  } else {
-    hello.greeting = to_bytes(in.sized(kGreetingBytesMax));
-  }
-  if (!in.ok()) return std::nullopt;
-  return hello;  // the rest is padding
+              .release = in.array<sizeof release>(),
+              .capabilities = in.varint()};
+  Reader fields(in.sized());  // the rest is padding
+  read_fields<Field>(fields, [&](Field field, Reader& value) { take_field(hello, field, value); });
+  if (!in.ok() || !fields.ok() || hello.site.size() > kSiteBytesMax) return std::nullopt;
+  return hello;
+}
+
+Remote Hello::describe(Time now, const Address& address) const {
+  return {.id = id,
+          .address = address,
+          .site = site,
+          .heard_at = now,
+          .note = note,
+          .release = release,
+          .capabilities = capabilities,
+          .seen_as = seen_as};
 }
 
 }  // namespace kestrel::link

@@ -5,12 +5,15 @@
 
 namespace kestrel::link {
 
+Release own_release();
+
 struct Hello {
   PeerId id{};
   crypto::Signature certificate{};
   std::uint64_t run = 0;  // random for each start, which tells a restart or a clone from a second dial
   ConnectionId connection{};
-  bool has_aes = false;
+  Release release{};
+  Capabilities capabilities = 0;
   std::string site;
 
   // Only in an initiation:
@@ -19,10 +22,13 @@ struct Hello {
   std::uint8_t note = 0;
 
   // Only in a reply:
+  std::optional<Address> seen_as;
   Bytes greeting;
 
-  [[nodiscard]] Bytes encode(bool initiation) const;
-  static std::optional<Hello> parse(ByteView bytes, bool initiation);
+  [[nodiscard]] Bytes encode() const;
+  static std::optional<Hello> parse(ByteView bytes);
+  // Its sender, heard from this address.
+  [[nodiscard]] Remote describe(Time now, const Address& address) const;
 };
 
 }  // namespace kestrel::link

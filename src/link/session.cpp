@@ -51,12 +51,13 @@ ByteView Session::seal(ByteView message, ByteSpan buffer) {
 std::optional<Session::Opened> Session::open(ByteSpan datagram) {
   if (datagram.size() <= kOverheadBytes) return std::nullopt;
   const std::uint64_t counter = window_.widen(Reader(datagram.subspan(2)).fixed<std::uint32_t>() >> 8);
-  if (window_.seen(counter)) return std::nullopt;
+  if (counter < first_wanted_ || window_.seen(counter)) return std::nullopt;
   if (!receive_->open(counter, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes))) {
     ++forgeries_;
     return std::nullopt;
   }
   window_.add(counter);
+  last_opened_ = counter;
   return Opened{datagram.subspan(kHeaderBytes, datagram.size() - kOverheadBytes), counter + 1 == window_.end()};
 }
 

@@ -43,13 +43,15 @@ class Session {
   ByteView seal(ByteView message, ByteSpan buffer);
   // Decrypts in place. Empty for a forgery, a repeat or an empty message.
   std::optional<Opened> open(ByteSpan datagram);
+  // From now on, refuses all that was sealed before the datagram that it opened last.
+  void drop_earlier() { first_wanted_ = last_opened_; }
   // The keys have done all that they safely can, and the connection must end.
   [[nodiscard]] bool worn_out() const { return sealed_ >= kSealedMax || forgeries_ >= kForgeriesMax; }
 
  private:
   std::unique_ptr<Seal> send_, receive_;
   ReplayWindow window_;
-  std::uint64_t sealed_ = 0, forgeries_ = 0;
+  std::uint64_t sealed_ = 0, forgeries_ = 0, last_opened_ = 0, first_wanted_ = 0;
   std::uint16_t remote_index_;
 };
 

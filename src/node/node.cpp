@@ -87,6 +87,13 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
                            remote.address.text()));
   }
 
+  void on_other_wire(Time /*now*/, const link::Address& address, unsigned version) override {
+    warn(fmt::format(
+        "{} seems to speak version {} of Kestrel's wire, and this program speaks {}, so they cannot "
+        "connect: upgrade {}",
+        address.text(), version, link::kWireVersion, version < link::kWireVersion ? "that machine" : "this one"));
+  }
+
   void submit(store::Request request) override { ports_.submit(std::move(request)); }
 
   void accuse(Time now, const link::PeerId& peer, const link::Address& address, std::string reason,
@@ -143,8 +150,8 @@ void Node::add_saved(Time now, const std::vector<link::Address>& addresses) {
 void Node::add_nearby(const link::Address& address) { parts_->membership_.add_nearby(address); }
 census::Census& Node::census() { return parts_->census_; }
 
-void Node::receive(Time now, const link::Address& from, ByteSpan datagram) {
-  parts_->endpoint_.receive(now, from, datagram);
+void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
+  parts_->endpoint_.receive(now, from, datagram, at);
 }
 
 void Node::notify(Time now, const store::Notice& notice) {

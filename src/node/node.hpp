@@ -43,7 +43,7 @@ class Node {
   void add_nearby(const link::Address& address);
 
   // May decrypt in place.
-  void receive(Time now, const link::Address& from, ByteSpan datagram);
+  void receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at = {});
   void notify(Time now, const store::Notice& notice);
   // Call after each batch of inputs, and at the time that it last returned. Cheap when nothing is due.
   Time poll(Time now);

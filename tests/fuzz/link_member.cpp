@@ -23,7 +23,7 @@ Bytes initiation_with(ByteView hello) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  std::ignore = link::Hello::parse({data, size}, false);
+  std::ignore = link::Hello::parse({data, size});
   Network net({.delay = {.fixed = 5ms, .jitter = 30ms}});
   Recorder a(net, address_of(1), config_of(1, 0, false));
   std::optional<Recorder> b(std::in_place, net, address_of(2), config_of(2, 0, false));

@@ -20,6 +20,7 @@ struct Arrival {
   Time at;
   link::Address from;
   Bytes bytes;
+  link::Local local;
 };
 
 struct Side {
@@ -28,8 +29,8 @@ struct Side {
                 [this](std::string text) { warnings.push_back(std::move(text)); }) {}
 
   [[nodiscard]] link::Address address() const { return network.socket().address; }
-  void send(const link::Address& to, const std::vector<Bytes>& datagrams) {
-    for (const Bytes& datagram : datagrams) network.send(now(), to, datagram);
+  void send(const link::Address& to, const std::vector<Bytes>& datagrams, const link::Local& from = {}) {
+    for (const Bytes& datagram : datagrams) network.send(now(), to, datagram, from);
     network.flush(now());
   }
   void await() const {
@@ -41,10 +42,11 @@ struct Side {
     std::vector<Arrival> arrivals;
     Waiter waiter;
     waiter.add(network.socket().fd.get());
+    waiter.add(network.spare_fd());
     for (const Time give_up = now() + 60s; arrivals.size() < count && now() < give_up;) {
       waiter.wait(give_up);
-      network.receive(count, [&](Time time, const link::Address& from, ByteSpan bytes) {
-        arrivals.push_back({time, from, to_bytes(bytes)});
+      network.receive(count, [&](Time time, const link::Address& from, ByteSpan bytes, const link::Local& local) {
+        arrivals.push_back({time, from, to_bytes(bytes), local});
       });
     }
     return arrivals;
@@ -123,9 +125,48 @@ TEST(Udp, RepliesFromTheAddressThatWasDialled) {
     Side client(at("127.0.0.1")), server(at(wildcard));
     const link::Address dialled = at("127.0.0.9", server.address().port);
     client.send(dialled, numbered({10}));
-    ASSERT_EQ(server.receive(1).at(0).from, client.address());
-    server.send(client.address(), numbered({20, 20}));
+    const Arrival dial = server.receive(1).at(0);
+    ASSERT_EQ(dial.from, client.address());
+    server.send(client.address(), numbered({20, 20}), dial.local);
     EXPECT_EQ(client.receive(2).at(1).from, dialled) << wildcard;
+    server.send(client.address(), numbered({20}));
+    EXPECT_EQ(client.receive(1).at(0).from.ip, client.address().ip) << "what merely arrives changes no later source";
+  }
+}
+
+TEST(Udp, TheSparePortLastsWhileItHearsSomething) {
+  Side a(at("127.0.0.1")), b(at("127.0.0.1"));
+  EXPECT_LT(a.network.spare_fd(), 0);
+  a.send(b.address(), numbered({10}), {.spare_port = true});
+  const link::Address spare = b.receive(1).at(0).from;
+  EXPECT_NE(spare.port, a.address().port);
+  b.send(spare, numbered({10}));
+  EXPECT_TRUE(a.receive(1).at(0).local.spare_port);
+  const Time later = now() + 1h;
+  a.network.flush(later);
+  EXPECT_GE(a.network.spare_fd(), 0);
+  a.network.flush(later + Network::kSpareSilenceMax);
+  EXPECT_LT(a.network.spare_fd(), 0);
+}
+
+TEST(Detours, SendFromThePeersPortAndLeaveItAllThatArrives) {
+  for (const std::string listen : {"0.0.0.0", "::", "127.0.0.1"}) {
+    Side a(at(listen)), b(at("127.0.0.1"));
+    Detours detours(a.network.socket());
+    EXPECT_EQ(detours.towards(b.address()), a.network.socket().fd.get());
+    detours.on_full();
+    const int detour = detours.towards(b.address());
+    ASSERT_NE(detour, a.network.socket().fd.get()) << listen;
+    const SocketAddress to = SocketAddress::of(b.address(), a.network.socket().family);
+    ASSERT_EQ(::sendto(detour, "x", 1, 0, &to.any, to.size()), 1);
+    const link::Address from = b.receive(1).at(0).from;
+    EXPECT_EQ(from, at("127.0.0.1", a.address().port));
+    b.send(from, numbered({10}));
+    EXPECT_EQ(a.receive(1).size(), 1);
+    EXPECT_FALSE(UdpSocket::open(a.address()));
+    detours.poll(Time{});
+    detours.poll(Time{} + 2min);
+    EXPECT_EQ(detours.towards(b.address()), a.network.socket().fd.get());
   }
 }
 
@@ -160,7 +201,7 @@ TEST(TurnReader, TimeDoesNotPassDatagramsThatCameWhileTheProcessWasStopped) {
   a.send(b.address(), numbered({10}));
   b.await();
   Time sent_at = kNever;
-  const Deliver stopped = [&](Time, const link::Address&, ByteSpan) {
+  const Deliver stopped = [&](Time, const link::Address&, ByteSpan, const link::Local&) {
     sent_at = now();
     a.send(b.address(), numbered({20}));
     std::this_thread::sleep_for(10 * TurnReader::kUnreadMax);
@@ -170,7 +211,7 @@ TEST(TurnReader, TimeDoesNotPassDatagramsThatCameWhileTheProcessWasStopped) {
 
   b.await();
   const Time started_at = now();
-  EXPECT_EQ(reader.read(started_at, [](Time, const link::Address&, ByteSpan) {}), 1);
+  EXPECT_EQ(reader.read(started_at, [](Time, const link::Address&, ByteSpan, const link::Local&) {}), 1);
   EXPECT_GE(reader.now(), started_at) << "all has been read";
 }
 
@@ -184,7 +225,7 @@ TEST(TurnReader, AFloodEndsTheTurnAndWhatIsLeftCountsAsQueued) {
   witness.await();
 
   std::vector<Time> times;
-  const Deliver note = [&](Time time, const link::Address&, ByteSpan) { times.push_back(time); };
+  const Deliver note = [&](Time time, const link::Address&, ByteSpan, const link::Local&) { times.push_back(time); };
   ASSERT_GE(reader.read(now(), note), TurnReader::kDatagramsMax);
   EXPECT_LT(times.size(), kFlood);
   EXPECT_EQ(reader.now(), times.back()) << "later ones are unread";
@@ -195,22 +236,12 @@ TEST(TurnReader, AFloodEndsTheTurnAndWhatIsLeftCountsAsQueued) {
   EXPECT_GE(times.at(0), started_at);
 }
 
-TEST(ReplySources, AreBoundedAndLapse) {
-  ReplySources sources;
-  const link::Address local = at("127.0.0.9");
-  for (std::uint32_t i = 0; i <= ReplySources::kEntriesMax; ++i) sources.note(Time{}, link::Address::v4(i, 1), local);
-  EXPECT_EQ(sources.find(link::Address::v4(0, 1)), local);
-  EXPECT_FALSE(sources.find(link::Address::v4(ReplySources::kEntriesMax, 1)));
-  sources.expire(Time{} + ReplySources::kLifetime + 1s);
-  EXPECT_FALSE(sources.find(link::Address::v4(0, 1)));
-}
-
 TEST(DelayLine, ALostPacketHasUsedItsAirtime) {
   const Impairment link{.down_bits_per_second = 8e6, .loss = 0.3, .round_trip = 20ms, .queue = 10s};
   DelayLine line(link.down(), 1);
   for (int i = 0; i < 2000; ++i) line.enter(Time{}, {}, Bytes(1000 - netem::kHeaderBytes));  // 1 ms each
   std::vector<Time> times;
-  const Deliver note = [&](Time time, const link::Address&, ByteSpan) { times.push_back(time); };
+  const Deliver note = [&](Time time, const link::Address&, ByteSpan, const link::Local&) { times.push_back(time); };
   line.release(Time{10ms}, note);
   EXPECT_THAT(times, IsEmpty());
   line.release(Time{1h}, note);

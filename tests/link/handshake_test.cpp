@@ -60,7 +60,7 @@ TEST_F(Handshake, NoReplyIsLargerThanTheInitiationWhateverTheLabelAndGreeting) {
     net.run(200ms);
     ASSERT_EQ(c.connects, 1);
     EXPECT_LE(sent_by(c).front().bytes.size(), kInitiationBytes);
-    EXPECT_EQ(a.heard_greeting.empty(), site_bytes + kGreetingBytesMax > 283) << site_bytes;
+    EXPECT_EQ(a.heard_greeting.empty(), site_bytes > 15) << site_bytes;
   }
 }
 
@@ -72,7 +72,7 @@ TEST_F(Handshake, StrangersGetNothing) {
   for (int i = 0; i < 3000; ++i) {
     Bytes noise(i % 2 == 0 ? kInitiationBytes : net.random.below(1400));
     for (std::uint8_t& byte : noise) byte = static_cast<std::uint8_t>(net.random.next());
-    if (!noise.empty()) noise[0] = static_cast<std::uint8_t>(0x11 + i % 5);
+    if (!noise.empty()) noise[0] = static_cast<std::uint8_t>(0x21 + i % 5);
     net.deliver_at(net.now, {stranger.address(), b.address(), noise});
   }
   net.run(1min);
@@ -123,7 +123,7 @@ TEST_F(Handshake, AnyDatagramConfirms) {
 
 TEST_F(Handshake, ADialToItselfEndsAndIsRemembered) {
   a.dial(a);
-  net.run(10s);
+  net.run(kDialTime + kRoundTripMax);
   EXPECT_EQ(a.connects, 0);
   EXPECT_TRUE(a.endpoint.is_own(a.address()));
   EXPECT_EQ(a.endpoint.due(), kNever);
@@ -146,7 +146,7 @@ TEST(Endpoints, KeepABoundedNumberOfAnswersAndThenRecover) {
   for (std::uint32_t number = 1; number <= Handshaker::kAnswersMax + 100; ++number) {
     diallers.emplace_back(net, address_of(number), config_of(number, 0, false)).dial(victim, {.gap_first = 10s});
   }
-  net.run(11s);
+  net.run(19s);
   EXPECT_EQ(replies, Handshaker::kAnswersMax);
   net.filter = {};
   diallers.back().dial(victim);

@@ -14,6 +14,7 @@ namespace kestrel::link::testing {
 struct Datagram {
   Address from, to;
   Bytes bytes;
+  Local at;
 };
 
 class Station;
@@ -127,7 +128,7 @@ inline void Network::run(Duration duration) {
       step = Step::receive;
       events_.insert(std::move(node));
     } else if (step == Step::receive) {
-      station.endpoint.receive(now, datagram.from, datagram.bytes);
+      station.endpoint.receive(now, datagram.from, datagram.bytes, datagram.at);
       station.attend();
     } else if (station.wake_at_ == now) {
       station.attend();

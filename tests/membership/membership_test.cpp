@@ -194,7 +194,7 @@ TEST(Membership, PeersBehindNatGetTheirShareAndAreSoonNoLongerDialled) {
   for (std::uint32_t number = 200; number < 300; ++number) {
     if (number == 280) {
       fleet.net.filter = [&](const Datagram& d) {
-        if (testing::number_of(d.from) >= 280 && d.bytes.size() == 500) dials.emplace(d.from, d.to);
+        if (testing::number_of(d.from) >= 280 && d.bytes[0] == 0x21) dials.emplace(d.from, d.to);
         return true;
       };
     }
