@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "crypto/aead.hpp"
+#include "link/datagram.hpp"
 #include "sim/hollow_coder.hpp"
 #include "sim/null_cipher.hpp"
 
@@ -10,6 +12,13 @@ namespace kestrel::sim {
 namespace {
 constexpr std::size_t kSocketDatagrams = 2048, kBatchDatagrams = 64;
 constexpr Duration kTimerSlack = 50us;  // as on Linux. It also keeps a deadline in the past from stopping time
+
+// Only under the null cipher, which leaves a message readable.
+bool carries_data(ByteView datagram) {
+  constexpr std::size_t kMessageOffset = link::kOverheadBytes - crypto::kTagBytes;
+  return datagram.size() > link::kOverheadBytes && datagram[0] == static_cast<std::uint8_t>(link::Kind::sealed) &&
+         link::channel_of(datagram[kMessageOffset]) == link::Channel::data;
+}
 }  // namespace
 
 Tally& Tally::operator+=(const Tally& other) {
@@ -164,8 +173,12 @@ void Host::take_turn() {
   if (datagrams_to_milestone_ <= 0 && reached.last_percent == kNever) note_milestones();
 }
 
-void Host::send(const link::Address& to, ByteView datagram, std::uint32_t omitted_bytes) {
-  DatagramPtr outgoing = make_datagram(datagram, datagram.size() + omitted_bytes + netem::kHeaderBytes);
+void Host::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
+  // A hollow data packet takes the airtime of the payload that it leaves out.
+  const std::uint32_t payload =
+      !scenario_.payloads && carries_data(datagram) ? scenario_.bundle.geometry.symbol_bytes : 0;
+  tally_.data_bytes_sent += payload;
+  DatagramPtr outgoing = make_datagram(datagram, datagram.size() + payload + netem::kHeaderBytes);
   owed_us_ += datagram_us_;
   if (!std::ranges::all_of(taps, [&](Tap* tap) { return tap->on_send(now_, *this, to, outgoing->bytes); })) return;
   network_.send(now_, index_, to, std::move(outgoing));

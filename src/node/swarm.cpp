@@ -28,8 +28,8 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
 
 // ---- The parts' outputs ----
 
-void Swarm::send(Time now, link::ConnectionId connection, ByteView message, std::uint32_t omitted_bytes) {
-  endpoint_.send(now, connection, message, omitted_bytes);
+void Swarm::send(Time now, link::ConnectionId connection, ByteView message) {
+  endpoint_.send(now, connection, message);
 }
 
 void Swarm::close(Time now, link::ConnectionId connection) { endpoint_.close(now, connection); }

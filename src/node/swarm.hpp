@@ -47,7 +47,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
 
  private:
   // The parts' outputs.
-  void send(Time now, link::ConnectionId connection, ByteView message, std::uint32_t omitted_bytes) override;
+  void send(Time now, link::ConnectionId connection, ByteView message) override;
   void close(Time now, link::ConnectionId connection) override;
   void on_side_changed(link::ConnectionId connection, bool near) override;
   void on_redirected(link::ConnectionId connection, bool redirected) override;

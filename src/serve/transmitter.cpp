@@ -86,8 +86,7 @@ void Transmitter::transmit(Time now, Child& child, Upload& upload, code::PacketV
   out.raw(packet.coefficients);
   const std::uint32_t bytes = child.neighbour->packet_bytes(message_.size() + upload.layout->symbol_bytes());
   out.raw(packet.payload);
-  child.neighbour->send(now, message_,
-                        static_cast<std::uint32_t>(upload.layout->symbol_bytes() - packet.payload.size()));
+  child.neighbour->send(now, message_);
 
   child.in_flight.push_back({now, header.request, header.group});
   child.sent_at = now;

@@ -11,7 +11,7 @@ namespace kestrel::wire {
 class Transport {
  public:
   virtual ~Transport() = default;
-  virtual void send(Time now, link::ConnectionId connection, ByteView message, std::uint32_t omitted_bytes) = 0;
+  virtual void send(Time now, link::ConnectionId connection, ByteView message) = 0;
   virtual void close(Time now, link::ConnectionId connection) = 0;
 };
 
@@ -37,9 +37,7 @@ class Neighbour {
     return static_cast<std::uint32_t>(message_bytes + link::kOverheadBytes + remote_.address.header_bytes());
   }
 
-  void send(Time now, ByteView message, std::uint32_t omitted_bytes = 0) {
-    transport_.send(now, connection_, message, omitted_bytes);
-  }
+  void send(Time now, ByteView message) { transport_.send(now, connection_, message); }
   void close(Time now) { transport_.close(now, connection_); }
 
   // The note goes with the next report, and with each one after that until it is confirmed.
