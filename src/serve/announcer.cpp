@@ -1,19 +1,8 @@
 #include "serve/announcer.hpp"
 
 namespace kestrel::serve {
-namespace {
 
 using wire::Mark;
-
-// The members of `segments` from 64 * word on.
-std::uint64_t word_of(const std::set<std::uint32_t>& segments, std::uint32_t word) {
-  std::uint64_t bits = 0;
-  for (auto at = segments.lower_bound(word * 64); at != segments.end() && *at / 64 == word; ++at)
-    bits |= std::uint64_t{1} << (*at % 64);
-  return bits;
-}
-
-}  // namespace
 
 void Announcer::close(wire::Slot slot) {
   for (Listener& listener : listeners_) listener.told.remove(slot);
@@ -65,23 +54,19 @@ void Announcer::tell_news(link::ConnectionId connection) {
 }
 
 bool Announcer::tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, Mark mark) {
-  const auto &own = assembly.segments.marks()[mark], &said = told.marks[mark];
+  const Bitmap &own = assembly.segments.marks()[mark], &said = told.marks[mark];
   const bool repeats = mark == Mark::started;
-  const auto owed = [&](std::uint32_t word) {
-    return (own.word(word) ^ said.word(word)) | (repeats ? word_of(told.repeats, word) : 0);
-  };
-  for (std::uint32_t word = 0; word < divide_up(own.size(), 64); ++word) {
-    while (const std::uint64_t segments = owed(word)) {
-      if (!neighbour.notes().has_room()) return false;
-      const std::uint32_t first = word * 64 + std::countr_zero(segments);
-      const bool value = own.test(first);
-      std::uint32_t end = said.find(value, first);
-      while (value && repeats && told.repeats.contains(end)) end = said.find(value, end + 1);
-      end = std::min(end, own.find(!value, first));
-      tell(neighbour, told, {assembly.slot, mark, value, first, end - first});
-    }
+  for (std::uint32_t end = 0;;) {
+    std::uint32_t first = own.find_difference(said, end);
+    if (repeats && !told.repeats.empty()) first = std::min(first, *told.repeats.begin());
+    if (first == own.size()) return true;
+    if (!neighbour.notes().has_room()) return false;
+    const bool value = own.test(first);
+    end = said.find(value, first);
+    while (value && repeats && told.repeats.contains(end)) end = said.find(value, end + 1);
+    end = std::min(end, own.find(!value, first));
+    tell(neighbour, told, {assembly.slot, mark, value, first, end - first});
   }
-  return true;
 }
 
 void Announcer::tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note) {

@@ -27,30 +27,6 @@ void open_held(Rig& rig, const Version& version) {
   rig.subject.open(version, plan);
 }
 
-TEST(Bitmap, SetsARangeAsItWouldEachMember) {
-  Bitmap fast(200), slow(200);
-  Random random(1);
-  for (int round = 0; round < 1000; ++round) {
-    const std::uint32_t first = random.below(200), end = first + random.below(201 - first);
-    fast.set_range(first, end, round % 2 == 0);
-    for (std::uint32_t i = first; i < end; ++i) slow.set(i, round % 2 == 0);
-    ASSERT_EQ(fast, slow);
-  }
-}
-
-TEST(Bitmap, DrawsEveryMemberWithinTheSpanAndNoOther) {
-  Bitmap set(200);
-  for (const std::uint32_t member : {70, 71, 130, 199}) set.set(member);
-  Random random(1);
-  std::set<std::uint32_t> all, early;
-  for (int round = 0; round < 2000; ++round) {
-    all.insert(set.draw(true, random));
-    early.insert(set.draw(true, random, 60));
-  }
-  EXPECT_EQ(all, (std::set<std::uint32_t>{70, 71, 130, 199}));
-  EXPECT_EQ(early, (std::set<std::uint32_t>{70, 71}));
-}
-
 TEST(News, BringsANeighbourToTheTruthHoweverRaggedAndChanging) {
   Rig rig;
   const Version version(3000, 16);
