@@ -103,12 +103,14 @@ Result<Device::Number> Device::create(const std::string& path, Kind kind, std::u
 }
 
 disk::Stat Device::stat(Number number) {
+  Number top = mounts.empty() ? DiskImage::kRoot : number;
+  while (top > DiskImage::kRoot && !mounts.contains(top)) top = image[top].place.folder;
   number = image.content(number);
   const DiskImage::Inode& inode = image[number];
   return {.kind = inode.kind,
           .mode = inode.body.mode,
           .size = inode.body.bytes.size() + inode.target.size(),
-          .device = 1,
+          .device = std::max(top, DiskImage::kRoot),
           .inode = number,
           .modified_ns = inode.body.modified_ns,
           .changed_ns = inode.body.changed_ns,

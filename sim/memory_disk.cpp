@@ -169,6 +169,11 @@ void MemoryDisk::spoil(const std::string& path, std::uint64_t offset) {
       offset / SparseBytes::kBlockBytes);
 }
 
+void MemoryDisk::mount(const std::string& folder) {
+  const std::scoped_lock guard(device_->mutex);
+  device_->mounts.insert(must(device_->find_folder(folder)));
+}
+
 std::vector<Result<disk::ReadBack>> MemoryDisk::read_medium(std::span<const disk::Range> ranges) {
   std::vector<Result<disk::ReadBack>> reads;
   for (const disk::Range& range : ranges) reads.push_back(sim::read_medium(range));

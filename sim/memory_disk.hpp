@@ -78,6 +78,9 @@ class MemoryDisk final : public disk::FileSystem {
   // The medium can no longer read the block that has this byte, whatever is written to it and wherever its file moves.
   void spoil(const std::string& path, std::uint64_t offset);
 
+  // From now on this folder and all beneath it have a device number of their own, wherever it is moved.
+  void mount(const std::string& folder);
+
   // ---- disk::FileSystem ----
 
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;

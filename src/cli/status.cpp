@@ -3,7 +3,7 @@
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
 #include "host/posix_file_system.hpp"
-#include "store/state_folder.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -39,6 +39,22 @@ void show(Screen& screen, const store::BundleStatus& bundle, bool running) {
   }
 }
 
+void show(Screen& screen, const store::DamagedRecord& record, bool running) {
+  const bundle::Head head{.name = record.name, .number = record.number};
+  const JsonFields fields{{"content_hash", nullptr},
+                          {"complete", false},
+                          {"saved_bytes", std::uint64_t{0}},
+                          {"decoded_bytes", std::uint64_t{0}},
+                          {"total_bytes", std::uint64_t{0}},
+                          {"place", nullptr},
+                          {"path", nullptr},
+                          {"problem", record.problem},
+                          {"older_version", nullptr},
+                          {"running", running}};
+  screen.result(version_event("status", head, fields),
+                fmt::format("{}: {}", record.name.empty() ? "A bundle" : version_text(head), record.problem));
+}
+
 class ShowStatus final : public Command {
  public:
   ShowStatus() : Command("status", "Show this machine's bundles and progress, whether or not its peer is running") {}
@@ -56,13 +72,15 @@ class ShowStatus final : public Command {
                      found.error().message);
     }
     const auto publisher = KESTREL_TRY(choose_publisher(disk));
-    const auto bundles = KESTREL_TRY(store::read_bundles(disk, state_, publisher));
+    const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher));
     const bool running = store::peer_is_running(disk, state_);
     Screen screen(json_);
-    for (const store::BundleStatus& bundle : bundles) show(screen, bundle, running);
-    if (bundles.empty()) screen.say("No bundles yet.");
+    for (const store::BundleStatus& bundle : report.bundles) show(screen, bundle, running);
+    for (const store::DamagedRecord& record : report.damaged) show(screen, record, running);
+    const bool none = report.bundles.empty() && report.damaged.empty();
+    if (none) screen.say("No bundles yet.");
     screen.say(running ? "The peer is running." : "The peer is not running.");
-    if (!running && !bundles.empty()) screen.say("This is as of the last check. kestrel verify reads the files again.");
+    if (!running && !none) screen.say("This is as of the last check. kestrel verify reads the files again.");
     return Exit::done;
   }
 

@@ -1,5 +1,7 @@
 #include "release/verify.hpp"
 
+#include <thread>
+
 #include "bundle/names.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
@@ -12,7 +14,7 @@ namespace kestrel::cli {
 namespace {
 
 void show(Screen& screen, const release::Verdict& verdict) {
-  const bundle::Head& head = *verdict.head;
+  const bundle::Head head = verdict.head.value_or(bundle::Head{});
   for (const release::Difference& difference : verdict.differences) {
     const std::string kind(to_string(difference.kind));
     screen.result(
@@ -21,22 +23,24 @@ void show(Screen& screen, const release::Verdict& verdict) {
                     difference.detail));
   }
   std::string outcome = verdict.problem;
-  if (verdict.ok()) outcome = fmt::format("every byte of {} matches", verdict.path);
+  if (verdict.ok())
+    outcome = head.withdrawn ? "it has been withdrawn" : fmt::format("every byte of {} matches", verdict.path);
   if (!verdict.differences.empty()) {
     outcome = fmt::format("{} in {}{}{}", counted(verdict.differences.size(), "difference"), verdict.path,
                           outcome.empty() ? "" : ", and ", outcome);
   }
   screen.result(version_event("verdict", head,
                               {{"ok", verdict.ok()},
-                               {"content_hash", content_hash(head)},
+                               {"content_hash", head.root.bytes > 0 ? JsonValue{content_hash(head)} : JsonValue{}},
                                {"path", verdict.path},
                                {"differences", std::uint64_t{verdict.differences.size()}},
                                {"problem", verdict.problem}}),
-                fmt::format("{} {}: {}", version_text(head), verdict.ok() ? "is good" : "FAILED", outcome));
+                fmt::format("{} {}: {}", head.name.empty() ? "A bundle" : version_text(head),
+                            verdict.ok() ? "is good" : "FAILED", outcome));
   if (!verdict.differences.empty()) {
     screen.say(
-        "A peer repairs its installed copy when it starts. Published and seed files it never changes: put "
-        "those right, or publish again.");
+        "A peer repairs its installed copy when it starts, and leaves extra files for you to move. Published and seed "
+        "files it never changes: put those right, or publish again.");
   }
 }
 
@@ -58,6 +62,7 @@ class Verify final : public Command {
     Screen screen(json_);
     request_.parallel = host::parallel_for;
     request_.progress = screen.progress_bar("Checking");
+    request_.pause = [](Duration pause) { std::this_thread::sleep_for(pause); };
     host::PosixFileSystem disk;
     const auto verdicts = release::verify(disk, request_);
     if (!verdicts && verdicts.error().kind == Error::Kind::not_found && disk.stat(request_.state)) {

@@ -73,6 +73,10 @@ class File {
   // Writes all of `bytes`. Writing past the end leaves a hole, which takes no space where the file system allows.
   virtual Status write(std::uint64_t offset, ByteView bytes) = 0;
   virtual Status resize(std::uint64_t size) = 0;
+  // Gives back the blocks of a range, which then reads as zeros. Fails with bad_input where the file system cannot.
+  virtual Status punch_hole(std::uint64_t /*offset*/, std::uint64_t size) {
+    return size == 0 ? Status{} : failure(Error::Kind::bad_input, "this file system cannot make holes");
+  }
   virtual Status set_mode(std::uint32_t mode) = 0;
   virtual Status sync() = 0;
   virtual Result<Stat> stat() = 0;
@@ -130,6 +134,7 @@ struct Space {
   std::uint64_t bytes = UINT64_MAX;
   std::uint64_t inodes = UINT64_MAX;  // one for each file, folder or link
   std::uint64_t block_bytes = 1;      // a file takes a whole number of these
+  std::uint64_t inode_bytes = 0;      // what an inode takes, where they are not set apart beforehand
 };
 
 class FileSystem {

@@ -23,6 +23,7 @@ namespace {
 
 constexpr std::uint64_t kBlockBytes = 4096;
 constexpr int kEvictionAttempts = 4;
+constexpr std::size_t kJoinedReadsMin = 3;  // the kernel does not try to join fewer
 
 // What a read with O_DIRECT does for one file.
 enum class Direct : std::uint8_t {
@@ -56,7 +57,7 @@ struct Extent {
 // ---- Past the cache ----
 
 // Hands the kernel many reads in one call, so that it joins those that lie side by side on the disk, as small files
-// that were written together do. Where the system has no such queue, they go one by one.
+// that were written together do.
 class ReadQueue {
  public:
   ReadQueue() { ::syscall(SYS_io_setup, disk::kRangesMax, &context_); }
@@ -64,7 +65,7 @@ class ReadQueue {
   ReadQueue& operator=(const ReadQueue&) = delete;
   ~ReadQueue() { ::syscall(SYS_io_destroy, context_); }
 
-  // For each read, its count or a negated errno.
+  // The outcomes of the first reads, as many as the kernel took: none if it has no such queues.
   [[nodiscard]] std::vector<std::int64_t> run(std::vector<iocb>& reads) const {
     std::vector<iocb*> list;
     for (iocb& read : reads) {
@@ -72,18 +73,11 @@ class ReadQueue {
       list.push_back(&read);
     }
     const long queued = std::max(::syscall(SYS_io_submit, context_, list.size(), list.data()), 0L);
-    std::vector<std::int64_t> outcomes(reads.size());
+    std::vector<std::int64_t> outcomes(static_cast<std::size_t>(queued));
     for (long left = queued; left > 0; --left) {
       io_event done{};
       while (::syscall(SYS_io_getevents, context_, 1, 1, &done, nullptr) != 1) assert(errno == EINTR);
       outcomes[done.data] = done.res;
-    }
-    for (const iocb& read : std::span(reads).subspan(static_cast<std::size_t>(queued))) {
-      const ssize_t count = uninterrupted([&] {
-        return ::pread(static_cast<int>(read.aio_fildes), reinterpret_cast<void*>(read.aio_buf), read.aio_nbytes,
-                       read.aio_offset);
-      });
-      outcomes[read.aio_data] = count < 0 ? -errno : count;
     }
     return outcomes;
   }
@@ -91,6 +85,23 @@ class ReadQueue {
  private:
   aio_context_t context_ = 0;
 };
+
+// For each read, its count or a negated errno.
+std::vector<std::int64_t> run(std::vector<iocb>& reads) {
+  std::vector<std::int64_t> outcomes;
+  if (reads.size() >= kJoinedReadsMin) {
+    thread_local const ReadQueue queue;
+    outcomes = queue.run(reads);
+  }
+  for (const iocb& read : std::span(reads).subspan(outcomes.size())) {
+    const ssize_t count = uninterrupted([&] {
+      return ::pread(static_cast<int>(read.aio_fildes), reinterpret_cast<void*>(read.aio_buf), read.aio_nbytes,
+                     read.aio_offset);
+    });
+    outcomes.push_back(count < 0 ? -errno : count);
+  }
+  return outcomes;
+}
 
 // One buffer for each thread: aligned blocks of every size would fragment the heap, by several MB.
 std::uint8_t* aligned_buffer(std::size_t size) {
@@ -124,8 +135,7 @@ std::vector<Result<std::size_t>> read_direct(const std::vector<OpenRange>& range
     memory += blocks.size;
     set_direct(range.fd, true);
   }
-  thread_local const ReadQueue queue;
-  const std::vector<std::int64_t> outcomes = queue.run(reads);
+  const std::vector<std::int64_t> outcomes = run(reads);
 
   std::vector<Result<std::size_t>> counts;
   for (std::size_t i = 0; i < ranges.size(); ++i) {

@@ -83,6 +83,11 @@ class PosixFile final : public disk::File {
   Status resize(std::uint64_t size) override {
     return check(uninterrupted([&] { return ::ftruncate(fd_.get(), as_offset(size)); }), "resize", path_);
   }
+  Status punch_hole(std::uint64_t offset, std::uint64_t size) override {
+    if (size == 0) return {};
+    return check(::fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, as_offset(offset), as_offset(size)),
+                 "make a hole in", path_);
+  }
   Status set_mode(std::uint32_t mode) override { return check(::fchmod(fd_.get(), mode), "set the mode of", path_); }
   Status sync() override { return check(::fsync(fd_.get()), "sync", path_); }
 
@@ -356,10 +361,13 @@ Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {
 Result<disk::Space> PosixFileSystem::space(const std::string& folder) {
   struct statvfs found {};
   KESTREL_TRY(check(::statvfs(folder.c_str(), &found), "find the free space of", folder));
+  const auto is = [&](std::uint32_t type) { return lies_on(folder, std::array{type}); };
+  const std::uint64_t inode_bytes = is(F2FS_SUPER_MAGIC) ? found.f_frsize : is(XFS_SUPER_MAGIC) ? 512 : 0;
   // Some FUSE drivers give no figures, and Btrfs and FAT count no inodes.
   return disk::Space{.bytes = found.f_blocks == 0 ? UINT64_MAX : std::uint64_t{found.f_bavail} * found.f_frsize,
                      .inodes = found.f_files == 0 ? UINT64_MAX : found.f_favail,
-                     .block_bytes = std::max<std::uint64_t>(found.f_frsize, 1)};
+                     .block_bytes = std::max<std::uint64_t>(found.f_frsize, 1),
+                     .inode_bytes = inode_bytes};
 }
 
 }  // namespace kestrel::host

@@ -5,17 +5,23 @@
 #include "base/bitmap.hpp"
 #include "bundle/names.hpp"
 #include "bundle/scan.hpp"
-#include "bundle/stream.hpp"
+#include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "release/select.hpp"
 #include "store/paths.hpp"
+#include "store/read_back.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::release {
 namespace {
 
 using bundle::Entry;
+using Place = store::VersionStatus::Place;
 
 constexpr std::uint32_t kSegmentsPerBatch = 256;
+constexpr Duration kPause = 100ms;
+constexpr Duration kLeasePatience = 60s;  // the kernel takes a lease away after 45 s
+constexpr int kAttemptsMax = 20;          // for a bundle that is replaced while it is read
 
 std::string describe(const Entry& entry) {
   if (entry.kind == Entry::Kind::folder) return "a folder";
@@ -54,22 +60,32 @@ class Comparison {
   }
 
   // Thread-safe.
-  void check_content(std::uint32_t segment) {
-    const bundle::Segment& wanted = index_.segments[segment];
-    Bytes plain(wanted.plain.bytes);
-    const Status read = bundle::read_stream(disk_, top_, index_.tree, wanted.offset, plain);
-    if (read && wanted.plain.matches(plain)) return;
-    if (!read) bundle::read_what_is_there(disk_, top_, index_.tree, wanted.offset, plain);
-    const bool unreadable = !read && (read.error().kind == Error::Kind::io || read.error().kind == Error::Kind::denied);
+  void check_content(std::uint32_t segment, const Pause& pause) {
+    auto check = store::read_back(disk_, top_, index_, segment);
+    const auto leased = [&] { return !check && check.error().kind == Error::Kind::busy; };
+    for (Duration waited{}; pause && leased() && waited < kLeasePatience; waited += kPause) {
+      pause(kPause);
+      check = store::read_back(disk_, top_, index_, segment);
+    }
     const std::scoped_lock lock(mutex_);
-    // The bytes that could not be read are zeros. If they match, the fault is in a file that is named already.
-    if (!unreadable && wanted.plain.matches(plain)) return;
-    for (const std::uint32_t entry : bundle::damaged_entries(index_, segment, plain)) {
-      note(entry, Difference::Kind::differs, unreadable ? read.error().message : "its content is not what was signed");
+    if (!check) {
+      unchecked_.try_emplace(index_.slices(segment).front().entry, check.error().message);
+      return;
+    }
+    for (const store::Flaw& flaw : check->flaws) {
+      note(flaw.entry, Difference::Kind::differs,
+           flaw.detail.empty() ? "its content is not what was signed" : flaw.detail);
+    }
+    for (const std::uint32_t entry : check->cached) {
+      unchecked_.try_emplace(
+          entry,
+          fmt::format("a program has {} mapped, and this file system then reads only its cache. Close that program",
+                      bundle::shown(path_of(entry))));
     }
   }
 
   std::vector<Difference> take() {
+    for (auto& [entry, reason] : unchecked_) note(entry, Difference::Kind::unchecked, std::move(reason));
     std::ranges::sort(differences_, {}, &Difference::path);
     return std::move(differences_);
   }
@@ -91,17 +107,24 @@ class Comparison {
         std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {
       return failure(Error::Kind::damaged, "it is {}, and should be {}", describe(found), describe(wanted));
     }
-    if (wanted.kind == Entry::Kind::file) {
-      // The system's cache may hold right bytes that the medium has lost.
-      const auto file = bundle::open_entry(disk_, top_, index_.tree, i, disk::Access::read);
-      if (file) (*file)->drop_cache(0, wanted.size);
-    }
     if (wanted.kind != Entry::Kind::folder) return {};
     const std::string relative = i == 0 ? "" : index_.tree.path(i) + '/';
     for (const disk::Entry& child : KESTREL_TRY(disk_.list(path))) {
-      if (!index_.tree.find(relative + child.name)) {
-        differences_.push_back({Difference::Kind::extra, disk::join(path, child.name)});
-      }
+      if (index_.tree.find(relative + child.name)) continue;
+      differences_.push_back({Difference::Kind::extra, disk::join(path, child.name)});
+      KESTREL_TRY(check_log(relative + child.name));
+    }
+    return {};
+  }
+
+  // An extra file may be a log that changes what programs read in a signed one.
+  Status check_log(const std::string& extra) {
+    const std::optional<std::string> logged = disk::logged_file(extra);
+    const std::optional<std::uint32_t> entry = logged ? index_.tree.find(*logged) : std::nullopt;
+    if (!entry || index_.tree.entries()[*entry].kind != Entry::Kind::file) return {};
+    if (const auto log = KESTREL_TRY(disk::unfolded_log(disk_, path_of(*entry)))) {
+      note(*entry, Difference::Kind::differs,
+           fmt::format("programs read it with the changes in {}", bundle::shown(*log)));
     }
     return {};
   }
@@ -113,49 +136,113 @@ class Comparison {
   std::mutex mutex_;
   Bitmap named_;  // entries that a difference names, and all beneath them
   std::vector<Difference> differences_;
+  std::map<std::uint32_t, std::string> unchecked_;  // by entry
 };
 
-Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status) {
-  using Place = store::VersionStatus::Place;
-  const bool staged = status.newest.place == Place::staged;
-  const store::VersionStatus& version = staged && status.installed ? *status.installed : status.newest;
-  Verdict verdict{.head = version.head, .path = version.path};
-  if (staged) {
-    verdict.problem = fmt::format("version {} is incomplete: {} of {} bytes are here", status.newest.head->number,
-                                  status.newest.decoded_bytes, status.newest.head->total_bytes);
-    if (!status.installed) return verdict;
+// Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come
+// in between, and the comparison is void.
+struct Subject {
+  store::VersionStatus newest;
+  std::optional<store::VersionStatus> version;  // that the files should be, if there are any
+  std::string path;
+  std::optional<std::uint64_t> inode;
+
+  Subject(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status)
+      : newest(status.newest), version(newest.place == Place::staged ? status.installed : newest) {
+    if (!version || newest.head->withdrawn) return;
+    const bool moved = version->place == Place::installed && !request.out.empty();
+    path = moved ? disk::join(request.out, version->head->name) : version->path;
+    if (const auto top = disk.stat(path)) inode = top->inode;
   }
-  if (version.place == Place::installed && !request.out.empty()) {
-    verdict.path = disk::join(request.out, version.head->name);
+
+  [[nodiscard]] bool same_as(const Subject& other) const {
+    const auto key = [](const Subject& it) {
+      return std::tuple(it.newest.head.id(), it.version ? it.version->head.id() : bundle::VersionId{}, it.path,
+                        it.inode);
+    };
+    return key(*this) == key(other);
   }
-  if (const Result<bundle::Index> index = store::read_index(disk, request.state, version.head)) {
-    verdict.differences = compare(disk, verdict.path, *index, request.parallel, request.progress);
-    std::erase_if(verdict.differences, [&](const Difference& found) {  // publish may have left these out
-      return version.place == Place::published && found.kind == Difference::Kind::extra &&
-             bundle::is_outside_link(disk, verdict.path, found.path);
-    });
-  } else {
-    verdict.problem = index.error().message + ": run the peer, which fetches the index again";
+  // Where the file system cannot exchange two names, the bundle's is missing for a moment.
+  [[nodiscard]] bool between_names() const {
+    return version && !inode && newest.place == Place::staged && newest.decoded_bytes == newest.head->total_bytes;
+  }
+};
+
+void add_problem(Verdict& verdict, const std::string& problem) {
+  verdict.problem += (verdict.problem.empty() || problem.empty() ? "" : "; ") + problem;
+}
+
+Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject) {
+  const store::VersionStatus& newest = subject.newest;
+  const bundle::SignedHead& head = subject.path.empty() ? newest.head : subject.version->head;
+  Verdict verdict{.head = *head, .path = subject.path};
+  if (head->withdrawn) {
+    if (!newest.complete) verdict.problem = "it has been withdrawn, and its files are still here";
+  } else if (newest.place == Place::staged) {
+    verdict.problem = fmt::format("version {} is incomplete: {} of {} bytes are here", newest.head->number,
+                                  newest.decoded_bytes, newest.head->total_bytes);
+  }
+  if (!verdict.problem.empty() || (!subject.path.empty() && !subject.inode)) add_problem(verdict, newest.problem);
+  if (subject.path.empty()) return verdict;
+
+  const Result<bundle::Index> index = store::read_index(disk, request.state, head);
+  if (!index) {
+    add_problem(verdict, index.error().message + ": run the peer, which fetches the index again");
+    return verdict;
+  }
+  bool unchecked = false;
+  for (Difference& found : compare(disk, verdict.path, *index, request.parallel, request.progress, request.pause)) {
+    if (found.kind == Difference::Kind::unchecked) {
+      if (!std::exchange(unchecked, true)) add_problem(verdict, "not every byte could be checked: " + found.detail);
+    } else if (found.kind != Difference::Kind::extra || subject.version->place != Place::published ||
+               !bundle::is_outside_link(disk, verdict.path, found.path)) {
+      verdict.differences.push_back(std::move(found));  // a publisher's folder may hold what publish left out
+    }
   }
   return verdict;
+}
+
+std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& request, const std::string& name) {
+  const store::Report report = store::read_report(disk, request.state, request.publisher).value_or(store::Report{});
+  for (const store::BundleStatus& status : report.bundles) {
+    if (status.newest.head->name == name) return Subject(disk, request, status);
+  }
+  return std::nullopt;
+}
+
+Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subject subject) {
+  for (int attempt = 1;; ++attempt) {
+    Verdict verdict = judge(disk, request, subject);
+    const std::optional<Subject> now = verdict.ok() ? std::nullopt : look_again(disk, request, verdict.head->name);
+    if (!now) return verdict;
+    if (now->same_as(subject) && !(now->between_names() && store::peer_is_running(disk, request.state))) return verdict;
+    if (attempt == kAttemptsMax) {
+      verdict.differences.clear();
+      verdict.problem = "it was replaced each time that it was being read: verify it again";
+      return verdict;
+    }
+    if (request.pause && now->between_names()) request.pause(kPause);
+    subject = *now;
+  }
 }
 
 }  // namespace
 
 std::string_view to_string(Difference::Kind kind) {
-  constexpr std::array<std::string_view, 3> kNames{"missing", "extra", "differs"};
+  constexpr std::array<std::string_view, 4> kNames{"missing", "extra", "differs", "unchecked"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 
 std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                const bundle::ParallelFor& parallel, const bundle::OnProgress& progress) {
+                                const bundle::ParallelFor& parallel, const bundle::OnProgress& progress,
+                                const Pause& pause) {
   Comparison comparison(disk, top, index);
   comparison.check_names();
   const auto segments = static_cast<std::uint32_t>(index.segments.size());
   for (std::uint32_t first = 0; first < segments; first += kSegmentsPerBatch) {
     const std::uint32_t count = std::min(kSegmentsPerBatch, segments - first);
     std::ignore = bundle::for_each(parallel, count, [&](std::size_t i) {
-      comparison.check_content(first + static_cast<std::uint32_t>(i));
+      comparison.check_content(first + static_cast<std::uint32_t>(i), pause);
       return Status{};
     });
     if (progress) progress(index.segments[first + count - 1].end(), index.tree.total_bytes());
@@ -164,10 +251,18 @@ std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, 
 }
 
 Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest& request) {
+  const store::Report report = KESTREL_TRY(store::read_report(disk, request.state, request.publisher));
+  const auto wanted = [&](const std::string& name) { return request.name.empty() || name == request.name; };
   std::vector<Verdict> verdicts;
-  for (const store::BundleStatus& status : KESTREL_TRY(select(disk, request.state, request.publisher, request.name))) {
-    verdicts.push_back(verify_bundle(disk, request, status));
+  for (const store::BundleStatus& status : report.bundles) {
+    if (wanted(status.newest.head->name)) verdicts.push_back(verify_bundle(disk, request, {disk, request, status}));
   }
+  // A record that has lost even its name may be that of a newer version of any bundle.
+  for (const auto& [name, number, problem] : report.damaged) {
+    if (name.empty()) verdicts.push_back({.problem = problem});
+    if (!name.empty() && wanted(name)) verdicts.push_back({bundle::Head{.name = name, .number = number}, "", problem});
+  }
+  if (verdicts.empty()) return no_bundle(request.state, request.name);
   return verdicts;
 }
 

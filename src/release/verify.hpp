@@ -1,6 +1,7 @@
 // Reads every byte of this machine's bundles again. Changes nothing, and is safe while a peer runs.
 #pragma once
 
+#include "base/time.hpp"
 #include "bundle/index.hpp"
 #include "bundle/work.hpp"
 #include "disk/file_system.hpp"
@@ -8,17 +9,26 @@
 namespace kestrel::release {
 
 struct Difference {
-  enum class Kind : std::uint8_t { missing, extra, differs };
+  enum class Kind : std::uint8_t {
+    missing,
+    extra,
+    differs,
+    unchecked,  // nothing is known against the file, but some of it could not be read from the medium
+  };
   Kind kind;
   std::string path;    // raw bytes, starting with the bundle's own path: print it with bundle::shown
-  std::string detail;  // for `differs`: what does
+  std::string detail;  // what differs, or what kept it from being checked
   bool operator==(const Difference&) const = default;
 };
 std::string_view to_string(Difference::Kind kind);
 
+// Waits for that long. If it is empty, nothing is waited for.
+using Pause = std::function<void(Duration)>;
+
 // In order of path. A missing or extra folder is named, and its contents are not.
 std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                const bundle::ParallelFor& parallel = {}, const bundle::OnProgress& progress = {});
+                                const bundle::ParallelFor& parallel = {}, const bundle::OnProgress& progress = {},
+                                const Pause& pause = {});
 
 struct VerifyRequest {
   std::string state;
@@ -27,13 +37,15 @@ struct VerifyRequest {
   std::string name;  // only this bundle. Empty for all
   bundle::ParallelFor parallel;
   bundle::OnProgress progress;  // starts again for each bundle
+  Pause pause;
 };
 
 struct Verdict {
-  bundle::SignedHead head;  // the version that the files were held against
+  // The version that the files were held against. Of damaged records it has only the name and number, if even those.
+  std::optional<bundle::Head> head;
   std::string path;
-  std::string problem;  // what else is wrong, such as that the newest version is not all here
-  std::vector<Difference> differences;
+  std::string problem;                  // what else is wrong, such as that the newest version is not all here
+  std::vector<Difference> differences;  // none is `unchecked`: that is a problem
   [[nodiscard]] bool ok() const { return problem.empty() && differences.empty(); }
 };
 

@@ -71,6 +71,7 @@ Status Account::save() {
     decoded_bytes_ = std::min(decoded_bytes_, ledger_.decoded_bytes);
   }
   KESTREL_TRY(version_.save());
+  context_.stuck.clear(version_.head());
   saved_bytes_ = ledger_.saved_bytes;
   decoded_bytes_ = ledger_.decoded_bytes;
   repeat();
@@ -81,7 +82,9 @@ void Account::repeat() { context_.outputs.notify(Progress{id(), saved_bytes_, de
 
 void Account::record_problem(const std::string& problem) {
   ledger_.problem = problem;
-  std::ignore = save();
+  if (save()) return;
+  if (problem.empty()) return context_.stuck.clear(version_.head());
+  context_.stuck.set(version_.head(), problem);
 }
 
 }  // namespace kestrel::store

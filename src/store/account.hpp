@@ -42,7 +42,7 @@ class Account {
   Status save();
   // Reports the last totals again.
   void repeat();
-  // Leaves word for `status` of why the version is stuck, if the disk allows. Empty if it no longer is.
+  // Leaves word for `status` of why the version is stuck, even on a full disk. Empty if it no longer is.
   void record_problem(const std::string& problem);
 
  private:

@@ -58,6 +58,11 @@ Status make_own_folder(disk::FileSystem& disk, const std::string& parent, const 
   return synced;
 }
 
+Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::string& out) {
+  KESTREL_TRY(make_own_folder(disk, out, paths::workshop(out)));
+  return lock(disk, paths::workshop(out), disk::Access::create, "output");
+}
+
 Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& config) {
   const Records records(Records::Kind::identity);
   const std::string path = paths::identity(config.state);
@@ -78,28 +83,46 @@ Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& confi
   Bytes framed;
   records.append(framed, identity.value_or(config.fresh_identity), kSturdyCopies);
   const Status saved = disk::replace_file(disk, path, framed, disk::Access::create_private);
-  // A full disk must not keep a peer from starting and saying so.
-  if (!saved && !identity && saved.error().kind != Error::Kind::no_space) return tl::unexpected(saved.error());
+  // A peer that joined under an identity which it then lost would be two machines to the fleet.
+  if (!saved && !identity) return tl::unexpected(saved.error());
   return identity.value_or(config.fresh_identity);
 }
 
 }  // namespace
 
 Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
+  const std::string given_out = config.out;
   KESTREL_TRY(resolve_paths(disk, config));
   KESTREL_TRY(check_state_format(disk, config.state));
   Claim claim;
+  claim.disk_ = &disk;
   auto existing = lock(disk, config.state, disk::Access::write, "state");
   if (existing || existing.error().kind != Error::Kind::not_found) claim.state_lock_ = KESTREL_TRY(std::move(existing));
 
-  KESTREL_TRY(make_own_folder(disk, config.out, paths::workshop(config.out)));
-  claim.out_lock_ = KESTREL_TRY(lock(disk, paths::workshop(config.out), disk::Access::create, "output"));
+  const auto missing = DriveRecord::find_missing(disk, config.state, given_out, config.out);
+  const auto drive = missing ? missing : DriveRecord::find(disk, given_out, config.out);
+  if (drive) {
+    config.out = drive->out;
+    claim.drive_ =
+        std::make_unique<Drive>(disk, config.state, *drive, [&disk, out = config.out] { return take_out(disk, out); });
+    if (!missing) KESTREL_TRY(claim.drive_->attach());
+  } else {
+    claim.out_lock_ = KESTREL_TRY(take_out(disk, config.out));
+  }
   KESTREL_TRY(make_own_folder(disk, config.state, paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(disk.open(paths::running(config.state), disk::Access::create));
   claim.show_running();
   claim.identity_ = KESTREL_TRY(load_identity(disk, config));
+  // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
+  const bool apart = drive && !paths::within(config.state, drive->mount_point);
+  std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt);
   return claim;
+}
+
+bool Claim::out_is_away(disk::FileSystem& disk, const Config& config) {
+  const Result<std::string> out = resolve_new(disk, config.out);
+  return out && DriveRecord::find_missing(disk, config.state, config.out, *out);
 }
 
 void Claim::show_running() { shown_ = shown_ || running_->lock(); }

@@ -1,6 +1,7 @@
 // One peer's hold on its state and output folders, for as long as this object lives.
 #pragma once
 
+#include "store/drive.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::store {
@@ -8,14 +9,22 @@ namespace kestrel::store {
 class Claim {
  public:
   // Makes the folders, locks them, and resolves the paths in `config`. If another peer has the state folder, fails with
-  // `busy` and changes nothing.
+  // `busy` and changes nothing. An output folder whose drive is away is claimed once that is back.
   static Result<Claim> take(disk::FileSystem& disk, Config& config);
 
+  // Whether `take` would leave the output folder for later.
+  static bool out_is_away(disk::FileSystem& disk, const Config& config);
+
+  // What the peer must use from now on. It stays in place when the Claim moves.
+  [[nodiscard]] disk::FileSystem& disk() const { return drive_ ? *drive_ : *disk_; }
+  // It is durable.
   [[nodiscard]] const crypto::Secret& identity() const { return identity_; }
   // Call now and then. A `status` command may have had the sign of life for a moment when this tried to take it.
   void show_running();
 
  private:
+  disk::FileSystem* disk_ = nullptr;
+  std::unique_ptr<Drive> drive_;  // which then has the output folder's lock
   std::unique_ptr<disk::File> state_lock_, out_lock_, running_;
   bool shown_ = false;
   crypto::Secret identity_{};

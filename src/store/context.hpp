@@ -2,7 +2,9 @@
 #pragma once
 
 #include "store/originals.hpp"
+#include "store/room.hpp"
 #include "store/store.hpp"
+#include "store/stuck_list.hpp"
 #include "store/whole_sync.hpp"
 
 namespace kestrel::store {
@@ -15,6 +17,8 @@ struct Shared {
   const Config& config;   // with its paths resolved
   WholeSync& whole_sync;  // in place of disk.sync_all
   Originals& originals;
+  Room& room;
+  StuckList& stuck;
 };
 
 // Among the parts of one bundle.

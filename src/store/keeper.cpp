@@ -318,6 +318,7 @@ void Keeper::note(const Status& status) {
   problem_ = error;
   context_.outputs.notify(Blocked{newest().id(), problem_});
   if (saved_) account_->record_problem(problem_->message);
+  if (!saved_) context_.stuck.set(newest(), problem_->message);
 }
 
 Status Keeper::recover() {

@@ -192,6 +192,7 @@ Status SavedVersion::append(ByteView records) {
 Status SavedVersion::rewrite(ByteView records) {
   KESTREL_TRY(make_folder());
   KESTREL_TRY(disk::replace_file(disk_, paths::ledger(folder_), records));
+  std::ignore = disk_.open(paths::label(folder_, *head()), disk::Access::create);  // after the ledger, and never before
   log_ = KESTREL_TRY(disk_.open(paths::ledger(folder_), disk::Access::write));
   log_bytes_ = records.size();
   return {};

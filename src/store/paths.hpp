@@ -7,20 +7,28 @@
 namespace kestrel::store::paths {
 
 constexpr std::string_view kReplacedSuffix = ".old";
+constexpr char kLabelMark = '@';
 
 // Held by the peer, to keep out a second one.
 inline std::string lock(const std::string& folder) { return disk::join(folder, "lock"); }
 // Held by the peer too. Others try this one, so that asking never keeps a peer from starting.
 inline std::string running(const std::string& state) { return disk::join(state, "running"); }
 inline std::string identity(const std::string& state) { return disk::join(state, "identity"); }
+inline std::string stuck(const std::string& state) { return disk::join(state, "stuck"); }
+inline std::string drive(const std::string& state) { return disk::join(state, "drive"); }
 inline std::string versions(const std::string& state) { return disk::join(state, "versions"); }
 inline std::string version(const std::string& state, const bundle::VersionId& id) {
   return disk::join(versions(state), to_hex(id));
 }
 inline std::string ledger(const std::string& version_folder) { return disk::join(version_folder, "ledger"); }
+// An empty file, whose name says whose folder this is even when all that is written there has been destroyed.
+inline std::string label(const std::string& version_folder, const bundle::Head& head) {
+  return disk::join(version_folder, fmt::format("{}{}{}", head.name, kLabelMark, head.number));
+}
 
 // No bundle's name starts with '.' or '_', or has an '@'.
 inline std::string workshop(const std::string& out) { return disk::join(out, ".kestrel"); }
+inline std::string bad_blocks(const std::string& out) { return disk::join(workshop(out), "bad"); }
 inline std::string aside(const std::string& out) { return disk::join(out, "_aside"); }
 inline std::string installed(const std::string& out, const bundle::SignedHead& head) {
   return disk::join(out, head->name);

@@ -33,8 +33,10 @@ std::size_t framed_length(ByteView header) {
 // A moving view of a file, in which skipped sectors are zeros.
 class Window {
  public:
-  Window(disk::File& file, std::uint64_t size, Unreadable unreadable)
-      : file_(file), size_(size), unreadable_(unreadable) {}
+  using Read = std::function<Status(std::uint64_t offset, ByteSpan out)>;
+
+  Window(const Read& read, std::uint64_t size, Unreadable unreadable)
+      : read_(read), size_(size), unreadable_(unreadable) {}
 
   // Fewer than `count` bytes only at the end of the file. Offsets must not go back.
   Result<ByteView> at(std::uint64_t offset, std::size_t count) {
@@ -49,7 +51,7 @@ class Window {
 
  private:
   Status fill(std::uint64_t offset, ByteSpan out) {
-    const auto read = read_patiently(file_, offset, out);
+    const Status read = read_(offset, out);
     if (read) return {};
     if (read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
     if (unreadable_ == Unreadable::fail) return failure(Error::Kind::io, "{}", read.error().message);
@@ -59,7 +61,7 @@ class Window {
     return fill(offset + half, out.subspan(half));
   }
 
-  disk::File& file_;
+  const Read& read_;
   std::uint64_t size_;
   Unreadable unreadable_;
   std::uint64_t start_ = 0;
@@ -107,8 +109,16 @@ std::optional<ByteView> Records::parse(ByteView bytes) const {
 }
 
 Result<bool> Records::scan(disk::File& file, Unreadable unreadable, const Visit& visit) const {
+  const auto read = [&](std::uint64_t offset, ByteSpan out) -> Status {
+    KESTREL_TRY(read_patiently(file, offset, out));
+    return {};
+  };
+  return scan(file, read, unreadable, visit);
+}
+
+Result<bool> Records::scan(disk::File& file, const Read& read, Unreadable unreadable, const Visit& visit) const {
   const std::uint64_t size = KESTREL_TRY(file.stat()).size;
-  Window window(file, size, unreadable);
+  Window window(read, size, unreadable);
   bool sound = true;
   for (std::uint64_t offset = 0; offset < size;) {
     const std::size_t length = framed_length(KESTREL_TRY(window.at(offset, kHeaderBytes)));
@@ -124,7 +134,11 @@ Result<bool> Records::scan(disk::File& file, Unreadable unreadable, const Visit&
 Result<Bytes> Records::read_last(disk::FileSystem& disk, const std::string& path, Unreadable unreadable) const {
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
   std::optional<Bytes> last;
-  KESTREL_TRY(scan(*file, unreadable, [&](std::uint64_t, ByteView body) { last = to_bytes(body); }));
+  const auto read = [&](std::uint64_t offset, ByteSpan out) -> Status {
+    KESTREL_TRY(disk::read_back(disk, *file, offset, out));
+    return {};
+  };
+  KESTREL_TRY(scan(*file, read, unreadable, [&](std::uint64_t, ByteView body) { last = to_bytes(body); }));
   if (last) return std::move(*last);
   KESTREL_TRY(check_format(disk, path));
   return failure(Error::Kind::damaged, "{} has no sound record", path);

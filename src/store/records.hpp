@@ -22,7 +22,7 @@ Status check_format(disk::FileSystem& disk, const std::string& path);
 // Frames the records of one kind and one version. Those of any other fail their checksums.
 class Records {
  public:
-  enum class Kind : std::uint8_t { identity, ledger, page, packets, page_packets };
+  enum class Kind : std::uint8_t { identity, ledger, page, packets, page_packets, stuck, drive };
   static constexpr std::size_t kHeaderBytes = 16;
   static constexpr std::size_t kBodyBytesMax = 16 << 20;
 
@@ -35,10 +35,14 @@ class Records {
   using Visit = std::function<void(std::uint64_t offset, ByteView body)>;
   // Visits each sound record in order, stepping over damage. Returns whether there was none.
   Result<bool> scan(disk::File& file, Unreadable unreadable, const Visit& visit) const;
+  // Reads the medium, since after a failed sync the cache may show a record that a power cut would take back.
   // Fails with not_found if there is no such file, and with `damaged` if it has no sound record.
   Result<Bytes> read_last(disk::FileSystem& disk, const std::string& path, Unreadable unreadable) const;
 
  private:
+  using Read = std::function<Status(std::uint64_t offset, ByteSpan out)>;
+  Result<bool> scan(disk::File& file, const Read& read, Unreadable unreadable, const Visit& visit) const;
+
   std::uint64_t seed_;
 };
 

@@ -1,36 +1,75 @@
 #include "store/room.hpp"
 
 #include "bundle/names.hpp"
-#include "disk/files.hpp"
-#include "store/paths.hpp"
-#include "store/sharing.hpp"
 
 namespace kestrel::store {
+namespace {
 
-Status Room::check(const bundle::SignedHead& head, const bundle::Index& index, std::uint64_t needed,
-                   const std::optional<Salvage>& salvage) {
-  const std::string& out = context_.config.out;
-  const std::uint64_t free = KESTREL_TRY(context_.disk.free_bytes(out));
-  if (free < needed && salvage) needed -= shared_bytes(index, *salvage);
-  if (free >= needed) return {};
-  return failure(
-      Error::Kind::no_space,
-      "the disk is too full for {} version {}: it needs {} more bytes in {}, and {} are free. Free at least {} "
-      "bytes, and it will carry on by itself",
-      head->name, head->number, needed, bundle::shown(out), free, needed - free);
+constexpr std::uint64_t kRecordInodes = 16;
+
+// For the ledgers, which are replaced by way of a second copy, and for the packet log. A small version needs little,
+// and may be the urgent one.
+std::uint64_t bytes_for_records(std::uint64_t reserved_bytes) {
+  return std::min<std::uint64_t>(reserved_bytes / 4, 1 << 20) + std::min<std::uint64_t>(reserved_bytes / 32, 64 << 20);
 }
 
-std::uint64_t Room::shared_bytes(const bundle::Index& index, const Salvage& salvage) {
-  std::uint64_t shared = 0;
-  const Bitmap& local = salvage.local();
-  for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) {
-    if (const auto whole = shares_blocks_ ? std::nullopt : salvage.read_whole(at)) {
-      const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
-      shares_blocks_ = can_share(context_.disk, disk::join(paths::workshop(context_.config.out), "probe"), origin);
-    }
-    if (shares_blocks_.value_or(false)) shared += index.segments[at].plain.bytes;
+std::string kept_text(std::uint64_t kept) {
+  return kept == 0 ? "" : fmt::format(", and {} are kept for other bundles and for the peer's records", kept);
+}
+
+}  // namespace
+
+Need& Need::operator+=(const Need& more) {
+  content_bytes += more.content_bytes;
+  disk_bytes += more.disk_bytes;
+  inodes += more.inodes;
+  return *this;
+}
+
+bool Room::holds_records() const {
+  const auto state = disk_.stat(config_.state), out = disk_.stat(config_.out);
+  return state && out && state->device == out->device;
+}
+
+Room::Reservation::~Reservation() {
+  const std::scoped_lock lock(room_.mutex_);
+  room_.reserved_.erase(this);
+}
+
+Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need, bool begun) {
+  const std::string& out = room_.config_.out;
+  const disk::Space free = KESTREL_TRY(room_.disk_.space(out));
+  const bool for_records = !begun && room_.holds_records();
+
+  const std::scoped_lock lock(room_.mutex_);
+  room_.reserved_.erase(this);
+  Need kept;
+  for (const auto& [reservation, reserved] : room_.reserved_) kept += reserved;
+  if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
+
+  if (need.inodes > 0 && need.inodes + kept.inodes > free.inodes) {
+    return failure(Error::Kind::no_space,
+                   "the disk has too few inodes for {} version {}: it needs {} more files and folders in {}, and has "
+                   "inodes for {}{}. Remove at least {} files, and it will carry on by itself",
+                   head->name, head->number, need.inodes, bundle::shown(out), free.inodes, kept_text(kept.inodes),
+                   need.inodes + kept.inodes - free.inodes);
   }
-  return shared;
+  if (need.disk_bytes > 0 && need.disk_bytes + kept.disk_bytes > free.bytes) {
+    return failure(Error::Kind::no_space,
+                   "the disk is too full for {} version {}: it needs {} more bytes in {}, which take {} in whole "
+                   "blocks. {} are free{}. Free at least {} bytes, and it will carry on by itself",
+                   head->name, head->number, need.content_bytes, bundle::shown(out), need.disk_bytes, free.bytes,
+                   kept_text(kept.disk_bytes), need.disk_bytes + kept.disk_bytes - free.bytes);
+  }
+  room_.reserved_[this] = need;
+  return {};
+}
+
+void Room::Reservation::use(std::uint64_t disk_bytes) {
+  const std::scoped_lock lock(room_.mutex_);
+  if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
+    own->second.disk_bytes -= std::min(own->second.disk_bytes, disk_bytes);
+  }
 }
 
 }  // namespace kestrel::store

@@ -1,6 +1,8 @@
 #include "store/stager.hpp"
 
 #include "bundle/packing.hpp"
+#include "store/bad_blocks.hpp"
+#include "store/paths.hpp"
 #include "store/shelf.hpp"
 
 namespace kestrel::store {
@@ -9,6 +11,13 @@ namespace {
 constexpr Duration kCommitDelay = 600ms;  // progress is reported once a second, and only after a commit
 // Bounds the unwritten cache, and so how long one sync holds up a slow disk.
 constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
+
+// A segment that fails its check is written again in place, since a drive may then replace the sector. After that its
+// file moves to other blocks, and when even that fails the fetch rests, for twice as long each time.
+constexpr int kStrikesBeforeMove = 1, kStrikesBeforeRest = 3;
+constexpr int kMovesMax = 8;  // between two rests, since each copies a whole file
+constexpr Duration kFirstRest = 1min;
+constexpr int kRestDoublingsMax = 16;
 
 }  // namespace
 
@@ -22,7 +31,8 @@ Stager::Stager(const Context& context, Account& account, Location& location, Scr
       scrubber_(scrubber),
       files_(context, location, account, scrubber.proof()),
       packets_(context.disk, account.version().folder(), account.id(), index_),
-      room_(context),
+      footprint_(context, index_, paths::staged(context.config.out, ledger_.head) + ".probe"),
+      reservation_(context.room),
       held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
   if (!copies.empty() && !held_.all())
@@ -95,6 +105,7 @@ Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin
   KESTREL_TRY(files_.write(segment, plain, origin));
   held_.set(segment);
   held_bytes_ += plain.size();
+  reservation_.use(footprint_.disk_bytes_of(segment));
   unsynced_.push_back(segment);
   unsynced_bytes_ += plain.size();
   unsaved_ = true;
@@ -166,7 +177,15 @@ Status Stager::prepare() {
 
 Status Stager::check_space() {
   if (ledger_.place != Place::staged) return {};
-  return room_.check(ledger_.head, index_, index_.tree.total_bytes() - held_bytes_, salvage_);
+  if (!measured_) KESTREL_TRY(footprint_.measure(location_.top));
+  measured_ = true;
+  return reserve(ledger_.saved_bytes > 0);
+}
+
+Status Stager::reserve(bool begun) {
+  KESTREL_TRY(reservation_.renew(ledger_.head, footprint_.need(held_, salvage_), begun));
+  measured_ = false;
+  return {};
 }
 
 Result<Time> Stager::commit_step(Time now) {
@@ -175,10 +194,14 @@ Result<Time> Stager::commit_step(Time now) {
   if (now >= commit_at_ || unsynced_bytes_ >= kUnsyncedBytesMax) {
     commit_at_ = kNever;
     KESTREL_TRY(commit());
+    // Other programs may have taken the room meanwhile. Stopping now leaves the rest to a version that still fits.
+    if (ledger_.place != Place::staged || !scrubber_.surveyed_once()) return now;
+    footprint_.names_made();
+    KESTREL_TRY(reserve(true));
     return now;
   }
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
-  const Time next = std::min(commit_at_, salvage_ ? salvage_->poll(now) : kNever);
+  const Time next = std::min({commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever});
   return next <= now || (salvage_ && salvage_->step()) ? now : next;
 }
 
@@ -188,7 +211,7 @@ Result<Time> Stager::copy_local(Time now) {
   if (const auto whole = salvage_->read_whole(segment)) {
     const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
     Status written = write(segment, *whole->plain, &origin);
-    if (!written && written.error().kind == Error::Kind::no_space) room_.stop_counting_on_sharing();
+    if (!written && written.error().kind == Error::Kind::no_space) footprint_.stop_counting_on_sharing();
     KESTREL_TRY(std::move(written));
   }
   salvage_->settle(segment);
@@ -208,12 +231,51 @@ Result<Time> Stager::check_suspect(Time now) {
   if (!next && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
   if (!next) return kNever;
   const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(*next)).flaws;
-  if (flaws.empty()) return now;
+  if (flaws.empty()) {
+    strikes_.erase(*next);
+    return now;
+  }
   proof.suspect(*next);  // until it is lost, in case of a failure on the way
   // The checks that place the blame are short, so it may have missed a file.
   for (const bundle::Slice& slice : index_.slices(*next)) KESTREL_TRY(files_.expose_edit(slice.entry));
   lose({*next}, describe(context_.disk, location_.top, index_.tree, flaws));
+  if (ledger_.place == Place::staged) strike(*next, flaws, now);
   return now;
+}
+
+void Stager::strike(std::uint32_t segment, const std::vector<Flaw>& flaws, Time now) {
+  const auto blamed = [&](const bundle::Slice& slice) {
+    return std::ranges::any_of(flaws,
+                               [&](auto& it) { return it.entry == slice.entry && it.kind != Flaw::Kind::absent; });
+  };
+  std::vector<bundle::Slice> bad;
+  std::ranges::copy_if(index_.slices(segment), std::back_inserter(bad), blamed);
+  if (bad.empty()) return;
+  const int strikes = ++strikes_[segment];
+  if (strikes <= kStrikesBeforeMove) return;
+  const std::string damage = describe(context_.disk, location_.top, index_.tree, flaws);
+  if (strikes <= kStrikesBeforeRest && ++moves_ <= kMovesMax && commit()) {
+    context_.outputs.notify(Remark{damage + ", though it was written twice. Trying another place on the disk"});
+    for (const bundle::Slice& slice : bad) std::ignore = move_off_bad_blocks(context_, location_, slice, held_);
+    return;
+  }
+  if (rest_until_ != kNever || strikes <= kStrikesBeforeRest) return;
+  const Duration rest = kFirstRest * (1 << std::min(strikes - kStrikesBeforeRest - 1, kRestDoublingsMax));
+  rest_until_ = now + rest;
+  const Error problem{Error::Kind::damaged,
+                      fmt::format("the disk does not keep what is written to it: {}. Have it checked or replaced. The "
+                                  "next attempt is in {} min",
+                                  damage, rest / 1min)};
+  context_.outputs.notify(Blocked{account_.id(), problem});
+  account_.record_problem(problem.message);
+}
+
+Time Stager::end_rest(Time now) {
+  if (now < rest_until_) return rest_until_;
+  moves_ = 0;
+  context_.outputs.notify(Blocked{account_.id(), std::nullopt});
+  account_.record_problem("");
+  return rest_until_ = kNever;
 }
 
 }  // namespace kestrel::store

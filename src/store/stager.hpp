@@ -5,8 +5,8 @@
 #pragma once
 
 #include "store/account.hpp"
+#include "store/footprint.hpp"
 #include "store/packet_log.hpp"
-#include "store/room.hpp"
 #include "store/salvage.hpp"
 #include "store/scrubber.hpp"
 #include "store/tree_writer.hpp"
@@ -31,7 +31,7 @@ class Stager {
   Result<bool> plan_step();
   // Sees that there is room, and a top to write beneath.
   Status prepare();
-  // Fails, with the bytes still needed, if the rest will not fit.
+  // Reserves room for the rest, or fails and says how much is still needed.
   Status check_space();
 
   // Each of these does a little if it can, and returns when to come back.
@@ -57,6 +57,10 @@ class Stager {
  private:
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
   Status commit_discards();
+  Status reserve(bool begun);
+  // A staged segment has failed its check, and is lost.
+  void strike(std::uint32_t segment, const std::vector<Flaw>& flaws, Time now);
+  Time end_rest(Time now);
   Status sync_data();
   [[nodiscard]] std::uint64_t bytes_of(std::uint32_t segment) const { return index_.segments[segment].plain.bytes; }
 
@@ -68,7 +72,8 @@ class Stager {
   Scrubber& scrubber_;
   TreeWriter files_;
   PacketLog packets_;
-  Room room_;
+  Footprint footprint_;
+  Room::Reservation reservation_;
   std::optional<Salvage> salvage_;
 
   Bitmap held_;
@@ -78,6 +83,11 @@ class Stager {
   std::uint64_t discarded_bytes_ = 0;
   std::uint64_t unsynced_bytes_ = 0;
 
+  std::map<std::uint32_t, int> strikes_;  // by segment: failed checks in a row
+  int moves_ = 0;                         // of files off bad blocks, since the last rest
+  Time rest_until_ = kNever;              // set while the disk is not worth fetching for
+
+  bool measured_ = false;  // and nothing has been reserved since, so the footprint still holds
   bool planned_ = false;
   bool unsaved_ = true;  // the ledger is behind
   Time commit_at_ = kNever;

@@ -3,33 +3,9 @@
 #include "bundle/pages.hpp"
 #include "store/page_file.hpp"
 #include "store/paths.hpp"
+#include "store/versions.hpp"
 
 namespace kestrel::store {
-namespace {
-
-// Newest first.
-Result<std::vector<Ledger>> read_versions(disk::FileSystem& disk, const std::string& state,
-                                          const std::optional<crypto::PublicKey>& publisher) {
-  KESTREL_TRY(disk.resolve(state));
-  KESTREL_TRY(check_state_format(disk, state));
-  std::vector<Ledger> versions;
-  const auto folders = disk.list(paths::versions(state));
-  if (!folders && folders.error().kind == Error::Kind::not_found) return versions;
-  if (!folders) return tl::unexpected(folders.error());
-  for (const disk::Entry& folder : *folders) {
-    const auto ledger = read_ledger(disk, state, folder.name);
-    if (!ledger && (ledger.error().kind == Error::Kind::io || ledger.error().kind == Error::Kind::denied)) {
-      return tl::unexpected(ledger.error());
-    }
-    if (!ledger || (publisher && ledger->publisher != *publisher)) continue;
-    VersionStatus& version = versions.emplace_back(*ledger);
-    if (version.place == Place::staged) version.path.clear();
-  }
-  std::ranges::sort(versions, [](const auto& a, const auto& b) { return a.head.supersedes(b.head); });
-  return versions;
-}
-
-}  // namespace
 
 Status check_state_format(disk::FileSystem& disk, const std::string& state) {
   KESTREL_TRY(check_format(disk, paths::identity(state)));
@@ -42,21 +18,15 @@ Status check_state_format(disk::FileSystem& disk, const std::string& state) {
 
 Result<std::vector<BundleStatus>> read_bundles(disk::FileSystem& disk, const std::string& state,
                                                const std::optional<crypto::PublicKey>& publisher) {
-  std::vector<BundleStatus> bundles;
-  for (VersionStatus& version : KESTREL_TRY(read_versions(disk, state, publisher))) {
-    const auto known = std::ranges::find(bundles, version.head->name, [](auto& b) { return b.newest.head->name; });
-    if (known == bundles.end()) {
-      bundles.push_back({.newest = std::move(version)});
-    } else if (version.place == Place::installed && known->newest.place != Place::installed && !known->installed) {
-      known->installed = std::move(version);
-    }
+  Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
+  for (const auto& [folder, error] : versions.without_ledger) {
+    if (error.kind == Error::Kind::io) return tl::unexpected(error);
   }
-  std::ranges::sort(bundles, {}, [](const BundleStatus& status) { return status.newest.head->name; });
-  return bundles;
+  return group_by_name(std::move(versions.ledgers));
 }
 
 Result<bool> has_several_publishers(disk::FileSystem& disk, const std::string& state) {
-  const std::vector<Ledger> versions = KESTREL_TRY(read_versions(disk, state, std::nullopt));
+  const std::vector<Ledger> versions = KESTREL_TRY(read_versions(disk, state, std::nullopt)).ledgers;
   return std::ranges::adjacent_find(versions, std::ranges::not_equal_to{}, &Ledger::publisher) != versions.end();
 }
 

@@ -30,8 +30,11 @@ class Store::Parts {
         lanes_(outputs),
         whole_sync_(disk),
         originals_(disk, config_, outputs, lanes_.work),
-        shared_{disk, config_, whole_sync_, originals_},
+        room_(disk, config_),
+        stuck_(disk, config_.state, config_.publisher),
+        shared_{disk, config_, whole_sync_, originals_, room_, stuck_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
+    for (const bundle::SignedHead& head : stuck_.heads()) heard_.push_back({head, Adopt{head}});
     lanes_.work.wake(look_job_);
   }
 
@@ -147,6 +150,8 @@ class Store::Parts {
   Lanes lanes_;
   WholeSync whole_sync_;
   Originals originals_;
+  Room room_;
+  StuckList stuck_;
   Shared shared_;
   Schedule::JobId look_job_;
   Inbox<Head> heads_;
@@ -164,7 +169,9 @@ class Store::Parts {
 
 Result<std::unique_ptr<Store>> Store::open(disk::FileSystem& disk, Config config, Outputs& outputs) {
   Claim claim = KESTREL_TRY(Claim::take(disk, config));
-  return std::unique_ptr<Store>(new Store(std::make_unique<Parts>(disk, std::move(config), outputs, std::move(claim))));
+  disk::FileSystem& claimed = claim.disk();
+  return std::unique_ptr<Store>(
+      new Store(std::make_unique<Parts>(claimed, std::move(config), outputs, std::move(claim))));
 }
 
 Store::Store(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}

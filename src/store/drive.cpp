@@ -1,0 +1,162 @@
+#include "store/drive.hpp"
+
+#include "bundle/names.hpp"
+#include "store/paths.hpp"
+#include "store/records.hpp"
+
+namespace kestrel::store {
+namespace {
+
+Result<std::uint64_t> device_of(disk::FileSystem& disk, const std::string& folder) {
+  return KESTREL_TRY(disk.stat(disk::join(folder, "."))).device;  // the dot wakes an automounter
+}
+
+// The device that is mounted there, if any.
+std::optional<std::uint64_t> mounted_at(disk::FileSystem& disk, const std::string& folder) {
+  const auto device = device_of(disk, folder), parents = device_of(disk, disk::parent_of(folder));
+  return device && parents && *device != *parents ? std::optional(*device) : std::nullopt;
+}
+
+std::optional<DriveRecord> read_record(disk::FileSystem& disk, const std::string& state) {
+  const auto body = Records(Records::Kind::drive).read_last(disk, paths::drive(state), Unreadable::skip);
+  return body ? DriveRecord::parse(*body) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<DriveRecord> DriveRecord::parse(ByteView body) {
+  Reader in(body);
+  DriveRecord record;
+  for (std::string* path : {&record.given_out, &record.out, &record.mount_point}) *path = as_text(in.sized());
+  return in.done() ? std::optional(record) : std::nullopt;
+}
+
+std::optional<DriveRecord> DriveRecord::find(disk::FileSystem& disk, const std::string& given_out,
+                                             const std::string& out) {
+  for (std::string folder = out; folder != "/"; folder = disk::parent_of(folder)) {
+    if (mounted_at(disk, folder)) return DriveRecord{given_out, out, folder};
+  }
+  return std::nullopt;
+}
+
+std::optional<DriveRecord> DriveRecord::find_missing(disk::FileSystem& disk, const std::string& state,
+                                                     const std::string& given_out, const std::string& out) {
+  std::optional<DriveRecord> record = read_record(disk, state);
+  if (!record || mounted_at(disk, record->mount_point)) return std::nullopt;
+  const bool dangling = given_out == record->given_out && !disk.resolve(given_out);
+  return out == record->out || dangling ? record : std::nullopt;
+}
+
+Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record) {
+  if (record == read_record(disk, state)) return {};
+  if (!record) return disk.remove(paths::drive(state));
+  Bytes body, framed;
+  for (const std::string& path : {record->given_out, record->out, record->mount_point}) {
+    Writer(body).sized(as_bytes(path));
+  }
+  Records(Records::Kind::drive).append(framed, body, kSturdyCopies);
+  return disk::replace_file(disk, paths::drive(state), framed);
+}
+
+Drive::Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take take)
+    : disk_(disk), state_(std::move(state)), record_(std::move(record)), take_(std::move(take)) {}
+
+bool Drive::attached_to(std::uint64_t device) const {
+  const std::scoped_lock lock(mutex_);
+  return device_ == device;
+}
+
+Status Drive::attach() {
+  if (const auto device = device_of(disk_, record_.mount_point); device && attached_to(*device)) return {};
+  const std::scoped_lock taking(taking_);
+  const std::optional<std::uint64_t> device = mounted_at(disk_, record_.mount_point);
+  if (device && attached_to(*device)) return {};
+  const auto set_device = [&](std::optional<std::uint64_t> to) {
+    const std::scoped_lock lock(mutex_);
+    device_ = to;
+  };
+  set_device(std::nullopt);
+  lock_.reset();
+  if (!device) {
+    return failure(Error::Kind::io,
+                   "the drive that holds {} is not mounted at {}. Mount it, and the peer carries on by itself. If it "
+                   "is gone for good, remove {} and start the peer again",
+                   bundle::shown(record_.out), bundle::shown(record_.mount_point), bundle::shown(paths::drive(state_)));
+  }
+  lock_ = KESTREL_TRY(take_());
+  set_device(device);
+  return {};
+}
+
+template <class Call>
+auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
+  if (!paths::within(path, record_.mount_point)) return call();
+  KESTREL_TRY(attach());
+  auto result = call();
+  if (!result) KESTREL_TRY(attach());  // it may have gone in between
+  return result;
+}
+
+Result<disk::Stat> Drive::stat(const std::string& path) {
+  Result<disk::Stat> found = disk_.stat(path);
+  return found && attached_to(found->device) ? found : guarded(path, [&] { return disk_.stat(path); });
+}
+
+Result<std::unique_ptr<disk::File>> Drive::open(const std::string& path, disk::Access access) {
+  return guarded(path, [&] { return disk_.open(path, access); });
+}
+Result<std::unique_ptr<disk::File>> Drive::open_beneath(const std::string& folder, const std::string& relative,
+                                                        disk::Access access) {
+  return guarded(folder, [&] { return disk_.open_beneath(folder, relative, access); });
+}
+Result<std::string> Drive::resolve(const std::string& path) {
+  return guarded(path, [&] { return disk_.resolve(path); });
+}
+Result<std::vector<disk::Entry>> Drive::list(const std::string& folder) {
+  return guarded(folder, [&] { return disk_.list(folder); });
+}
+Result<std::string> Drive::read_link(const std::string& path) {
+  return guarded(path, [&] { return disk_.read_link(path); });
+}
+Status Drive::make_folder(const std::string& path) {
+  return guarded(path, [&] { return disk_.make_folder(path); });
+}
+Status Drive::make_link(const std::string& path, const std::string& target) {
+  return guarded(path, [&] { return disk_.make_link(path, target); });
+}
+Status Drive::make_private_folder(const std::string& path) {
+  return guarded(path, [&] { return disk_.make_private_folder(path); });
+}
+Status Drive::make_hard_link(const std::string& path, const std::string& existing) {
+  return guarded(path, [&] { return disk_.make_hard_link(path, existing); });
+}
+Status Drive::set_folder_mode(const std::string& path, std::uint32_t mode) {
+  return guarded(path, [&] { return disk_.set_folder_mode(path, mode); });
+}
+Status Drive::set_group(const std::string& path, std::uint32_t group) {
+  return guarded(path, [&] { return disk_.set_group(path, group); });
+}
+Status Drive::remove(const std::string& path) {
+  return guarded(path, [&] { return disk_.remove(path); });
+}
+Status Drive::rename(const std::string& from, const std::string& to) {
+  return guarded(to, [&] { return disk_.rename(from, to); });
+}
+Status Drive::exchange(const std::string& first, const std::string& second) {
+  return guarded(second, [&] { return disk_.exchange(first, second); });
+}
+Status Drive::sync_folder(const std::string& folder) {
+  return guarded(folder, [&] { return disk_.sync_folder(folder); });
+}
+Status Drive::sync_all(const std::string& folder) {
+  return guarded(folder, [&] { return disk_.sync_all(folder); });
+}
+// The bare mount point says nothing about the drive, and syncing one by one is always safe.
+bool Drive::can_sync_all(const std::string& folder) {
+  return guarded(folder, [&]() -> Result<bool> { return disk_.can_sync_all(folder); }).value_or(false);
+}
+Result<disk::Space> Drive::space(const std::string& folder) {
+  return guarded(folder, [&] { return disk_.space(folder); });
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,82 @@
+// The disk as a peer sees it whose output folder is on a drive of its own.
+//
+// When that drive is unmounted, the same paths lead into the bare mount point, on the system's disk. The files would
+// seem to have been removed, and be fetched again. So while it is away, every call beneath the mount point fails.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "disk/file_system.hpp"
+
+namespace kestrel::store {
+
+// What the state folder remembers of the drive, for a start at which it is away.
+struct DriveRecord {
+  std::string given_out;  // as the user wrote it, which may be a link to the drive
+  std::string out;        // resolved
+  std::string mount_point;
+  bool operator==(const DriveRecord&) const = default;
+
+  static std::optional<DriveRecord> parse(ByteView body);
+  // Of the drive that has `out` now. Nothing if that is the system's own disk.
+  static std::optional<DriveRecord> find(disk::FileSystem& disk, const std::string& given_out, const std::string& out);
+  // Of the drive that had this output folder at the last start, if it is not mounted now.
+  static std::optional<DriveRecord> find_missing(disk::FileSystem& disk, const std::string& state,
+                                                 const std::string& given_out, const std::string& out);
+  static Status save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record);
+};
+
+class Drive final : public disk::FileSystem {
+ public:
+  // Makes the peer's folders on the drive, and returns their lock.
+  using Take = std::function<Result<std::unique_ptr<disk::File>>()>;
+
+  // `take` is called before the first use, and whenever the drive has come back.
+  Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take take);
+
+  // Fails with `io` while the drive is away.
+  Status attach();
+
+  Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
+  Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
+                                                   disk::Access access) override;
+  std::vector<Result<disk::ReadBack>> read_medium(std::span<const disk::Range> ranges) override {
+    return disk_.read_medium(ranges);
+  }
+  Result<disk::Stat> stat(const std::string& path) override;
+  Result<std::string> resolve(const std::string& path) override;
+  Result<std::vector<disk::Entry>> list(const std::string& folder) override;
+  Result<std::string> read_link(const std::string& path) override;
+  Status make_folder(const std::string& path) override;
+  Status make_link(const std::string& path, const std::string& target) override;
+  Status make_private_folder(const std::string& path) override;
+  Status make_hard_link(const std::string& path, const std::string& existing) override;
+  Status set_folder_mode(const std::string& path, std::uint32_t mode) override;
+  Status set_group(const std::string& path, std::uint32_t group) override;
+  Status remove(const std::string& path) override;
+  Status rename(const std::string& from, const std::string& to) override;
+  Status exchange(const std::string& first, const std::string& second) override;
+  Status sync_folder(const std::string& folder) override;
+  Status sync_all(const std::string& folder) override;
+  bool can_sync_all(const std::string& folder) override;
+  bool may_lack_modes(const std::string& path) override { return disk_.may_lack_modes(path); }
+  Result<disk::Space> space(const std::string& folder) override;
+
+ private:
+  template <class Call>
+  auto guarded(const std::string& path, Call call) -> decltype(call());
+  [[nodiscard]] bool attached_to(std::uint64_t device) const;
+
+  disk::FileSystem& disk_;
+  std::string state_;
+  DriveRecord record_;
+  Take take_;
+  std::mutex taking_;  // guards lock_
+  std::unique_ptr<disk::File> lock_;
+  mutable std::mutex mutex_;  // guards device_, and is never held over a call to the disk
+  std::optional<std::uint64_t> device_;
+};
+
+}  // namespace kestrel::store

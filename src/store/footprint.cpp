@@ -1,0 +1,70 @@
+#include "store/footprint.hpp"
+
+#include "disk/files.hpp"
+#include "store/proof.hpp"
+#include "store/sharing.hpp"
+
+namespace kestrel::store {
+namespace {
+
+// Besides the name itself, in a folder whose blocks are only partly full.
+constexpr std::uint64_t kEntryBytes = 32;
+
+}  // namespace
+
+Status Footprint::measure(const std::string& top) {
+  const disk::Space space = KESTREL_TRY(context_.disk.space(context_.config.out));
+  names_ = KESTREL_TRY(missing_names(top, space));
+  for (auto segment = static_cast<std::uint32_t>(disk_bytes_.size()); segment < index_.segments.size(); ++segment) {
+    std::uint64_t& bytes = disk_bytes_.emplace_back();
+    for (const bundle::Slice& slice : index_.slices(segment)) {
+      bytes +=
+          round_up(slice.file_offset + slice.size, space.block_bytes) - round_up(slice.file_offset, space.block_bytes);
+    }
+  }
+  return {};
+}
+
+Result<Need> Footprint::missing_names(const std::string& top, const disk::Space& space) const {
+  const std::vector<bundle::Entry>& entries = index_.tree.entries();
+  Bitmap present(static_cast<std::uint32_t>(entries.size()));
+  Need need;
+  for (std::uint32_t at = 0; at < entries.size(); ++at) {
+    const bundle::Entry& entry = entries[at];
+    if (at == 0 || present.test(entry.parent)) {
+      const auto found = context_.disk.stat(disk::join(top, index_.tree.path(at)));
+      if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
+      present.set(at, found.has_value());
+    }
+    if (present.test(at)) continue;
+    const std::uint64_t own_block = entry.kind == bundle::Entry::Kind::folder ? space.block_bytes : 0;
+    need += {0, kEntryBytes + entry.name.size() + space.inode_bytes + own_block, 1};
+  }
+  return need;
+}
+
+std::uint64_t Footprint::disk_bytes_of(std::uint32_t segment) const {
+  return segment < disk_bytes_.size() ? disk_bytes_[segment] : 0;
+}
+
+Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) {
+  const bool sharing = salvage && shares_blocks(*salvage);
+  Need need = names_;
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
+    if (!sharing || !salvage->local().test(at)) need += {index_.segments[at].plain.bytes, disk_bytes_of(at), 0};
+  }
+  return need;
+}
+
+bool Footprint::shares_blocks(const Salvage& salvage) {
+  const Bitmap& local = salvage.local();
+  for (auto at = local.find(true); !shares_blocks_ && at < local.size(); at = local.find(true, at + 1)) {
+    if (const auto whole = salvage.read_whole(at)) {
+      const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
+      shares_blocks_ = can_share(context_.disk, probe_, origin);
+    }
+  }
+  return local.count() > 0 && shares_blocks_.value_or(false);
+}
+
+}  // namespace kestrel::store

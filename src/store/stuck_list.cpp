@@ -1,0 +1,112 @@
+#include "store/stuck_list.hpp"
+
+#include "store/paths.hpp"
+#include "store/records.hpp"
+
+namespace kestrel::store {
+namespace {
+
+// The file has two copies, and each is synced before the next is touched, so one is whole at any moment.
+constexpr std::size_t kCopies = 2;
+constexpr std::size_t kCopyBytes = 32 << 10;
+constexpr std::size_t kBodyBytesMax = kCopyBytes - Records::kHeaderBytes;
+
+Status write_copies(disk::File& file, ByteView copy) {
+  for (std::size_t at = 0; at < kCopies; ++at) {
+    KESTREL_TRY(file.write(at * kCopyBytes, copy));
+    KESTREL_TRY(file.sync());
+  }
+  return {};
+}
+
+}  // namespace
+
+Bytes StuckList::Content::encode() const {
+  for (std::size_t problem_bytes_max = 4096;; problem_bytes_max /= 2) {
+    Bytes body;
+    Writer out(body);
+    out.raw(publisher);
+    std::size_t fitting = body.size();
+    for (const auto& [head, problem] : entries) {
+      out.sized(head.bytes());
+      out.sized(as_bytes(problem.substr(0, problem_bytes_max)));
+      if (body.size() <= kBodyBytesMax) fitting = body.size();
+    }
+    if (fitting < body.size() && problem_bytes_max > 0) continue;
+    body.resize(fitting);
+    return body;
+  }
+}
+
+StuckList::Content StuckList::Content::parse(ByteView body) {
+  Reader in(body);
+  Content content{in.array<sizeof(crypto::PublicKey)>()};
+  while (in.ok() && !in.done()) {
+    auto head = bundle::SignedHead::parse(in.sized(), content.publisher);
+    if (!head) return {};
+    content.entries.push_back({std::move(*head), std::string(as_text(in.sized()))});
+  }
+  return in.ok() ? content : Content{};
+}
+
+StuckList::Content StuckList::read(disk::FileSystem& disk, const std::string& state) {
+  const auto file = disk.open(paths::stuck(state), disk::Access::read);
+  Bytes copy(kCopyBytes);
+  for (std::size_t at = 0; file && at < kCopies; ++at) {
+    if (!disk::read_patiently(**file, at * kCopyBytes, copy)) continue;
+    if (const auto body = Records(Records::Kind::stuck).parse(copy)) return Content::parse(*body);
+  }
+  return {};
+}
+
+StuckList::StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher)
+    : disk_(disk), path_(paths::stuck(state)), content_(read(disk, state)) {
+  const auto found = disk.stat(path_);
+  saved_ = found && found->size == kCopies * kCopyBytes && content_.publisher == publisher;
+  if (content_.publisher != publisher) content_ = {publisher};
+  if (saved_) return;
+  save();
+  std::ignore = disk.sync_folder(state);
+}
+
+std::vector<bundle::SignedHead> StuckList::heads() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<bundle::SignedHead> heads;
+  for (const Entry& entry : content_.entries) heads.push_back(entry.head);
+  return heads;
+}
+
+bool StuckList::erase_up_to(const bundle::SignedHead& head) {
+  return std::erase_if(content_.entries, [&](const Entry& entry) {
+           return entry.head->name == head->name && !entry.head.supersedes(head);
+         }) > 0;
+}
+
+void StuckList::set(const bundle::SignedHead& head, const std::string& problem) {
+  const std::scoped_lock lock(mutex_);
+  erase_up_to(head);
+  content_.entries.push_back({head, problem});
+  save();
+}
+
+void StuckList::clear(const bundle::SignedHead& head) {
+  const std::scoped_lock lock(mutex_);
+  if (erase_up_to(head) || !saved_) save();
+}
+
+void StuckList::save() {
+  saved_ = false;
+  const auto file = disk_.open(path_, disk::Access::create);
+  if (!file) return;
+  Bytes copy;
+  Records(Records::Kind::stuck).append(copy, content_.encode());
+  copy.resize(kCopyBytes);
+  Status written = write_copies(**file, copy);
+  // A file system that never writes in place, such as Btrfs, needs the old blocks back first.
+  if (!written && written.error().kind == Error::Kind::no_space && (*file)->resize(0)) {
+    written = write_copies(**file, copy);
+  }
+  saved_ = written.has_value();
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,51 @@
+// What the ledgers could not take: the versions that are stuck, and why. Its file has its blocks beforehand and is
+// written in place, so that even on a full disk `status` and `verify` learn that a newer version exists.
+#pragma once
+
+#include <mutex>
+
+#include "bundle/head.hpp"
+#include "disk/file_system.hpp"
+
+namespace kestrel::store {
+
+// Thread-safe. It does what the disk allows, and never fails.
+class StuckList {
+ public:
+  struct Entry {
+    bundle::SignedHead head;
+    std::string problem;
+  };
+  struct Content {
+    crypto::PublicKey publisher{};
+    std::vector<Entry> entries;
+
+    // Cuts the problems short, and then leaves out entries, until it fits the file.
+    [[nodiscard]] Bytes encode() const;
+    // Empty if it is malformed.
+    static Content parse(ByteView body);
+  };
+
+  // Empty if the file is missing or damaged.
+  static Content read(disk::FileSystem& disk, const std::string& state);
+
+  // For the peer that has claimed the state folder.
+  StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher);
+
+  [[nodiscard]] std::vector<bundle::SignedHead> heads() const;
+  // Each takes the place of what was listed for this version, and for earlier ones of its name.
+  void set(const bundle::SignedHead& head, const std::string& problem);
+  void clear(const bundle::SignedHead& head);
+
+ private:
+  bool erase_up_to(const bundle::SignedHead& head);
+  void save();
+
+  disk::FileSystem& disk_;
+  std::string path_;
+  mutable std::mutex mutex_;
+  Content content_;
+  bool saved_ = true;
+};
+
+}  // namespace kestrel::store

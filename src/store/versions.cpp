@@ -1,0 +1,40 @@
+#include "store/versions.hpp"
+
+#include "store/paths.hpp"
+
+namespace kestrel::store {
+
+Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
+                               const std::optional<crypto::PublicKey>& publisher) {
+  KESTREL_TRY(disk.resolve(state));
+  KESTREL_TRY(check_state_format(disk, state));
+  Versions versions;
+  const auto folders = disk.list(paths::versions(state));
+  if (!folders && folders.error().kind == Error::Kind::not_found) return versions;
+  if (!folders) return tl::unexpected(folders.error());
+  for (const disk::Entry& folder : *folders) {
+    auto ledger = read_ledger(disk, state, folder.name);
+    if (!ledger && ledger.error().kind == Error::Kind::denied) return tl::unexpected(ledger.error());
+    if (!ledger) versions.without_ledger.emplace(folder.name, ledger.error());
+    if (ledger && (!publisher || ledger->publisher == *publisher)) versions.ledgers.push_back(std::move(*ledger));
+  }
+  return versions;
+}
+
+std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
+  std::ranges::sort(ledgers, [](const auto& a, const auto& b) { return a.head.supersedes(b.head); });
+  std::vector<BundleStatus> bundles;
+  for (VersionStatus& version : ledgers) {
+    if (version.place == Place::staged) version.path.clear();
+    const auto known = std::ranges::find(bundles, version.head->name, [](auto& b) { return b.newest.head->name; });
+    if (known == bundles.end()) {
+      bundles.push_back({.newest = std::move(version)});
+    } else if (version.place == Place::installed && known->newest.place != Place::installed && !known->installed) {
+      known->installed = std::move(version);
+    }
+  }
+  std::ranges::sort(bundles, {}, [](const BundleStatus& status) { return status.newest.head->name; });
+  return bundles;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,20 @@
+// The ledgers of a whole state folder, for the commands that read it.
+#pragma once
+
+#include "store/ledger.hpp"
+
+namespace kestrel::store {
+
+struct Versions {
+  std::vector<Ledger> ledgers;
+  std::map<std::string, Error> without_ledger;  // by the name of the version's folder
+};
+
+// A missing state folder is not_found. With `publisher`, leaves out what others have signed.
+Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
+                               const std::optional<crypto::PublicKey>& publisher);
+
+// In order of name.
+std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers);
+
+}  // namespace kestrel::store
