@@ -1,15 +1,24 @@
 #include "census/card.hpp"
 
 #include <cmath>
+#include <set>
+
+#include "base/tagged.hpp"
 
 namespace kestrel::census {
 namespace {
 
-constexpr std::uint8_t kCardVersion = 1;
+constexpr std::uint8_t kCardVersion = 2;
 constexpr std::string_view kSignatureContext = "kestrel census card";
 constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
-constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + 4 + 10 + 1 + kSignatureBytes;
-constexpr std::uint8_t kHasMore = 0;  // the one byte that may follow the holdings
+constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + 4 + 10 + kSignatureBytes;
+constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
+
+// A holding's last byte.
+constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2;
+
+// No field has a tag yet. docs/formats/census.md has those that are set aside.
+enum class Tag : std::uint8_t {};
 
 // A run's top bits count the starts, from 1 and round again. The rest are random, in case a count is lost.
 constexpr int kRandomRunBits = 20;
@@ -39,15 +48,19 @@ void write_holding(Writer& out, const Holding& holding) {
   out.varint(holding.number);
   out.fixed(holding.version_id);
   out.varint(holding.total_bytes);
-  out.u8(holding.verified ? 1 : 0);
+  out.u8(static_cast<std::uint8_t>((holding.verified ? kVerified : 0) | (holding.withdrawn ? kWithdrawn : 0) |
+                                   static_cast<unsigned>(holding.obstacle) << kObstacleShift));
 }
 
 Holding read_holding(Reader& in) {
   Holding holding{.bundle = read_label(in),
                   .number = in.varint(),
                   .version_id = in.fixed<std::uint64_t>(),
-                  .total_bytes = in.varint(),
-                  .verified = in.varint(1) == 1};
+                  .total_bytes = in.varint()};
+  const unsigned standing = in.u8();
+  holding.verified = (standing & kVerified) != 0;
+  holding.withdrawn = (standing & kWithdrawn) != 0;
+  holding.obstacle = static_cast<Obstacle>(standing >> kObstacleShift);
   holding.progress = holding.verified ? 1 : 0;
   return holding;
 }
@@ -61,11 +74,51 @@ void append_pulse_unit(Bytes& pulse, const Holding& holding, std::uint8_t rate_s
   out.u8(rate_step);
 }
 
-// An older version of a bundle that is listed does not count.
-bool leaves_out_a_bundle(std::span<const Holding> holdings, std::size_t listed) {
-  return std::ranges::any_of(holdings.subspan(listed), [&](const Holding& holding) {
-    return std::ranges::count(holdings.first(listed), holding.bundle, &Holding::bundle) == 0;
-  });
+void read_holdings(Reader& in, PeerStatus& status) {
+  status.digest = ListDigest::read(in);
+  status.unlisted = in.varint();
+  status.unlisted_unready = in.varint(status.unlisted);
+  status.holdings.resize(in.varint(kHoldingsMax));
+  for (Holding& holding : status.holdings) holding = read_holding(in);
+  read_fields<Tag>(in, [](Tag, Reader&) {});
+}
+
+// One more byte said that some were left out, and nothing else about them.
+void read_holdings_of_format_1(Reader& in, PeerStatus& status) {
+  while (in.left() > 1 && status.holdings.size() < kHoldingsMax) status.holdings.push_back(read_holding(in));
+  if (in.left() == 0) return;
+  in.varint(0);
+  status.unlisted = status.unlisted_unready = 1;
+}
+
+// What a watcher most needs to see is the last to be left out.
+enum class Rank : std::uint8_t { obstructed, unverified, ready, withdrawn, earlier_version };
+struct Ranked {
+  Rank rank;
+  const Holding* holding;
+};
+
+std::vector<Ranked> ranked(const std::vector<Holding>& holdings) {
+  std::vector<Ranked> order;
+  std::set<std::string_view> names;
+  for (const Holding& holding : holdings) {
+    Rank rank = holding.withdrawn ? Rank::withdrawn : Rank::ready;
+    if (!holding.ready()) rank = holding.verified ? Rank::obstructed : Rank::unverified;
+    order.push_back({names.insert(holding.bundle).second ? rank : Rank::earlier_version, &holding});
+  }
+  std::ranges::stable_sort(order, {}, &Ranked::rank);
+  return order;
+}
+
+// How many of them, with the counts before them, fit so many bytes.
+std::size_t fitting(const std::vector<Ranked>& order, std::size_t room) {
+  Bytes bytes(kCountsBytesMax);
+  Writer out(bytes);
+  for (std::size_t count = 0; count < order.size(); ++count) {
+    write_holding(out, *order[count].holding);
+    if (bytes.size() > room || count == kHoldingsMax) return count;
+  }
+  return order.size();
 }
 
 }  // namespace
@@ -73,14 +126,13 @@ bool leaves_out_a_bundle(std::span<const Holding> holdings, std::size_t listed) 
 std::optional<Card> Card::parse(ByteView bytes) {
   if (bytes.size() < kSignatureBytes || bytes.size() > kCardBytesMax) return std::nullopt;
   Reader in(bytes.first(bytes.size() - kSignatureBytes));
-  if (in.u8() != kCardVersion) return std::nullopt;
+  const std::uint8_t version = in.u8();
+  if (version != 1 && version != kCardVersion) return std::nullopt;
   Card card{.id = in.array<sizeof(link::PeerId)>(),
             .run = in.fixed<std::uint32_t>(),
             .serial = in.varint(),
             .status = {.name = read_label(in), .site = read_label(in)}};
-  while (in.left() > 1 && card.status.holdings.size() < kHoldingsMax) card.status.holdings.push_back(read_holding(in));
-  card.status.has_more = in.left() > 0;
-  if (card.status.has_more && in.u8() != kHasMore) return std::nullopt;
+  (version == 1 ? read_holdings_of_format_1 : read_holdings)(in, card.status);
   if (!in.done()) return std::nullopt;
   return card;
 }
@@ -138,18 +190,19 @@ Entry CardSigner::describe(const PeerStatus& status) {
   Writer out(statement);
   out.sized(label(status.name));
   out.sized(label(status.site));
-  std::size_t listed = 0;
-  for (; listed < std::min(status.holdings.size(), kHoldingsMax); ++listed) {
-    const Holding& holding = status.holdings[listed];
-    const std::size_t before = statement.size();
-    write_holding(out, holding);
-    if (statement.size() > kCardBytesMax - kFrameBytesMax) {
-      statement.resize(before);
-      break;
-    }
-    if (!holding.verified) append_pulse_unit(pulse, holding, rate_step(pulse.size() / kPulseUnitBytes, holding));
+  status.digest.write(out);
+
+  auto order = ranked(status.holdings);
+  const std::span listed = std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - statement.size()));
+  const std::span unlisted = std::span(order).subspan(listed.size());
+  out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::earlier_version; }));
+  out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::ready; }));
+  out.varint(listed.size());
+  std::ranges::sort(listed, {}, &Ranked::holding);  // as they were given
+  for (const auto& [rank, holding] : listed) {
+    write_holding(out, *holding);
+    if (!holding->verified) append_pulse_unit(pulse, *holding, rate_step(pulse.size() / kPulseUnitBytes, *holding));
   }
-  if (leaves_out_a_bundle(status.holdings, listed)) out.u8(kHasMore);
 
   if (statement != statement_) {
     statement_ = std::move(statement);

@@ -7,10 +7,10 @@
 
 namespace kestrel::census {
 
-// A card and its pulse fit one message together. Holdings past either limit are left out, and the card says so.
+// A card and its pulse fit one message together. Holdings past either limit are only counted. Those that are ready are
+// left out first.
 constexpr std::size_t kCardBytesMax = 1000;
 constexpr std::size_t kHoldingsMax = 48;
-constexpr std::size_t kLabelBytesMax = 64;  // longer names are cut
 constexpr std::size_t kPulseUnitBytes = 3;  // for each holding that is not verified
 constexpr std::size_t kPulseBytesMax = kHoldingsMax * kPulseUnitBytes;
 
@@ -27,7 +27,7 @@ struct Card {
   std::uint64_t serial = 0;  // orders the cards of one run
   PeerStatus status;
 
-  // Does not check the signature.
+  // Also reads format 1, which saved rosters hold. Does not check the signature.
   static std::optional<Card> parse(ByteView bytes);
 };
 

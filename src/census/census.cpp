@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration kSampleEvery = 1s;
 constexpr Duration kEvictableAfter = 5s;  // without a beat
-constexpr std::size_t kFelledMax = 4 * kWatchersMax;
+constexpr std::size_t kFelledMax = 4 * kWatchersMax, kFetchedListsMax = 4;
+constexpr Duration kEchoesFor = 30s;  // every peer's tree has withered by then
 // The first wave has passed when the list has not grown for this long plus some round trips.
 constexpr Duration kLull = 3s, kSettleMax = 40s;
 constexpr int kLullRoundTrips = 4;
@@ -33,21 +34,29 @@ Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sam
 void Census::on_connected(Time /*now*/, link::ConnectionId connection) {
   neighbours_.add(connection);
   keepers_.on_connected(connection);
+  witnesses_.on_connected(connection);
   for (auto& [watch, tree] : trees_) tree.on_connected(connection);
 }
 
 void Census::on_closed(Time now, link::ConnectionId connection) {
   if (!neighbours_.remove(connection)) return;
   keepers_.on_closed(now, connection);
+  witnesses_.on_closed(connection);
   for (auto& [watch, tree] : trees_) tree.on_closed(now, connection);
 }
 
 void Census::on_message(Time now, link::ConnectionId connection, ByteView message) {
   const auto decoded = decode(now, message);
-  if (!decoded || !neighbours_.contains(connection)) return;
+  if (!decoded || (!neighbours_.contains(connection) && !std::holds_alternative<Question>(*decoded))) return;
   std::visit(Overloaded{[&](const Deposit& deposit) { keepers_.on(now, connection, deposit); },
                         [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Call& call) { keepers_.on(now, connection, call); },
+                        [&](const Question& question) { witnesses_.on(now, connection, question); },
+                        [&](const Testimony& testimony) { witnesses_.on(now, connection, testimony); },
+                        [&](const ListRequest& request) {
+                          if (own_list_) answer(now, neighbours_, connection, request, *own_list_);
+                        },
+                        [&](const ListPage& page) { on(connection, page); },
                         [&](const Offer& offer) {
                           if (Tree* tree = admit(now, offer)) tree->on(now, connection, offer);
                         },
@@ -61,9 +70,10 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
 Time Census::poll(Time now) {
   if (sampler_ && now - sampled_at_ >= kSampleEvery) sample(now);
   if (watching_ && now >= watching_->until) fell(now, watching_->watch);
+  if (watching_ && now - list_asked_at_ >= kHeartbeat) fetch_list(now);
   if (watching_ && !watching_->settled) settle(now);
 
-  Time next = keepers_.poll(now);
+  Time next = std::min(keepers_.poll(now), witnesses_.poll(now));
   for (auto rest = trees_.begin(); rest != trees_.end();) {
     auto& [watch, tree] = *rest++;
     if (tree.withered(now)) {
@@ -77,7 +87,10 @@ Time Census::poll(Time now) {
 
 void Census::sample(Time now) {
   sampled_at_ = now;
-  Entry entry = signer_.describe(sampler_(now));
+  const PeerStatus status = sampler_(now);
+  own_list_ = status.list;
+  witnesses_.set_own(status);
+  Entry entry = signer_.describe(status);
   const bool new_card = entry.card != own_.card;
   own_ = std::move(entry);
   if (new_card) keepers_.set_own(own_.card);
@@ -98,10 +111,16 @@ bool Census::uses(link::ConnectionId connection) const {
   return std::ranges::any_of(trees_, [&](const auto& pair) { return pair.second.uses(connection); });
 }
 
+Time Census::heard_at() const {
+  Time latest = kLongAgo;
+  for (const link::ConnectionId each : neighbours_.all()) latest = std::max(latest, neighbours_.remote(each).heard_at);
+  return latest;
+}
+
 Tree* Census::admit(Time now, const Offer& offer) {
   if (const auto tree = trees_.find(offer.watch); tree != trees_.end()) return &tree->second;
-  const auto is_echo = [&](const auto& felled) {
-    return felled.first == offer.watch && offer.route.beat <= felled.second;
+  const auto is_echo = [&](const Felled& felled) {
+    return felled.watch == offer.watch && offer.route.beat <= felled.beat && now - felled.at < kEchoesFor;
   };
   if (std::ranges::any_of(felled_, is_echo)) return nullptr;
   if (trees_.size() >= kWatchersMax) {
@@ -125,7 +144,7 @@ void Census::fell(Time now, WatchId watch) {
   auto felled = trees_.extract(watch);
   felled.mapped().close(now);
   if (felled_.size() == kFelledMax) felled_.pop_front();
-  felled_.emplace_back(watch, felled.mapped().beat());
+  felled_.push_back({watch, felled.mapped().beat(), now});
   if (watching_ && watching_->watch == watch) watching_.reset();
 }
 
@@ -147,14 +166,39 @@ void Census::settle(Time now) {
   if (!reached_at || !tree.caught_up()) return;
   Duration rtt{};
   for (const link::ConnectionId connection : neighbours_.all()) rtt = std::max(rtt, neighbours_.remote(connection).rtt);
-  watching_->settled =
-      now - std::max(*reached_at, roster_.grew_at()) > kLull + kLullRoundTrips * rtt || now - *reached_at > kSettleMax;
+  const bool lull = now - std::max(*reached_at, roster_.grew_at()) > kLull + kLullRoundTrips * rtt;
+  watching_->settled = (lull && !list_fetch_) || now - *reached_at > kSettleMax;
+}
+
+void Census::fetch_list(Time now) {
+  list_asked_at_ = now;
+  const std::optional<crypto::Hash> needed = roster_.list_needed(now);
+  if (!needed || find_list(*needed)) return list_fetch_.reset();
+  if (!list_fetch_ || list_fetch_->hash() != *needed) list_fetch_.emplace(*needed);
+  list_fetch_->request(now, neighbours_);
+}
+
+void Census::on(link::ConnectionId from, const ListPage& page) {
+  SharedList list = list_fetch_ ? list_fetch_->on(from, page) : nullptr;
+  if (!list) return;
+  list_fetch_.reset();
+  if (fetched_lists_.size() == kFetchedListsMax) fetched_lists_.pop_front();
+  fetched_lists_.push_back(std::move(list));
+}
+
+SharedList Census::find_list(const crypto::Hash& hash) const {
+  const auto has_hash = [&](const SharedList& list) { return list && list->digest().hash == hash; };
+  const auto fetched = std::ranges::find_if(fetched_lists_, has_hash);
+  if (fetched != fetched_lists_.end()) return *fetched;
+  return has_hash(own_list_) ? own_list_ : nullptr;
 }
 
 View Census::view(Time now) const {
-  return {.rows = roster_.rows(now),
-          .settled = watching_ && watching_->settled,
-          .reached = watching_ && trees_.at(watching_->watch).has_children()};
+  View view{.rows = roster_.rows(now),
+            .settled = watching_ && watching_->settled,
+            .reached = watching_ && trees_.at(watching_->watch).has_children()};
+  for (Row& row : view.rows) row.status.list = find_list(row.status.digest.hash);
+  return view;
 }
 
 Bytes Census::save(Time now) const { return roster_.save(now); }

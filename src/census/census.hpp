@@ -8,8 +8,10 @@
 #include <map>
 
 #include "census/keepers.hpp"
+#include "census/list_fetch.hpp"
 #include "census/roster.hpp"
 #include "census/tree.hpp"
+#include "census/witnesses.hpp"
 
 namespace kestrel::census {
 
@@ -39,6 +41,10 @@ class Census {
   // Whether a tree uses this connection. Closing it costs some resending, and nothing worse.
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
 
+  Witnesses& witnesses() { return witnesses_; }
+  // When a neighbour last sent anything. kLongAgo if there is none.
+  [[nodiscard]] Time heard_at() const;
+
   // Has the fleet report to this peer for the next kWatchLease.
   void watch(Time now);
   [[nodiscard]] View view(Time now) const;
@@ -53,15 +59,29 @@ class Census {
   Tree& plant(Time now, WatchId watch, Roster* roster);
   void fell(Time now, WatchId watch);
   void settle(Time now);
+  void fetch_list(Time now);
+  void on(link::ConnectionId from, const ListPage& page);
+  [[nodiscard]] SharedList find_list(const crypto::Hash& hash) const;
 
   Neighbours neighbours_;
   Sampler sampler_;
   CardSigner signer_;
   Keepers keepers_;
+  Witnesses witnesses_{neighbours_};
   Roster roster_;
   std::map<WatchId, Tree> trees_;
-  std::deque<std::pair<WatchId, std::uint32_t>> felled_;  // with their last beats, so that echoes do not revive them
+  // Remembered for a while, so that echoes of its last beat do not revive it.
+  struct Felled {
+    WatchId watch;
+    std::uint32_t beat;
+    Time at;
+  };
+  std::deque<Felled> felled_;
   Entry own_;
+  SharedList own_list_;
+  std::deque<SharedList> fetched_lists_;  // the latest few
+  std::optional<ListFetch> list_fetch_;
+  Time list_asked_at_ = kLongAgo;
   Time sampled_at_ = kLongAgo;
 
   struct Watching {

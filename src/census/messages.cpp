@@ -5,7 +5,7 @@
 namespace kestrel::census {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 constexpr std::uint32_t kCostMax = 1 << 16;
 static_assert(kReportHeaderBytesMax + kRecordOverheadBytesMax + kCardBytesMax + kPulseBytesMax <=
               link::kMessageBytesMax);
@@ -78,6 +78,31 @@ Report read_report(Time now, Reader& in) {
   return report;
 }
 
+ListRequest read_list_request(Reader& in) {
+  ListRequest request{in.array<sizeof(crypto::Hash)>()};
+  while (in.left() > 0 && request.pages.size() < kListPagesAskedMax) request.pages.push_back(in.varint32());
+  return request;
+}
+
+ListPage read_list_page(Reader& in) {
+  ListPage page{in.array<sizeof(crypto::Hash)>(), in.varint32(), in.varint32(kListBytesMax / kListPageBytes),
+                to_bytes(in.sized(kListPageBytes))};
+  if (page.number >= page.count) in.fail();
+  return page;
+}
+
+void write_testimony(Writer& out, const Testimony& testimony) {
+  testimony.digest.write(out);
+  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning}) out.u8(flag ? 1 : 0);
+  for (const link::Address& backer : testimony.backers) backer.write(out);
+}
+
+Testimony read_testimony(Reader& in) {
+  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
+  while (in.left() > 0 && testimony.backers.size() < kBackersMax) testimony.backers.push_back(link::Address::read(in));
+  return testimony;
+}
+
 // `kind` is the message's place in Message.
 std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
   switch (kind) {
@@ -96,6 +121,14 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
       return Receipt{in.varint()};
     case 6:
       return Call{};
+    case 7:
+      return read_list_request(in);
+    case 8:
+      return read_list_page(in);
+    case 9:
+      return Question{in.varint(1) == 1};
+    case 10:
+      return read_testimony(in);
     default:
       return std::nullopt;
   }
@@ -133,7 +166,19 @@ Bytes encode(Time now, const Message& message) {
                           out.sized(*deposit.card);
                           out.u8(deposit.leaving ? 1 : 0);
                         },
-                        [&](const Receipt& receipt) { out.varint(receipt.serial); }, [](const Call&) {}},
+                        [&](const Receipt& receipt) { out.varint(receipt.serial); }, [](const Call&) {},
+                        [&](const ListRequest& request) {
+                          out.raw(request.hash);
+                          for (const std::uint32_t page : request.pages) out.varint(page);
+                        },
+                        [&](const ListPage& page) {
+                          out.raw(page.hash);
+                          out.varint(page.number);
+                          out.varint(page.count);
+                          out.sized(page.bytes);
+                        },
+                        [&](const Question& question) { out.u8(question.relay ? 1 : 0); },
+                        [&](const Testimony& testimony) { write_testimony(out, testimony); }},
              message);
   return bytes;
 }

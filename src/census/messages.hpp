@@ -69,8 +69,32 @@ struct Receipt {
 };
 // "Are you still there?" A Receipt of serial zero answers it.
 struct Call {};
+// "Send me these pages of the list of heads that has this hash."
+struct ListRequest {
+  crypto::Hash hash{};
+  std::vector<std::uint32_t> pages;
+};
+struct ListPage {
+  crypto::Hash hash{};
+  std::uint32_t number = 0, count = 0;
+  Bytes bytes;
+};
+// "Which heads do you know?"
+struct Question {
+  bool relay = false;  // "and ask your first contacts the same"
+};
+struct Testimony {
+  ListDigest digest;
+  bool publisher = false;              // one of the heads was published on this machine
+  bool met_blank = false;              // it knew of no bundle when this connection began
+  bool learning = false;               // it may be about to know more, from its disk or from a first contact
+  std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
+};
 
-using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, Call>;
+using Message =
+    std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, Call, ListRequest, ListPage, Question, Testimony>;
+
+constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4;
 
 constexpr std::uint32_t kAckWindow = 32;
 constexpr std::size_t kReportHeaderBytesMax = 24;

@@ -10,12 +10,9 @@ constexpr Duration kPresentFor = 2s;  // after a roll call
 constexpr std::size_t kRivalsMax = 16;
 
 void doubt_copies(PeerStatus& status, const Bytes& rival) {
-  const std::vector<Holding> others = Card::parse(rival).value_or(Card{}).status.holdings;
-  for (Holding& holding : status.holdings) {
-    holding.verified = holding.verified && std::ranges::any_of(others, [&](const Holding& other) {
-                         return other.verified && other.version_id == holding.version_id;
-                       });
-  }
+  const PeerStatus other = Card::parse(rival).value_or(Card{}).status;
+  for (Holding& holding : status.holdings) holding.verified &= other.bears_out(holding, status.digest);
+  if (other.digest != status.digest || !other.all_ready()) status.unlisted_unready = status.unlisted;
 }
 
 }  // namespace
@@ -73,6 +70,7 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
     known.pulse = entry.pulse;
     known.run = card->run;
     known.serial = card->serial;
+    known.needs = card->status.unlisted > 0 ? card->status.digest : ListDigest{};
     known.heard_at = std::max(heard_at, known.heard_at);
     known.dated_by_calendar = origin == Origin::saved || (same_run && known.dated_by_calendar);
   } else if (same_run && origin != Origin::roll_call) {
@@ -112,6 +110,14 @@ std::vector<Row> Roster::rows(Time now) const {
     }
   }
   return rows;
+}
+
+std::optional<crypto::Hash> Roster::list_needed(Time now) const {
+  ListDigest highest;
+  for (const auto& [id, known] : known_) {
+    if (known.needs.height > highest.height && unheard_for(now, known) == 0s) highest = known.needs;
+  }
+  return highest.height > 0 ? std::optional(highest.hash) : std::nullopt;
 }
 
 Bytes Roster::save(Time now) const {

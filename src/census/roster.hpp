@@ -19,6 +19,8 @@ class Roster {
   void roll_call(Time now, const Table& table);
 
   [[nodiscard]] std::vector<Row> rows(Time now) const;
+  // The highest list of heads that is named by a card which has too few of them, among the peers that are heard now.
+  [[nodiscard]] std::optional<crypto::Hash> list_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
 
@@ -38,6 +40,7 @@ class Roster {
     Bytes pulse;
     std::uint32_t run = 0;
     std::uint64_t serial = 0;
+    ListDigest needs;  // the card's, if it leaves out some bundles
     Time heard_at = kLongAgo;
     Time present_at = kLongAgo;      // when some branch of the tree last had it
     bool dated_by_calendar = false;  // restored, and not heard since

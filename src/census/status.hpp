@@ -4,32 +4,73 @@
 #include <string>
 #include <vector>
 
+#include "census/head_list.hpp"
 #include "link/endpoint.hpp"
 
 namespace kestrel::census {
+
+// Why a verified copy does not count for a go. A later release may add values, which do not count either.
+enum class Obstacle : std::uint8_t {
+  none,
+  hook_running,  // or waiting for its first turn
+  hook_failed,
+  publication_ignored,  // this version has overridden one that was published here, and that the fleet never took
+};
 
 // One version of one bundle on one machine.
 struct Holding {
   // Signed by the peer.
   std::string bundle;
   std::uint64_t number = 0;
-  std::uint64_t version_id = 0;  // its first eight bytes, big-endian, so that it sorts as the whole id does
+  std::uint64_t version_id = 0;  // as short_id gives it
   std::uint64_t total_bytes = 0;
   bool verified = false;
+  bool withdrawn = false;  // the bundle ends with this version. It is verified once the files are gone
+  Obstacle obstacle = Obstacle::none;
   // Rounded and not signed: these change too often to pay for a signature each time.
   std::uint8_t phase = 0;  // a node::Phase; below 16
   double progress = 0;     // from 0 to 1
   double bytes_per_second = 0;
 
+  static Holding ready_copy(const ListedHead& head) {
+    return {.bundle = head.bundle,
+            .number = head.number,
+            .version_id = short_id(head.id),
+            .total_bytes = head.total_bytes,
+            .verified = true,
+            .withdrawn = head.withdrawn,
+            .progress = 1};
+  }
+  [[nodiscard]] bool ready() const { return verified && obstacle == Obstacle::none; }
   bool operator==(const Holding&) const = default;
 };
 
 struct PeerStatus {
   std::string name, site;
-  std::vector<Holding> holdings;
-  bool has_more = false;  // bundles, for which its card had no room
+  std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
+  std::uint64_t unlisted = 0, unlisted_unready = 0;  // names for which its card had no room
+  ListDigest digest;
+  // Not on the card.
+  SharedList list;         // the one that has this digest, where it is known
+  bool publisher = false;  // one of those heads was published on this machine
 
-  bool operator==(const PeerStatus&) const = default;
+  [[nodiscard]] bool all_ready() const {
+    return unlisted_unready == 0 && std::ranges::all_of(holdings, &Holding::ready);
+  }
+  // Whether it has signed that this version is ready, be it in the card's holdings or only by the digest.
+  [[nodiscard]] bool bears_out(const Holding& copy, const ListDigest& of_list) const {
+    return (unlisted > 0 && digest == of_list && all_ready()) || std::ranges::any_of(holdings, [&](const Holding& own) {
+             return own.ready() && own.bundle == copy.bundle && own.number == copy.number &&
+                    own.version_id == copy.version_id;
+           });
+  }
+};
+
+// Whether a peer knows the newest heads. See witnesses.hpp.
+enum class Currency : std::uint8_t {
+  unknown,    // no witness is in reach
+  awaited,    // one is, or a neighbour knows more, and heads or an answer are on their way
+  confirmed,  // since it started, it has known all that a witness knew
 };
 
 // A peer is called silent when there has been no news of it for this long.

@@ -1,52 +1,117 @@
 #include "cli/completion_hook.hpp"
 
 #include "cli/text.hpp"
-#include "disk/files.hpp"
+#include "host/boot.hpp"
 #include "host/child.hpp"
+#include "host/clock.hpp"
+#include "host/system.hpp"
 
 namespace kestrel::cli {
+namespace {
 
-CompletionHook::CompletionHook(std::string command, const std::string& state, Screen& screen)
-    : command_(std::move(command)), records_(disk::join(state, "hooks")), screen_(screen) {}
+constexpr Duration kFirstPause = 2s, kPauseMax = 15min;
+constexpr Duration kOutlivedAfter = 10min;  // `shutdown -r` waits a minute
+constexpr std::uint32_t kStopsMax = 3;
+constexpr int kSignalCodes = 128;  // a shell's exit codes above this stand for signals
+
+}  // namespace
+
+CompletionHook::CompletionHook(std::string command, const std::string& state, Screen& screen, Report report)
+    : command_(std::move(command)),
+      screen_(screen),
+      report_(std::move(report)),
+      records_(disk_, state),
+      process_(host::random_seed()) {}
 
 void CompletionHook::on_complete(const node::CompleteEvent& event) {
-  std::unique_lock lock(mutex_);
-  newest_[event.head->name] = event.head.id();
-  lock.unlock();
-  worker_.post([this, event] {
-    if (replaced(event.head)) return;
-    const Status done = run_once(event);
-    if (!done) screen_.warn(fmt::format("--on-complete for {}: {}", version_text(*event.head), done.error().message));
-  });
-}
-
-bool CompletionHook::replaced(const bundle::SignedHead& head) {
   const std::scoped_lock lock(mutex_);
-  return newest_.at(head->name) != head.id();
+  if (job_of(event.head) != nullptr) return;  // it has only been repaired
+  jobs_.erase(event.head->name);
+  if (event.head->withdrawn) return;
+  jobs_.emplace(event.head->name, Job{event});
+  worker_.post([this, head = event.head] { take_turn(head); });
 }
 
-Status CompletionHook::run_once(const node::CompleteEvent& event) {
-  const bundle::Head& head = *event.head;
-  // A bundle's name may end in ".new", which replace_file uses.
-  const std::string path = disk::join(records_, head.name + ".done");
-  const Bytes record = to_bytes(as_bytes(fmt::format("kestrel hook 1\n{}\n", to_hex(event.head.id()))));
-  if (disk::read_file(disk_, path, record.size()) == record) return {};
-
-  // The details go in the environment, so no name is ever read as part of a command.
-  host::Child child = KESTREL_TRY(host::Child::start(
-      {.arguments = {"/bin/sh", "-c", command_},
-       .environment = {"KESTREL_NAME=" + head.name, fmt::format("KESTREL_VERSION={}", head.number),
-                       "KESTREL_PATH=" + event.path, "KESTREL_CONTENT_HASH=" + content_hash(head)}}));
-  const int code = child.wait().code;
-  if (!disk_.stat(records_)) {
-    KESTREL_TRY(disk::make_folders(disk_, disk::parent_of(records_)));
-    KESTREL_TRY(disk_.make_private_folder(records_));  // its files' names are those of the bundles
-    KESTREL_TRY(disk_.sync_folder(disk::parent_of(records_)));
+void CompletionHook::on_tick(Time now, const std::vector<node::BundleStatus>& bundles) {
+  const std::scoped_lock lock(mutex_);
+  for (const node::BundleStatus& newest : bundles) {
+    const auto named = jobs_.find(newest.head->name);
+    if (named == jobs_.end() || now < named->second.retry_at) continue;
+    Job& job = named->second;
+    const bool damaged = newest.head.id() == job.event.head.id() && newest.phase != node::Phase::complete;
+    if (damaged || newest.head->withdrawn) continue;
+    job.retry_at = kNever;
+    worker_.post([this, head = job.event.head] {
+      if (!stopping_) take_turn(head);
+    });
   }
-  KESTREL_TRY(disk::replace_file(disk_, path, record));
-  if (code != 0)
-    return failure(Error::Kind::io, "the command exited with {}. To run it again, delete {} and restart", code, path);
-  return {};
+}
+
+CompletionHook::Job* CompletionHook::job_of(const bundle::SignedHead& head) {
+  const auto named = jobs_.find(head->name);
+  return named != jobs_.end() && named->second.event.head.id() == head.id() ? &named->second : nullptr;
+}
+
+void CompletionHook::take_turn(const bundle::SignedHead& head) {
+  std::unique_lock lock(mutex_);
+  if (job_of(head) == nullptr) return;
+  const Job job = *job_of(head);
+  lock.unlock();
+
+  const bool outlived = job.failed_at != kNever && host::now() - job.failed_at > kOutlivedAfter;
+  const Result<Outcome> outcome = attempt(job.event, outlived);
+  report_(head, outcome == Outcome::done ? census::Obstacle::none : census::Obstacle::hook_failed);
+  if (outcome) return;
+
+  const Duration pause = std::clamp(2 * job.pause, kFirstPause, kPauseMax);
+  screen_.warn(fmt::format("--on-complete for {}: {}. It will run again {}", version_text(*head),
+                           outcome.error().message, stopping_ ? "at the next start" : "in " + duration_text(pause)));
+  lock.lock();
+  if (Job* same = job_of(head)) {
+    same->failed_at = std::min(same->failed_at, host::now());
+    same->retry_at = host::now() + pause;
+    same->pause = pause;
+  }
+}
+
+Result<CompletionHook::Outcome> CompletionHook::attempt(const node::CompleteEvent& event, bool outlived) {
+  const bundle::SignedHead& head = event.head;
+  if (records_.succeeded(head)) return Outcome::done;
+
+  HookAttempts attempts = records_.attempts(head->name, crypto::hmac(head.id(), as_bytes(command_)));
+  const bool restarted = attempts.count > 0 && attempts.process != process_;
+  if (restarted && (attempts.cut_short || attempts.boot != host::boot_id())) ++attempts.stops;
+  if (outlived) attempts.stops = 0;
+  if (attempts.stops >= kStopsMax) {
+    screen_.warn(fmt::format(
+        "--on-complete for {}: the machine or the peer stopped during or just after each of its last {} runs, so it is "
+        "not run again, and this machine does not count for a go. A command that reboots must exit with 0 first. To "
+        "try again, change the command or delete {}, and restart the peer",
+        version_text(*head), kStopsMax, records_.attempts_path(head->name)));
+    return Outcome::given_up;
+  }
+  attempts = {attempts.subject, attempts.count + 1, attempts.stops, true, process_, host::boot_id()};
+  KESTREL_TRY(records_.save_attempts(head->name, attempts));  // a run that is not counted could reboot for ever
+
+  const int code = KESTREL_TRY(run(event, attempts.count));
+  attempts.cut_short = code > kSignalCodes || stopping_;
+  if (code == 0) host::sync_everything();  // or a power cut could keep the record and lose the work
+  const Status saved = code == 0 ? records_.save_success(head) : records_.save_attempts(head->name, attempts);
+  if (!saved) screen_.warn(fmt::format("--on-complete for {}: {}", version_text(*head), saved.error().message));
+  screen_.result(version_event("hook", *head, {{"exit_code", static_cast<std::uint64_t>(code)}}), "");
+  if (code != 0) return failure(Error::Kind::io, "the command exited with {}", code);
+  return Outcome::done;
+}
+
+// The details go in the environment, so no name is ever read as part of a command.
+Result<int> CompletionHook::run(const node::CompleteEvent& event, std::uint32_t attempt) {
+  const bundle::Head& head = *event.head;
+  host::Child child = KESTREL_TRY(
+      host::Child::start({.arguments = {"/bin/sh", "-c", command_},
+                          .environment = {"KESTREL_NAME=" + head.name, fmt::format("KESTREL_VERSION={}", head.number),
+                                          "KESTREL_PATH=" + event.path, "KESTREL_CONTENT_HASH=" + content_hash(head),
+                                          fmt::format("KESTREL_ATTEMPT={}", attempt)}}));
+  return child.wait().code;
 }
 
 }  // namespace kestrel::cli

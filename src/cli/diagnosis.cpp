@@ -43,12 +43,13 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
 
 std::string_view phase_text(Phase phase) {
   constexpr std::array kTexts{"complete",       "receiving", "fetching the index", "checking files", "no peer in reach",
-                              "no peer has it", "slow disk", "disk full",          "disk error",     "bad data"};
-  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::bad_data) + 1);
+                              "no peer has it", "slow disk", "disk full",          "disk error",     "bad data",
+                              "modified"};
+  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::modified) + 1);
   return kTexts.at(static_cast<std::size_t>(phase));
 }
 
-std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& health) {
+std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& health, const LastContact& contact) {
   const node::NodeStatus& peer = health.node;
   if (now > std::exchange(reviewed_at_, now) + kPatience) causes_.clear();  // the machine slept: judge afresh
   if (peer.foreign_initiations > std::exchange(strangers_, peer.foreign_initiations)) stranger_at_ = now;
@@ -66,7 +67,8 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   if (peer.neighbours > 0 && (!std::exchange(connected_, true)))
     notes.push_back({Level::info, "connected to the fleet"});
   if (peer.neighbours == 0) {
-    observe("alone", contacts_.empty() ? Level::info : Level::warning, why_alone(now));
+    observe("alone", contacts_.empty() ? Level::info : Level::warning,
+            why_alone(now) + (contact.unix_s == 0 ? "" : ". Cut off from the fleet " + contact.since_text()));
     if (present.at("alone").told_at != kLongAgo) connected_ = false;
   } else if (peer.bundles.empty()) {
     observe("empty", Level::info, "no neighbour offers a bundle signed by this fleet's publisher yet");

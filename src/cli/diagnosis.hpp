@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "cli/last_contact.hpp"
 #include "host/daemon.hpp"
 
 namespace kestrel::cli {
@@ -18,7 +19,7 @@ class Diagnosis {
       : contacts_(std::move(contacts)), fingerprint_(std::move(fingerprint)) {}
 
   // Call about once a second. Returns what to log now.
-  std::vector<node::LogEvent> review(Time now, const host::Health& health);
+  std::vector<node::LogEvent> review(Time now, const host::Health& health, const LastContact& contact = {});
 
  private:
   struct Cause {

@@ -1,37 +1,53 @@
-// Decides when --exit-when-complete may exit. No I/O and no clock.
+// Decides when --exit-when-complete exits, and how. No I/O and no clock.
 #pragma once
+
+#include <utility>
 
 #include "node/events.hpp"
 
 namespace kestrel::cli {
 
-// What is on the disk may be out of date, so a peer first listens to the fleet for newer versions. Neighbours name
-// their versions a few to a round trip, so it goes on listening until each bundle has been named and no more come.
+// What is on the disk may be out of date, so success needs a witness's word that no head is missing (see
+// census/witnesses.hpp). The timers only say when to stop waiting for one.
 class FinishLine {
  public:
-  static constexpr Duration kListenFor = 1500ms;  // for a further bundle
-  static constexpr Duration kSearchFor = 10s;     // for a neighbour, or for its word on a bundle that is here
+  static constexpr Duration kSearchFor = 10s;  // for a witness
+  static constexpr Duration kAwaitFor = 2min;  // for the word or the heads of one that is connected
 
-  explicit FinishLine(Time started_at) : news_at_(started_at) {}
+  FinishLine(Time started_at, bool has_contacts) : news_at_(started_at), has_contacts_(has_contacts) {}
 
   void observe(Time now, const node::NodeStatus& peer) {
-    if (peer.neighbours > 0 && !std::exchange(heard_, true)) news_at_ = now;
-    if (peer.bundles_agreed > agreed_max_) news_at_ = now;
-    agreed_max_ = std::max<std::size_t>(agreed_max_, peer.bundles_agreed);
-    patience_ = agreed_max_ < peer.bundles.size() ? kSearchFor : kListenFor;
-    complete_ = !peer.bundles.empty() && std::ranges::all_of(peer.bundles, [](const node::BundleStatus& bundle) {
-      return bundle.phase == node::Phase::complete;
-    });
+    const auto any = [&](census::Obstacle obstacle) {
+      return std::ranges::count(peer.bundles, obstacle, &node::BundleStatus::obstacle) > 0;
+    };
+    complete_ =
+        !peer.bundles.empty() && !any(census::Obstacle::hook_running) &&
+        std::ranges::count(peer.bundles, node::Phase::complete, &node::BundleStatus::phase) == std::ssize(peer.bundles);
+    obstructed_ = any(census::Obstacle::hook_failed) || any(census::Obstacle::publication_ignored);
+    currency_ = peer.currency;
+    if (!complete_ || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
   }
-  [[nodiscard]] bool complete() const { return complete_; }
-  [[nodiscard]] bool heard_the_fleet() const { return heard_; }
-  [[nodiscard]] bool crossed(Time now) const { return complete_ && now >= news_at_ + patience_; }
+
+  [[nodiscard]] bool crossed(Time now) const {
+    const Duration patience = currency_ == census::Currency::awaited ? kAwaitFor : kSearchFor;
+    return complete_ && (currency_ == census::Currency::confirmed || now >= news_at_ + patience);
+  }
+  // A peer that has been given nobody to ask, and has found nobody, goes by what it knows.
+  [[nodiscard]] bool current() const {
+    return currency_ == census::Currency::confirmed || (currency_ == census::Currency::unknown && !has_contacts_);
+  }
+  [[nodiscard]] bool succeeded() const { return complete_ && current() && !obstructed_; }
+  // Empty if a witness has confirmed the versions.
+  [[nodiscard]] std::string_view doubt() const {
+    if (currency_ == census::Currency::confirmed) return "";
+    return heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
+                  : "no peer answered, so the fleet may have newer versions than these";
+  }
 
  private:
   Time news_at_;
-  Duration patience_ = kSearchFor;
-  std::size_t agreed_max_ = 0;
-  bool heard_ = false, complete_ = false;
+  census::Currency currency_ = census::Currency::unknown;
+  bool has_contacts_, heard_ = false, complete_ = false, obstructed_ = false;
 };
 
 }  // namespace kestrel::cli

@@ -9,7 +9,6 @@
 #include "console/roster_file.hpp"
 #include "host/clock.hpp"
 #include "host/posix_file_system.hpp"
-#include "node/holdings.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::cli {
@@ -20,20 +19,6 @@ constexpr Duration kSearchFor = 15s;  // for a first answer
 constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
 
 Result<link::Address> parse_listen(std::string_view text) { return parse_local_address(text, "::", 0); }
-
-// What was published here counts from that moment, and not only once a peer has passed it on.
-Result<std::vector<console::Version>> versions_in(const std::string& state, const crypto::PublicKey& publisher) {
-  host::PosixFileSystem disk;
-  const auto bundles = store::read_bundles(disk, state, publisher);
-  std::vector<console::Version> versions;
-  if (!bundles && bundles.error().kind == Error::Kind::not_found) return versions;  // a machine that only watches
-  if (!bundles) return tl::unexpected(bundles.error());  // a go might be for an older version than is published here
-  for (const store::BundleStatus& status : *bundles) {
-    const bundle::SignedHead& head = status.newest.head;
-    versions.push_back({head->name, head->number, node::census_id(head), head->total_bytes});
-  }
-  return versions;
-}
 
 class ShowFleet final : public Command {
  public:
@@ -67,7 +52,7 @@ class ShowFleet final : public Command {
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     KESTREL_TRY(gather_contacts(fleet));
     publisher_ = fleet.publisher;
-    goal_.known = KESTREL_TRY(versions_in(state_, publisher_));
+    KESTREL_TRY(read_state());
     host::StopSignals signals;
     Screen screen(json_);
     console::Onlooker onlooker(KESTREL_TRY(host::UdpSocket::open(listen_.value_or(own_address()))), fleet.secret,
@@ -145,8 +130,27 @@ class ShowFleet final : public Command {
   Result<console::Assessment> assess(const census::Census& census, Time now) {
     console::Assessment fleet = console::assess(census.view(now), goal_);
     if (fleet.verdict != console::Verdict::go) return fleet;
-    goal_.known = KESTREL_TRY(versions_in(state_, publisher_));
+    KESTREL_TRY(read_state());
     return console::assess(census.view(now), goal_);
+  }
+
+  // What was published here counts from that moment, and not only once a peer has passed it on.
+  Status read_state() {
+    host::PosixFileSystem disk;
+    const auto bundles = store::read_bundles(disk, state_, publisher_);
+    if (!bundles && bundles.error().kind == Error::Kind::not_found) return {};  // a machine that only watches
+    if (!bundles) return tl::unexpected(bundles.error());  // a go might be for an older version than is published here
+    goal_.publications = store::read_publications(disk, state_, publisher_);
+    goal_.known.clear();
+    for (const store::BundleStatus& status : *bundles) {
+      const bundle::SignedHead& head = status.newest.head;
+      goal_.known.push_back(
+          {head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
+      std::erase_if(goal_.publications, [&](const store::Publication& own) {  // the fleet had those files already
+        return own.bundle == head->name && own.content_hash == head->root.hash && own.id != head.id();
+      });
+    }
+    return {};
   }
 
   Status save(console::Onlooker& onlooker) const {

@@ -45,7 +45,8 @@ std::string left_text(const console::Tally& tally) {
 }
 
 Cells version_cells(const console::Version& version) {
-  return {version.bundle, fmt::format("{}{}", version.number, version.newest ? " (newest)" : ""),
+  const char* note = version.withdrawn ? " (withdrawn)" : version.newest ? " (newest)" : "";
+  return {version.bundle, fmt::format("{}{}", version.number, note),
           size_text(static_cast<double>(version.total_bytes)), std::to_string(version.verified),
           std::to_string(version.fetching)};
 }
@@ -58,16 +59,16 @@ Cells site_cells(const console::Site& site) {
 
 Cells peer_cells(const console::Peer& peer) {
   const census::Row& row = peer.row;
-  std::string state(name_of(peer.state));
-  std::ranges::replace(state, '_', ' ');
+  std::string state = words_for(peer.state);
   if (row.silent()) {
     state += fmt::format("{} for {}", peer.state == console::State::silent ? "" : ", silent",
                          duration_text(row.unheard_for));
   }
   Cells holds;
   for (const census::Holding& holding : row.status.holdings) {
-    if (holding.verified) holds.push_back(fmt::format("{} v{}", holding.bundle, holding.number));
+    if (holding.verified && !holding.withdrawn) holds.push_back(fmt::format("{} v{}", holding.bundle, holding.number));
   }
+  if (row.status.unlisted > 0) holds.push_back(fmt::format("{} not listed", row.status.unlisted));
   const double rate = peer.tally.bytes_per_second;
   return {row.status.name,
           to_hex(row.id).substr(0, 6),

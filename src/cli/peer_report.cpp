@@ -29,6 +29,7 @@ std::string links_line(const node::NodeStatus& peer) {
 void PeerReport::on_listening(Time now, const link::Address& address, const std::string& fingerprint) {
   screen_.result(stamped(now, {{"event", "listening"}, {"address", address.text()}, {"fingerprint", fingerprint}}), "");
   screen_.inform(fmt::format("listening on UDP {} in fleet {}", address.text(), fingerprint));
+  contact_.emplace(state_);
   for (const JsonFields& event : unheard_.left_over()) announce_loss(now, event);
   unheard_.settle();
 }
@@ -45,6 +46,10 @@ void PeerReport::on_event(Time now, const node::Event& event, const node::NodeSt
   };
   const auto complete = [&](const node::CompleteEvent& done) {
     last_message_.clear();
+    if (done.head->withdrawn) {
+      return screen_.result(stamped(now, version_event("withdrawn", *done.head, {})),
+                            fmt::format("{} has been withdrawn, and is no longer installed", done.head->name));
+    }
     screen_.result(stamped(now, complete_event(*done.head, done.path)),
                    fmt::format("{} is complete and verified: {}", version_text(*done.head), done.path));
   };
@@ -83,7 +88,8 @@ void PeerReport::on_tick(Time now, const host::Health& health) {
   const auto sent_bytes = static_cast<double>(health.node.data_bytes_sent - status_.data_bytes_sent);
   sent_bytes_per_second_ = sent_bytes / std::max(to_seconds(now - std::exchange(ticked_at_, now)), 1e-3);
   status_ = health.node;
-  for (const node::LogEvent& note : diagnosis_.review(now, health)) log(note);
+  last_contact_ = contact_->on_tick(now, status_);
+  for (const node::LogEvent& note : diagnosis_.review(now, health, last_contact_)) log(note);
   draw(now);
 }
 
@@ -94,6 +100,7 @@ void PeerReport::draw(Time now) {
       if (bundle.phase != node::Phase::complete) lines.push_back(bundle_line(bundle, 20));
     }
     lines.push_back(links_line(status_));
+    if (!last_contact_.in_touch && last_contact_.unix_s > 0) lines.back() += ", cut off " + last_contact_.since_text();
     if (sent_bytes_per_second_ > 0) lines.back() += fmt::format(", sending {}", rate_text(sent_bytes_per_second_));
     screen_.show(lines);
   } else if (now >= logged_at_ + kLogProgressEvery) {

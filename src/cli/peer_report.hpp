@@ -10,8 +10,14 @@ namespace kestrel::cli {
 class PeerReport final : public host::Observer {
  public:
   PeerReport(Screen& screen, const std::string& state, Diagnosis diagnosis, Time started_at)
-      : screen_(screen), unheard_(state, screen), diagnosis_(std::move(diagnosis)), started_at_(started_at) {}
+      : screen_(screen),
+        state_(state),
+        unheard_(state, screen),
+        diagnosis_(std::move(diagnosis)),
+        started_at_(started_at) {}
 
+  // Call these two while the state folder is locked.
+  void on_stopping() { contact_.reset(); }
   void on_listening(Time now, const link::Address& address, const std::string& fingerprint);
   void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override;
   void on_tick(Time now, const host::Health& health) override;
@@ -26,7 +32,10 @@ class PeerReport final : public host::Observer {
   [[nodiscard]] JsonFields stamped(Time now, JsonFields fields) const;
 
   Screen& screen_;
+  std::string state_;
   UnheardLosses unheard_;
+  std::optional<ContactKeeper> contact_;
+  LastContact last_contact_;
   Diagnosis diagnosis_;
   Time started_at_, ticked_at_ = kLongAgo, logged_at_ = kLongAgo;
   std::string last_message_;  // of the node's own

@@ -6,6 +6,7 @@
 #include "cli/link_options.hpp"
 #include "cli/peer_report.hpp"
 #include "cli/places.hpp"
+#include "cli/publication_watch.hpp"
 #include "host/clock.hpp"
 #include "host/waiter.hpp"
 #include "store/state_folder.hpp"
@@ -57,7 +58,8 @@ class Run final : public Command, private host::Observer {
     options.flag("no-lan", no_lan_, "Do not look for peers on the local network by broadcast");
     options.flag("exit-when-complete", exit_when_complete_, "Exit once every bundle is here and verified");
     options.value("on-complete", "COMMAND", hook_command_, parse_text,
-                  "Run by sh once for each installed version, with KESTREL_NAME, KESTREL_VERSION and KESTREL_PATH set");
+                  "Run by sh for each installed version until it succeeds, with KESTREL_NAME, KESTREL_VERSION and "
+                  "KESTREL_PATH set");
     options.value("http", "[ADDR:]PORT", http_, parse_http,
                   "Serve the fleet's page and metrics. A port alone is on loopback");
     options.json(json_);
@@ -83,11 +85,13 @@ class Run final : public Command, private host::Observer {
     screen_.emplace(json_, Screen::Mode::daemon);
     KESTREL_TRY(drop_missing_seeds());
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
-    finish_.emplace(started_at);
+    finish_.emplace(started_at, !config_.contacts.empty());
+    config_.node.has_hook = !hook_command_.empty();
+    config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty(), count_stored_bundles()};
     if (http_) KESTREL_TRY(check_http(*http_));
     daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
-    if (!hook_command_.empty()) hook_.emplace(hook_command_, config_.store.state, *screen_);
+    start_helpers();
 
     report_->on_listening(host::now(), daemon_->address(), fleet.fingerprint());
     if (http_) KESTREL_TRY(page_.emplace(*daemon_, config_.store.state, fleet, *screen_).serve(*http_));
@@ -96,11 +100,11 @@ class Run final : public Command, private host::Observer {
     report_->await_output();
     page_.reset();
     host::notify_service_manager("STOPPING=1");
-    hook_.reset();  // while the state folder is still locked
-    daemon_.reset();
-    // With contacts that never answered, what is complete here may be out of date.
-    const bool current = finish_->heard_the_fleet() || config_.contacts.empty();
-    return !exit_when_complete_ || (finish_->complete() && current) ? Exit::done : Exit::incomplete;
+    report_->on_stopping();
+    publications_.reset();
+    hook_.reset();
+    daemon_.reset();  // last, since it keeps the state folder locked
+    return !exit_when_complete_ || finish_->succeeded() ? Exit::done : Exit::incomplete;
   }
 
  private:
@@ -114,6 +118,22 @@ class Run final : public Command, private host::Observer {
                      folders.state);
     }
     return check_writable(disk, folders.out, "--out");
+  }
+
+  [[nodiscard]] std::size_t count_stored_bundles() const {
+    host::PosixFileSystem disk;
+    const auto bundles = store::read_bundles(disk, config_.store.state, config_.store.publisher);
+    return bundles ? bundles->size() : 0;
+  }
+
+  void start_helpers() {
+    publications_.emplace(config_.store.state, config_.store.publisher, *screen_, [this](auto publications) {
+      daemon_->post([all = std::move(publications)](node::Node& node, Time) { node.set_publications(all); });
+    });
+    if (hook_command_.empty()) return;
+    hook_.emplace(hook_command_, config_.store.state, *screen_, [this](const auto& head, census::Obstacle outcome) {
+      daemon_->post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });
+    });
   }
 
   // A full disk may have no room for the peer's folders or its identity. Null if a signal came first.
@@ -157,9 +177,13 @@ class Run final : public Command, private host::Observer {
 
   void on_tick(Time now, const host::Health& health) override {
     report_->on_tick(now, health);
+    publications_->on_tick(health.node);
+    if (hook_) hook_->on_tick(now, health.node.bundles);
+    if (!exit_when_complete_ || stopping_) return;
     finish_->observe(now, health.node);
-    if (!exit_when_complete_ || !finish_->crossed(now)) return;
-    if (!finish_->heard_the_fleet()) screen_->warn("no peer answered, so the fleet may have newer versions than these");
+    stopping_ = finish_->crossed(now);
+    if (!stopping_) return;
+    if (!finish_->doubt().empty()) screen_->warn(finish_->doubt());
     daemon_->stop();
   }
 
@@ -168,12 +192,14 @@ class Run final : public Command, private host::Observer {
   std::optional<host::HostPort> http_;
   std::uint32_t parent_ = 0;
   bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_recode_ = false;
+  bool stopping_ = false;  // at the finish line, whose answer then stands
 
   std::optional<Screen> screen_;
   std::optional<PeerReport> report_;
   std::optional<FinishLine> finish_;
-  std::optional<CompletionHook> hook_;
   std::unique_ptr<host::Daemon> daemon_;
+  std::optional<PublicationWatch> publications_;
+  std::optional<CompletionHook> hook_;
   std::optional<FleetService> page_;
 };
 

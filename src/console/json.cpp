@@ -38,11 +38,15 @@ Json describe(const Peer& peer) {
   put_progress(json, peer.tally);
   Json& bundles = json["bundles"] = Json::array();
   for (const census::Holding& holding : row.status.holdings) {
+    if (holding.withdrawn && holding.ready()) continue;
     bundles.push_back({{"name", holding.bundle},
                        {"version", holding.number},
                        {"verified", holding.verified},
+                       {"state", name_of(state_of(holding))},
                        {"progress", share(holding.progress)}});
   }
+  json["unlisted_bundles"] = row.status.unlisted;
+  json["heads_hash"] = to_hex(row.status.digest.hash);
   return json;
 }
 
@@ -52,6 +56,7 @@ Json describe(const Version& version) {
           {"id", fmt::format("{:016x}", version.id)},
           {"total_bytes", version.total_bytes},
           {"newest", version.newest},
+          {"withdrawn", version.withdrawn},
           {"verified", version.verified},
           {"fetching", version.fetching}};
 }
@@ -80,7 +85,10 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
             {"verdict", name_of(assessment.verdict)},
             {"summary", assessment.summary},
             {"expected", assessment.expected > 0 ? Json(assessment.expected) : Json()},
-            {"reached", assessment.reached}};
+            {"reached", assessment.reached},
+            {"lacking", assessment.lacking},
+            {"reasons", Json::array()}};
+  for (const Reason reason : assessment.reasons) json["reasons"].push_back(name_of(reason));
   put_totals(json, assessment.fleet);
   for (std::size_t i = 0; i < kStateCount; ++i)
     json["states"][name_of(static_cast<State>(i))] = assessment.states.at(i);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <functional>
 
 #include "bundle/names.hpp"
@@ -66,7 +67,9 @@ void put_bundles(Exposition& out, const std::vector<node::BundleStatus>& bundles
   put("packets_sent_total", "Data packets sent.", [](const Bundle& b) { return b.packets.sent; });
   out.each(
       "bundle_state", "1, with what this peer is doing or waiting for as a label.", bundles,
-      [](const Bundle& b) { return label("bundle", b.head->name) + ',' + label("state", name_of(state_of(b.phase))); },
+      [](const Bundle& b) {
+        return label("bundle", b.head->name) + ',' + label("state", name_of(state_of(b.phase, b.obstacle)));
+      },
       [](const Bundle&) { return 1; });
 }
 
@@ -93,6 +96,12 @@ std::string fleet_metrics(const Assessment& assessment) {
   Exposition out;
   out.single("fleet_go", "1 if the verdict is go.", assessment.verdict == Verdict::go ? 1 : 0);
   out.single("fleet_counted", "0 until the fleet has answered.", assessment.verdict == Verdict::counting ? 0 : 1);
+  out.family("fleet_no_go", "1 for each reason why the verdict is no go.");
+  for (std::size_t i = 0; i < kReasonCount; ++i) {
+    const auto reason = static_cast<Reason>(i);
+    out.sample(label("reason", name_of(reason)), std::ranges::count(assessment.reasons, reason));
+  }
+  out.single("fleet_lacking_peers", "Peers that are answering, and do not count for a go.", assessment.lacking);
   out.family("fleet_peers", "Known peers, by state.");
   for (std::size_t i = 0; i < kStateCount; ++i) {
     out.sample(label("state", name_of(static_cast<State>(i))), assessment.states.at(i));
@@ -113,8 +122,8 @@ std::string fleet_metrics(const Assessment& assessment) {
   put("site_verified_peers", "Peers that hold a verified copy of every newest version.", &Tally::verified);
   put("site_stragglers", "Peers that are silent, stuck or slow.", &Tally::stragglers);
   put("site_progress_ratio", "Mean progress.", &Tally::progress);
-  put("site_left_seconds", "Time left for the last peer that is moving.",
-      [](const Tally& tally) { return tally.seconds_left.value_or(0); });
+  put("site_left_seconds", "Time left for the last peer that is moving. NaN if none is, and some have not finished.",
+      [](const Tally& tally) { return tally.seconds_left.value_or(tally.verified == tally.peers ? 0 : NAN); });
   return out.take();
 }
 

@@ -2,25 +2,21 @@
 
 #include <algorithm>
 #include <map>
-#include <tuple>
 
 namespace kestrel::console {
 namespace {
-
-auto copies_of(const census::Row& row) {
-  std::set<std::tuple<std::string_view, std::uint64_t, std::uint64_t>> copies;
-  for (const census::Holding& held : row.status.holdings) {
-    if (held.verified) copies.emplace(held.bundle, held.number, held.version_id);
-  }
-  return copies;
-}
 
 // The row that seems the latest, if every other has all its copies too. The age of a row that was saved comes from the
 // calendar, which may be wrong, so no verdict may rest on their order.
 const census::Row* undisputed(const std::vector<const census::Row*>& lives) {
   const census::Row* latest = *std::ranges::min_element(lives, {}, &census::Row::unheard_for);
   const auto agrees = [&](const census::Row* row) {
-    return row == latest || std::ranges::includes(copies_of(*row), copies_of(*latest));
+    const census::PeerStatus &claimed = latest->status, &other = row->status;
+    const auto borne_out = [&](const census::Holding& held) {
+      return !held.ready() || other.bears_out(held, claimed.digest);
+    };
+    return row == latest || (std::ranges::all_of(claimed.holdings, borne_out) &&
+                             (claimed.unlisted == 0 || (other.digest == claimed.digest && other.all_ready())));
   };
   return std::ranges::all_of(lives, agrees) ? latest : nullptr;
 }

@@ -93,6 +93,13 @@ Status make_folders(FileSystem& disk, const std::string& path) {
   return disk.sync_folder(parent);
 }
 
+Status make_private_folder(FileSystem& disk, const std::string& path) {
+  KESTREL_TRY(make_folders(disk, parent_of(path)));
+  Status made = disk.make_private_folder(path);
+  if (!made && made.error().kind != Error::Kind::exists) return made;
+  return disk.sync_folder(parent_of(path));
+}
+
 Status remove_tree(FileSystem& disk, const std::string& path) {
   const auto found = disk.stat(path);
   if (!found) return found.error().kind == Error::Kind::not_found ? Status{} : tl::unexpected(found.error());

@@ -31,6 +31,8 @@ Status replace_file(FileSystem& disk, const std::string& path, const std::functi
                     Access access = Access::create_new);
 // Makes a folder and its missing parents, durably.
 Status make_folders(FileSystem& disk, const std::string& path);
+// The same, but the folder itself is for its owner alone.
+Status make_private_folder(FileSystem& disk, const std::string& path);
 // Removes a name and all beneath it, never following a link. A missing name is no error.
 Status remove_tree(FileSystem& disk, const std::string& path);
 

@@ -100,6 +100,8 @@ void Daemon::shut_down() {
     mailbox_->run();
     if (!events_.empty()) report();
   }
+  tick_at_ = kLongAgo;
+  report();
 }
 
 void Daemon::on_notice(store::Notice notice) {

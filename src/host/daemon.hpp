@@ -34,7 +34,7 @@ class Observer {
  public:
   virtual ~Observer() = default;
   virtual void on_event(Time now, const node::Event& event, const node::NodeStatus& status) = 0;
-  // Once a second, and right after a bundle completes.
+  // Once a second, right after a bundle completes, and at the end.
   virtual void on_tick(Time now, const Health& health) = 0;
   // The exception: called on another thread, to wait a moment until the losses so far have left this process.
   virtual void await_output() = 0;

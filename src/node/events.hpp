@@ -4,7 +4,8 @@
 #include <variant>
 
 #include "bundle/head.hpp"
-#include "link/endpoint.hpp"
+#include "census/status.hpp"
+#include "store/publications.hpp"
 
 namespace kestrel::node {
 
@@ -28,6 +29,7 @@ enum class Phase : std::uint8_t {
   disk_full,
   disk_error,
   bad_data,  // segments have lately failed their hash
+  modified,  // a program has changed the installed files, and they are left as they are
 };
 
 struct BundleStatus {
@@ -36,14 +38,17 @@ struct BundleStatus {
   std::uint64_t saved_bytes = 0, decoded_bytes = 0;
   double bytes_per_second = 0;  // useful bytes, over the last few seconds
   PacketCounts packets;
+  census::Obstacle obstacle = census::Obstacle::none;  // to counting it for a go, once it is complete
 };
 
 struct NodeStatus {
   link::PeerId id{};
   std::vector<BundleStatus> bundles;
   std::uint32_t neighbours = 0, parents = 0, children = 0;
-  std::uint32_t bundles_agreed = 0;  // of which some neighbour has named the same version
-  double loss = 0;                   // share of data packets lost on their way here
+  Time heard_at = kLongAgo;                               // from any of them
+  census::Currency currency = census::Currency::unknown;  // only with Role::enquires
+  std::vector<store::Publication> newly_taken;            // by other peers, although their records do not say so yet
+  double loss = 0;                                        // share of data packets lost on their way here
   std::uint64_t data_bytes_sent = 0, control_bytes_sent = 0, bytes_received = 0;  // with IP and UDP headers
   std::uint64_t datagrams_dropped = 0;                                            // not authentic, or malformed
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret

@@ -1,35 +1,64 @@
 #include "node/holdings.hpp"
 
 namespace kestrel::node {
-
-std::uint64_t census_id(const bundle::SignedHead& head) {
-  std::uint64_t id = 0;
-  for (const std::uint8_t byte : ByteView(head.id()).first(8)) id = id << 8 | byte;
-  return id;
-}
-
 namespace {
 
-census::Holding holding_of(const BundleStatus& status) {
-  const bool verified = status.phase == Phase::complete;
-  const auto total = static_cast<double>(std::max<std::uint64_t>(status.head->total_bytes, 1));
-  return {.bundle = status.head->name,
-          .number = status.head->number,
-          .version_id = census_id(status.head),
-          .total_bytes = status.head->total_bytes,
-          .verified = verified,
-          .phase = static_cast<std::uint8_t>(status.phase),
-          .progress = verified ? 1 : static_cast<double>(status.saved_bytes) / total,
-          .bytes_per_second = status.bytes_per_second};
+census::ListedHead listed(const bundle::SignedHead& head) {
+  return {head->name, head->number, head->total_bytes, head.id(), head->root.hash, head->withdrawn};
+}
+
+census::Holding holding_of(const census::ListedHead& head, const BundleStatus& status) {
+  census::Holding holding = census::Holding::ready_copy(head);
+  if (status.phase == Phase::complete) {
+    holding.obstacle = status.obstacle;
+    return holding;
+  }
+  holding.verified = false;
+  holding.phase = static_cast<std::uint8_t>(status.phase);
+  holding.progress =
+      static_cast<double>(status.saved_bytes) / static_cast<double>(std::max<std::uint64_t>(head.total_bytes, 1));
+  holding.bytes_per_second = status.bytes_per_second;
+  return holding;
 }
 
 }  // namespace
 
-std::vector<census::Holding> Holdings::list(const std::vector<BundleStatus>& bundles) {
-  std::vector<census::Holding> holdings;
-  std::vector<census::Holding> older;  // last, as a card that is too long loses its end
+void Holdings::set_publications(const std::vector<store::Publication>& publications) {
+  publications_.clear();
+  for (const store::Publication& publication : publications) publications_[publication.bundle] = publication;
+}
+
+std::vector<store::Publication> Holdings::newly_taken() const {
+  std::vector<store::Publication> found;
+  for (const auto& [name, publication] : publications_) {
+    if (!publication.taken && taken(publication.id)) found.push_back(publication);
+  }
+  return found;
+}
+
+census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
+  if (const auto last = publications_.find(head->name); last != publications_.end()) {
+    store::Publication publication = last->second;
+    publication.taken |= taken(publication.id);
+    if (publication.ignored_for(head->number, publication.content_hash == head->root.hash)) {
+      return census::Obstacle::publication_ignored;
+    }
+  }
+  if (!has_hook_ || head->withdrawn) return census::Obstacle::none;
+  const auto hook = hooks_.find(head->name);
+  const bool ended = hook != hooks_.end() && hook->second.version == head.id();
+  return ended ? hook->second.outcome : census::Obstacle::hook_running;
+}
+
+census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) {
+  census::PeerStatus status;
+  std::vector<census::ListedHead> heads;
+  std::vector<census::Holding> older;
   for (const BundleStatus& bundle : bundles) {
-    const census::Holding& newest = holdings.emplace_back(holding_of(bundle));
+    const census::Holding& newest =
+        status.holdings.emplace_back(holding_of(heads.emplace_back(listed(bundle.head)), bundle));
+    const auto published = publications_.find(newest.bundle);
+    status.publisher |= published != publications_.end() && published->second.id == bundle.head.id();
     if (newest.verified) {
       verified_[newest.bundle] = newest;
     } else if (const auto before = verified_.find(newest.bundle); before == verified_.end()) {
@@ -40,8 +69,12 @@ std::vector<census::Holding> Holdings::list(const std::vector<BundleStatus>& bun
       older.push_back(before->second);
     }
   }
-  holdings.insert(holdings.end(), older.begin(), older.end());
-  return holdings;
+  status.holdings.insert(status.holdings.end(), older.begin(), older.end());
+
+  if (!list_ || heads != heads_) list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));
+  status.list = list_;
+  status.digest = list_->digest();
+  return status;
 }
 
 }  // namespace kestrel::node

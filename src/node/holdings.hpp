@@ -2,23 +2,43 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "census/status.hpp"
 #include "node/events.hpp"
 
 namespace kestrel::node {
 
-// The start of a version's id, which stands for it in the fleet's view.
-std::uint64_t census_id(const bundle::SignedHead& head);
-
-// The newest version of each bundle and, while that is on its way, the one that this process last verified, which
-// stays installed until then.
 class Holdings {
  public:
-  std::vector<census::Holding> list(const std::vector<BundleStatus>& bundles);
+  // With `has_hook`, no copy counts until set_hook has said that its command succeeded.
+  explicit Holdings(bool has_hook) : has_hook_(has_hook) {}
+
+  void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
+  void set_publications(const std::vector<store::Publication>& publications);
+  // Another peer has this version, or has fetched some of it.
+  void note_taken(const bundle::VersionId& version) { taken_.insert(version); }
+  [[nodiscard]] bool taken(const bundle::VersionId& version) const { return taken_.contains(version); }
+  // The publications that have been taken, but whose records do not say so.
+  [[nodiscard]] std::vector<store::Publication> newly_taken() const;
+
+  [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head) const;
+  // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that this
+  // process last verified, which stays installed until then.
+  census::PeerStatus describe(const std::vector<BundleStatus>& bundles);
 
  private:
+  struct Hook {
+    bundle::VersionId version{};
+    census::Obstacle outcome = census::Obstacle::none;
+  };
+
+  bool has_hook_;
+  std::map<std::string, Hook> hooks_;
+  std::map<std::string, store::Publication> publications_;
+  std::set<bundle::VersionId> taken_;
   std::map<std::string, census::Holding> verified_;
+  std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
+  census::SharedList list_;
 };
 
 }  // namespace kestrel::node

@@ -26,11 +26,6 @@ membership::Post post_of(const site::Site& site, Time now) {
   return site.shares_link() || !site.may_fetch_outside(now) ? membership::Post::sheltered : membership::Post::alone;
 }
 
-std::uint32_t count_agreed(const Swarm& swarm) {
-  const auto offered = [&](const catalogue::Version& version) { return swarm.fetcher().is_offered(version.head.id()); };
-  return static_cast<std::uint32_t>(std::ranges::count_if(swarm.catalogue().versions(), offered));
-}
-
 }  // namespace
 
 class Node::Parts final : link::Listener, Swarm::Surroundings {
@@ -41,12 +36,18 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
         membership_(endpoint_, config.link.site, Random::mix(config.seed + 2)),
         swarm_(settings_of(config), endpoint_, timers_, *this),
         progress_(swarm_, ports),
+        holdings_(config.has_hook),
         census_(
             endpoint_, config.link,
             [this, name = config.name, site = config.link.site](Time now) {
-              return census::PeerStatus{name, site, holdings_.list(progress_.statuses(now))};
+              census::PeerStatus status = holdings_.describe(bundles(now));
+              status.name = name;
+              status.site = site;
+              return status;
             },
-            Random::mix(config.seed + 3)) {}
+            Random::mix(config.seed + 3)) {
+    census_.witnesses().set_role(config.witness_role);
+  }
 
  private:
   friend class Node;
@@ -110,8 +111,25 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
 
   void warn(std::string message) override { ports_.emit(LogEvent{LogEvent::Level::warning, std::move(message)}); }
 
+  [[nodiscard]] std::vector<BundleStatus> bundles(Time now) const {
+    std::vector<BundleStatus> all = progress_.statuses(now);
+    for (BundleStatus& bundle : all) {
+      if (bundle.phase == Phase::complete) bundle.obstacle = holdings_.obstacle(bundle.head);
+    }
+    return all;
+  }
+
+  void note_taken() {
+    for (const catalogue::Version& version : swarm_.catalogue().versions()) {
+      const bundle::VersionId& id = version.head.id();
+      if (holdings_.taken(id)) continue;
+      if (swarm_.uploader().packets_sent(version.slot) > 0 || swarm_.fetcher().is_offered(id)) holdings_.note_taken(id);
+    }
+  }
+
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
+    note_taken();
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
       const Time traded_at =
@@ -141,6 +159,7 @@ Node::Node(const Config& config, Ports& ports) : parts_(std::make_unique<Parts>(
 Node::~Node() = default;
 
 void Node::set_contacts(Time now, std::vector<link::Address> contacts) {
+  parts_->census_.witnesses().set_contacts(contacts);
   parts_->membership_.set_contacts(now, std::move(contacts));
 }
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }
@@ -150,11 +169,22 @@ void Node::add_saved(Time now, const std::vector<link::Address>& addresses) {
 void Node::add_nearby(const link::Address& address) { parts_->membership_.add_nearby(address); }
 census::Census& Node::census() { return parts_->census_; }
 
+void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
+  parts_->holdings_.set_hook(head, outcome);
+  parts_->census_.status_changed();
+}
+
+void Node::set_publications(const std::vector<store::Publication>& publications) {
+  parts_->holdings_.set_publications(publications);
+  parts_->census_.status_changed();
+}
+
 void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
   parts_->endpoint_.receive(now, from, datagram, at);
 }
 
 void Node::notify(Time now, const store::Notice& notice) {
+  if (std::holds_alternative<store::Opened>(notice)) parts_->note_taken();  // before the earlier version is forgotten
   parts_->swarm_.notify(now, notice);
   if (parts_->progress_.notify(now, notice)) parts_->census_.status_changed();
 }
@@ -174,6 +204,7 @@ Time Node::poll(Time now) {
 }
 
 void Node::leave(Time now) {
+  parts_->note_taken();
   for (const auto& neighbour : parts_->swarm_.neighbours()) neighbour->close(now);
 }
 
@@ -182,11 +213,13 @@ NodeStatus Node::status(Time now) const {
   const fetch::Downlink& downlink = swarm.fetcher().downlink();
   const link::Counters& counters = parts_->endpoint_.counters();
   return {.id = parts_->endpoint_.id(),
-          .bundles = parts_->progress_.statuses(now),
+          .bundles = parts_->bundles(now),
           .neighbours = static_cast<std::uint32_t>(swarm.neighbours().size()),
           .parents = swarm.fetcher().active_parents(),
           .children = swarm.uploader().admission().children(),
-          .bundles_agreed = count_agreed(swarm),
+          .heard_at = parts_->census_.heard_at(),
+          .currency = parts_->census_.witnesses().currency(now),
+          .newly_taken = parts_->holdings_.newly_taken(),
           .loss = downlink.bytes_received() > 0 ? downlink.loss().share : 0,
           .data_bytes_sent = counters.data_bytes_sent,
           .control_bytes_sent = counters.control_bytes_sent,

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "assemble/coder.hpp"
-#include "link/endpoint.hpp"
+#include "census/witnesses.hpp"
 #include "node/events.hpp"
 #include "store/messages.hpp"
 
@@ -29,6 +29,8 @@ struct Config {
   bool caps_exempt_site = false;                            // traffic inside the site does not count against them
   bool recode = true;                                       // false only to measure what recoding gains
   std::shared_ptr<const assemble::Coder> coder = std::make_shared<assemble::Coder>();
+  bool has_hook = false;  // a copy counts for a go only after set_hook
+  census::Witnesses::Role witness_role;
 };
 
 class Node {
@@ -41,6 +43,11 @@ class Node {
   [[nodiscard]] std::vector<link::Address> worth_saving() const;
   void add_saved(Time now, const std::vector<link::Address>& addresses);
   void add_nearby(const link::Address& address);
+
+  // The outcome of the latest run of the --on-complete command for this version.
+  void set_hook(const bundle::SignedHead& head, census::Obstacle outcome);
+  // All that were made on this machine.
+  void set_publications(const std::vector<store::Publication>& publications);
 
   // May decrypt in place.
   void receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at = {});

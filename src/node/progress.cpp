@@ -41,12 +41,14 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
   std::visit(Overloaded{
                  [&](const store::Progress& progress) { record.durable = progress; },
                  [&](const store::Lost&) { record.complete = false; },
+                 [&](const store::Modified&) { record.modified = true; },
                  [&](const store::Discarded& discarded) {
                    record.durable.reset();
                    ports_.emit(DiscardedEvent{assembly.head, discarded.bytes, discarded.reason});
                  },
                  [&](const store::Completed& completed) {
                    record.complete = true;
+                   record.modified = false;
                    if (record.durable) ports_.emit(ProgressEvent{status(now, assembly)});
                    ports_.emit(CompleteEvent{assembly.head, completed.path});
                  },
@@ -77,6 +79,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
   if (hung_.contains(assembly.head->name)) return Phase::disk_error;
   if (record.complete) return Phase::complete;
+  if (record.modified) return Phase::modified;
   if (assembly.blocked) return assembly.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
   if (!assembly.lacking()) return Phase::checking;
   if (swarm_.neighbours().empty()) return Phase::no_peers;

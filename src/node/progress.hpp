@@ -23,6 +23,7 @@ class Progress {
     Time opened_at = kLongAgo;
     std::optional<store::Progress> durable;  // nothing is reported before the store has said what it has
     bool complete = false;
+    bool modified = false;  // since it was last complete
     double bytes_per_second = 0;
     std::uint64_t innovative = 0;  // at the last tick
   };

@@ -3,6 +3,7 @@
 #include <cctype>
 
 #include "disk/files.hpp"
+#include "store/publications.hpp"
 
 namespace kestrel::release {
 
@@ -19,9 +20,8 @@ std::string Lineage::own_file(std::string_view name) const {
 }
 
 Status Lineage::lock() {
-  KESTREL_TRY(disk::make_folders(disk_, request_.state));
-  Status made = disk_.make_private_folder(own_file(""));  // it will hold the bundles' names and hashes of their chunks
-  if (!made && made.error().kind != Error::Kind::exists) return made;
+  // It will hold the bundles' names and hashes of their chunks.
+  KESTREL_TRY(disk::make_private_folder(disk_, own_file("")));
   lock_ = KESTREL_TRY(disk_.open(own_file(request_.name + ".lock"), disk::Access::create));
   Status locked = lock_->lock();
   if (locked || locked.error().kind != Error::Kind::busy) return locked;
@@ -85,7 +85,9 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
 }
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
-  return store::record_publication(disk_, request_.state, crypto::public_key(request_.key), head, index, top);
+  const crypto::PublicKey publisher = crypto::public_key(request_.key);
+  KESTREL_TRY(store::note_publication(disk_, request_.state, publisher, head));  // a peer looks once it sees the head
+  return store::record_publication(disk_, request_.state, publisher, head, index, top);
 }
 
 }  // namespace kestrel::release

@@ -7,7 +7,7 @@ from .history import Record
 
 SILENT_AFTER_S = 20
 PRINT_LAG_S = 0.5  # a peer's threads tell the fleet, the command and the standard output, in no set order
-HOOK_RECORDED_S = 1  # a crash this soon after a command's end may come before the peer has recorded it
+HOOK_REPEATED_S = 5  # a command's first failure is followed by another run within this
 
 
 def _same(a: Record, b: Record, *keys: str) -> bool:
@@ -94,14 +94,14 @@ def steady_views_are_exact(history: History) -> Findings:
             yield view, f"{view['verdict']}, while {holders} of {view['expected']} machines hold the newest versions"
 
 
-def _hooks(history: History, edge: str) -> list[Record]:
-    """The lines that siege.HOOK prints as it "begins" or "ends"."""
+def _hooks(history: History, *edges: str) -> list[Record]:
+    """The lines that siege.HOOK prints as it "begins", and as it "ends" well or "fails"."""
     hooks = []
     killed: dict[str, bool] = {}  # by the records' order, since a line and the kill after it can have the same time
     for record in history.of("start", "signal", "log"):
         if record["kind"] != "log":
             killed[record["machine"]] = record.get("signal") == "SIGKILL"
-        elif (words := record["text"].split(" ", 5))[:2] == ["hook", edge]:
+        elif (words := record["text"].split(" ", 5))[:2] in (["hook", edge] for edge in edges):
             about = {"name": words[2], "version": int(words[3]), "content_hash": words[4], "path": words[5]}
             hooks.append({**record, **about, "after_kill": killed.get(record["machine"], False)})
     return hooks
@@ -129,8 +129,8 @@ def _replaced_while_waiting(history: History, claim: Record) -> bool:
     began = history.before(claim, "start")[-1]["at"]
     until = min((ended["at"] for ended in history.after(claim, "exit")), default=math.inf)
     begins, ends = (
-        [hook for hook in _hooks(history, edge) if _same(hook, claim, "machine") and began <= hook["at"] <= until]
-        for edge in ("begins", "ends")
+        [hook for hook in _hooks(history, *edges) if _same(hook, claim, "machine") and began <= hook["at"] <= until]
+        for edges in (["begins"], ["ends", "fails"])
     )
     if any(_same(hook, claim, "name", "version", "content_hash") for hook in begins):
         return False
@@ -140,8 +140,19 @@ def _replaced_while_waiting(history: History, claim: Record) -> bool:
     return any(begin["at"] <= moment <= end["at"] for moment in moments[:1] for begin, end in runs)
 
 
+def _no_time_to_repeat(history: History, claim: Record) -> bool:
+    """Its command failed, and soon afterwards the version was replaced or the history ended."""
+    fails = [f for f in _hooks(history, "fails") if _same(f, claim, "machine", "name", "version", "content_hash")]
+    if not fails:
+        return False
+    later = [c for c in history.after(claim, "complete") if _same(c, claim, "name")]
+    until = min((c["at"] for c in later if not _same(c, claim, "content_hash")), default=history.records[-1]["at"])
+    upsets = history.after(claim, "signal", "pause", "damage")
+    return until - fails[0]["at"] < HOOK_REPEATED_S or (bool(later) and any(r["at"] < until for r in upsets))
+
+
 def hooks_follow_completions(history: History) -> Findings:
-    """A command runs for each completed version and no other, unless a later version came before its turn or rerun."""
+    """A command succeeds for each completed version and no other, unless a later version came before its turn or rerun."""
     ends = _hooks(history, "ends")
     for hook in _hooks(history, "begins"):
         history.tally["hooks"] += 1
@@ -161,17 +172,28 @@ def hooks_follow_completions(history: History) -> Findings:
             history.tally["hooks overtaken after a crash"] += 1
         elif _replaced_while_waiting(history, claim):
             history.tally["hooks overtaken while waiting"] += 1
+        elif _no_time_to_repeat(history, claim):
+            history.tally["hooks overtaken after a failure"] += 1
         else:
             yield claim, f"never ran the command to its end for {claim['name']} {claim['version']}"
 
 
+def _killed_before_recording(history: History, end: Record) -> bool:
+    """The peer syncs a command's work, records its success, and then prints a `hook` event."""
+    events = [e for e in history.of("hook") if _same(e, end, "machine", "name", "version") and e["exit_code"] == 0]
+    exited_at = min((ended["at"] for ended in history.after(end, "exit")), default=math.inf)
+    began = history.before(end, "start")[-1]["at"]
+    return not any(began <= e["at"] <= exited_at for e in events) and _interrupted(history, end, exited_at)
+
+
 def hooks_run_once(history: History) -> Findings:
+    """One at a time, and never again after a success."""
     begins, ends = _hooks(history, "begins"), _hooks(history, "ends")
     for hook in begins:
         started_at = history.before(hook, "start")[-1]["at"]
         begun, ended = (
             sum(other["machine"] == hook["machine"] and started_at <= other["at"] <= hook["at"] for other in edges)
-            for edges in (begins, ends)
+            for edges in (begins, _hooks(history, "ends", "fails"))
         )
         if begun > ended + 1:
             yield hook, "ran two commands at once"
@@ -179,7 +201,7 @@ def hooks_run_once(history: History) -> Findings:
             continue
         for end in ends:
             earlier = end["at"] < hook["at"] and _same(end, hook, "machine", "name", "version", "content_hash")
-            if earlier and (end["at"] > started_at or not _interrupted(history, end, end["at"] + HOOK_RECORDED_S)):
+            if earlier and (end["at"] > started_at or not _killed_before_recording(history, end)):
                 yield hook, f"ran the command again for {hook['name']} {hook['version']}"
 
 

@@ -14,9 +14,12 @@ from .fleet import KESTREL, Machine
 from .storm import Storm
 from .volume import Volume
 
-# It fails for odd versions, which must not make it run again.
+# Its first run fails for odd versions, and must be repeated.
 HOOK = """about="$KESTREL_NAME $KESTREL_VERSION $KESTREL_CONTENT_HASH $KESTREL_PATH"
-echo "hook begins $about"; sleep 0.4; echo "hook ends $about"; exit $((KESTREL_VERSION % 2))"""
+echo "hook begins $about"; sleep 0.4
+if [ $((KESTREL_VERSION % 2)) = 1 ] && [ "$KESTREL_ATTEMPT" = 1 ]; then echo "hook fails $about"; exit 1; fi
+echo "hook ends $about"
+"""
 
 
 class Siege(Storm):

@@ -131,6 +131,7 @@ LISTENING = record("listening")
 WIPED = record("reset", place="state", how="wiped")
 NO_ROOM = [damage(how="fill", place="disk"), record("log", text="No space left on device"), record("exit", code=2)]
 HOOKED = record("start", arguments=["--on-complete"])
+HOOK_RECORDED = record("hook", name="maps", version=2, exit_code=0)
 OTHER_RUNS = [
     record("published", "office", **{**version(1), "name": "meds"}, snapshot=ONE),
     HOOKED,
@@ -267,7 +268,17 @@ CASES = [
     (
         "hooks_run_once",
         [complete(TWO), *hook("begins", "ends"), *RESTART, *hook("begins")],
-        [complete(TWO), *hook("begins", "ends"), LISTENING, *RESTART, *hook("begins")],
+        [complete(TWO), *hook("begins", "ends"), HOOK_RECORDED, *RESTART, *hook("begins")],
+    ),
+    (
+        "hooks_run_once",
+        [complete(TWO), *hook("begins", "fails", "begins")],
+        [complete(TWO), *hook("begins", "ends", "begins")],
+    ),
+    (
+        "hooks_follow_completions",
+        [HOOKED, complete(TWO), *hook("begins", "fails", "begins", "ends"), *[LISTENING] * 9],
+        [HOOKED, complete(TWO), *hook("begins", "fails"), *[LISTENING] * 9],
     ),
     ("hooks_run_once", [complete(TWO), *hook("begins")], [complete(TWO), *hook("begins", "begins")]),
     ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),

@@ -13,7 +13,7 @@ CardSigner signer(std::uint8_t key, std::uint32_t run = 1, std::uint32_t starts 
 }
 
 PeerStatus status(bool verified, double progress = 0.5) {
-  return {"laptop", "camp", {{"maps", 3, 77, 1000, verified, 1, progress, 1e6}}};
+  return {"laptop", "camp", {{"maps", 3, 77, 1000, verified, false, Obstacle::none, 1, progress, 1e6}}};
 }
 
 // A watcher's roster, fed as if by several branches of its tree.
@@ -42,8 +42,10 @@ TEST(Card, ProgressNeedsNoNewSignature) {
 
 TEST(Card, TheLargestStatusStillFitsOneMessage) {
   for (const std::size_t name_bytes : {1, 64}) {
-    const PeerStatus large{std::string(500, 'n'), std::string(500, 's'),
-                           std::vector(300, Holding{.bundle = std::string(name_bytes, 'b')})};
+    const PeerStatus large{.name = std::string(500, 'n'),
+                           .site = std::string(500, 's'),
+                           .holdings = std::vector(300, Holding{.bundle = std::string(name_bytes, 'b')}),
+                           .digest = {.height = UINT64_MAX}};
     const Entry entry = signer(1).describe(large);
     const Bytes bytes =
         encode(kNow, Report{{}, UINT32_MAX, UINT32_MAX, kSlotsMax, true, true, {{kSlotsMax - 1, entry}}});
@@ -63,7 +65,8 @@ TEST(Card, SaysWhenItHasNoRoomForABundle) {
       updating.holdings.push_back({.bundle = held.holdings[0].bundle, .number = 1, .verified = true});
       for (const PeerStatus& given : {held, updating}) {
         const PeerStatus shown = Card::parse(*signer(1).describe(given).card).value().status;
-        EXPECT_EQ(shown.has_more, shown.holdings.size() < count) << count << " bundles";
+        EXPECT_EQ(shown.unlisted, count - std::min(shown.holdings.size(), count)) << count << " bundles";
+        EXPECT_EQ(shown.unlisted_unready, shown.unlisted);
       }
     }
   }

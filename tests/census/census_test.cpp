@@ -140,6 +140,7 @@ TEST_P(CensusTest, ARestartedWatcherRemembersThoseWhomNobodyElseDoes) {
   for (std::uint32_t i = 0; i < kPeers; ++i) fleet.kill(i);
   fleet.run_for(1h);
   for (std::uint32_t i = 0; i < kPeers - 1; ++i) fleet.restart(i);
+  for (std::uint32_t i = 0; i < kPeers - 1; ++i) fleet.dial(i);  // the first dials went to addresses that have gone
   fleet[0].census.restore(fleet.now(), saved, 1h);
   EXPECT_FALSE(fleet[0].census.view(fleet.now()).settled);
 

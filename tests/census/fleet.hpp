@@ -21,6 +21,16 @@ struct FleetConfig {
   std::uint64_t seed = 1;
 };
 
+// The heads of so many bundles, each at this version.
+inline SharedList list_of(std::size_t bundles, std::uint64_t number = 1) {
+  std::vector<ListedHead> heads;
+  for (std::size_t i = 0; i < bundles; ++i) {
+    const std::string name = fmt::format("bundle-{:04}", i);
+    heads.push_back({name, number, 1000, crypto::sha256(as_bytes(name + std::to_string(number)))});
+  }
+  return std::make_shared<const HeadList>(std::move(heads));
+}
+
 class Fleet {
  public:
   class Peer final : link::Wire, link::Listener {
@@ -51,7 +61,8 @@ class Fleet {
     void on_message(Time now, link::ConnectionId connection, ByteView message) override {
       bytes_received += message.size() + kPacketOverheadBytes;
       last_message.assign(message.begin(), message.end());
-      census.on_message(now, connection, message);
+      if (fleet_.garble) fleet_.garble(index_, last_message);
+      census.on_message(now, connection, last_message);
     }
     void on_closed(Time now, link::ConnectionId connection) override {
       std::erase(connections, connection);
@@ -72,12 +83,21 @@ class Fleet {
     return std::vector<Holding>{{.bundle = "maps", .number = 1, .total_bytes = 1000}};
   };
 
+  // If set, it is what the peer's holdings and digest come from.
+  std::function<SharedList(std::uint32_t index)> lists;
+  std::optional<std::uint32_t> publisher;
+  // May change a message as it arrives, as bad memory would.
+  std::function<void(std::uint32_t index, Bytes& message)> garble;
+
   // Larger datagrams are lost, as in a queue that is always nearly full.
   std::size_t datagram_bytes_max = SIZE_MAX;
 
   static std::string name_of(std::uint32_t index) { return fmt::format("laptop-{:04}", index); }
   static std::uint32_t index_of(const Row& row) { return std::stoul(row.status.name.substr(7)); }
   [[nodiscard]] std::string site_of(std::uint32_t index) const { return fmt::format("camp-{}", index % config_.sites); }
+  [[nodiscard]] link::Address address_of(std::uint32_t index) const {
+    return link::Address::v4(10U << 24 | index, machines_[index].port);
+  }
   [[nodiscard]] Time now() const { return now_; }
   [[nodiscard]] bool is_up(std::uint32_t index) const { return machines_[index].peer != nullptr; }
   // It is polled next, so that whatever the caller does to it takes effect.
@@ -92,6 +112,15 @@ class Fleet {
     ++machines_[index].port;
     machines_[index].peer = make_peer(index);
     dial(index);
+  }
+
+  void dial(std::uint32_t index) {
+    for (std::uint32_t i = 0; i < config_.dials; ++i) {
+      auto other = static_cast<std::uint32_t>(random_.below(config_.peers));
+      if (i % 2 == 1) other = (other - other % config_.sites + index % config_.sites) % config_.peers;
+      if (other == index) other = (index + 1) % config_.peers;
+      (*this)[index].endpoint.dial(now_, address_of(other));
+    }
   }
 
   void run_for(Duration duration) {
@@ -136,21 +165,16 @@ class Fleet {
                              .cryptography = config_.ciphers ? link::Cryptography{} : sim::kNullCipher});
   }
 
-  void dial(std::uint32_t index) {
-    for (std::uint32_t i = 0; i < config_.dials; ++i) {
-      auto other = static_cast<std::uint32_t>(random_.below(config_.peers));
-      if (i % 2 == 1) other = (other - other % config_.sites + index % config_.sites) % config_.peers;
-      if (other == index) other = (index + 1) % config_.peers;
-      (*this)[index].endpoint.dial(now_, address_of(other));
-    }
-  }
-
-  [[nodiscard]] link::Address address_of(std::uint32_t index) const {
-    return link::Address::v4(10U << 24 | index, machines_[index].port);
-  }
-
   PeerStatus status_of(std::uint32_t index, Time now) const {
-    return {name_of(index), site_of(index), holdings(index, now)};
+    PeerStatus status{.name = name_of(index), .site = site_of(index), .publisher = index == publisher};
+    if (lists) {
+      status.list = lists(index);
+      status.digest = status.list->digest();
+      for (const ListedHead& head : status.list->heads()) status.holdings.push_back(Holding::ready_copy(head));
+    } else {
+      status.holdings = holdings(index, now);
+    }
+    return status;
   }
 
   // A pair's round trip is rtt_min inside a site. Between sites it is drawn once, up to rtt_max. Jitter reorders.

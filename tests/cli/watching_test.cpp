@@ -2,7 +2,6 @@
 
 #include "cli/demo_figures.hpp"
 #include "cli/diagnosis.hpp"
-#include "cli/finish_line.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -44,32 +43,6 @@ TEST_F(Diagnosing, OnlyALastingCauseIsLogged) {
   watch(1s, in(node::Phase::receiving));
   EXPECT_THAT(watch(2s, in(node::Phase::disk_slow)), ElementsAre());
   EXPECT_THAT(watch(1min, in(node::Phase::no_holder)), ElementsAre(HasSubstr("maps v1 is stuck")));
-}
-
-TEST(FinishLine, AnOldCopyWaitsForTheFleetsNews) {
-  const Time start{1h};
-  FinishLine line(start);
-  line.observe(start, {});
-  EXPECT_FALSE(line.crossed(start + 1h));
-  line.observe(start, {.bundles = {bundle_in(node::Phase::complete)}});
-  EXPECT_FALSE(line.crossed(start + 1s));
-  EXPECT_TRUE(line.crossed(start + FinishLine::kSearchFor));
-  line.observe(start + 1s,
-               {.bundles = {bundle_in(node::Phase::complete), bundle_in(node::Phase::indexing)}, .neighbours = 1});
-  EXPECT_FALSE(line.crossed(start + 1h));
-}
-
-TEST(FinishLine, ListensUntilEachBundleHasBeenNamedAndNoMoreCome) {
-  const Time start{1h};
-  FinishLine line(start);
-  node::NodeStatus peer{.bundles = std::vector(3, bundle_in(node::Phase::complete)), .neighbours = 1};
-  for (peer.bundles_agreed = 1; peer.bundles_agreed <= 3; ++peer.bundles_agreed) {
-    const Time now = start + peer.bundles_agreed * 9s;
-    line.observe(now, peer);
-    EXPECT_FALSE(line.crossed(now + 1s));
-    EXPECT_EQ(line.crossed(now + 9s), peer.bundles_agreed == 3);
-    EXPECT_TRUE(line.crossed(now + FinishLine::kSearchFor));
-  }
 }
 
 TEST(DemoJob, TheBoundIsTheTightestCut) {

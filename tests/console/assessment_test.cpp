@@ -29,7 +29,7 @@ TEST(Verdict, IsNeverGoWithNothingToHold) {
 
 TEST(Verdict, IsNeverGoWhileAnyRowMayHideANewerVersion) {
   std::vector rows{peer("a", {verified(), verified(1, "forms")}), peer("publisher", {verified()})};
-  rows[1].status.has_more = true;
+  rows[1].status.unlisted = 1;
   EXPECT_EQ(verdict(rows, {.expected = 1}), Verdict::no_go);
   EXPECT_EQ(verdict(rows, {.expected = 1, .bundle = "forms"}), Verdict::no_go);
   EXPECT_EQ(verdict(rows, {.expected = 2, .bundle = "maps"}), Verdict::go);
@@ -40,7 +40,7 @@ TEST(Verdict, WaitsForTheFleetToAnswer) {
 }
 
 TEST(Verdict, CountsAgainstTheExpectedNumber) {
-  const std::vector rows{peer("a", {verified()}), peer("b", {verified()}), peer("c", {fetching(0, 0)})};
+  const std::vector rows{peer("a", {verified()}), peer("b", {verified()}), peer("c", {fetching(0, 0)}, 1min)};
   EXPECT_EQ(verdict(rows, {.expected = 2}), Verdict::go);
   EXPECT_EQ(verdict(rows, {.expected = 3}), Verdict::no_go);
   EXPECT_THAT(assess(settled(rows), {.expected = 10}).summary, testing::HasSubstr("Never heard from: 7"));

@@ -39,6 +39,8 @@ TEST_F(ConsoleTest, FiltersNarrowTheListButNeverTheVerdict) {
   EXPECT_EQ(json({{"search", "disk full"}})["peers"][0]["name"], "beta");
   EXPECT_EQ(json({{"limit", "1"}})["matching"], 2);
   EXPECT_EQ(json({{"limit", "1"}, {"skip", "1"}})["peers"][0]["name"], "Alpha");
+  EXPECT_EQ(json({{"expect", "1"}, {"site", "east"}})["verdict"], "no_go");
+  fleet->rows[1].unheard_for = 1min;
   EXPECT_EQ(json({{"expect", "1"}})["verdict"], "go");
 }
 

@@ -7,6 +7,9 @@ using namespace kestrel;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   census::testing::Fleet fleet({.peers = 3, .sites = 1, .dials = 6, .loss = 0, .rtt_max = 20ms});
+  fleet.lists = [](std::uint32_t index) { return census::testing::list_of(index == 0 ? 1 : 60); };
+  fleet[2].census.witnesses().set_role({.enquires = true});
+  std::ignore = census::HeadList::parse({data, size});
   fleet.run_for(1s);
   fleet[0].census.watch(fleet.now());
   fleet[0].census.restore(fleet.now(), {data, size}, 0s);
@@ -20,7 +23,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::size_t length = in.u8();
     Bytes message = to_bytes(in.raw(std::min(length, in.left())));
     if (message.size() < 2) continue;
-    message[0] = link::first_byte(link::Channel::census, message[0] & 7);
+    message[0] = link::first_byte(link::Channel::census, message[0] & 15);
     if ((choice & 1) != 0 && message.size() >= 6 && heard.size() >= 6) std::copy_n(&heard[1], 5, &message[1]);
     if (const auto decoded = census::decode(fleet.now(), message)) {
       if (!census::decode(fleet.now(), census::encode(fleet.now(), *decoded))) std::abort();

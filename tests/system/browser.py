@@ -11,6 +11,7 @@ from harness import PATIENCE_S, wait_until
 FLAGS = (
     "headless disable-gpu disable-quic no-first-run disable-background-networking disable-component-update disable-sync"
 )
+ENTER = "\ue007"  # as WebDriver names the key
 
 
 class Browser:
@@ -53,7 +54,10 @@ class Browser:
 
     def texts(self, selector):
         script = "return [...document.querySelectorAll(arguments[0])].map((found) => found.textContent)"
-        return self.call("/execute/sync", {"script": script, "args": [selector]})
+        return self.run(script, selector)
+
+    def run(self, script, *arguments):
+        return self.call("/execute/sync", {"script": script, "args": arguments})
 
     def type(self, selector, text):
         (element,) = self.call("/element", {"using": "css selector", "value": selector}).values()

@@ -1,10 +1,13 @@
 // Preloaded into a peer to give it a worse machine than the test's. The environment chooses how:
 // SHIM_SMALL_BUFFERS caps socket buffers as a stock kernel does for a user, and SHIM_WILD_DATE makes the date jump
-// by ten years, forwards and back, every second.
+// by ten years, forwards and back, every second. With SHIM_DIE_IN_SYNC the process is killed before sync(2) has kept
+// anything.
 #include <dlfcn.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
 #include <cstdlib>
 #include <ctime>
 
@@ -34,5 +37,10 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock == CLOCK_REALTIME && std::getenv("SHIM_WILD_DATE") != nullptr)
     time->tv_sec += (time->tv_sec % 3 - 1) * kTenYears;
   return result;
+}
+
+extern "C" void sync() noexcept {
+  if (std::getenv("SHIM_DIE_IN_SYNC") != nullptr) ::kill(::getpid(), SIGKILL);
+  real<decltype(sync)>("sync")();
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

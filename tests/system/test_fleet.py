@@ -7,7 +7,7 @@ import urllib.error
 import urllib.request
 
 import pytest
-from browser import Browser
+from browser import ENTER, Browser
 from harness import KESTREL, PATIENCE_S, events_in, kestrel, wait_until, write_random, write_tree
 
 NASTY = '<img src=x onerror="a=1">\x1b[2J\\'
@@ -132,7 +132,7 @@ def test_a_version_that_is_published_here_during_the_wait_counts_too(fleet, bund
     assert watcher.events()[-1]["versions"][0]["verified"] == 3
 
 
-def test_bundles_that_no_status_has_room_for_prevent_a_go(fleet, tmp_path):
+def test_bundles_that_no_status_has_room_for_are_judged_too(fleet, tmp_path):
     names = [f"{i:02}".ljust(64, "x") for i in range(14)]
     source, small = fleet.machine(), write_random(tmp_path / "small", 100)
     for name in names:
@@ -140,11 +140,14 @@ def test_bundles_that_no_status_has_room_for_prevent_a_go(fleet, tmp_path):
     laptop = join(fleet, source.start("--name", "hq"), "laptop", "--down", "200kbit")
     for name in names:
         laptop.wait_for("complete", name=name)
-    assert "more bundles than" in ask_json(fleet, source, "--expect", "2", code=1)["summary"]
+    view = ask_json(fleet, source, "--expect", "2")
+    assert by_name(view)["laptop"]["unlisted_bundles"] > 0
+    assert [(each["name"], each["verified"]) for each in view["versions"]] == [(name, 2) for name in names]
 
-    source.publish(write_random(tmp_path / "large", 20_000_000), names[0])
-    laptop.wait_for("progress", version=2)
+    source.publish(write_random(tmp_path / "large", 20_000_000), names[-1])
+    laptop.wait_for("progress", name=names[-1], version=2)
     assert ask_json(fleet, source, "--expect", "2", code=1)["verdict"] == "no_go"
+    assert ask_json(fleet, source, "--expect", "2", "--bundle", names[-2])["verdict"] == "go"
 
 
 def test_a_laptop_keeps_its_row_at_a_new_address_and_after_a_restart(fleet, tmp_path, lab):
@@ -256,7 +259,7 @@ def test_the_page_in_a_browser(fleet, bundle, tmp_path):
 
         browser.type("#search", "camp")
         wait_until(lambda: browser.texts("#peers td:first-child bdi") == [NASTY])
-        browser.type("#expect", "2")
+        browser.type("#expect", "2" + ENTER)
         wait_until(lambda: browser.texts("#verdict") == ["GO"])
         browser.type("#expect", "3")  # which makes 23
         wait_until(lambda: browser.texts("#verdict") == ["NO-GO"])

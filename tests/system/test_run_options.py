@@ -66,7 +66,7 @@ def test_on_complete_skips_a_version_that_was_replaced_while_it_waited(fleet, so
 
 def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, tmp_path):
     calls = tmp_path / "calls"
-    hook = ("--on-complete", f'echo noise; echo "$KESTREL_NAME $KESTREL_VERSION $KESTREL_PATH" >> {calls}; exit 3')
+    hook = ("--on-complete", f'echo noise; echo "$KESTREL_NAME $KESTREL_VERSION $KESTREL_PATH" >> {calls}')
     peer = fleet.machine("it's $(odd)")
     for _ in range(2):
         peer.start(*hook, peers=[source]).wait_for("complete")
@@ -76,7 +76,6 @@ def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, t
     peer.stop()
     assert calls.read_text().splitlines() == [f"maps {version} {peer.out}/maps" for version in (1, 2)]
     assert "noise" in peer.log()
-    assert "exited with 3" in peer.log()
 
 
 def test_on_complete_runs_again_if_a_crash_cut_it_short(fleet, source, tmp_path):

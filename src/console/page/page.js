@@ -7,8 +7,8 @@ const PAGE_ROWS = 100;
 const SITES_MAX = 500;
 const WORDS = { no_source: 'no source in reach', no_bundle: 'no bundle yet', indexing: 'fetching the index' };
 const TONES = {
-  verified: 'good', indexing: 'moving', receiving: 'moving', checking: 'moving',
-  slow_link: 'warn', slow_disk: 'warn', old_version: 'warn', no_bundle: 'warn',
+  verified: 'good', indexing: 'moving', receiving: 'moving', checking: 'moving', hook_running: 'moving',
+  slow_link: 'warn', slow_disk: 'warn', old_version: 'warn', no_bundle: 'warn', unlisted: 'warn',
 };
 
 // The goal and the filters live in the address, so that a bookmark keeps them.
@@ -16,6 +16,7 @@ const query = new URLSearchParams(location.search);
 let skip = 0;
 let timer;
 let asked = 0;
+let typing = false;  // in the expected number, whose first digits are a smaller number
 
 const byId = (id) => document.getElementById(id);
 const toneOf = (state) => TONES[state] ?? 'bad';
@@ -85,8 +86,11 @@ function showVerdict(kind, word, summary) {
   document.title = `${word} · Kestrel fleet`;
 }
 
+const withholdGo = () => showVerdict('unconfirmed', 'UNCONFIRMED', 'Press Enter once the expected number is complete.');
+
 function drawBanner(fleet) {
-  showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), fleet.summary);
+  if (typing && fleet.verdict === 'go') withholdGo();
+  else showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), fleet.summary);
   const states = Object.entries(fleet.states).filter(([, peers]) => peers > 0).reverse();
   const whole = Math.max(fleet.known, fleet.expected ?? 0);
   byId('split').replaceChildren(...states.map(([state, peers]) => slice(toneOf(state), peers / whole)));
@@ -128,9 +132,10 @@ function drawPlot(points) {
 }
 
 function versionRow(version) {
+  const age = version.newest ? 'newest' : 'old';
   return row(
     cell(named(version.name, '')),
-    cell(`${version.version} `, element('span', `tag ${version.newest ? 'good' : 'plain'}`, version.newest ? 'newest' : 'old')),
+    cell(`${version.version} `, element('span', `tag ${version.newest ? 'good' : 'plain'}`, version.withdrawn ? 'withdrawn' : age)),
     figure(size(version.total_bytes)), figure(count(version.verified)), figure(count(version.fetching)));
 }
 
@@ -151,6 +156,7 @@ function peerRow(peer) {
     state.append(note(`${peer.state === 'silent' ? '' : 'silent '}since ${clock(peer.silent_s)}, ${span(peer.silent_s)} ago`));
   }
   const holds = peer.bundles.filter((bundle) => bundle.verified).map((bundle) => `${bundle.name} v${bundle.version}`);
+  if (peer.unlisted_bundles > 0) holds.push(`${count(peer.unlisted_bundles)} not listed`);
   return row(
     name, cell(named(peer.site, '–')), state, cell(named(holds.join(', '), '–')), meter(toneOf(peer.state), peer.progress),
     figure(rate(peer.bytes_per_second)), figure(peer.seconds_left === null ? '–' : span(peer.seconds_left)));
@@ -202,7 +208,19 @@ function ask(name, value) {
 
 for (const name of ['expect', 'search']) {
   byId(name).value = query.get(name) ?? '';
-  byId(name).addEventListener('input', () => ask(name, byId(name).value || null));
+  byId(name).addEventListener('input', () => ask(name, byId(name).value.trim() || null));
+}
+byId('expect').addEventListener('input', () => {
+  typing = true;
+  if (byId('banner').className === 'go') withholdGo();
+});
+for (const kind of ['keydown', 'blur']) {
+  byId('expect').addEventListener(kind, (event) => {
+    // The field also loses the focus when the whole window does, and then stays the active element.
+    if (!typing || (event.key !== 'Enter' && document.activeElement === byId('expect'))) return;
+    typing = false;
+    refresh();
+  });
 }
 byId('every-site').addEventListener('click', () => ask('site', null));
 for (const [name, step] of [['previous', -PAGE_ROWS], ['next', PAGE_ROWS]]) {

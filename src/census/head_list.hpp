@@ -1,0 +1,52 @@
+// The newest head that a peer knows of each bundle. A card has no room for many, so it signs this list's hash.
+#pragma once
+
+#include <optional>
+
+#include "crypto/hash.hpp"
+
+namespace kestrel::census {
+
+constexpr std::size_t kLabelBytesMax = 64;  // longer names are cut
+constexpr std::size_t kListBytesMax = 16 << 20;
+
+// The start of a version's id, which stands for it on a card. Big-endian, so that it sorts as the whole id does.
+std::uint64_t short_id(const crypto::Hash& id);
+
+struct ListedHead {
+  std::string bundle;
+  std::uint64_t number = 0, total_bytes = 0;
+  crypto::Hash id{}, content_hash{};
+  bool withdrawn = false;
+
+  bool operator==(const ListedHead&) const = default;
+};
+
+struct ListDigest {
+  crypto::Hash hash{};
+  std::uint64_t height = 0;  // the sum of the heads' numbers. Of two lists, the higher has a head that the other lacks
+
+  void write(Writer& out) const;
+  static ListDigest read(Reader& in);
+  bool operator==(const ListDigest&) const = default;
+};
+
+class HeadList {
+ public:
+  // One head for each name, in any order.
+  explicit HeadList(std::vector<ListedHead> heads);
+  static std::optional<HeadList> parse(ByteView bytes);
+
+  [[nodiscard]] const std::vector<ListedHead>& heads() const { return heads_; }  // in order of name
+  [[nodiscard]] ByteView bytes() const { return bytes_; }
+  [[nodiscard]] const ListDigest& digest() const { return digest_; }
+
+ private:
+  std::vector<ListedHead> heads_;
+  Bytes bytes_;
+  ListDigest digest_;
+};
+
+using SharedList = std::shared_ptr<const HeadList>;
+
+}  // namespace kestrel::census

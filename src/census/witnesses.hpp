@@ -1,0 +1,66 @@
+// Whether this peer knows the newest heads. It asks its neighbours for the digests of their lists, and believes a
+// *witness* that has the same one.
+//
+// Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
+// whose own publication is among the heads; a first contact, unless it was blank when they met and may merely repeat
+// this peer; or a peer with which one of this peer's first contacts agrees. With no first contacts, every neighbour
+// stands in for one.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "census/neighbours.hpp"
+
+namespace kestrel::census {
+
+class Witnesses {
+ public:
+  struct Role {
+    bool enquires = false;           // others only answer
+    bool has_contacts = false;       // even if their addresses are not known yet
+    std::size_t stored_bundles = 0;  // a list of fewer is still being read from the disk
+  };
+
+  explicit Witnesses(Neighbours& neighbours) : neighbours_(neighbours) {}
+
+  void set_role(Role role) { role_ = role; }
+  void set_contacts(std::vector<link::Address> contacts) { contacts_ = std::move(contacts); }
+  void set_own(const PeerStatus& status);
+
+  void on_connected(link::ConnectionId connection);
+  void on_closed(link::ConnectionId connection) { known_.erase(connection); }
+  void on(Time now, link::ConnectionId from, const Question& question);
+  void on(Time now, link::ConnectionId from, const Testimony& testimony);
+  Time poll(Time now);
+
+  [[nodiscard]] Currency currency(Time now) const;
+
+ private:
+  struct Known {
+    bool met_blank = false;  // this peer knew of no bundle then
+    std::optional<Testimony> word;
+    Time word_at = kLongAgo;
+  };
+
+  [[nodiscard]] bool is_contact(link::ConnectionId connection) const;
+  [[nodiscard]] bool stands_for_contact(link::ConnectionId connection) const;
+  [[nodiscard]] bool is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const;
+  // Its latest testimony, if that is recent.
+  [[nodiscard]] const Testimony* recent_word(Time now, link::ConnectionId connection) const;
+  [[nodiscard]] Duration patience(link::ConnectionId connection) const;
+
+  Neighbours& neighbours_;
+  Role role_;
+  std::vector<link::Address> contacts_;
+  std::map<link::ConnectionId, Known> known_;
+  ListDigest own_;
+  std::size_t own_bundles_ = 0;
+  bool publisher_ = false, complete_ = false;
+  std::set<crypto::Hash> attested_;  // by witnesses, since the start
+  bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
+  Time asked_at_ = kLongAgo;
+  Time relays_since_ = kLongAgo, relays_until_ = kLongAgo;  // it asks its contacts on a neighbour's behalf
+};
+
+}  // namespace kestrel::census

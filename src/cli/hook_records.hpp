@@ -1,0 +1,43 @@
+// What the state folder remembers of the --on-complete command, for each bundle. See docs/formats/fleet.md.
+#pragma once
+
+#include <optional>
+
+#include "bundle/head.hpp"
+#include "disk/file_system.hpp"
+
+namespace kestrel::cli {
+
+// The runs for one version that have not succeeded.
+struct HookAttempts {
+  crypto::Hash subject{};  // of the version's id and the command, so that a change of either starts afresh
+  std::uint32_t count = 0;
+  std::uint32_t stops = 0;    // how many of them, in a row, may have stopped the peer or the machine
+  bool cut_short = false;     // the last has not ended, or did not end by itself
+  std::uint64_t process = 0;  // a random number, of the peer that began it
+  std::string boot;           // in which it began
+
+  static std::optional<HookAttempts> parse(ByteView record);
+};
+
+class HookRecords {
+ public:
+  HookRecords(disk::FileSystem& disk, const std::string& state);
+
+  [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
+  // None, if the record is missing, damaged or about another subject.
+  [[nodiscard]] HookAttempts attempts(const std::string& bundle, const crypto::Hash& subject) const;
+  [[nodiscard]] std::string attempts_path(const std::string& bundle) const;
+
+  // Both are durable.
+  Status save_attempts(const std::string& bundle, const HookAttempts& attempts);
+  Status save_success(const bundle::SignedHead& head);
+
+ private:
+  [[nodiscard]] std::string success_path(const std::string& bundle) const;
+
+  disk::FileSystem& disk_;
+  std::string folder_;
+};
+
+}  // namespace kestrel::cli

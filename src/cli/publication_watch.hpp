@@ -1,0 +1,33 @@
+// Keeps a running peer and the records of this machine's publications in step, off the peer's loop.
+#pragma once
+
+#include <atomic>
+
+#include "cli/screen.hpp"
+#include "host/posix_file_system.hpp"
+#include "host/worker.hpp"
+#include "node/events.hpp"
+
+namespace kestrel::cli {
+
+class PublicationWatch {
+ public:
+  // Gets all the records each time that they are read: first in the constructor, and then on another thread.
+  using Deliver = std::function<void(std::vector<store::Publication>)>;
+
+  PublicationWatch(std::string state, const crypto::PublicKey& publisher, Screen& screen, Deliver deliver);
+
+  void on_tick(const node::NodeStatus& peer);
+
+ private:
+  std::string state_;
+  crypto::PublicKey publisher_;
+  Screen& screen_;
+  Deliver deliver_;
+  std::vector<bundle::VersionId> heads_, ignored_;  // at the last tick
+  host::PosixFileSystem disk_;
+  std::atomic<unsigned> queued_ = 0;
+  host::Worker worker_;  // last: its thread uses the rest
+};
+
+}  // namespace kestrel::cli

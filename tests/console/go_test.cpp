@@ -1,0 +1,143 @@
+// What a go needs besides a count of copies.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "console/json.hpp"
+#include "console/metrics.hpp"
+#include "console/versions.hpp"
+#include "tests/console/views.hpp"
+
+namespace kestrel::console {
+namespace {
+
+using census::Obstacle;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::vector<Reason> reasons(std::vector<census::Row> rows, const Goal& goal) {
+  const Assessment all = assess(settled(std::move(rows)), goal);
+  EXPECT_EQ(all.verdict == Verdict::go, all.reasons.empty());
+  return all.reasons;
+}
+
+census::Holding with(Obstacle obstacle) {
+  census::Holding holding = verified();
+  holding.obstacle = obstacle;
+  return holding;
+}
+
+census::Holding withdrawal(std::uint64_t number, std::string bundle) {
+  return {.bundle = std::move(bundle), .number = number, .verified = true, .withdrawn = true};
+}
+
+// Of 1,000 bundles, of which the last has this number.
+census::SharedList thousand(std::uint64_t last_number = 1) {
+  std::vector<census::ListedHead> heads;
+  heads.reserve(1000);
+  for (int i = 0; i < 1000; ++i) heads.push_back({fmt::format("b{:03}", i), i == 999 ? last_number : 1, 50});
+  return std::make_shared<const census::HeadList>(std::move(heads));
+}
+
+census::Row holder_of(const census::SharedList& list, const std::string& name, Duration unheard_for = 0s) {
+  census::Row row = peer(name, as_holdings(*list), unheard_for);
+  row.status.holdings.resize(30);
+  row.status.unlisted = 970;
+  row.status.digest = list->digest();
+  row.status.list = list;
+  return row;
+}
+
+census::Row without_list(census::Row row) {
+  row.status.list = nullptr;
+  return row;
+}
+
+TEST(Go, NeedsEveryPeerThatIsHeardWhateverTheCount) {
+  const std::vector<std::pair<census::Holding, State>> faults{{fetching(0.5, 1e4), State::receiving},
+                                                              {fetching(1, 0, node::Phase::modified), State::modified},
+                                                              {verified(1), State::old_version},
+                                                              {verified(2, "maps-2"), State::no_bundle},
+                                                              {with(Obstacle::hook_running), State::hook_running},
+                                                              {with(Obstacle::hook_failed), State::hook_failed},
+                                                              {with(static_cast<Obstacle>(40)), State::checking}};
+  for (const auto& [holding, state] : faults) {
+    const Goal goal{.expected = 1, .bundle = "maps"};
+    const Assessment all = assess(settled({peer("a", {verified()}), peer("spare", {holding})}), goal);
+    EXPECT_THAT(all.reasons, ElementsAre(Reason::peer_not_ready));
+    EXPECT_THAT(all.summary, HasSubstr("not counted: 1 " + words_for(state)));
+    EXPECT_EQ(nlohmann::json::parse(to_json({}, all))["reasons"][0], "peer_not_ready");
+    EXPECT_THAT(fleet_metrics(all), AllOf(HasSubstr("_fleet_go 0"), HasSubstr(R"({reason="peer_not_ready"} 1)"),
+                                          HasSubstr(fmt::format(R"({{state="{}"}} 1)", name_of(state)))));
+
+    const std::vector once_silent{peer("a", {verified()}), peer("spare", {holding}, 1h)};
+    EXPECT_THAT(reasons(once_silent, goal), IsEmpty());
+    EXPECT_THAT(reasons(once_silent, {.expected = 2, .bundle = "maps"}), ElementsAre(Reason::too_few));
+  }
+}
+
+TEST(Go, AWithdrawnNameIsNeededByNobodyButMustBeGone) {
+  const census::Row office = peer("office", {verified(), withdrawal(4, "aid")});
+  EXPECT_THAT(reasons({office, peer("new", {verified()}, 1h)}, {.expected = 2}), IsEmpty());
+  EXPECT_EQ(assess(settled({office}), {}).versions.size(), 1);
+
+  const census::Row packed = peer("packed", {verified(), verified(3, "aid")}, 1h);
+  EXPECT_THAT(reasons({office, packed}, {.expected = 1}), IsEmpty());
+  EXPECT_THAT(reasons({office, packed}, {.expected = 2}), ElementsAre(Reason::too_few));
+  EXPECT_THAT(reasons({office}, {.expected = 1, .bundle = "aid"}), ElementsAre(Reason::no_bundle));
+}
+
+TEST(Go, CoversBundlesThatNoCardLists) {
+  const census::SharedList list = thousand(7);
+  std::vector rows{holder_of(list, "a"), holder_of(list, "b", 1h)};
+  EXPECT_THAT(reasons(rows, {.expected = 2}), IsEmpty());
+  EXPECT_THAT(reasons(rows, {.expected = 2, .bundle = "b999", .version = 7}), IsEmpty());
+  EXPECT_THAT(reasons(rows, {.expected = 2, .bundle = "b999", .version = 8}), Not(IsEmpty()));
+  EXPECT_THAT(reasons(rows, {.expected = 2, .bundle = "b1000"}), ElementsAre(Reason::no_bundle));
+  EXPECT_THAT(reasons(rows, {.expected = 2, .known = {{"b999", 8}}}), Not(IsEmpty()));
+  EXPECT_THAT(reasons(rows, {.expected = 2, .known = {{"b1000", 1}}}), Not(IsEmpty()));
+  const Assessment all = assess(settled(rows), {});
+  EXPECT_EQ(all.versions.size(), 1000);
+  EXPECT_THAT(all.versions, Each(testing::Field(&Version::verified, 2)));
+  EXPECT_DOUBLE_EQ(all.fleet.progress, 1);
+
+  rows[1].status.unlisted_unready = 1;
+  EXPECT_THAT(reasons(rows, {.expected = 2}), ElementsAre(Reason::too_few));
+  EXPECT_THAT(reasons(rows, {.expected = 2, .bundle = "b999"}), ElementsAre(Reason::too_few));
+}
+
+TEST(Go, NoticesOneOtherHeadAmongAThousand) {
+  const census::Row office = holder_of(thousand(2), "office");
+  for (const census::Row& old : {holder_of(thousand(1), "old"), without_list(holder_of(thousand(1), "old"))}) {
+    EXPECT_EQ(assess(settled({office, old}), {}).peers.at(0).state, State::old_version);
+  }
+  EXPECT_THAT(reasons({office, without_list(holder_of(thousand(1), "retired", 1h))}, {.expected = 1}), IsEmpty());
+  EXPECT_THAT(reasons({office, without_list(holder_of(thousand(3), "courier", 1h))}, {.expected = 1}),
+              ElementsAre(Reason::unknown_version));
+}
+
+TEST(Go, NoneAfterAPublicationThatTheFleetIgnored) {
+  const std::vector rows{peer("laptop", {verified(3)})};
+  const auto after = [&](std::uint64_t number, bool taken) {
+    return reasons(rows,
+                   {.expected = 1, .publications = {{.bundle = "maps", .number = number, .id = {9}, .taken = taken}}});
+  };
+  EXPECT_THAT(after(2, false), ElementsAre(Reason::publication_ignored));
+  EXPECT_THAT(after(3, true), ElementsAre(Reason::publication_ignored));
+  EXPECT_THAT(after(2, true), IsEmpty());
+  EXPECT_THAT(
+      reasons({peer("a", {verified()}), peer("office", {with(Obstacle::publication_ignored)})}, {.expected = 1}),
+      ElementsAre(Reason::peer_not_ready, Reason::publication_ignored));
+}
+
+TEST(Metrics, AStalledSiteHasNoTimeLeft) {
+  const Assessment all = assess(
+      settled({peer("a", {verified()}, 0s, "base"), peer("b", {fetching(0.5, 0, node::Phase::no_holder)}, 0s, "camp")}),
+      {});
+  EXPECT_THAT(fleet_metrics(all),
+              AllOf(HasSubstr("left_seconds{site=\"base\"} 0\n"), HasSubstr("left_seconds{site=\"camp\"} nan\n")));
+}
+
+}  // namespace
+}  // namespace kestrel::console

@@ -1,0 +1,20 @@
+// The small records that a peer keeps beside its store. Whatever they hold, what is read from them can be used.
+#include <cstdlib>
+
+#include "cli/hook_records.hpp"
+#include "cli/last_contact.hpp"
+#include "store/publications.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace kestrel;
+  const auto after = [&](std::string_view first_line) {
+    Bytes record = to_bytes(as_bytes(first_line));
+    Writer(record).raw({data, size});
+    return record;
+  };
+  std::ignore = cli::HookAttempts::parse(after("kestrel hook attempts 1\n"));
+  if (cli::LastContact::parse(after("kestrel last contact 1\n")).since_text().empty()) std::abort();
+  const auto publication = store::Publication::parse(after("kestrel publication 1\n"));
+  if (publication && publication->bundle.find('/') != std::string::npos) std::abort();  // it becomes a file's name
+  return 0;
+}
