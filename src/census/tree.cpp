@@ -9,6 +9,9 @@ constexpr Duration kTick = kHeartbeat / 2;
 constexpr Duration kEdgeTimeout = 6s;
 constexpr Duration kWitherAfter = 25s;
 constexpr std::uint32_t kBeatsBehindMax = 10;  // a parent that lags more has been cut off
+// Beats come one a second, so a sound one cannot be far from the last. One that is wrong by less than this is soon
+// overtaken, and draws no peer away from its parent.
+constexpr std::uint32_t kBeatsSlack = kBeatsBehindMax - 2;
 
 // What all of a peer's children may send it together. 0.5% of 10 Mbit/s is 6,250 bytes a second.
 constexpr Grant kIntake{.steady = 5'400, .burst = 96'000};
@@ -56,7 +59,9 @@ void Tree::on_closed(Time now, link::ConnectionId connection) {
   if (candidate_ && candidate_->connection == connection) candidate_.reset();
 }
 
-void Tree::on(Time /*now*/, link::ConnectionId from, const Offer& offer) {
+void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
+  // Twice the time, so that a peer which has fallen behind comes to believe the others.
+  if (route_.beat > 0 && offer.route.beat > route_.beat + kBeatsSlack + 2 * (beatless_for(now) / kHeartbeat)) return;
   const Route route = through(from, offer.route);
   // A neighbour with a much worse way than through this peer should still hear of it.
   if (!rooted() || offer.route.cost < through(from, route_).cost + kSwitchGain) offers_left_.erase(from);
@@ -86,9 +91,12 @@ void Tree::on(Time now, link::ConnectionId from, const Report& report) {
 
 void Tree::on(Time now, link::ConnectionId from, const Ack& ack) {
   if (!uplink_ || uplink_->parent() != from || uplink_->epoch() != ack.epoch) return;
-  if (ack.highest == 0) return attach(now, from);
+  // The parent has lost this peer's reports, or has taken one for a later one and would ignore the rest.
+  if (ack.highest == 0 || ack.highest > uplink_->sequence()) return attach(now, from);
   uplink_->on_ack(now, ack, table_);
-  if (ack.route.beat > route_.beat) advance(now, through(from, ack.route));
+  // A parent's beat cannot be far behind its child's, unless one of them is wrong. The next ack mends the parent's.
+  const bool mends = ack.route.beat > 0 && std::uint64_t{ack.route.beat} + kBeatsSlack < route_.beat;
+  if (ack.route.beat > route_.beat || mends) advance(now, through(from, ack.route));
 }
 
 Time Tree::poll(Time now) {

@@ -2,6 +2,8 @@
 //
 // A peer takes as its parent only a neighbour with a later beat than its own, or the same beat at a lower cost. Beats
 // come only from parents, so no descendant qualifies, and there are no loops. When the beats stop, the tree withers.
+// A wrong beat must not outrank the true ones for good, so an offer from the future is ignored, and a parent corrects
+// it.
 #pragma once
 
 #include "census/inbox.hpp"

@@ -28,6 +28,7 @@ class Uplink {
 
   [[nodiscard]] link::ConnectionId parent() const { return parent_; }
   [[nodiscard]] std::uint32_t epoch() const { return epoch_; }
+  [[nodiscard]] std::uint32_t sequence() const { return sequence_; }  // of the latest report
   [[nodiscard]] Time heard_at() const { return heard_at_; }
 
  private:
