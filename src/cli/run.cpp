@@ -9,6 +9,7 @@
 #include "cli/publication_watch.hpp"
 #include "host/clock.hpp"
 #include "host/waiter.hpp"
+#include "store/claim.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::cli {
@@ -117,6 +118,7 @@ class Run final : public Command, private host::Observer {
                      "another kestrel is already running on {}. Stop it, or give this one its own --state",
                      folders.state);
     }
+    if (store::Claim::out_is_away(disk, folders)) return {};  // a bare mount point is root's, and the peer must wait
     return check_writable(disk, folders.out, "--out");
   }
 
@@ -142,8 +144,11 @@ class Run final : public Command, private host::Observer {
     waiter.add(signals.fd());
     for (bool said = false; !signals.take(); waiter.wait(host::now() + 1s)) {
       auto opened = host::Daemon::open(config_, *this);
+      if (opened && said) host::notify_service_manager("STATUS=");
       if (opened || opened.error().kind != Error::Kind::no_space) return opened;
-      if (!std::exchange(said, true)) screen_->warn(fmt::format("{}. Waiting for room", opened.error().message));
+      if (std::exchange(said, true)) continue;
+      screen_->warn(fmt::format("{}. Waiting for room", opened.error().message));
+      host::notify_service_manager("READY=1\nSTATUS=Waiting for room on the disk");
     }
     return nullptr;
   }

@@ -5,7 +5,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::string_view kFirstLine = "kestrel publication 1\n";
+constexpr std::string_view kFirstLine = "kestrel publication 1\n", kLastEnding = ".last";
 constexpr std::uint64_t kRecordBytesMax = 256;
 
 std::string folder_in(const std::string& state) { return disk::join(state, "publications"); }
@@ -39,7 +39,7 @@ std::optional<Publication> Publication::parse(ByteView record) {
 }
 
 std::string publication_path(const std::string& state, const std::string& bundle) {
-  return disk::join(folder_in(state), bundle + ".last");
+  return disk::join(folder_in(state), bundle + std::string(kLastEnding));
 }
 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
@@ -53,17 +53,21 @@ Status note_taken(disk::FileSystem& disk, const std::string& state, const Public
   return disk::replace_file(disk, taken_path(state, publication.bundle), encode(publication));
 }
 
+std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
+                                            const std::string& bundle) {
+  const Bytes record = disk::read_file(disk, publication_path(state, bundle), kRecordBytesMax).value_or(Bytes{});
+  auto publication = Publication::parse(record);
+  if (publication) publication->taken = disk::read_file(disk, taken_path(state, bundle), kRecordBytesMax) == record;
+  return publication;
+}
+
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher) {
   std::vector<Publication> publications;
   for (const disk::Entry& entry : disk.list(folder_in(state)).value_or(std::vector<disk::Entry>{})) {
-    if (!entry.name.ends_with(".last")) continue;
-    const Bytes record =
-        disk::read_file(disk, disk::join(folder_in(state), entry.name), kRecordBytesMax).value_or(Bytes{});
-    auto publication = Publication::parse(record);
-    if (!publication || publication->publisher != publisher) continue;
-    publication->taken = disk::read_file(disk, taken_path(state, publication->bundle), kRecordBytesMax) == record;
-    publications.push_back(std::move(*publication));
+    if (!entry.name.ends_with(kLastEnding)) continue;
+    auto publication = read_publication(disk, state, entry.name.substr(0, entry.name.size() - kLastEnding.size()));
+    if (publication && publication->publisher == publisher) publications.push_back(std::move(*publication));
   }
   return publications;
 }

@@ -32,6 +32,9 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
                         const bundle::SignedHead& head);
 Status note_taken(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 
+// Nothing if the record is missing or damaged.
+std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
+                                            const std::string& bundle);
 // Leaves out what is damaged, or was signed for another fleet.
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher);

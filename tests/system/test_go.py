@@ -4,6 +4,7 @@ import json
 import shutil
 import socket
 import subprocess
+import time
 
 import pytest
 from browser import ENTER, Browser
@@ -61,11 +62,13 @@ def test_a_hook_that_did_not_succeed_gives_1_and_runs_again_at_the_next_start(fl
     options = ["--exit-when-complete", "--on-complete", f"echo $KESTREL_ATTEMPT >> {calls}; [ -e {mended} ] || {ending}"]
     laptop = fleet.machine()
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 1
+    assert "has not succeeded" in laptop.status()[0]["obstacle"]
     mended.touch()
     attempts = len(calls.read_text().split()) + 1
     for _ in range(2):
         assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
     assert calls.read_text().split() == [str(n + 1) for n in range(attempts)]
+    assert laptop.status()[0]["obstacle"] is None
 
 
 def test_a_hook_that_takes_the_machine_down_does_not_loop_and_does_not_count(fleet, office, tmp_path):
@@ -126,6 +129,7 @@ def test_no_go_after_a_restored_publisher_was_ignored_until_it_publishes_again(f
         office.start("--name", "office", peers=[laptop]).wait_for_log("the fleet ignored")
         assert by_name(ask_json(fleet, laptop, "--expect", "2", code=1))["office"]["state"] == "publication_ignored"
         office.stop()
+    assert "ignored v2" in office.status()[0]["obstacle"]
 
     assert office.publish(correction)["version"] == 4
     office.start("--name", "office", peers=[laptop])
@@ -163,6 +167,39 @@ def test_a_relay_confirms_while_the_publisher_is_off(fleet, office):
     laptop = fleet.machine()
     for _ in range(2):
         assert laptop.start("--exit-when-complete", peers=[relay]).wait_for_exit() == 0
+
+
+def test_a_laptop_that_is_cut_off_says_since_when_also_after_a_restart(fleet, office, dead_contact):
+    began = int(time.time())
+    laptop = join(fleet, office, "laptop")
+    laptop.wait_for("complete")
+    wait_until(lambda: laptop.status()[0]["in_touch"])
+    assert laptop.status()[0]["out_of_touch_since"] is None
+    office.stop()
+    since = wait_until(lambda: laptop.status()[0]["out_of_touch_since"])
+    assert began - 1 <= since <= time.time()
+    date = time.strftime("since %Y-%m-%d %H:%M", time.localtime(since))
+    assert f"cut off from the fleet {date}" in kestrel("status", *laptop.places[:6]).stdout
+
+    laptop.kill()
+    laptop.start(peers=[dead_contact]).wait_for_log(f"Cut off from the fleet {date}")
+    assert laptop.status()[0]["out_of_touch_since"] == since
+    office.start(peers=[laptop])
+    wait_until(lambda: laptop.status()[0]["in_touch"])
+
+
+def test_withdrawn_names_do_not_prevent_a_go(fleet, office, tmp_path):
+    laptop = join(fleet, office, "laptop", "--on-complete", f"echo $KESTREL_VERSION >> {tmp_path}/calls")
+    names = [f"{i:02}".ljust(64, "x") for i in range(14)]
+    for name in names:
+        office.publish(tmp_path / "v1", name)
+        laptop.wait_for("complete", name=name)
+        kestrel("withdraw", name, "--key", fleet.key, *office.places[:6])
+    for name in names:
+        laptop.wait_for("withdrawn", name=name)
+    view = ask_json(fleet, office, "--expect", "2", "--wait")
+    assert [version["name"] for version in view["versions"]] == ["maps"]
+    assert set((tmp_path / "calls").read_text().split()) == {"1"}
 
 
 @pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs chromedriver")
