@@ -157,6 +157,11 @@ class HollowStorage final : public Storage {
     std::ranges::move(request.packets, std::back_inserter(disk_.packets[request.segment]));
     commit_at_ = std::min(commit_at_, now + kCommitPeriod);
   }
+  // It keeps one version, and no packets of pages.
+  void handle(Time /*now*/, const FallBack& /*request*/) {}
+  void handle(Time /*now*/, const Remember& /*request*/) {}
+  void handle(Time /*now*/, const ServeFrom& /*request*/) {}
+  void handle(Time /*now*/, const Pin& /*request*/) {}
   void handle(Time /*now*/, const SavePagePackets& /*request*/) {}
   void handle(Time /*now*/, const DiscardPackets& request) {
     if (current(request.version)) disk_.packets.erase(request.segment);

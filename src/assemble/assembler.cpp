@@ -28,6 +28,33 @@ void Assembler::close(wire::Slot slot) {
   assemblies_.remove(slot);
 }
 
+void Assembler::stop_fetching(wire::Slot slot) {
+  Assembly& assembly = assemblies_.at(slot);
+  assembly.fetched = assembly.fetches_lists = false;
+  assembly.pages_wanted.clear();
+  for (const auto& page : std::exchange(assembly.pages, {})) page->state_ = Piece::State::closed;
+  for (std::uint32_t segment = 0; segment < assembly.segments.size(); ++segment) {
+    // The store will not take those that are on their way to it.
+    const bool held = assembly.segments[segment] == SegmentState::held && !is_unwritten(assembly.head.id(), segment);
+    if (!held) settle(assembly, segment, SegmentState::absent);
+  }
+}
+
+bool Assembler::is_unwritten(const bundle::VersionId& version, std::uint32_t segment) const {
+  return std::ranges::any_of(unwritten_,
+                             [&](const Unwritten& u) { return u.segment == segment && u.version == version; });
+}
+
+void Assembler::on_hung(wire::Slot slot, const store::Hung& hung) {
+  Assembly& assembly = assemblies_.at(slot);
+  assembly.hung = hung.reason.has_value();
+  if (assembly.segments.hidden() == hung.serves) assembly.segments.hide(!hung.serves);
+  // What waits for this bundle's disk must not hold up the others.
+  for (Unwritten& waiting : unwritten_) {
+    if (waiting.version == assembly.head.id()) unwritten_bytes_ -= std::exchange(waiting.size, 0);
+  }
+}
+
 Time Assembler::gained_at() const {
   Time latest = kLongAgo;
   for (const Assembly& assembly : assemblies_) latest = std::max(latest, assembly.gained_at);
@@ -83,19 +110,29 @@ void Assembler::on_recalled(Time now, wire::Slot slot, const store::Recalled& re
   Assembly& assembly = assemblies_.at(slot);
   const auto found = assembly.pieces.find(recalled.segment);
   if (found == assembly.pieces.end() || !found->second->recalling()) return;
-  const std::shared_ptr<Piece> piece = found->second;
-  code::Decoder& decoder = piece->decoder_;
+  std::shared_ptr<Piece> piece = found->second;
+  if (!recalled.packets.empty() && recalled.plain != piece->blob_id().plain) {
+    close_piece(assembly, *piece, SegmentState::wanted);
+    piece = open_segment(now, slot, recalled.segment, recalled.plain);
+  }
+  restore(now, assembly, *piece, recalled.packets,
+          std::span(recalled.known).first(piece->blob_id().plain ? 0 : recalled.known.size()));
+}
+
+void Assembler::restore(Time now, Assembly& assembly, Piece& piece, std::span<const code::Packet> packets,
+                        std::span<const store::Recalled::Range> known) {
+  code::Decoder& decoder = piece.decoder_;
   assert(decoder.rank() == 0);
-  for (const code::Packet& packet : recalled.packets) {
+  for (const code::Packet& packet : packets) {
     if (decoder.fits(packet.view())) decoder.add(packet.view());
   }
-  if (decoder.rank() > 0) offer(*piece);
-  for (const auto& range : recalled.known) add_known(decoder, range, piece->blob_.bytes);
-  while (piece->provenance_.packets() < decoder.rank()) piece->provenance_.add(std::nullopt);
-  piece->state_ = Piece::State::filling;
-  piece->gained_at_ = now;
-  piece->rank_saved_ = piece->rank_announced_ = decoder.rank();
-  if (decoder.full()) finish(now, assembly, *piece);
+  if (decoder.rank() > 0) offer(piece);
+  for (const auto& range : known) add_known(decoder, range, piece.blob_.bytes);
+  while (piece.provenance_.packets() < decoder.rank()) piece.provenance_.add(std::nullopt);
+  piece.state_ = Piece::State::filling;
+  piece.gained_at_ = now;
+  piece.rank_saved_ = piece.rank_announced_ = decoder.rank();
+  if (decoder.full()) finish(now, assembly, piece);
 }
 
 void Assembler::on_stored(const store::Stored& stored) {
@@ -117,21 +154,34 @@ std::shared_ptr<Piece> Assembler::open_piece(Time now, Assembly& assembly, const
   return assembly.pieces[*id.segment] = std::move(piece);
 }
 
-std::shared_ptr<Piece> Assembler::open_segment(Time now, wire::Slot slot, std::uint32_t segment) {
+std::shared_ptr<Piece> Assembler::open_segment(Time now, wire::Slot slot, std::uint32_t segment, bool plain) {
   Assembly& assembly = assemblies_.at(slot);
+  plain = plain && assembly.is_packed(segment);
   const bool saved = assembly.segments[segment] == SegmentState::saved;
-  auto piece = open_piece(now, assembly, {slot, segment}, assembly.blobs->at(segment));
+  auto piece = open_piece(now, assembly, {slot, segment, std::nullopt, plain}, assembly.blob_of(segment, plain));
   if (!saved) return piece;
   piece->state_ = Piece::State::recalling;
   outputs_.submit(store::Recall{assembly.head.id(), segment});
   return piece;
 }
 
+void Assembler::fall_back_to_plain(Time now, Piece& piece) {
+  const BlobId id = piece.blob_id();
+  assert(id.segment && !id.plain);
+  Assembly& assembly = assemblies_.at(id.slot);
+  if (!assembly.blobs || !assembly.is_packed(*id.segment)) return;
+  close_piece(assembly, piece, SegmentState::wanted);
+  if (id.page) return outputs_.submit(store::PutPage{assembly.head.id(), *id.page, nullptr});
+  outputs_.submit(store::DiscardPackets{assembly.head.id(), *id.segment, store::DiscardPackets::Cause::only_plain});
+  open_segment(now, id.slot, *id.segment, true);
+}
+
 void Assembler::open_ahead(Time now, wire::Slot slot) {
   Assembly& assembly = assemblies_.at(slot);
   for (; !assembly.pages_wanted.empty() && assembly.pages.size() < kPagesOpenMax; assembly.pages_wanted.pop_front()) {
     const store::WantedPage& page = assembly.pages_wanted.front();
-    open_piece(now, assembly, {slot, page.of_segment, page.blob}, page.blob);
+    const auto piece = open_piece(now, assembly, {slot, page.of_segment, page.blob}, page.blob);
+    if (!page.saved.empty()) restore(now, assembly, *piece, page.saved, {});
   }
 
   const Bitmap& saved = assembly.segments.saved();
@@ -185,15 +235,16 @@ void Assembler::offer(const Piece& piece) {
 
 std::shared_ptr<Piece> Assembler::find_or_open(Time now, const BlobId& blob) {
   const Assembly* assembly = assemblies_.find(blob.slot);
-  if (assembly == nullptr || assembly->blocked) return nullptr;
+  if (assembly == nullptr || !assembly->takes_data()) return nullptr;
   if (blob.page) {
     const auto found = std::ranges::find(assembly->pages, blob, &Piece::blob_id);
     return found == assembly->pages.end() ? nullptr : *found;
   }
   if (!blob.segment) return nullptr;
-  if (assembly->segments.has_piece(*blob.segment)) return assembly->pieces.at(*blob.segment);
-  const bool opens = assembly->segments.unopened().test(*blob.segment) && room().for_whole;
-  return opens ? open_segment(now, blob.slot, *blob.segment) : nullptr;
+  if (assembly->segments.unopened().test(*blob.segment) && room().for_whole)
+    open_segment(now, blob.slot, *blob.segment, blob.plain);
+  const auto found = assembly->pieces.find(*blob.segment);
+  return found != assembly->pieces.end() && found->second->blob_id() == blob ? found->second : nullptr;
 }
 
 Assembler::Outcome Assembler::accept(Time now, const BlobId& blob, code::PacketView packet,
@@ -257,6 +308,7 @@ void Assembler::start_over(Time now, Assembly& assembly, Piece& piece) {
 void Assembler::discard(Assembly& assembly, Piece& piece) {
   const BlobId id = piece.blob_id();
   close_piece(assembly, piece, SegmentState::wanted);
+  if (id.page && !id.segment) outputs_.submit(store::SavePagePackets{assembly.head.id(), *id.page});
   if (id.page) return;
   outputs_.on_spoilt(id.slot, *id.segment);
   outputs_.submit(store::DiscardPackets{assembly.head.id(), *id.segment});
@@ -274,16 +326,25 @@ void Assembler::drop_tainted(Time now) {
   }
 }
 
+std::vector<code::Packet> Assembler::take_unsaved(Time now, Piece& piece) {
+  std::vector<code::Packet> packets;
+  for (; piece.began_at_ <= now - kSaveAfter && piece.rank_saved_ < piece.decoder_.rank(); ++piece.rank_saved_)
+    packets.push_back(code::Packet::copy(piece.decoder_.packet(piece.rank_saved_)));
+  return packets;
+}
+
 void Assembler::save(Time now) {
   for (Assembly& assembly : assemblies_) {
-    if (assembly.blocked) continue;
+    if (!assembly.takes_data()) continue;
+    const bundle::VersionId& version = assembly.head.id();
+    for (const auto& page : assembly.pages) {
+      if (page->segment()) continue;  // a list of chunks is a few packets
+      if (auto packets = take_unsaved(now, *page); !packets.empty())
+        outputs_.submit(store::SavePagePackets{version, page->blob_, std::move(packets)});
+    }
     for (const auto& [segment, piece] : assembly.pieces) {
-      const code::Decoder& decoder = piece->decoder_;
-      if (piece->began_at_ > now - kSaveAfter || piece->rank_saved_ == decoder.rank()) continue;
-      store::SavePackets request{assembly.head.id(), segment};
-      for (; piece->rank_saved_ < decoder.rank(); ++piece->rank_saved_)
-        request.packets.push_back(code::Packet::copy(decoder.packet(piece->rank_saved_)));
-      outputs_.submit(std::move(request));
+      if (auto packets = take_unsaved(now, *piece); !packets.empty())
+        outputs_.submit(store::SavePackets{version, segment, std::move(packets), piece->blob_id().plain});
     }
     set_aside(now, assembly);
   }

@@ -45,10 +45,14 @@ class Assembler {
       : settings_(std::move(settings)), reputation_(reputation), random_(random), outputs_(outputs) {}
 
   void open(wire::Slot slot, const bundle::SignedHead& head) { assemblies_.add(slot, {slot, head}); }
+  // What is held of it stays, to be served.
+  void stop_fetching(wire::Slot slot);
   void close(wire::Slot slot);
 
   // The store's notices.
   void on_pages_wanted(wire::Slot slot, std::span<const store::WantedPage> pages, bool are_lists);
+  void on_indexed(wire::Slot slot, const store::Indexed& indexed) { assemblies_.at(slot).plain_blobs = indexed.plain; }
+  void on_hung(wire::Slot slot, const store::Hung& hung);
   void on_planned(wire::Slot slot, const store::Planned& planned);
   void on_held(wire::Slot slot, const store::Held& held);
   void on_lost(wire::Slot slot, const store::Lost& lost);
@@ -62,8 +66,11 @@ class Assembler {
   // The same for one attempt at a blob, so that a packet which was on its way to a spoilt one cannot join the next.
   Outcome accept(Time now, Piece& piece, code::PacketView packet, const std::optional<Origin>& origin);
 
-  // Requires a segment that is wanted or saved.
-  std::shared_ptr<Piece> open_segment(Time now, wire::Slot slot, std::uint32_t segment);
+  // Requires a segment that is wanted or saved. `plain` asks for its plain bytes if it is packed, but packets that the
+  // disk has of it decide.
+  std::shared_ptr<Piece> open_segment(Time now, wire::Slot slot, std::uint32_t segment, bool plain = false);
+  // Nobody can send this piece of a packed segment. Its plain bytes are fetched instead, and its list done without.
+  void fall_back_to_plain(Time now, Piece& piece);
   // Opens wanted pages, and segments of which the disk has a part, ahead of any sender.
   void open_ahead(Time now, wire::Slot slot);
   // A piece stays in memory while it has a sender. One from `outside` the site claims its segment.
@@ -87,6 +94,8 @@ class Assembler {
   [[nodiscard]] Time gained_at() const;
   [[nodiscard]] Room room() const;
   [[nodiscard]] bool disk_behind() const;
+  // Whether a held segment is still on its way to the disk.
+  [[nodiscard]] bool is_unwritten(const bundle::VersionId& version, std::uint32_t segment) const;
   // Decodings that failed their hash, and the time of the latest.
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
   [[nodiscard]] Time failed_at() const { return failed_at_; }
@@ -107,6 +116,11 @@ class Assembler {
   static void close_piece(Assembly& assembly, Piece& piece, SegmentState next);
   // Puts a segment in a state that has no piece.
   static void settle(Assembly& assembly, std::uint32_t segment, SegmentState state);
+  // Fills an empty piece with what the disk has of it.
+  void restore(Time now, Assembly& assembly, Piece& piece, std::span<const code::Packet> packets,
+               std::span<const store::Recalled::Range> known);
+  // Those that it has gained since the last call, if it has been open for a while.
+  static std::vector<code::Packet> take_unsaved(Time now, Piece& piece);
   void finish(Time now, Assembly& assembly, Piece& piece);
   void start_over(Time now, Assembly& assembly, Piece& piece);
   // Closes a spoilt piece, and has the store drop its packets.

@@ -18,12 +18,15 @@ struct Assembly {
   wire::Slot slot;
   bundle::SignedHead head;
   std::optional<Error> blocked;  // why the store takes no data
+  bool hung = false;             // the store does not even say
+  bool fetched = true;           // otherwise it is only served
 
   std::deque<store::WantedPage> pages_wanted;  // and not opened yet
   std::vector<std::shared_ptr<Piece>> pages;
   bool fetches_lists = false;  // of chunks, for an update
 
-  std::shared_ptr<const std::vector<bundle::BlobRef>> blobs;  // of the segments. Null until the store has planned
+  std::shared_ptr<const std::vector<bundle::BlobRef>> blobs;        // of the segments. Null until the store has planned
+  std::shared_ptr<const std::vector<bundle::BlobRef>> plain_blobs;  // null if no segment is packed
   SegmentTable segments;
   std::map<std::uint32_t, std::shared_ptr<Piece>> pieces;  // by segment
 
@@ -33,10 +36,17 @@ struct Assembly {
   [[nodiscard]] bool wants_pages() const { return !pages.empty() || !pages_wanted.empty(); }
   // Whether there is anything to fetch, now or once the index is here.
   [[nodiscard]] bool lacking() const {
-    return !blobs || segments.unopened().count() > 0 || !pieces.empty() || wants_pages();
+    return fetched && (!blobs || segments.unopened().count() > 0 || !pieces.empty() || wants_pages());
   }
-  // Whether the store would also take it.
-  [[nodiscard]] bool wanting() const { return lacking() && !blocked; }
+  [[nodiscard]] bool takes_data() const { return fetched && !blocked && !hung; }
+  [[nodiscard]] bool wanting() const { return lacking() && takes_data(); }
+  // Both require `blobs`.
+  [[nodiscard]] bool is_packed(std::uint32_t segment) const {
+    return plain_blobs && plain_blobs->at(segment) != blobs->at(segment);
+  }
+  [[nodiscard]] const bundle::BlobRef& blob_of(std::uint32_t segment, bool plain) const {
+    return (plain && plain_blobs ? plain_blobs : blobs)->at(segment);
+  }
   [[nodiscard]] std::uint32_t segment_bytes_mean() const {
     const std::uint64_t mean = head->total_bytes / std::max(head->segment_count, 1U) + 1;
     return static_cast<std::uint32_t>(std::min<std::uint64_t>(mean, 1 << 30));

@@ -32,10 +32,16 @@ class SegmentTable {
     states_.at(segment) = state;
     unopened_.set(segment, state == SegmentState::wanted || state == SegmentState::saved);
     saved_.set(segment, state == SegmentState::saved);
-    mark(wire::Mark::held, segment, state == SegmentState::held);
+    mark(wire::Mark::held, segment, state == SegmentState::held && !hidden_);
     mark(wire::Mark::started, segment, state == SegmentState::started);
     if (!has_piece(segment)) mark(wire::Mark::claimed, segment, false);
   }
+  // While they are hidden, neighbours are told that no segment is held.
+  void hide(bool hidden) {
+    hidden_ = hidden;
+    for (std::uint32_t segment = 0; segment < size(); ++segment) set(segment, states_[segment]);
+  }
+  [[nodiscard]] bool hidden() const { return hidden_; }
   // A claim lasts no longer than the segment's piece.
   void claim(std::uint32_t segment, bool claimed) {
     assert(has_piece(segment));
@@ -59,6 +65,7 @@ class SegmentTable {
   wire::Marks marks_;
   Bitmap unopened_, saved_;
   std::uint64_t revision_ = 0;
+  bool hidden_ = false;
 };
 
 }  // namespace kestrel::assemble

@@ -3,36 +3,46 @@
 namespace kestrel::catalogue {
 
 std::optional<Catalogue::Verified> Catalogue::verify(ByteView head_bytes) const {
+  for (const auto& [name, bundle] : bundles_) {
+    if (std::ranges::equal(bundle.newest.bytes(), head_bytes)) return Verified{bundle.newest, false};
+  }
   for (const Version& version : versions_) {
     if (std::ranges::equal(version.head.bytes(), head_bytes)) return Verified{version.head, false};
-  }
-  for (const bundle::SignedHead& head : adopting_) {
-    if (std::ranges::equal(head.bytes(), head_bytes)) return Verified{head, false};
   }
   auto parsed = bundle::SignedHead::parse(head_bytes, publisher_);
   if (!parsed) return std::nullopt;
   return Verified{std::move(*parsed), true};
 }
 
-bool Catalogue::adopt(const bundle::SignedHead& head) {
-  const auto stands = [&](const bundle::SignedHead& known) {
-    return known->name == head->name && !head.supersedes(known);
-  };
-  if (std::ranges::any_of(adopting_, stands) || std::ranges::any_of(versions_, stands, &Version::head)) return false;
-  std::erase_if(adopting_, [&](const bundle::SignedHead& known) { return known->name == head->name; });
-  adopting_.push_back(head);
+bool Catalogue::hear(const bundle::SignedHead& head) {
+  const auto [known, first] = bundles_.try_emplace(head->name, Bundle{head});
+  if (!first && !head.supersedes(known->second.newest)) return false;
+  known->second.newest = head;
   return true;
 }
 
-Catalogue::Opening Catalogue::open(const bundle::SignedHead& head) {
-  std::erase_if(adopting_, [&](const auto& known) { return known->name == head->name && !known.supersedes(head); });
-  Opening opening{next_slot_++};
-  for (const Version& version : versions_) {
-    if (version.head->name == head->name) opening.closed.push_back(version.slot);
-  }
-  for (const wire::Slot slot : opening.closed) versions_.remove(slot);
-  versions_.add(opening.slot, {opening.slot, head});
-  return opening;
+wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
+  hear(head);
+  Bundle& bundle = bundles_.at(head->name);
+  assert(!slots_.contains(head.id()) && !(target && bundle.target));
+  const wire::Slot slot = slots_[head.id()] = next_slot_++;
+  versions_.add(slot, {slot, head});
+  bundle.open.push_back(slot);
+  if (target) bundle.target = slot;
+  return slot;
+}
+
+void Catalogue::lend(wire::Slot slot) {
+  Bundle& bundle = bundles_.at(versions_.at(slot).head->name);
+  if (bundle.target == slot) bundle.target.reset();
+}
+
+void Catalogue::close(wire::Slot slot) {
+  lend(slot);
+  const bundle::SignedHead& head = versions_.at(slot).head;
+  std::erase(bundles_.at(head->name).open, slot);
+  slots_.erase(head.id());
+  versions_.remove(slot);
 }
 
 bool Catalogue::set_stage(wire::Slot slot, wire::Stage stage) {
@@ -40,8 +50,21 @@ bool Catalogue::set_stage(wire::Slot slot, wire::Stage stage) {
 }
 
 const Version* Catalogue::find(const bundle::VersionId& id) const {
-  const auto found = std::ranges::find_if(versions_, [&](const Version& version) { return version.head.id() == id; });
-  return found == versions_.end() ? nullptr : &*found;
+  const auto found = slots_.find(id);
+  return found == slots_.end() ? nullptr : &versions_.at(found->second);
+}
+
+const Version* Catalogue::target_of(const std::string& name) const {
+  const auto found = bundles_.find(name);
+  return found == bundles_.end() || !found->second.target ? nullptr : &versions_.at(*found->second.target);
+}
+
+const Version& Catalogue::latest_of(const Version& version) const {
+  const Version* latest = &version;
+  for (const wire::Slot slot : bundles_.at(version.head->name).open) {
+    if (versions_.at(slot).head.supersedes(latest->head)) latest = &versions_.at(slot);
+  }
+  return *latest;
 }
 
 }  // namespace kestrel::catalogue

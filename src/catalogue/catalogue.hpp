@@ -1,5 +1,7 @@
-// The versions that this peer knows of, and which of them it takes. Today that is the newest of each name.
+// The versions that this peer knows of: those that the store has open, and the newest head of each name.
 #pragma once
+
+#include <map>
 
 #include "base/id_map.hpp"
 #include "wire/messages.hpp"
@@ -11,38 +13,51 @@ struct Version {
   wire::Slot slot;
   bundle::SignedHead head;
   wire::Stage stage = wire::Stage::head;
+  bool whole = false;  // this machine has installed or published it
+};
+
+struct Bundle {
+  bundle::SignedHead newest;         // that has been heard of, open or not
+  std::vector<wire::Slot> open;      // a few
+  std::optional<wire::Slot> target;  // the one of those that is fetched
 };
 
 class Catalogue {
  public:
   struct Verified {
     bundle::SignedHead head;
-    bool is_new;  // it is neither open nor being adopted
-  };
-  struct Opening {
-    wire::Slot slot;
-    std::vector<wire::Slot> closed;  // the versions that it replaces
+    bool is_new;  // it is neither open nor the newest of its name
   };
 
   explicit Catalogue(const crypto::PublicKey& publisher) : publisher_(publisher) {}
 
   // Nothing unless the bytes are a head that the publisher has signed.
   [[nodiscard]] std::optional<Verified> verify(ByteView head_bytes) const;
-  // Returns whether to hand the head to the store, which answers by opening it.
-  bool adopt(const bundle::SignedHead& head);
-  // A slot is never used again, so nothing of a closed version can reach the one that replaces it.
-  Opening open(const bundle::SignedHead& head);
+  // Returns whether it supersedes every head of its name that was known.
+  bool hear(const bundle::SignedHead& head);
+  // Requires that it is not open, nor another target if it is to be that. A slot is never used again, so nothing of a
+  // closed version can reach a later one.
+  wire::Slot open(const bundle::SignedHead& head, bool target);
+  // It stays open, but is not the target any more.
+  void lend(wire::Slot slot);
+  void close(wire::Slot slot);
   // Returns whether that changed it.
   bool set_stage(wire::Slot slot, wire::Stage stage);
+  void set_whole(wire::Slot slot) { versions_.at(slot).whole = true; }
 
   // In the order in which they were opened.
   [[nodiscard]] const IdMap<wire::Slot, Version>& versions() const { return versions_; }
+  [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
   [[nodiscard]] const Version* find(const bundle::VersionId& id) const;
+  [[nodiscard]] const Version* target_of(const std::string& name) const;
+  // The newest open version of the same name.
+  [[nodiscard]] const Version& latest_of(const Version& version) const;
 
  private:
   crypto::PublicKey publisher_;
   IdMap<wire::Slot, Version> versions_;
-  std::vector<bundle::SignedHead> adopting_;  // handed to the store, and not opened yet
+  std::map<bundle::VersionId, wire::Slot> slots_;
+  std::map<std::string, Bundle> bundles_;
   wire::Slot next_slot_ = 0;
 };
 

@@ -27,10 +27,18 @@ void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Rep
   parent.busy_until = report.busy ? now + 1s + 2 * parent.path().rtt() : kLongAgo;
 }
 
-void Fetcher::on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first) {
+void Fetcher::on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first,
+                      bool greeted) {
   Parent& parent = parents_.at(connection);
   // It could not serve the version that this one has replaced.
-  if (parent.offers.on_head(its_slot, head, first)) parent.reliability.forgive();
+  if (parent.offers.on_head(its_slot, head, first, greeted)) parent.reliability.forgive();
+}
+
+void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::CloseNote& note) {
+  Parent& parent = parents_.at(connection);
+  parent.offers.on_close(note.slot);
+  parent.reliability.forgive();
+  requests_.end(parent, [&](const OpenRequest& request) { return request.parent_slot == note.slot; });
 }
 
 void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::StageNote& note) {
@@ -54,7 +62,7 @@ void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::S
 }
 
 void Fetcher::on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note) {
-  watchdog_.on_refusal(now, parents_.at(connection), note);
+  watchdog_.on_refusal(now, parents_.at(connection), note, parents_);
 }
 
 PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {

@@ -29,7 +29,9 @@ class Fetcher {
   }
   void on_report(Time now, link::ConnectionId connection, const wire::Report& report);
   // `first` says that this peer had not heard of the version.
-  void on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first);
+  void on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first,
+               bool greeted = false);
+  void on_note(Time now, link::ConnectionId connection, const wire::CloseNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::StageNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::MarkNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::SuggestNote& note);

@@ -6,6 +6,7 @@ namespace {
 using wire::Mark;
 
 constexpr std::size_t kSuggestionsKeptMax = 16;
+constexpr std::ptrdiff_t kVersionsOfNameMax = 12;  // more than an honest peer has open
 
 }  // namespace
 
@@ -14,12 +15,28 @@ Offer* Offers::in_slot(wire::Slot slot) {
   return found == offers_.end() ? nullptr : &*found;
 }
 
-bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first) {
-  const Offer* known = in_slot(slot);
-  if (known != nullptr && known->version == head.id()) return false;
-  std::erase_if(offers_, [&](const Offer& offer) { return offer.slot == slot || offer.name == head->name; });
-  offers_.push_back({slot, head->name, head.id(), wire::Marks(head->segment_count), wire::Stage::head, first});
+bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first, bool greeted) {
+  if (Offer* known = in_slot(slot); known != nullptr && known->version == head.id()) {
+    known->greeted = known->greeted && greeted;
+    return false;
+  }
+  const auto of_name = [&](const Offer& offer) { return offer.head->name == head->name; };
+  std::erase_if(offers_, [&](const Offer& offer) {
+    return offer.slot == slot || offer.version == head.id() ||
+           (offer.greeted && of_name(offer) && head.supersedes(offer.head));
+  });
+  if (std::ranges::count_if(offers_, of_name) >= kVersionsOfNameMax)
+    offers_.erase(std::ranges::find_if(offers_, of_name));
+  offers_.push_back({slot, head, head.id(), wire::Marks(head->segment_count), wire::Stage::head, first, greeted});
   return true;
+}
+
+void Offers::on_close(wire::Slot slot) {
+  std::erase_if(offers_, [&](const Offer& offer) { return offer.slot == slot; });
+}
+
+void Offers::on_only_plain(wire::Slot slot) {
+  if (Offer* offer = in_slot(slot)) offer->only_plain = true;
 }
 
 void Offers::on_stage(const wire::StageNote& note) {

@@ -66,6 +66,11 @@ struct Parent {
     if (offer == nullptr) return false;
     return request.piece->is_page() ? offer->stage != wire::Stage::head : offer->holds(*request.piece->segment());
   }
+  // Its offer of a version, if it can be counted on for packed segments too.
+  [[nodiscard]] const Offer* packed_offer(const bundle::VersionId& version) const {
+    const Offer* offer = offers.find(version);
+    return offer != nullptr && !offer->only_plain && reliability.dependable() ? offer : nullptr;
+  }
   // Useful packets a second that it is likely to deliver.
   [[nodiscard]] double goodput(const rate::Loss& loss) const {
     return std::max(1.0, inflow.expected() * (1 - loss.share) / rate::kPacketBytes);

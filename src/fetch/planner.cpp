@@ -15,6 +15,14 @@ constexpr double kEndingRoundTrips = 2;
 // While data flows anyway, a peer that has met wrong data does without recoded packets, through which it spreads.
 constexpr Duration kFedLasts = 2s, kWaryLasts = 30s;
 
+// Plain bytes cost more, so they are not fetched while a holder on the same side can send all of the version packed.
+bool has_packer(const Parents& parents, bool near, const bundle::VersionId& version) {
+  return std::ranges::any_of(parents, [&](const Parent& parent) {
+    const Offer* offer = parent.near == near ? parent.packed_offer(version) : nullptr;
+    return offer != nullptr && offer->whole();
+  });
+}
+
 }  // namespace
 
 PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy) {
@@ -148,10 +156,11 @@ bool Planner::give(Round& round, Parent& parent, Work work) {
   for (std::size_t i = 0; i < count; ++i) {
     BlobChooser& chooser = round.choosers[(first + i) % count];
     const Offer* offer = parent.offers.find(chooser.assembly().head.id());
-    auto chosen = offer == nullptr ? std::nullopt : pick(round.now, chooser, parent, *offer, work);
+    if (offer == nullptr || (offer->only_plain && has_packer(round.parents, parent.near, offer->version))) continue;
+    auto chosen = pick(round.now, chooser, parent, *offer, work);
     if (!chosen) continue;
     if (!chosen->piece) {
-      chosen->piece = assembler_.open_segment(round.now, chooser.assembly().slot, chosen->segment);
+      chosen->piece = assembler_.open_segment(round.now, chooser.assembly().slot, chosen->segment, offer->only_plain);
       room_ = assembler_.room();
       if (chosen->piece->recalling()) continue;
     }

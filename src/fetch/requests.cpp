@@ -121,7 +121,8 @@ wire::Request statement_of(const Parent& parent, const OpenRequest& request, boo
                        .segment = piece.segment(),
                        .page = piece.blob_id().page,
                        .mode = parent.serves_whole(request) ? Mode::whole : request.mode,
-                       .eager = eager};
+                       .eager = eager,
+                       .plain = piece.blob_id().plain};
   if (decoder.rank() == 0 && piece.senders() == 1 && stated.mode != Mode::probe) return stated;
 
   stated.need.resize(groups);

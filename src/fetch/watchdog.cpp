@@ -9,12 +9,14 @@ constexpr double kTellingPackets = 32;  // fewer may all be lost by chance
 
 }  // namespace
 
-void Watchdog::on_refusal(Time now, Parent& parent, const wire::RefuseNote& refusal) {
+void Watchdog::on_refusal(Time now, Parent& parent, const wire::RefuseNote& refusal, const Parents& all) {
   const OpenRequest* request = parent.request(refusal.request);
   if (request == nullptr) return;
   const Piece& piece = *request->piece;
   if (refusal.reason == wire::RefuseNote::Reason::busy) {
     parent.reliability.rest_until(now + parent.path().rtt() + from_seconds(0.5 * random_.uniform()));
+  } else if (refusal.reason == wire::RefuseNote::Reason::only_plain && piece.segment() && !piece.blob_id().plain) {
+    on_only_plain(now, parent, *request, all);
   } else if (request->mode == Mode::probe) {
     requests_.avoid(*request, parent, now + 5min);
   } else {
@@ -25,6 +27,17 @@ void Watchdog::on_refusal(Time now, Parent& parent, const wire::RefuseNote& refu
     if (offered || !piece.is_page()) back_off(now, parent, offered);
   }
   requests_.end(parent, [&](const OpenRequest& open) { return open.id == refusal.request; });
+}
+
+void Watchdog::on_only_plain(Time now, Parent& parent, const OpenRequest& request, const Parents& all) {
+  parent.offers.on_only_plain(request.parent_slot);
+  requests_.avoid(request, parent, now + 2s);
+  Piece& piece = *request.piece;
+  const bool others_pack = std::ranges::any_of(all, [&](const Parent& other) {
+    const Offer* offer = other.packed_offer(request.version);
+    return offer != nullptr && other.near == parent.near && offer->holds(*piece.segment());
+  });
+  if (!piece.closed() && !others_pack) assembler_.fall_back_to_plain(now, piece);
 }
 
 void Watchdog::back_off(Time now, Parent& parent, bool broke_offer) const {
@@ -47,7 +60,7 @@ void Watchdog::review_requests(Time now, Parent& parent, const Parents& all) {
   double owed = 0;  // packets
   requests_.end(parent, [&](const OpenRequest& request) {
     const Piece& piece = *request.piece;
-    if (piece.closed() || assembler_.at(piece.slot()).blocked) return true;
+    if (piece.closed() || !assembler_.at(piece.slot()).takes_data()) return true;
     const Offer* offer = parent.offers.find(request.version);
     if (offer == nullptr || offer->slot != request.parent_slot) return true;
     if (!parent.serves_whole(request))

@@ -10,29 +10,36 @@ constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s
 }  // namespace
 
 bool Progress::notify(Time now, const store::Notice& notice) {
-  return std::visit(
-      Overloaded{
-          [&](const store::Opened& opened) {
-            std::erase_if(records_, [&](const auto& r) { return !swarm_.catalogue().versions().contains(r.first); });
-            records_[swarm_.catalogue().find(opened.head.id())->slot] = {.opened_at = now};
-            return true;
-          },
-          [&](const store::Remark& remark) {
-            ports_.emit(LogEvent{LogEvent::Level::warning, remark.message});
-            return false;
-          },
-          [&](const store::Hung& hung) {
-            if (!hung.reason) return hung_.erase(hung.name) != 0;
-            if (!hung_.insert(hung.name).second) return false;
-            ports_.emit(LogEvent{LogEvent::Level::warning, *hung.reason});
-            return true;
-          },
-          [&](const auto& about) {
-            const catalogue::Version* version = swarm_.catalogue().find(about.version);
-            return version != nullptr && take(now, swarm_.assembler().at(version->slot), notice);
-          },
-      },
-      notice);
+  return std::visit(Overloaded{
+                        [&](const store::Opened& opened) {
+                          forget_closed();
+                          records_[swarm_.catalogue().find(opened.head.id())->slot] = {.opened_at = now};
+                          return true;
+                        },
+                        [&](const store::Closed&) {
+                          forget_closed();
+                          return false;
+                        },
+                        [&](const store::Remark& remark) {
+                          ports_.emit(LogEvent{LogEvent::Level::warning, remark.message});
+                          return false;
+                        },
+                        [&](const store::Hung& hung) {
+                          if (!hung.reason) return hung_.erase(hung.name) != 0;
+                          if (!hung_.insert(hung.name).second) return false;
+                          ports_.emit(LogEvent{LogEvent::Level::warning, *hung.reason});
+                          return true;
+                        },
+                        [&](const auto& about) {
+                          const catalogue::Version* version = swarm_.catalogue().find(about.version);
+                          return version != nullptr && take(now, swarm_.assembler().at(version->slot), notice);
+                        },
+                    },
+                    notice);
+}
+
+void Progress::forget_closed() {
+  std::erase_if(records_, [&](const auto& r) { return !swarm_.catalogue().versions().contains(r.first); });
 }
 
 bool Progress::take(Time now, const assemble::Assembly& assembly, const store::Notice& notice) {
@@ -49,7 +56,7 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                  [&](const store::Completed& completed) {
                    record.complete = true;
                    record.modified = false;
-                   if (record.durable) ports_.emit(ProgressEvent{status(now, assembly)});
+                   if (record.durable && !assembly.head->withdrawn) ports_.emit(ProgressEvent{status(now, assembly)});
                    ports_.emit(CompleteEvent{assembly.head, completed.path});
                  },
                  [&](const store::Blocked& blocked) {
@@ -62,7 +69,8 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
 }
 
 Time Progress::poll(Time now) {
-  if (std::ranges::all_of(records_, [](const auto& r) { return r.second.complete; })) return kNever;
+  const auto under_way = [&](const auto& r) { return !r.second.complete && swarm_.assembler().at(r.first).fetched; };
+  if (std::ranges::none_of(records_, under_way)) return kNever;
   if (now < ticked_at_ + kTickEvery) return ticked_at_ + kTickEvery;
   const double elapsed = to_seconds(now - std::exchange(ticked_at_, now));
   for (auto& [slot, record] : records_) {
@@ -70,7 +78,8 @@ Time Progress::poll(Time now) {
     const std::uint64_t packets = assembly.useful_packets - std::exchange(record.innovative, assembly.useful_packets);
     const auto bytes = static_cast<double>(packets * assembly.head->geometry.symbol_bytes);
     rate::smooth(record.bytes_per_second, bytes / elapsed, elapsed, 1.5);
-    if (!record.complete && record.durable) ports_.emit(ProgressEvent{status(now, assembly)});
+    if (!record.complete && record.durable && assembly.fetched && !assembly.head->withdrawn)
+      ports_.emit(ProgressEvent{status(now, assembly)});
   }
   return now + kTickEvery;
 }
@@ -109,9 +118,20 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
                       swarm_.uploader().packets_sent(assembly.slot)}};
 }
 
+// While an older version is fetched first, its phase says what holds the newest up.
 std::vector<BundleStatus> Progress::statuses(Time now) const {
+  const catalogue::Catalogue& catalogue = swarm_.catalogue();
   std::vector<BundleStatus> all;
-  for (const auto& assembly : swarm_.assembler().assemblies()) all.push_back(status(now, assembly));
+  for (const auto& [name, known] : catalogue.bundles()) {
+    const catalogue::Version* newest = catalogue.find(known.newest.id());
+    BundleStatus& entry = all.emplace_back(newest != nullptr ? status(now, swarm_.assembler().at(newest->slot))
+                                                             : BundleStatus{known.newest});
+    if (newest != nullptr && known.target == newest->slot) continue;
+    entry.phase = hung_.contains(name) ? Phase::disk_error : Phase::indexing;
+    if (!known.target) continue;
+    const assemble::Assembly& target = swarm_.assembler().at(*known.target);
+    if (target.lacking() || target.blocked) entry.phase = phase(now, target);
+  }
   return all;
 }
 

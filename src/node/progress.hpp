@@ -16,6 +16,7 @@ class Progress {
   bool notify(Time now, const store::Notice& notice);
   Time poll(Time now);
 
+  // One for each name, and always of its newest head, so that an older version never passes for up to date.
   [[nodiscard]] std::vector<BundleStatus> statuses(Time now) const;
 
  private:
@@ -30,6 +31,7 @@ class Progress {
 
   [[nodiscard]] BundleStatus status(Time now, const assemble::Assembly& assembly) const;
   [[nodiscard]] Phase phase(Time now, const assemble::Assembly& assembly) const;
+  void forget_closed();
   bool take(Time now, const assemble::Assembly& assembly, const store::Notice& notice);
 
   const Swarm& swarm_;

@@ -7,6 +7,7 @@ namespace {
 
 // The upkeep follows an input within kUpkeepSpacing. Plans and grants are renewed at the next two paces.
 constexpr Duration kUpkeepSpacing = 2ms, kPlanWhileFetching = 16ms, kPlanWhileWaiting = 100ms, kSaveEvery = 1s;
+constexpr Duration kTargetEvery = 500ms;
 
 }  // namespace
 
@@ -22,7 +23,8 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       fetcher_(settings.caps, catalogue_, assembler_, reputation_, random_, surroundings),
       uploader_(settings.caps, catalogue_, assembler_, random_, *this),
       announcer_(catalogue_, assembler_),
-      reporter_(fetcher_, uploader_, announcer_) {
+      reporter_(fetcher_, uploader_, announcer_),
+      targets_(catalogue_, assembler_, fetcher_, uploader_, *this) {
   timers_.set(Timer::upkeep, kNever);
 }
 
@@ -77,7 +79,7 @@ void Swarm::on_connected(Time now, link::ConnectionId connection, ByteView greet
   site_.add(now, neighbour);  // last, since it tells the others where the neighbour is
   neighbour->report_soon();
   for (const wire::Note& note : wire::parse_notes(greeting).value_or(std::vector<wire::Note>{}))
-    on_note(now, *neighbour, note);
+    on_note(now, *neighbour, note, true);
   stirred_ = replan_ = true;
   if (!stays) on_closed(connection);
 }
@@ -125,10 +127,10 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
   malformed_ += uploader_.on_report(now, connection, heard->report);
 }
 
-void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note) {
+void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note, bool greeted) {
   const link::ConnectionId connection = neighbour.connection();
   std::visit(Overloaded{
-                 [&](const wire::HeadNote& head) { on_head(neighbour, head); },
+                 [&](const wire::HeadNote& head) { on_head(now, neighbour, head, greeted); },
                  [](const wire::PingNote&) {},
                  [&](const auto& other) { fetcher_.on_note(now, connection, other); },
              },
@@ -138,10 +140,10 @@ void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note
              !fetcher_.downlink().intake(site_.is_near(connection)).saturated();
 }
 
-void Swarm::on_head(const wire::Neighbour& neighbour, const wire::HeadNote& note) {
+void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted) {
   if (const auto verified = catalogue_.verify(note.head)) {
-    fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new);
-    if (catalogue_.adopt(verified->head)) submit(store::Adopt{verified->head});
+    fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new, greeted);
+    if (catalogue_.hear(verified->head)) targets_.on_newest(now, verified->head);
     return;
   }
   ++malformed_;
@@ -152,12 +154,18 @@ void Swarm::on_head(const wire::Neighbour& neighbour, const wire::HeadNote& note
 
 // ---- Versions ----
 
-void Swarm::open_version(const bundle::SignedHead& head) {
-  const catalogue::Catalogue::Opening opening = catalogue_.open(head);
-  for (const wire::Slot slot : opening.closed) close_version(slot);
-  assembler_.open(opening.slot, head);
-  fetcher_.open(opening.slot, head);
-  uploader_.open(opening.slot, head);
+void Swarm::open_version(Time now, const store::Opened& opened) {
+  const bundle::SignedHead& head = opened.head;
+  if (const catalogue::Version* same = catalogue_.find(head.id())) close_version(same->slot);
+  const catalogue::Version* last = opened.target ? catalogue_.target_of(head->name) : nullptr;
+  if (last != nullptr) close_version(last->slot);
+  const wire::Slot slot = catalogue_.open(head, opened.target);
+  if (opened.whole) catalogue_.set_whole(slot);
+  assembler_.open(slot, head);
+  if (const auto hung = hung_.find(head->name); hung != hung_.end()) assembler_.on_hung(slot, hung->second);
+  fetcher_.open(slot, head);
+  uploader_.open(slot, head);
+  opened.target ? targets_.on_target_opened(now, head) : assembler_.stop_fetching(slot);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }
@@ -167,6 +175,15 @@ void Swarm::close_version(wire::Slot slot) {
   uploader_.close(slot);
   announcer_.close(slot);
   assembler_.close(slot);
+  catalogue_.close(slot);
+}
+
+void Swarm::on_hung(const store::Hung& hung) {
+  hung_.erase(hung.name);
+  if (hung.reason) hung_.emplace(hung.name, hung);
+  const auto known = catalogue_.bundles().find(hung.name);
+  if (known == catalogue_.bundles().end()) return;
+  for (const wire::Slot slot : known->second.open) assembler_.on_hung(slot, hung);
 }
 
 void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
@@ -180,11 +197,11 @@ void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
 void Swarm::notify(Time now, const store::Notice& notice) {
   stirred_ = true;
   std::visit(Overloaded{
-                 [&](const store::Opened& opened) { open_version(opened.head); },
+                 [&](const store::Opened& opened) { open_version(now, opened); },
                  [&](const store::BlobRead& read) { uploader_.on_read(now, read); },
                  [&](const store::Stored& stored) { assembler_.on_stored(stored); },
                  [](const store::Remark&) {},
-                 [](const store::Hung&) {},
+                 [&](const store::Hung& hung) { on_hung(hung); },
                  [&](const auto& about) {
                    if (const auto* version = catalogue_.find(about.version)) notify_version(now, *version, notice);
                    uploader_.on_holdings_changed();
@@ -200,7 +217,21 @@ void Swarm::notify_version(Time now, const catalogue::Version& version, const st
                  [&](const store::PagesWanted& wanted) {
                    assembler_.on_pages_wanted(slot, wanted.pages, version.stage != wire::Stage::head);
                  },
-                 [&](const store::Indexed&) { set_stage(version, wire::Stage::indexed); },
+                 [&](const store::Indexed& indexed) {
+                   assembler_.on_indexed(slot, indexed);
+                   set_stage(version, wire::Stage::indexed);
+                 },
+                 [&](const store::Lent& lent) {
+                   catalogue_.lend(slot);
+                   if (lent.whole) catalogue_.set_whole(slot);
+                   assembler_.stop_fetching(slot);
+                 },
+                 [&](const store::Closed&) { close_version(slot); },
+                 [&](const store::Progress& progress) { targets_.on_progress(version, progress.saved_bytes); },
+                 [&](const store::Completed&) {
+                   catalogue_.set_whole(slot);
+                   targets_.on_completed(now, version.head);
+                 },
                  [&](const store::Planned& planned) { assembler_.on_planned(slot, planned); },
                  [&](const store::Held& held) { assembler_.on_held(slot, held); },
                  [&](const store::Lost& lost) { assembler_.on_lost(slot, lost); },
@@ -232,6 +263,8 @@ void Swarm::keep_house(Time now) {
                                             .gained_at = assembler_.gained_at(),
                                             .through = fetcher_.downlink().through(),
                                             .uplink = uploader_.admission().capacity(true)}));
+  if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now);
+  timers_.set(Timer::target, targets_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   timers_.set(Timer::plan, plan(now));
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {
     if (assembly.fetches_lists && !assembly.wants_pages())
@@ -254,7 +287,7 @@ void Swarm::poll(Time now) {
   if (stirred_) timers_.set(Timer::upkeep, kept_at_ + kUpkeepSpacing);
   if (now < timers_[Timer::upkeep]) return;
   keep_house(now);
-  const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::report, Timer::cache});
+  const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::report, Timer::cache});
   timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
 }
 

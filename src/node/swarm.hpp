@@ -3,6 +3,7 @@
 #pragma once
 
 #include "node/reporter.hpp"
+#include "node/targets.hpp"
 #include "node/timers.hpp"
 #include "site/site.hpp"
 
@@ -59,9 +60,10 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
 
   void on_data(Time now, link::ConnectionId connection, ByteView message);
   void on_report(Time now, wire::Neighbour& neighbour, ByteView message);
-  void on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note);
-  void on_head(const wire::Neighbour& neighbour, const wire::HeadNote& note);
-  void open_version(const bundle::SignedHead& head);
+  void on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note, bool greeted = false);
+  void on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted);
+  void open_version(Time now, const store::Opened& opened);
+  void on_hung(const store::Hung& hung);
   void close_version(wire::Slot slot);
   void notify_version(Time now, const catalogue::Version& version, const store::Notice& notice);
   void set_stage(const catalogue::Version& version, wire::Stage stage);
@@ -82,11 +84,13 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   serve::Uploader uploader_;
   serve::Announcer announcer_;
   Reporter reporter_;
+  Targets targets_;
+  std::map<std::string, store::Hung> hung_;  // by bundle
 
   // What has happened since the last upkeep.
   bool stirred_ = false;  // any input but a data packet that finished nothing
   bool replan_ = false;   // something that the next upkeep should plan for
-  Time kept_at_ = kLongAgo, planned_at_ = kLongAgo;
+  Time kept_at_ = kLongAgo, planned_at_ = kLongAgo, targeted_at_ = kLongAgo;
   bool warned_of_later_head_ = false;
   std::uint64_t malformed_ = 0;
 };

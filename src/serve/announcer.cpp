@@ -5,16 +5,20 @@ namespace kestrel::serve {
 using wire::Mark;
 
 void Announcer::close(wire::Slot slot) {
-  for (Listener& listener : listeners_) listener.told.remove(slot);
+  for (Listener& listener : listeners_) {
+    if (listener.told.contains(slot)) listener.neighbour->tell(wire::CloseNote{slot});
+    listener.told.remove(slot);
+  }
 }
 
 Bytes Announcer::greeting() const {
   Bytes notes;
   Writer out(notes);
   for (const catalogue::Version& version : catalogue_.versions()) {
+    if (&catalogue_.latest_of(version) != &version) continue;
     const std::size_t size_before = notes.size();
     wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
-    wire::write_note(out, wire::StageNote{version.slot, version.stage});
+    wire::write_note(out, wire::StageNote{version.slot, stage_of(version)});
     if (notes.size() > link::kGreetingBytesMax) notes.resize(size_before);
   }
   return notes;
@@ -29,8 +33,19 @@ bool Announcer::has_news(link::ConnectionId connection) const {
   const Listener& listener = listeners_.at(connection);
   return std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
     const Told* told = listener.told.find(version.slot);
-    return told == nullptr || told->stage != version.stage || owes_marks(listener, *told, assembler_.at(version.slot));
+    return told == nullptr || told->stage != stage_of(version) ||
+           owes_marks(listener, *told, assembler_.at(version.slot));
   });
+}
+
+wire::Stage Announcer::stage_of(const catalogue::Version& version) const {
+  return assembler_.at(version.slot).segments.hidden() ? wire::Stage::head : version.stage;
+}
+
+void Announcer::introduce(Listener& listener, const catalogue::Version& version) {
+  if (listener.told.contains(version.slot)) return;
+  listener.neighbour->tell(wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
+  listener.told.add(version.slot, {wire::Marks(version.head->segment_count)});
 }
 
 void Announcer::tell_news(link::ConnectionId connection) {
@@ -39,12 +54,12 @@ void Announcer::tell_news(link::ConnectionId connection) {
   for (const catalogue::Version& version : catalogue_.versions()) {
     if (!neighbour.notes().has_room()) return;
     if (!listener.told.contains(version.slot)) {
-      neighbour.tell(wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
-      listener.told.add(version.slot, {wire::Marks(version.head->segment_count)});
+      introduce(listener, catalogue_.latest_of(version));  // first, or the older one might pass for the newest
+      introduce(listener, version);
     }
     Told& told = listener.told.at(version.slot);
-    if (std::exchange(told.stage, version.stage) != version.stage)
-      neighbour.tell(wire::StageNote{version.slot, version.stage});
+    const wire::Stage stage = stage_of(version);
+    if (std::exchange(told.stage, stage) != stage) neighbour.tell(wire::StageNote{version.slot, stage});
     const assemble::Assembly& assembly = assembler_.at(version.slot);
     if (!owes_marks(listener, told, assembly)) continue;
     const auto tells = [&](Mark mark) { return tell_marks(neighbour, told, assembly, mark); };

@@ -24,7 +24,7 @@ class Announcer {
   }
   void close(wire::Slot slot);
 
-  // The heads that fit in a handshake's reply.
+  // The newest heads, as many as fit in a handshake's reply.
   [[nodiscard]] Bytes greeting() const;
   [[nodiscard]] bool has_news(link::ConnectionId connection) const;
   // Tells it the news, as far as its next report has room.
@@ -49,6 +49,8 @@ class Announcer {
   };
 
   [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);
+  [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version) const;
+  static void introduce(Listener& listener, const catalogue::Version& version);
   // Returns whether all of it fitted.
   static bool tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, wire::Mark mark);
   static void tell(wire::Neighbour& neighbour, Told& told, const wire::MarkNote& note);

@@ -13,7 +13,7 @@ std::optional<bundle::BlobRef> blob_of(const assemble::Assembly& assembly, const
     return fits ? request.page : std::nullopt;
   }
   if (!assembly.blobs || !request.segment || *request.segment >= assembly.blobs->size()) return std::nullopt;
-  return (*assembly.blobs)[*request.segment];
+  return assembly.blob_of(*request.segment, request.plain);
 }
 
 }  // namespace
@@ -37,6 +37,8 @@ bool BlobSource::supply(Child& child, Upload& upload, bool due_soon) {
   if (request.page && request.mode == Mode::follow && catalogue_.versions().at(request.slot).stage == wire::Stage::head)
     return true;  // it is on its way
   if (upload.bytes || !due_soon || child.reads.size() >= kChildReadsMax) return true;
+  // It came as its other blob, and cannot be read until it has been written.
+  if (request.segment && !request.page && assembler_.is_unwritten(upload.version, *request.segment)) return true;
   upload.reading = true;
   child.reads.push_back(upload.blob);
   if (request.page) {
@@ -62,7 +64,9 @@ const code::Decoder* BlobSource::unfinished(const Upload& upload) const {
   if (upload.bytes || upload.reading || upload.request.page) return nullptr;
   const assemble::Assembly& assembly = assembler_.at(upload.request.slot);
   const std::uint32_t segment = *upload.request.segment;
-  return assembly.segments[segment] == SegmentState::started ? &assembly.pieces.at(segment)->decoder() : nullptr;
+  if (assembly.segments[segment] != SegmentState::started) return nullptr;
+  const assemble::Piece& piece = *assembly.pieces.at(segment);
+  return piece.blob_id().plain == upload.request.plain ? &piece.decoder() : nullptr;
 }
 
 }  // namespace kestrel::serve

@@ -54,6 +54,7 @@ int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& r
   take_feedback(now, child, report);
   int malformed = 0;
   for (wire::Request& request : report.requests) {
+    if (Served* served = served_.find(request.slot)) served->requested_at = now;
     if (Upload* upload = child.upload(request.id)) {
       malformed += upload->restate(std::move(request)) ? 0 : 1;
     } else if (request.id > child.highest_request) {
@@ -136,7 +137,7 @@ void Uploader::on_read(Time now, const store::BlobRead& read) {
       concerned = true;
       upload.reading = false;
       upload.bytes = read.bytes;
-      if (!read.bytes) refuse(child, upload.request.id, Reason::lacking);
+      if (!read.bytes) refuse(child, upload.request.id, read.only_plain ? Reason::only_plain : Reason::lacking);
       return !read.bytes;
     });
     if (!concerned) continue;

@@ -44,6 +44,8 @@ class Uploader {
   // The latest data packet to that neighbour.
   [[nodiscard]] Time sent_at(link::ConnectionId connection) const { return children_.at(connection).sent_at; }
   [[nodiscard]] std::uint64_t packets_sent(wire::Slot slot) const { return served_.at(slot).packets; }
+  // The latest report that requested anything of that version.
+  [[nodiscard]] Time requested_at(wire::Slot slot) const { return served_.at(slot).requested_at; }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] double through() const { return serving_ ? admission_.through() : 0; }
 
@@ -52,6 +54,7 @@ class Uploader {
   struct Served {
     Bitmap handed_out;  // segments that a child has requested, or that were suggested to one
     std::uint64_t packets = 0;
+    Time requested_at = kLongAgo;
   };
 
   void take_feedback(Time now, Child& child, const wire::Report& report);

@@ -1,6 +1,5 @@
 #include "store/keeper.hpp"
 
-#include "base/overloaded.hpp"
 #include "bundle/names.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
@@ -62,19 +61,17 @@ std::string Keeper::path() const {
 // ---- Requests ----
 
 bool Keeper::handle(const Request& request) {
-  return std::visit(Overloaded{[&](const Adopt& adopt) {
-                                 if (!version_ || adopt.head.supersedes(newest())) {
-                                   add(Ledger::empty(context_.config.publisher, adopt.head));
-                                 }
-                                 return true;
-                               },
-                               [](const ReadSegment&) { return false; }, [](const ReadPage&) { return false; },
-                               [&](const auto& kind) {
-                                 if (!version_ || kind.version != newest().id()) return false;
-                                 take(kind);
-                                 return true;
-                               }},
-                    request);
+  return std::visit(
+      [&](const auto& kind) {
+        if constexpr (requires { kind.head; }) {
+          if (!version_ || kind.head.supersedes(newest())) add(Ledger::empty(context_.config.publisher, kind.head));
+        } else if constexpr (requires { take(kind); }) {
+          if (!version_ || kind.version != newest().id()) return false;
+          take(kind);
+        }
+        return true;
+      },
+      request);
 }
 
 void Keeper::take(const PutPage& request) {

@@ -1,6 +1,6 @@
 // All that passes between a peer's state machine and its store. Requests go down and notices come up, each in order
-// and never blocking. A request about a version that is no longer the newest of its name is ignored, except that
-// reads and PutSegment are always answered.
+// and never blocking. The store may have several versions of a bundle open, and one of them is its target. Data for any
+// other is ignored, except that PutSegment is always answered.
 #pragma once
 
 #include <optional>
@@ -17,9 +17,27 @@ using bundle::VersionId;
 
 // ---- Requests ----
 
-// A head from the swarm that supersedes every known one of its name. Answered by Opened.
+// Make this version the target, unless that is a newer one already. Answered by Opened.
 struct Adopt {
   bundle::SignedHead head;
+};
+// Make it the target although that is a newer one, which cannot be had. Ignored where bundle::choose_target forbids it.
+struct FallBack {
+  bundle::SignedHead head;
+};
+// Keep this head, which is to be the target later.
+struct Remember {
+  bundle::SignedHead head;
+};
+// This version's files are at `path`, to be served in place as if published from there. Ignored if it is installed.
+struct ServeFrom {
+  bundle::SignedHead head;
+  std::string path;
+};
+// Neighbours are fetching this version, so keep serving it if it is replaced. Or they no longer are.
+struct Pin {
+  VersionId version;
+  bool pinned;
 };
 // A wanted page. It has passed its hash, or is null for a list of chunks that no holder can make.
 struct PutPage {
@@ -75,15 +93,25 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request = std::variant<Adopt, PutPage, PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall,
-                             ReadSegment, ReadPage>;
+using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, Pin, PutPage, PutSegment, SavePackets,
+                             SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
 
 // ---- Notices ----
 
-// This is now the newest version of its name: found at start, adopted, or published on this machine. If it comes
-// again for the same version, that version starts over from here.
+// A version is open: found at start, adopted, or published on this machine. If it comes again for the same version,
+// that version starts over from here. A new target closes the last one, unless that has been Lent.
 struct Opened {
   bundle::SignedHead head;
+  bool whole = false;  // this machine has installed or published it
+  bool target = true;  // otherwise it is only named and served
+};
+// This version is not the target any more. What is held of it can still be served.
+struct Lent {
+  VersionId version;
+  bool whole;
+};
+struct Closed {
+  VersionId version;
 };
 struct WantedPage {
   BlobRef blob;
@@ -162,7 +190,7 @@ struct Discarded {
 struct Modified {
   VersionId version;
 };
-// Every byte at `path` has been checked.
+// Every byte at `path` has been checked. Of a withdrawal: the bundle is out of the output folder, and there is no path.
 struct Completed {
   VersionId version;
   std::string path;
@@ -184,7 +212,7 @@ struct Remark {
   std::string message;
 };
 
-using Notice = std::variant<Opened, PagesWanted, Indexed, Planned, Held, Lost, Modified, Stored, Recalled, BlobRead,
-                            Progress, Discarded, Completed, Blocked, Hung, Remark>;
+using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Held, Lost, Modified, Stored, Recalled,
+                            BlobRead, Progress, Discarded, Completed, Blocked, Hung, Remark>;
 
 }  // namespace kestrel::store

@@ -65,7 +65,8 @@ GroupCounts read_counts(Reader& in) {
 
 void write_request(Writer& out, const Request& request, int previous_id) {
   out.u8(static_cast<std::uint8_t>(request.mode) | bit(request.eager, 2) | bit(request.segment.has_value(), 3) |
-         bit(request.page.has_value(), 4) | bit(!request.need.empty(), 5) | bit(!request.ranks.empty(), 6));
+         bit(request.page.has_value(), 4) | bit(!request.need.empty(), 5) | bit(!request.ranks.empty(), 6) |
+         bit(request.plain, 7));
   out.varint(request.id - previous_id - 1);
   out.varint(request.slot);
   if (request.segment) out.varint(*request.segment);
@@ -84,6 +85,7 @@ Request read_request(Reader& in, int previous_id) {
   if ((flags & 3) == 3 || id > UINT16_MAX || !(has(flags, 3) || has(flags, 4))) in.fail();
   request.mode = static_cast<Request::Mode>(flags & 3);
   request.eager = has(flags, 2);
+  request.plain = has(flags, 7);
   request.id = static_cast<RequestId>(id);
   request.slot = in.varint32();
   if (has(flags, 3)) request.segment = in.varint32();
@@ -109,11 +111,13 @@ Note read_note(Reader& in) {
     case 3:
       return SuggestNote{subject, in.varint32()};
     case 4:
-      if (detail > 1 || subject > UINT16_MAX) in.fail();
+      if (subject > UINT16_MAX) in.fail();
       return RefuseNote{static_cast<RequestId>(subject), static_cast<RefuseNote::Reason>(detail)};
-    default:
-      if (first >> 4 != 5) in.fail();
+    case 5:
       return PingNote{};
+    default:
+      if (first >> 4 != 6) in.fail();
+      return CloseNote{subject};
   }
 }
 
@@ -153,6 +157,7 @@ void write_note(Writer& out, const Note& note) {
                  [&](const SuggestNote& n) { begin(0, n.slot), out.varint(n.segment); },
                  [&](const RefuseNote& n) { begin(n.reason, n.request); },
                  [&](const PingNote&) { begin(0, 0); },
+                 [&](const CloseNote& n) { begin(0, n.slot); },
              },
              note);
 }

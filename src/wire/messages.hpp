@@ -45,6 +45,7 @@ struct Request {
   bool eager = false;  // time matters more than waste: send enough to finish in one round
   GroupCounts need;    // empty: the whole blob
   GroupCounts ranks;   // empty: all zero
+  bool plain = false;  // it wants a packed segment's plain bytes, which are another blob
 };
 
 // How far a peer has got with a version's index.
@@ -82,13 +83,21 @@ struct SuggestNote {
   std::uint32_t segment;
 };
 struct RefuseNote {
-  enum class Reason : std::uint8_t { busy, lacking };
+  enum class Reason : std::uint8_t {
+    busy,
+    lacking,
+    only_plain,  // it holds the segment, but cannot make its packed blob or its list of chunks
+  };
   RequestId request;
   Reason reason;
 };
 // Says nothing. Like any note it must be confirmed, which shows that the neighbour hears this peer.
 struct PingNote {};
-using Note = std::variant<HeadNote, StageNote, MarkNote, SuggestNote, RefuseNote, PingNote>;
+// The version in this slot is not offered any more.
+struct CloseNote {
+  Slot slot;
+};
+using Note = std::variant<HeadNote, StageNote, MarkNote, SuggestNote, RefuseNote, PingNote, CloseNote>;
 
 void write_note(Writer& out, const Note& note);
 std::optional<std::vector<Note>> parse_notes(ByteView bytes);

@@ -86,7 +86,7 @@ class Peer : private Outputs {
     Bitmap held;
     std::deque<std::uint32_t> wanted;
     std::set<std::uint32_t> to_recall, recalling;
-    bool completed = false, blocked = false;
+    bool completed = false, blocked = false, lent = false;
   };
   struct Record {
     Progress progress{};
@@ -101,6 +101,8 @@ class Peer : private Outputs {
   void save_packets(const Release& release, std::uint32_t segment);
 
   void hear(const Opened& notice);
+  void hear(const Lent& notice) { transfers_.at(notice.version).lent = true; }
+  void hear(const Closed& notice) { EXPECT_EQ(transfers_.erase(notice.version), 1); }
   void hear(const PagesWanted& notice);
   void hear(const Indexed& /*notice*/) {}
   void hear(const Planned& notice);

@@ -1,0 +1,32 @@
+// Which of a bundle's versions a machine works on. See docs/versions.md.
+#pragma once
+
+#include <span>
+
+#include "bundle/head.hpp"
+
+namespace kestrel::bundle {
+
+// One of the heads that a machine knows for a name.
+struct Candidate {
+  const SignedHead* head;
+  bool whole = false;       // the machine has installed or published it, and so never goes back behind it
+  bool obtainable = false;  // there is reason to think that the rest of it can be had
+  bool current = false;     // it is the target now
+  bool worth_finishing = false;
+};
+
+// Whether a version may still be installed by a machine that knows of a later one.
+inline bool may_precede(const SignedHead& head, const SignedHead& later) {
+  return !later->withdrawn && head->number >= later->floor;
+}
+
+// Whether to finish a version before turning to a newer one. `given_up` counts the versions that the machine has left
+// unfinished since it last had a whole one. Each doubles its resolve, so no pace of new versions can starve it.
+bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up);
+
+// The machine's target: the newest version that it can get, unless the current one is worth finishing first. It is
+// never below a floor, a withdrawal or a whole version. Requires a candidate, and each head at most once.
+const SignedHead& choose_target(std::span<const Candidate> candidates);
+
+}  // namespace kestrel::bundle

@@ -1,0 +1,152 @@
+#include "node/targets.hpp"
+
+namespace kestrel::node {
+namespace {
+
+// A version of which nothing has come for this long, and that no neighbour holds whole, cannot be had for now.
+constexpr Duration kStarvedAfter = 10s;
+// One that no neighbour even names is not worth waiting for that long, if there is a newer one.
+constexpr Duration kUnnamedPatience = 3s;
+// A version is kept for this long after a neighbour's last request, which outlasts a short cut or a restart.
+constexpr Duration kPinLasts = 20s;
+constexpr std::size_t kPinsMax = 4;  // of one bundle
+
+}  // namespace
+
+void Targets::on_newest(Time now, const bundle::SignedHead& head) {
+  const std::string& name = head->name;
+  choose(now, name, gather_supplies(&name)[name]);
+  if (pursuits_.at(name).aim->id() != head.id()) outputs_.submit(store::Remember{head});
+}
+
+void Targets::on_target_opened(Time now, const bundle::SignedHead& head) {
+  Pursuit& pursuit = pursuits_[head->name];
+  if (pursuit.opened && head.supersedes(*pursuit.opened)) ++pursuit.given_up;
+  pursuit.opened = head;
+  if (!pursuit.aim || !pursuit.aim->supersedes(head)) pursuit.aim = head;
+  pursuit.saved_bytes = 0;
+  pursuit.quiet_since = now;
+}
+
+void Targets::on_progress(const catalogue::Version& version, std::uint64_t saved_bytes) {
+  const auto pursuit = pursuits_.find(version.head->name);
+  if (pursuit != pursuits_.end() && catalogue_.target_of(version.head->name) == &version) {
+    pursuit->second.saved_bytes = saved_bytes;
+  }
+}
+
+void Targets::on_completed(Time now, const bundle::SignedHead& head) {
+  const std::string& name = head->name;
+  if (catalogue_.bundles().at(name).newest.id() == head.id()) {
+    pursuits_.erase(name);
+    return;
+  }
+  pursuits_[name].given_up = 0;
+  pursuits_[name].opened.reset();
+  choose(now, name, gather_supplies(&name)[name]);
+}
+
+std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::string* name) const {
+  std::map<std::string, Supplies> all;
+  for (const fetch::Parent& parent : fetcher_.parents()) {
+    for (const fetch::Offer& offer : parent.offers.all()) {
+      if (name != nullptr ? offer.head->name != *name : !pursuits_.contains(offer.head->name)) continue;
+      Supply& supply = all[offer.head->name].try_emplace(offer.version, Supply{&offer.head}).first->second;
+      supply.whole |= offer.whole() && parent.reliability.dependable();
+    }
+  }
+  return all;
+}
+
+bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
+                                        const Supplies& supplies) const {
+  const assemble::Assembly& assembly = assembler_.at(target.slot);
+  const bool planning = target.stage != wire::Stage::head && !assembly.blobs;
+  const bool excused = !assembly.wanting() || planning || assembler_.disk_behind() || fetcher_.parents().empty();
+  pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, assembly.gained_at);
+  const Duration quiet = now - pursuit.quiet_since;
+
+  const auto supply = supplies.find(target.head.id());
+  const bool named = supply != supplies.end();
+  const bool obtainable = quiet < kStarvedAfter || (named && supply->second.whole);
+  const bool is_newest = catalogue_.bundles().at(target.head->name).newest.id() == target.head.id();
+  // When an older version runs dry too, the newest gets another try.
+  if (is_newest || !obtainable) pursuit.starved.reset();
+  if (is_newest && !obtainable) pursuit.starved = target.head.id();
+  return {.head = &target.head,
+          .whole = target.whole,
+          .obtainable = obtainable,
+          .current = true,
+          .worth_finishing = assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
+                             bundle::is_worth_finishing(*target.head, pursuit.saved_bytes, pursuit.given_up)};
+}
+
+void Targets::choose(Time now, const std::string& name, const Supplies& supplies) {
+  const catalogue::Bundle& known = catalogue_.bundles().at(name);
+  Pursuit& pursuit = pursuits_[name];
+  std::vector<bundle::Candidate> candidates;
+  const auto add = [&](const bundle::SignedHead& head, bool whole) {
+    if (std::ranges::any_of(candidates, [&](const auto& other) { return other.head->id() == head.id(); })) return;
+    const auto supply = supplies.find(head.id());
+    // The newest spreads before anybody has all of it, so it is tried on trust.
+    const bool trusted = head.id() == known.newest.id() && pursuit.starved != head.id();
+    candidates.push_back({&head, whole, trusted || (supply != supplies.end() && supply->second.whole)});
+  };
+  if (const catalogue::Version* target = catalogue_.target_of(name)) {
+    candidates.push_back(judge_target(now, *target, pursuit, supplies));
+    if (!pursuit.aim) pursuit.aim = target->head;
+  }
+  for (const wire::Slot slot : known.open)
+    add(catalogue_.versions().at(slot).head, catalogue_.versions().at(slot).whole);
+  add(known.newest, false);
+  for (const auto& [id, supply] : supplies) add(*supply.head, false);
+
+  const bundle::SignedHead& chosen = bundle::choose_target(candidates);
+  if (pursuit.aim && pursuit.aim->id() == chosen.id()) return;
+  if (pursuit.aim && pursuit.aim->supersedes(chosen)) {
+    outputs_.submit(store::FallBack{chosen});
+  } else {
+    outputs_.submit(store::Adopt{chosen});
+  }
+  pursuit.aim = chosen;
+}
+
+void Targets::review(Time now) {
+  if (!pursuits_.empty()) {
+    std::map<std::string, Supplies> supplies = gather_supplies(nullptr);
+    for (const auto& [name, pursuit] : pursuits_) choose(now, name, supplies[name]);
+  }
+  review_pins(now);
+}
+
+void Targets::review_pins(Time now) {
+  std::set<bundle::VersionId> wanted;
+  for (const auto& [name, known] : catalogue_.bundles()) {
+    std::vector<wire::Slot> slots;
+    std::ranges::copy_if(known.open, std::back_inserter(slots),
+                         [&](wire::Slot slot) { return now - uploader_.requested_at(slot) < kPinLasts; });
+    std::ranges::stable_sort(slots, std::greater{}, [&](wire::Slot slot) { return uploader_.requested_at(slot); });
+    slots.resize(std::min(slots.size(), kPinsMax));
+    for (const wire::Slot slot : slots) wanted.insert(catalogue_.versions().at(slot).head.id());
+  }
+  for (const bundle::VersionId& version : wanted) {
+    if (!pinned_.contains(version)) outputs_.submit(store::Pin{version, true});
+  }
+  for (const bundle::VersionId& version : std::exchange(pinned_, wanted)) {
+    if (!wanted.contains(version)) outputs_.submit(store::Pin{version, false});
+  }
+}
+
+bool Targets::waiting() const {
+  const auto is_lent = [&](const bundle::VersionId& id) {
+    const catalogue::Version* version = catalogue_.find(id);
+    return version != nullptr && catalogue_.target_of(version->head->name) != version;
+  };
+  const auto is_behind = [&](const auto& pursuit) {
+    const auto& [name, state] = pursuit;
+    return state.aim && state.aim->id() != catalogue_.bundles().at(name).newest.id();
+  };
+  return std::ranges::any_of(pinned_, is_lent) || std::ranges::any_of(pursuits_, is_behind);
+}
+
+}  // namespace kestrel::node

@@ -1,0 +1,63 @@
+// Tells the store which version of each bundle to fetch, and which others to keep for neighbours. It gathers what
+// bundle::choose_target needs to know. See docs/versions.md.
+#pragma once
+
+#include <set>
+
+#include "bundle/target.hpp"
+#include "fetch/fetcher.hpp"
+#include "serve/uploader.hpp"
+
+namespace kestrel::node {
+
+class Targets {
+ public:
+  Targets(const catalogue::Catalogue& catalogue, const assemble::Assembler& assembler, const fetch::Fetcher& fetcher,
+          const serve::Uploader& uploader, serve::Outputs& outputs)
+      : catalogue_(catalogue), assembler_(assembler), fetcher_(fetcher), uploader_(uploader), outputs_(outputs) {}
+
+  // Call each after the catalogue has been told.
+  void on_newest(Time now, const bundle::SignedHead& head);
+  void on_target_opened(Time now, const bundle::SignedHead& head);
+  void on_progress(const catalogue::Version& version, std::uint64_t saved_bytes);
+  void on_completed(Time now, const bundle::SignedHead& head);
+
+  // Looks again at the bundles that are not up to date, and at what neighbours fetch. Call it every second or so.
+  void review(Time now);
+  // Whether a review may have something to do although nothing else happens.
+  [[nodiscard]] bool waiting() const;
+
+ private:
+  // Of a bundle whose newest version is not whole here.
+  struct Pursuit {
+    std::optional<bundle::SignedHead> aim;  // the store's target, or the one that it has been given since
+    std::optional<bundle::SignedHead> opened;
+    std::uint64_t saved_bytes = 0;             // of the target
+    Time quiet_since = kLongAgo;               // it has wanted packets since, and has had none
+    unsigned given_up = 0;                     // unfinished versions, since the last whole one
+    std::optional<bundle::VersionId> starved;  // the newest, if it has been tried and nothing came
+  };
+  // What neighbours say of one version.
+  struct Supply {
+    const bundle::SignedHead* head;
+    bool whole = false;  // a dependable one holds all of it
+  };
+  using Supplies = std::map<bundle::VersionId, Supply>;
+
+  // By name: of that bundle, or of all that are pursued if it is null.
+  [[nodiscard]] std::map<std::string, Supplies> gather_supplies(const std::string* name) const;
+  bundle::Candidate judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
+                                 const Supplies& supplies) const;
+  void choose(Time now, const std::string& name, const Supplies& supplies);
+  void review_pins(Time now);
+
+  const catalogue::Catalogue& catalogue_;
+  const assemble::Assembler& assembler_;
+  const fetch::Fetcher& fetcher_;
+  const serve::Uploader& uploader_;
+  serve::Outputs& outputs_;
+  std::map<std::string, Pursuit> pursuits_;
+  std::set<bundle::VersionId> pinned_;
+};
+
+}  // namespace kestrel::node
