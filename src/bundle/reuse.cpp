@@ -114,8 +114,12 @@ Bytes Reuse::read(Place place, std::size_t bytes) const {
   const LocalCopy& copy = copies_[place.copy];
   const Tree& tree = copy.index->tree;
   Bytes out(bytes);
-  read_what_is_there(disk_, copy.top, tree, place.offset,
-                     ByteSpan(out).first(std::min<std::uint64_t>(bytes, tree.total_bytes() - place.offset)));
+  const ByteSpan part = ByteSpan(out).first(std::min<std::uint64_t>(bytes, tree.total_bytes() - place.offset));
+  if (copy.read) {
+    copy.read(place.offset, part);
+  } else {
+    read_what_is_there(disk_, copy.top, tree, place.offset, part);
+  }
   return out;
 }
 

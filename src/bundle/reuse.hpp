@@ -4,6 +4,8 @@
 // version's index commits to, so local files may change or vanish at any time, and that costs only a download.
 #pragma once
 
+#include <functional>
+
 #include "base/bitmap.hpp"
 #include "bundle/chunk_list.hpp"
 #include "disk/file_system.hpp"
@@ -15,6 +17,8 @@ struct LocalCopy {
   std::string top;
   std::shared_ptr<const Index> index;  // of the earlier version that it holds. Null for any other file or folder
   std::optional<Bitmap> held;          // if it holds only some segments of that version
+  // If its files do not hold the plain bytes: fills `out` from the stream of `index`, as far as it can.
+  std::function<void(std::uint64_t offset, ByteSpan out)> read;
 };
 
 // For one thread at a time. Call step() until surveyed(). Once planned(), the bitmaps are final.

@@ -31,6 +31,11 @@ class Scanner {
     return path.substr(top_.size() + (top_.ends_with('/') ? 0 : 1));
   }
 
+  [[nodiscard]] bool is_outside_link(const std::string& path) const {
+    const Result<std::string> target = disk_.read_link(path);
+    return target && !link_stays_inside(*target, std::ranges::count(relative(path), '/'));
+  }
+
   // The folder is the last entry added.
   Status add_contents(const std::string& folder) {
     const auto parent = static_cast<std::uint32_t>(found_.stats.size() - 1);
@@ -54,7 +59,7 @@ class Scanner {
       const std::string path = disk::join(folder, names[i].name);
       Status added = add(path, parent, names[i].name, stats[i]);
       if (added || options_.unfit == Unfit::skip) continue;
-      if (options_.unfit == Unfit::refuse || !is_outside_link(disk_, top_, path)) return added;
+      if (options_.unfit == Unfit::refuse || !is_outside_link(path)) return added;
       found_.left_out.push_back(relative(path));
     }
     return {};
@@ -83,12 +88,6 @@ Result<Entry> entry_at(disk::FileSystem& disk, const std::string& path, const di
   }
   return failure(Error::Kind::bad_input, "{} is a device, pipe or socket, which a bundle cannot carry: remove it",
                  shown(path));
-}
-
-bool is_outside_link(disk::FileSystem& disk, const std::string& top, const std::string& path) {
-  const Result<std::string> target = disk.read_link(path);
-  if (!target || path.size() <= top.size()) return false;
-  return !link_stays_inside(*target, std::ranges::count(path.substr(top.size() + 1), '/'));
 }
 
 Result<Scan> scan(disk::FileSystem& disk, const std::string& top, const ScanOptions& options) {

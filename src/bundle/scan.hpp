@@ -31,9 +31,6 @@ struct Scan {
 // An entry, without its name and place, for what is at `path`. Refuses what a bundle cannot carry.
 Result<Entry> entry_at(disk::FileSystem& disk, const std::string& path, const disk::Stat& stat);
 
-// Whether `path` is a link beneath `top` that could lead out of it.
-[[nodiscard]] bool is_outside_link(disk::FileSystem& disk, const std::string& top, const std::string& path);
-
 // Follows no symbolic link.
 Result<Scan> scan(disk::FileSystem& disk, const std::string& top, const ScanOptions& options);
 

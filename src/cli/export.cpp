@@ -2,17 +2,18 @@
 #include "cli/fleet_file.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
+#include "cli/stick_report.hpp"
 #include "cli/text.hpp"
 #include "host/parallel.hpp"
 #include "host/posix_file_system.hpp"
-#include "release/stick.hpp"
+#include "host/system.hpp"
 
 namespace kestrel::cli {
 namespace {
 
 class Export final : public Command {
  public:
-  Export() : Command("export", "Write bundles, with their signatures, to a USB stick or any other folder") {}
+  Export() : Command("export", "Write bundles, signed and encrypted, to a USB stick or any other folder") {}
 
   void describe(Options& options) override {
     options.path("DIR", "DIR", request_.to, "Where to write. FAT32 and exFAT will do").required = true;
@@ -23,19 +24,25 @@ class Export final : public Command {
   }
 
   Result<Exit> run() override {
-    request_.publisher = KESTREL_TRY(Fleet::read(fleet_path_)).publisher;
+    const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
+    request_.fleet = {fleet.publisher, fleet.secret};
     host::PosixFileSystem disk;
     KESTREL_TRY(check_writable(disk, request_.to, "the first argument"));
     Screen screen(json_);
     request_.parallel = host::parallel_for;
-    request_.progress = screen.progress_bar("Writing");
-    for (const release::Carried& one : KESTREL_TRY(release::export_bundles(disk, request_))) {
+    request_.entropy = host::random_secret();
+    request_.writing = screen.progress_bar("Writing");
+    request_.checking = screen.progress_bar("Reading back");
+    const release::Outcome outcome = KESTREL_TRY(release::export_bundles(disk, request_));
+    for (const release::Carried& one : outcome.carried) {
       screen.result(
           version_event("exported", *one.head, {{"content_hash", content_hash(*one.head)}, {"path", one.path}}),
           fmt::format("Exported {} to {}", version_text(*one.head), one.path));
     }
-    screen.say("It is all on the disk. On the other machine: kestrel import DIR");
-    return Exit::done;
+    const Exit exit = report_failures(screen, outcome);
+    if (exit == Exit::done)
+      screen.say("It is all on the disk, and has been read back. On the other machine: kestrel import DIR");
+    return exit;
   }
 
  private:

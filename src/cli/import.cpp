@@ -2,10 +2,10 @@
 #include "cli/fleet_file.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
+#include "cli/stick_report.hpp"
 #include "cli/text.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/system.hpp"
-#include "release/stick.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -23,10 +23,14 @@ class Import final : public Command {
   }
 
   Result<Exit> run() override {
-    request_.publisher = KESTREL_TRY(Fleet::read(fleet_path_)).publisher;
+    const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
+    request_.fleet = {fleet.publisher, fleet.secret};
     host::PosixFileSystem disk;
-    KESTREL_TRY(enter_state(disk, request_.state));
-    KESTREL_TRY(check_writable(disk, request_.out, "--out"));
+    // A desktop mounts a stick where only its user and root may go.
+    request_.opened = [&]() -> Status {
+      KESTREL_TRY(enter_state(disk, request_.state));
+      return check_writable(disk, request_.out, "--out");
+    };
     Screen screen(json_);
     request_.fresh_identity = host::random_secret();
     request_.progress = screen.progress_bar("Installing");
@@ -34,18 +38,13 @@ class Import final : public Command {
       screen.result(discarded_event(head, bytes, reason), "");
       screen.warn(fmt::format("{}: discarded {}: {}", version_text(head), size_text(bytes), reason));
     };
-    const auto imported = release::import_bundles(disk, request_);
-    if (!imported && imported.error().kind == Error::Kind::damaged) {
-      screen.warn(imported.error().message);
-      return Exit::incomplete;
-    }
-    if (!imported) return tl::unexpected(imported.error());
-    for (const release::Carried& one : *imported) {
+    const release::Outcome outcome = KESTREL_TRY(release::import_bundles(disk, request_));
+    for (const release::Carried& one : outcome.carried) {
       screen.result(complete_event(*one.head, one.path),
                     fmt::format("{} is complete and verified: {}", version_text(*one.head), one.path));
     }
-    screen.say("Start this machine's peer, and it serves its site.");
-    return Exit::done;
+    if (!outcome.carried.empty()) screen.say("Start this machine's peer, and it serves its site.");
+    return report_failures(screen, outcome);
   }
 
  private:

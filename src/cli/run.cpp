@@ -9,6 +9,7 @@
 #include "cli/publication_watch.hpp"
 #include "host/clock.hpp"
 #include "host/waiter.hpp"
+#include "release/sealed_seeds.hpp"
 #include "store/claim.hpp"
 #include "store/state_folder.hpp"
 
@@ -85,6 +86,7 @@ class Run final : public Command, private host::Observer {
     if (parent_ != 0) host::stop_with_parent(static_cast<int>(parent_));
     screen_.emplace(json_, Screen::Mode::daemon);
     KESTREL_TRY(drop_missing_seeds());
+    release::unseal_seeds(seed_disk_, {fleet.publisher, fleet.secret}, config_.store);
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
     finish_.emplace(started_at, !config_.contacts.empty());
     config_.node.has_hook = !hook_command_.empty();
@@ -192,6 +194,7 @@ class Run final : public Command, private host::Observer {
     daemon_->stop();
   }
 
+  host::PosixFileSystem seed_disk_;
   host::DaemonConfig config_;
   std::string fleet_path_, hook_command_;
   std::optional<host::HostPort> http_;

@@ -1,3 +1,4 @@
+#include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
@@ -19,26 +20,27 @@ constexpr std::uint64_t kSpareBytes = 512 << 10;  // for folders and part-filled
 class PartWriter {
  public:
   PartWriter(disk::FileSystem& disk, std::string folder, std::uint64_t total_bytes)
-      : disk_(disk), folder_(std::move(folder)), parts_(parts_of(total_bytes)) {}
+      : disk_(disk), folder_(std::move(folder)), parts_(parts_of(0, total_bytes)) {}
 
   // What an earlier try has not taken up already.
   std::uint64_t bytes_needed() {
     std::uint64_t needed = 0;
-    for (const bundle::Entry& part : parts_.entries()) {
-      needed += part.size - std::min(part.size, disk_.stat(disk::join(folder_, part.name)).value_or(disk::Stat{}).size);
+    for (const bundle::Slice& part : parts_) {
+      const auto there = disk_.stat(disk::join(folder_, part_name(part.entry)));
+      needed += part.size - std::min(part.size, there.value_or(disk::Stat{}).size);
     }
     return needed;
   }
 
-  Status write(std::uint64_t offset, ByteView bytes) {
-    for (const bundle::Slice& slice : parts_.slices(offset, bytes.size())) {
+  Status append(ByteView bytes) {
+    for (const bundle::Slice& slice : parts_of(std::exchange(written_, written_ + bytes.size()), bytes.size())) {
       if (slice.file_offset == 0) {
-        file_ = KESTREL_TRY(bundle::open_entry(disk_, folder_, parts_, slice.entry, disk::Access::create));
+        file_ = KESTREL_TRY(disk_.open_beneath(folder_, part_name(slice.entry), disk::Access::create));
       }
       KESTREL_TRY(file_->write(slice.file_offset, bytes.subspan(slice.range_offset, slice.size)));
       file_->start_writeback(slice.file_offset, slice.size);
       const std::uint64_t end = slice.file_offset + slice.size;
-      const bool last = end == parts_.entries()[slice.entry].size;
+      const bool last = end == parts_[slice.entry].size;
       // Only when it must: some FAT drivers cannot resize.
       if (last && KESTREL_TRY(file_->stat()).size != end) KESTREL_TRY(file_->resize(end));
       if (last || end / kSyncBytes != slice.file_offset / kSyncBytes) {
@@ -52,70 +54,115 @@ class PartWriter {
  private:
   disk::FileSystem& disk_;
   std::string folder_;
-  bundle::Tree parts_;
+  std::vector<bundle::Slice> parts_;
   std::unique_ptr<disk::File> file_;
+  std::uint64_t written_ = 0;
 };
 
 Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const std::string& top,
-                   const bundle::Index& index, PartWriter& writer) {
+                   const bundle::Index& index, const crypto::Secret& key, PartWriter& writer) {
   for (std::uint32_t first = 0; first < index.segments.size(); first += kSegmentsPerBatch) {
-    std::vector<SharedBytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
+    std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
-      batch[i] = KESTREL_TRY(bundle::read_segment(disk, top, index, first + static_cast<std::uint32_t>(i)));
+      const auto segment = static_cast<std::uint32_t>(first + i);
+      batch[i] = seal(key, segment, *KESTREL_TRY(bundle::read_segment(disk, top, index, segment)));
       return {};
     };
     KESTREL_TRY(bundle::for_each(request.parallel, batch.size(), read));
-    for (std::size_t i = 0; i < batch.size(); ++i) {
-      KESTREL_TRY(writer.write(index.segments[first + i].offset, *batch[i]));
-    }
-    if (request.progress) request.progress(index.segments[first + batch.size() - 1].end(), index.tree.total_bytes());
+    for (const Bytes& sealed : batch) KESTREL_TRY(writer.append(sealed));
+    if (request.writing) request.writing(index.segments[first + batch.size() - 1].end(), index.tree.total_bytes());
   }
   return {};
 }
 
-// An earlier export of the same version is written over with the same bytes, which can only mend it.
-Result<Carried> export_version(disk::FileSystem& disk, const ExportRequest& request,
-                               const store::VersionStatus& version) {
-  const bundle::SignedHead& head = version.head;
-  const std::string folder = disk::join(request.to, fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix));
-  if (const auto there = read_label(disk, folder, request.publisher);
-      there ? there->id() != head.id() : there.error().kind == Error::Kind::denied) {
+struct Written {
+  std::string folder;
+  Label label;
+};
+
+// An earlier export of the same version keeps its key, so it is written over with the same bytes, which can only mend
+// it.
+Result<Label> choose_label(disk::FileSystem& disk, const ExportRequest& request, const std::string& folder,
+                           const bundle::SignedHead& head) {
+  Result<Label> there = read_label(disk, folder, request.fleet);
+  if (there ? there->head.id() != head.id() : there.error().kind == Error::Kind::denied) {
     return failure(Error::Kind::exists, "{} holds another export: remove it, or choose another folder", shown(folder));
   }
-  const bundle::Index index = KESTREL_TRY(store::read_index(disk, request.state, head));
-  const Bytes pages = bundle::join_pages(index.pages);
+  if (there && there->key) return there;
+  return Label{head, crypto::hmac(request.entropy, head.id())};
+}
+
+// All but the label.
+Result<Written> write_contents(disk::FileSystem& disk, const ExportRequest& request,
+                               const store::BundleStatus& status) {
+  const bool staged = status.newest.place == store::VersionStatus::Place::staged && !status.newest.head->withdrawn;
+  if (staged && !status.installed) {
+    return failure(Error::Kind::not_found, "no version of {} is complete on this machine: let it finish first",
+                   status.newest.head->name);
+  }
+  const store::VersionStatus& version = staged ? *status.installed : status.newest;
+  const bundle::SignedHead& head = version.head;
+  const std::string folder = disk::join(request.to, fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix));
+  const Label label = KESTREL_TRY(choose_label(disk, request, folder, head));
+  const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
+                                              : KESTREL_TRY(store::read_index(disk, request.state, head));
+  const Bytes pages = seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
 
   KESTREL_TRY(disk::make_folders(disk, request.to));
-  PartWriter writer(disk, folder, head->total_bytes);
+  PartWriter writer(disk, folder, stored_bytes(label));
   const std::uint64_t needed = writer.bytes_needed() + pages.size() + kSpareBytes;
   if (const std::uint64_t free = KESTREL_TRY(disk.free_bytes(request.to)); free < needed) {
     return failure(Error::Kind::no_space, "{} needs {} bytes, and {} has {} free: free {} more, or use a larger disk",
                    head->name, needed, shown(request.to), free, needed - free);
   }
   KESTREL_TRY(disk::make_folders(disk, folder));
-  KESTREL_TRY(copy_stream(disk, request, version.path, index, writer));
+  KESTREL_TRY(copy_stream(disk, request, version.path, index, *label.key, writer));
   KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
-  KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kLabelFile), make_label(head)));
-  return Carried{head, folder};
+  return Written{folder, label};
+}
+
+// Reads it as an import would, but from the medium, and then writes the label that vouches for it.
+Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Written& written) {
+  Parcel parcel(disk, written.folder, written.label, Parcel::Reading::from_medium);
+  const bundle::Index index = KESTREL_TRY(parcel.read_index());
+  for (std::uint32_t segment = 0; segment < index.segments.size(); ++segment) {
+    KESTREL_TRY(parcel.read_segment(index, segment));
+    if (request.checking) request.checking(index.segments[segment].end(), index.tree.total_bytes());
+  }
+  const std::string path = disk::join(written.folder, kLabelFile);
+  const Bytes label = written.label.encode(request.fleet.secret);
+  KESTREL_TRY(disk::replace_file(disk, path, label));
+  const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
+  Bytes again(label.size());
+  KESTREL_TRY(disk::read_back(disk, *file, 0, again));
+  if (again == label) return {};
+  return failure(Error::Kind::damaged, "{} is damaged", shown(path));
 }
 
 }  // namespace
 
-Result<std::vector<Carried>> export_bundles(disk::FileSystem& disk, const ExportRequest& request) {
-  std::vector<store::VersionStatus> versions;
-  for (const store::BundleStatus& status : KESTREL_TRY(select(disk, request.state, request.publisher, request.name))) {
-    const bool staged = status.newest.place == store::VersionStatus::Place::staged;
-    if (staged && !status.installed) {
-      return failure(Error::Kind::not_found,
-                     "no version of {} is complete on this machine: let it finish, or name another bundle",
-                     status.newest.head->name);
-    }
-    versions.push_back(staged ? *status.installed : status.newest);
+Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request) {
+  Outcome outcome;
+  std::vector<Written> all;
+  for (const auto& status : KESTREL_TRY(select(disk, request.state, request.fleet.publisher, request.name))) {
+    Result<Written> written = write_contents(disk, request, status);
+    if (written) all.push_back(std::move(*written));
+    if (!written) outcome.failed.push_back(written.error());
   }
-  std::vector<Carried> exported;
-  exported.reserve(versions.size());
-  for (const auto& version : versions) exported.push_back(KESTREL_TRY(export_version(disk, request, version)));
-  return exported;
+  // Only now, since a stick that claims more room than it has writes the last bytes over the first.
+  for (const Written& written : all) {
+    const Status checked = read_back_and_label(disk, request, written);
+    if (checked) {
+      outcome.carried.push_back({written.label.head, written.folder});
+    } else if (checked.error().kind == Error::Kind::damaged) {
+      outcome.failed.push_back(
+          {Error::Kind::damaged,
+           "that disk does not keep what is written to it, so use another: " + checked.error().message});
+    } else {
+      outcome.failed.push_back(checked.error());
+    }
+  }
+  return outcome;
 }
 
 }  // namespace kestrel::release

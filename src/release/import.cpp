@@ -3,8 +3,6 @@
 #include "base/overloaded.hpp"
 #include "base/time.hpp"
 #include "bundle/names.hpp"
-#include "bundle/pages.hpp"
-#include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "release/parcel.hpp"
 #include "release/stick.hpp"
@@ -16,19 +14,14 @@ namespace {
 
 using bundle::shown;
 
-constexpr std::uint64_t kIndexFileBytesMax = std::uint64_t{2} << 30;
 constexpr Duration kTimePerSegment = 2ms;  // the store's clock is made up, and only paces its commits
 constexpr Duration kPatience = 10min;      // of that clock, with no segment put
 constexpr int kPutsMax = 3;                // of one segment
 
-struct Parcel {
-  std::string folder;
-  bundle::SignedHead head;
-  std::optional<store::VersionStatus> known;  // the newest version of this bundle that the machine knows
-};
+// The newest version of a bundle that the machine knows.
+using Known = std::optional<store::VersionStatus>;
 
-// The newest of each name.
-Result<std::vector<Parcel>> find_parcels(disk::FileSystem& disk, const ImportRequest& request) {
+Result<std::vector<std::string>> find_folders(disk::FileSystem& disk, const ImportRequest& request) {
   const std::string from = KESTREL_TRY(disk.resolve(request.from));
   std::vector<std::string> folders;
   for (const disk::Entry& entry : KESTREL_TRY(disk.list(from))) {
@@ -41,81 +34,60 @@ Result<std::vector<Parcel>> find_parcels(disk::FileSystem& disk, const ImportReq
     return failure(Error::Kind::not_found, "{} holds no export: give the folder NAME-vNUMBER{}, or the one above it",
                    shown(from), kParcelSuffix);
   }
-  std::map<std::string, Parcel> newest;
-  for (const std::string& folder : folders) {
-    const bundle::SignedHead head = KESTREL_TRY(read_label(disk, folder, request.publisher));
-    const Parcel parcel{folder, head};
-    const auto [known, first] = newest.emplace(parcel.head->name, parcel);
-    if (parcel.head.supersedes(known->second.head)) known->second = parcel;
-  }
-  const auto bundles = store::read_bundles(disk, request.state, request.publisher);
-  for (const store::BundleStatus& here : bundles.value_or(std::vector<store::BundleStatus>{})) {
-    if (const auto at = newest.find(here.newest.head->name); at != newest.end()) at->second.known = here.newest;
-  }
-  std::vector<Parcel> parcels;
-  parcels.reserve(newest.size());
-  for (auto& [name, parcel] : newest) parcels.push_back(std::move(parcel));
-  return parcels;
+  std::ranges::sort(folders);
+  return folders;
 }
 
-Status check_not_older(const Parcel& parcel) {
-  const auto& known = parcel.known;
-  if (!known || !known->head.supersedes(parcel.head)) return {};
-  return failure(Error::Kind::bad_input,
-                 "this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
-                 "that folder to the peer with --seed-from",
-                 known->head->number, known->head->name, shown(parcel.folder));
+Result<Known> find_known(disk::FileSystem& disk, const ImportRequest& request, const std::string& name) {
+  KESTREL_TRY(store::check_state_format(disk, request.state));
+  const auto bundles = store::read_bundles(disk, request.state, request.fleet.publisher);
+  for (const store::BundleStatus& here : bundles.value_or(std::vector<store::BundleStatus>{})) {
+    if (here.newest.head->name == name) return Known(here.newest);
+  }
+  return Known();
+}
+
+Error outdated(const Parcel& parcel, const bundle::Head& newer) {
+  return {Error::Kind::bad_input,
+          fmt::format("this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
+                      "that folder to the peer with --seed-from",
+                      newer.number, newer.name, shown(parcel.folder()))};
 }
 
 // Where the peer was serving this very version from, by --seed-from. A store that is not told of it takes that copy for
 // withdrawn. One that is told leaves it to serve, or falls back on a download if it has changed.
-std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const Parcel& parcel) {
-  const auto& known = parcel.known;
-  if (!known || known->head.id() != parcel.head.id() || !known->complete) return {};
+std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const Parcel& parcel, const Known& known) {
+  if (!known || known->head.id() != parcel.head().id() || !known->complete) return {};
   if (known->place != store::VersionStatus::Place::seed || !disk.stat(known->path)) return {};
   return {known->path};
-}
-
-// The parcel's index, with its parts in place of the bundle's files.
-Result<bundle::Index> read_contents(disk::FileSystem& disk, const Parcel& parcel) {
-  const std::string path = disk::join(parcel.folder, kIndexFile);
-  const bundle::Pages pages = bundle::split_pages(KESTREL_TRY(disk::read_file(disk, path, kIndexFileBytesMax)));
-  Result<bundle::Index> index = bundle::load_index(*parcel.head, pages);
-  if (!index) return failure(index.error().kind, "cannot use {}: {}", shown(path), index.error().message);
-  index->tree = parts_of(parcel.head->total_bytes);
-  for (bundle::Segment& segment : index->segments) segment.slice_checks.clear();
-  return index;
 }
 
 // Plays the swarm's part for a store, for one version.
 class Importer {
  public:
-  Importer(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel, const bundle::Index& contents)
+  Importer(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const bundle::Index& contents,
+           Known known)
       : disk_(disk),
         request_(request),
         parcel_(parcel),
         contents_(contents),
+        known_(std::move(known)),
         inbox_(request),
         puts_(contents_.segments.size()) {}
 
   Result<Carried> run() {
     const store::Config config{.state = request_.state,
                                .out = request_.out,
-                               .publisher = request_.publisher,
-                               .seed_from = seeds_in_use(disk_, parcel_),
+                               .publisher = request_.fleet.publisher,
+                               .seed_from = seeds_in_use(disk_, parcel_, known_),
                                .fresh_identity = request_.fresh_identity,
-                               .only_name = parcel_.head->name};
-    auto opened = store::Store::open(disk_, config, inbox_);
-    if (!opened && opened.error().kind == Error::Kind::busy) {
-      return failure(Error::Kind::busy, "a peer is running on {}: stop it, import, and start it again",
-                     shown(request_.state));
-    }
-    store_ = KESTREL_TRY(std::move(opened));
-    store_->submit(store::Adopt{parcel_.head});
+                               .only_name = parcel_.head()->name};
+    store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
+    store_->submit(store::Adopt{parcel_.head()});
     const Status fed = feed();
     store_->flush(now_);
     KESTREL_TRY(fed);
-    return Carried{parcel_.head, *installed_at_};
+    return Carried{parcel_.head(), *installed_at_};
   }
 
  private:
@@ -159,7 +131,7 @@ class Importer {
     std::visit(Overloaded{[&](const store::Remark& remark) { remark_ = remark.message; }, [](const store::Opened&) {},
                           [](const store::Hung&) {},
                           [&](const auto& about) {
-                            if (about.version == parcel_.head.id()) take(about);
+                            if (about.version == parcel_.head().id()) take(about);
                           }},
                notice);
   }
@@ -179,7 +151,7 @@ class Importer {
   void take(const store::Lost& notice) {
     if (notice.fetch) {
       wanted_.insert(wanted_.end(), notice.segments.begin(), notice.segments.end());
-    } else if (parcel_.known && parcel_.known->place == store::VersionStatus::Place::published) {
+    } else if (known_ && known_->place == store::VersionStatus::Place::published) {
       blocked_ = {Error::Kind::exists, "this machine serves that version in place, from files that have changed"};
     }
   }
@@ -187,7 +159,7 @@ class Importer {
   void take(const store::Blocked& notice) { blocked_ = notice.reason; }
   void take(const store::Completed& notice) { installed_at_ = notice.path; }
   void take(const store::Progress& notice) {
-    if (request_.progress) request_.progress(notice.decoded_bytes, parcel_.head->total_bytes);
+    if (request_.progress) request_.progress(notice.decoded_bytes, parcel_.head()->total_bytes);
   }
   void take(const auto& /*notice*/) {}
 
@@ -197,9 +169,9 @@ class Importer {
     if (++puts_[segment] > kPutsMax) {
       return failure(Error::Kind::io, "this machine's disk does not keep what is written to it. {}", remark_);
     }
-    const Result<SharedBytes> plain = bundle::read_segment(disk_, parcel_.folder, contents_, segment);
+    const Result<SharedBytes> plain = parcel_.read_segment(contents_, segment);
     if (plain) {
-      store_->submit(store::PutSegment{parcel_.head.id(), segment, *plain});
+      store_->submit(store::PutSegment{parcel_.head().id(), segment, *plain});
       storing_ = true;
     } else {
       if (!damage_) damage_ = plain.error().message;
@@ -210,15 +182,16 @@ class Importer {
 
   [[nodiscard]] Status explain_damage() const {
     return failure(Error::Kind::damaged,
-                   "the export is damaged or cut short, so {} is not installed: {}. All but {} bytes are kept: import "
+                   "version {} of {} is not installed: {}. All but {} bytes are kept: import "
                    "a sound copy, or run the peer to fetch them",
-                   parcel_.head->name, *damage_, damaged_bytes_);
+                   parcel_.head()->number, parcel_.head()->name, *damage_, damaged_bytes_);
   }
 
   disk::FileSystem& disk_;
   const ImportRequest& request_;
-  const Parcel& parcel_;
+  Parcel& parcel_;
   const bundle::Index& contents_;
+  Known known_;
   Inbox inbox_;
   std::unique_ptr<store::Store> store_;
   Time now_{};
@@ -232,18 +205,42 @@ class Importer {
   std::string remark_;  // the store's last
 };
 
+Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const Known& known) {
+  const bundle::Index contents = KESTREL_TRY(parcel.read_index());
+  return Importer(disk, request, parcel, contents, known).run();
+}
+
 }  // namespace
 
-Result<std::vector<Carried>> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
-  const std::vector<Parcel> parcels = KESTREL_TRY(find_parcels(disk, request));
-  for (const Parcel& parcel : parcels) KESTREL_TRY(check_not_older(parcel));
-  std::vector<Carried> imported;
-  imported.reserve(parcels.size());
-  for (const Parcel& parcel : parcels) {
-    const bundle::Index contents = KESTREL_TRY(read_contents(disk, parcel));
-    imported.push_back(KESTREL_TRY(Importer(disk, request, parcel, contents).run()));
+Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
+  Outcome outcome;
+  std::vector<Parcel> parcels;
+  for (const std::string& folder : KESTREL_TRY(find_folders(disk, request))) {
+    Result<Label> label = read_label(disk, folder, request.fleet);
+    if (label) parcels.emplace_back(disk, folder, std::move(*label));
+    if (!label) outcome.failed.push_back(label.error());
   }
-  return imported;
+  if (request.opened) KESTREL_TRY(request.opened());
+  if (store::peer_is_running(disk, request.state)) {
+    return failure(Error::Kind::busy, "a peer is running on {}: stop it, import, and start it again",
+                   shown(request.state));
+  }
+
+  std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
+    return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
+  });
+  for (Parcel& parcel : parcels) {
+    if (!outcome.carried.empty() && outcome.carried.back().head.id() == parcel.head().id()) continue;  // a second copy
+    const Known known = KESTREL_TRY(find_known(disk, request, parcel.head()->name));
+    if (known && known->head.supersedes(parcel.head())) {
+      outcome.outdated.push_back(outdated(parcel, *known->head));
+    } else if (Result<Carried> installed = install(disk, request, parcel, known)) {
+      outcome.carried.push_back(std::move(*installed));
+    } else {
+      outcome.failed.push_back(installed.error());
+    }
+  }
+  return outcome;
 }
 
 }  // namespace kestrel::release

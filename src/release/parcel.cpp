@@ -1,56 +1,110 @@
 #include "release/parcel.hpp"
 
+#include <climits>
+
+#include "bundle/build.hpp"
 #include "bundle/names.hpp"
+#include "bundle/pages.hpp"
+#include "crypto/aead.hpp"
 #include "disk/files.hpp"
 
 namespace kestrel::release {
 namespace {
 
-constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'E', 'X'};
-constexpr std::uint8_t kFormat = 1;
-constexpr std::size_t kLabelBytesMax = 4096;
+using bundle::shown;
+
+constexpr std::size_t kLabelBytesMax = 16 << 20;  // leaves room for a recipient for each machine of a large fleet
+constexpr std::uint64_t kIndexFileBytesMax = INT_MAX;
+constexpr std::size_t kReadBytes = 1 << 20;
+
+std::uint64_t tag_bytes(const Label& label) { return label.key ? crypto::kTagBytes : 0; }
 
 }  // namespace
 
-Bytes make_label(const bundle::SignedHead& head) {
-  Bytes label = to_bytes(kMagic);
-  label.push_back(kFormat);
-  Writer(label).raw(head.bytes());
+std::string part_name(std::uint32_t part) { return fmt::format("data{:04}", part); }
+
+std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size) {
+  std::vector<bundle::Slice> slices;
+  for (std::uint64_t done = 0; done < size; done += slices.back().size) {
+    const std::uint64_t part = (offset + done) / kPartBytes, within = (offset + done) % kPartBytes;
+    slices.push_back({static_cast<std::uint32_t>(part), within, done, std::min(size - done, kPartBytes - within)});
+  }
+  return slices;
+}
+
+std::uint64_t stored_bytes(const Label& label) {
+  return label.head->total_bytes + label.head->segment_count * tag_bytes(label);
+}
+
+Result<Label> read_label(disk::FileSystem& disk, const std::string& folder, const FleetKeys& fleet) {
+  const Result<Bytes> bytes = disk::read_file(disk, disk::join(folder, kLabelFile), kLabelBytesMax);
+  if (!bytes && bytes.error().kind == Error::Kind::not_found) {
+    return failure(Error::Kind::damaged, "the export {} was cut short: export it again", shown(folder));
+  }
+  Result<Label> label = Label::parse(KESTREL_TRY(bytes), fleet);
+  if (!label) return failure(label.error().kind, "cannot use {}: {}", shown(folder), label.error().message);
   return label;
 }
 
-Result<bundle::SignedHead> parse_label(ByteView label, const crypto::PublicKey& publisher) {
-  Reader in(label);
-  const bool marked = in.array<kMagic.size()>() == kMagic;
-  const unsigned format = in.u8();
-  if (marked && format > kFormat) {
-    return failure(Error::Kind::bad_input, "it has format {}, and this program reads {}: upgrade it", format, kFormat);
+Parcel::Parcel(disk::FileSystem& disk, std::string folder, Label label, Reading reading)
+    : disk_(&disk),
+      folder_(std::move(folder)),
+      label_(std::move(label)),
+      reading_(reading),
+      index_(disk.open(disk::join(folder_, kIndexFile), disk::Access::read)) {
+  for (const bundle::Slice& part : parts_of(0, stored_bytes(label_))) {
+    parts_.push_back(disk.open(disk::join(folder_, part_name(part.entry)), disk::Access::read));
   }
-  if (!marked || format != kFormat) return failure(Error::Kind::damaged, "it is damaged");
-  return bundle::SignedHead::parse(in.rest(), publisher);
 }
 
-Result<bundle::SignedHead> read_label(disk::FileSystem& disk, const std::string& parcel,
-                                      const crypto::PublicKey& publisher) {
-  const Result<Bytes> label = disk::read_file(disk, disk::join(parcel, kLabelFile), kLabelBytesMax);
-  if (!label && label.error().kind == Error::Kind::not_found) {
-    return failure(Error::Kind::not_found, "the export {} was cut short: export it again", bundle::shown(parcel));
-  }
-  Result<bundle::SignedHead> head = parse_label(KESTREL_TRY(label), publisher);
-  if (!head) return failure(head.error().kind, "cannot use {}: {}", bundle::shown(parcel), head.error().message);
-  return head;
+Result<bundle::Index> Parcel::read_index() {
+  if (head()->withdrawn) return KESTREL_TRY(bundle::build_empty()).index;
+  const std::uint64_t size = index_ ? KESTREL_TRY((*index_)->stat()).size : 0;
+  if (size > kIndexFileBytesMax) return damage_in(kIndexFile);
+  Bytes stored(size);
+  KESTREL_TRY(read(index_, kIndexFile, 0, stored));
+  const std::optional<Bytes> pages = plain_of(Label::kIndexNonce, std::move(stored));
+  if (!pages) return damage_in(kIndexFile);
+  Result<bundle::Index> index = bundle::load_index(*head(), bundle::split_pages(*pages));
+  if (!index) return failure(index.error().kind, "cannot use {}: {}", shown(folder_), index.error().message);
+  return index;
 }
 
-bundle::Tree parts_of(std::uint64_t total_bytes) {
-  static_assert(bundle::kBundleBytesMax / kPartBytes <= 10'000, "the names have four digits, and must sort in order");
-  bundle::Tree parts;
-  std::ignore = parts.add({});
-  for (std::uint64_t at = 0; at < total_bytes; at += kPartBytes) {
-    std::ignore = parts.add({.kind = bundle::Entry::Kind::file,
-                             .size = std::min(kPartBytes, total_bytes - at),
-                             .name = fmt::format("data{:04}", at / kPartBytes)});
+Result<SharedBytes> Parcel::read_segment(const bundle::Index& index, std::uint32_t segment) {
+  const bundle::Segment& wanted = index.segments[segment];
+  Bytes stored(wanted.plain.bytes + tag_bytes(label_));
+  const std::vector<bundle::Slice> slices = parts_of(wanted.offset + segment * tag_bytes(label_), stored.size());
+  for (const bundle::Slice& slice : slices) {
+    const ByteSpan out = ByteSpan(stored).subspan(slice.range_offset, slice.size);
+    KESTREL_TRY(read(parts_[slice.entry], part_name(slice.entry), slice.file_offset, out));
   }
-  return parts;
+  std::optional<Bytes> plain = plain_of(segment, std::move(stored));
+  if (!plain || !wanted.plain.matches(*plain)) return damage_in(part_name(slices.front().entry));
+  return std::make_shared<const Bytes>(std::move(*plain));
+}
+
+Status Parcel::read(const Opened& file, std::string_view name, std::uint64_t offset, ByteSpan out) {
+  if (!file) return failure(Error::Kind::damaged, "{}", file.error().message);
+  for (std::size_t done = 0; done < out.size(); done += kReadBytes) {
+    const ByteSpan piece = out.subspan(done, std::min(kReadBytes, out.size() - done));
+    disk::ReadBack got;
+    if (reading_ == Reading::cached) {
+      got.count = KESTREL_TRY(disk::read_patiently(**file, offset + done, piece));
+    } else {
+      got = KESTREL_TRY(disk::read_back(*disk_, **file, offset + done, piece));
+    }
+    if (got.count < piece.size()) return damage_in(name);
+    if (got.cached) return failure(Error::Kind::busy, "another program is using {}: close it", shown(folder_));
+  }
+  return {};
+}
+
+std::optional<Bytes> Parcel::plain_of(std::uint64_t nonce, Bytes stored) const {
+  return label_.key ? unseal(*label_.key, nonce, std::move(stored)) : std::move(stored);
+}
+
+tl::unexpected<Error> Parcel::damage_in(std::string_view name) const {
+  return failure(Error::Kind::damaged, "{} is damaged or cut short", shown(disk::join(folder_, name)));
 }
 
 }  // namespace kestrel::release

@@ -4,30 +4,33 @@
 
 #include <functional>
 
-#include "bundle/head.hpp"
 #include "bundle/work.hpp"
 #include "disk/file_system.hpp"
+#include "release/label.hpp"
 
 namespace kestrel::release {
 
 struct ExportRequest {
   std::string state;
-  crypto::PublicKey publisher{};
-  std::string name;  // only this bundle. Empty for all
-  std::string to;    // a folder, made if missing. Each bundle becomes a folder NAME-vNUMBER.kestrel in it
+  FleetKeys fleet;
+  std::string name;          // only this bundle. Empty for all
+  std::string to;            // a folder, made if missing. Each bundle becomes a folder NAME-vNUMBER.kestrel in it
+  crypto::Secret entropy{};  // random bytes, from which the keys are made
   bundle::ParallelFor parallel;
-  bundle::OnProgress progress;  // starts again for each bundle
+  bundle::OnProgress writing, checking;  // each starts again for each bundle
 };
 
 struct ImportRequest {
   std::string from;  // a folder that export made, or the folder that holds some
   std::string state;
   std::string out;
-  crypto::PublicKey publisher{};
+  FleetKeys fleet;
   crypto::Secret fresh_identity{};  // random bytes, as for store::Config
   bundle::OnProgress progress;      // starts again for each bundle
   // Told before the saved progress of a version falls, even if the import then fails.
   std::function<void(const bundle::Head& head, std::uint64_t bytes, const std::string& reason)> discarded;
+  // Called once the exports are open and before anything is written, so that the caller can drop root. May be empty.
+  std::function<Status()> opened;
 };
 
 struct Carried {
@@ -35,11 +38,20 @@ struct Carried {
   std::string path;  // the export's folder, or the installed bundle
 };
 
-// Exports the newest complete version of each bundle. Every byte has passed its hash and is synced before success.
-Result<std::vector<Carried>> export_bundles(disk::FileSystem& disk, const ExportRequest& request);
+// One bad bundle or export stops only itself.
+struct Outcome {
+  std::vector<Carried> carried;
+  std::vector<Error> failed;
+  std::vector<Error> outdated;  // exports that a newer version replaces, on the stick or on this machine
+};
 
-// Installs the newest version of each bundle in `from`, as a download would, so that a peer on this state folder then
-// serves it. Fails with `busy` if a peer is running there, and with `damaged` if the copy is; its sound parts are kept.
-Result<std::vector<Carried>> import_bundles(disk::FileSystem& disk, const ImportRequest& request);
+// Exports the newest complete version of each bundle. Those that are carried have been synced, and read back from the
+// medium. One that did not read back right fails with `damaged`.
+Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request);
+
+// Installs the newest sound version of each bundle in `from`, as a download would, so that a peer on this state folder
+// then serves it. Fails with `busy` if a peer is running there. A damaged export fails with `damaged`, and its sound
+// parts are kept.
+Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request);
 
 }  // namespace kestrel::release

@@ -194,8 +194,7 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   for (Difference& found : compare(disk, verdict.path, *index, request.parallel, request.progress, request.pause)) {
     if (found.kind == Difference::Kind::unchecked) {
       if (!std::exchange(unchecked, true)) add_problem(verdict, "not every byte could be checked: " + found.detail);
-    } else if (found.kind != Difference::Kind::extra || subject.version->place != Place::published ||
-               !bundle::is_outside_link(disk, verdict.path, found.path)) {
+    } else if (found.kind != Difference::Kind::extra || subject.version->place != Place::published) {
       verdict.differences.push_back(std::move(found));  // a publisher's folder may hold what publish left out
     }
   }

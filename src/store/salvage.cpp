@@ -15,6 +15,13 @@ Bitmap complement(const Bitmap& set) {
   return others;
 }
 
+std::vector<bundle::LocalCopy> unsealed(std::vector<bundle::LocalCopy> copies, const Config& config) {
+  for (const bundle::LocalCopy& seed : config.sealed_seeds) {
+    std::ranges::replace(copies, seed.top, seed, &bundle::LocalCopy::top);
+  }
+  return copies;
+}
+
 }  // namespace
 
 Salvage::Salvage(const Context& context, const VersionId& version, std::shared_ptr<const bundle::Index> index,
@@ -22,7 +29,7 @@ Salvage::Salvage(const Context& context, const VersionId& version, std::shared_p
     : context_(context),
       version_(version),
       index_(std::move(index)),
-      reuse_(context.disk, index_, complement(held), std::move(copies)) {}
+      reuse_(context.disk, index_, complement(held), unsealed(std::move(copies), context.config)) {}
 
 PagesWanted Salvage::start(Planned& plan) {
   plan.local = local_ = reuse_.local();

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "bundle/reuse.hpp"
 #include "disk/file_system.hpp"
 #include "store/messages.hpp"
 
@@ -40,6 +41,8 @@ struct Config {
   crypto::Secret fresh_identity{};     // random bytes, which become the identity if the state folder has none
   Duration publish_poll = 50ms;        // between looks for a version published here. Longer before the first
   std::string only_name;               // if set, the records and files of all other bundles are left alone
+  // How to read those seeds whose files do not hold their plain bytes.
+  std::vector<bundle::LocalCopy> sealed_seeds;
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.

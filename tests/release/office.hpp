@@ -29,12 +29,23 @@ class Office : public testing::Test {
   [[nodiscard]] PublishRequest request(const std::string& path = "/in", const std::string& name = "kit") const {
     return {.path = path, .name = name, .state = "/office", .key = key};
   }
-  Result<std::vector<Carried>> to_stick() {
-    return export_bundles(disk, {.state = "/office", .publisher = publisher, .to = "/stick"});
+  Result<Outcome> export_all(const std::string& to = "/stick") {
+    ++entropy[0];
+    return export_bundles(disk, {.state = "/office", .fleet = fleet(), .to = to, .entropy = entropy});
   }
-  Result<std::vector<Carried>> from_stick(const std::string& from = "/stick") {
-    return import_bundles(disk, {.from = from, .state = "/laptop", .out = "/out", .publisher = publisher});
+  Result<Outcome> import_all(const std::string& from = "/stick") {
+    return import_bundles(disk, {.from = from, .state = "/laptop", .out = "/out", .fleet = fleet()});
   }
+  // These two fail wherever the command would.
+  Result<std::vector<Carried>> to_stick() { return all_of(export_all()); }
+  Result<std::vector<Carried>> from_stick(const std::string& from = "/stick") { return all_of(import_all(from)); }
+  static Result<std::vector<Carried>> all_of(const Result<Outcome>& result) {
+    const Outcome outcome = KESTREL_TRY(result);
+    if (!outcome.failed.empty()) return tl::unexpected(outcome.failed.front());
+    if (outcome.carried.empty()) return tl::unexpected(outcome.outdated.at(0));
+    return outcome.carried;
+  }
+  [[nodiscard]] FleetKeys fleet() const { return {publisher, crypto::Secret{6}}; }
   Verdict verdict(const std::string& state) {
     return must(verify(disk, {.state = state, .out = "/out", .publisher = publisher})).at(0);
   }
@@ -46,6 +57,7 @@ class Office : public testing::Test {
   }
 
   sim::MemoryDisk disk;
+  crypto::Secret entropy{};
   const crypto::Secret key{7};
   const crypto::PublicKey publisher = crypto::public_key(key);
 };

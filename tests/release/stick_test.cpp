@@ -25,9 +25,14 @@ TEST_F(Stick, CarriesLinksModesAndOddNamesInFilesThatFatCanHold) {
 }
 
 TEST_F(Stick, NoPartReachesFourGiB) {
-  const bundle::Tree parts = parts_of(bundle::kBundleBytesMax);
-  EXPECT_EQ(parts.total_bytes(), bundle::kBundleBytesMax);
-  for (const bundle::Entry& part : parts.entries()) EXPECT_LT(part.size, std::uint64_t{4} << 30);
+  std::uint64_t total = 0;
+  for (const bundle::Slice& part : parts_of(0, bundle::kBundleBytesMax)) {
+    EXPECT_LT(part.size, std::uint64_t{4} << 30);
+    total += part.size;
+  }
+  EXPECT_EQ(total, bundle::kBundleBytesMax);
+  EXPECT_THAT(parts_of(2 * kPartBytes - 3, 10),
+              ElementsAre(bundle::Slice{1, kPartBytes - 3, 0, 3}, bundle::Slice{2, 0, 3, 7}));
 }
 
 TEST_F(Stick, CarriesSeveralBundlesAnEmptyOneAndASingleFile) {
@@ -104,7 +109,8 @@ TEST_F(Stick, ACutShortCopyOfAnyFileIsNoSuccess) {
 
 TEST_F(Stick, AnotherPublishersExportIsRefused) {
   must(to_stick());
-  EXPECT_THAT(import_bundles(disk, {"/stick", "/laptop", "/out", crypto::public_key({8})}), FailsWith("not signed"));
+  EXPECT_THAT(all_of(import_bundles(disk, {"/stick", "/laptop", "/out", {crypto::public_key({8}), fleet().secret}})),
+              FailsWith("not signed"));
 }
 
 TEST_F(Stick, PulledOutAtAnyPointItImportsRightOrNotAtAll) {

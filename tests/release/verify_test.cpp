@@ -16,6 +16,7 @@ TEST_F(Verify, NamesExactlyTheFilesThatDifferAreMissingOrAreExtra) {
   for (int i = 10; i < 60; ++i) disk.put(fmt::format("/in/small/{}", i), noise(50, i));
   disk.put("/in/zeros", Bytes(100));
   must(publish(disk, request()));
+  const bundle::Index index = must(bundle::build_version(disk, "/in")).index;
   disk.flip("/in/small/20", 3);
   disk.flip("/in/maps/north", 499'999);
   disk.edit("/in/small/30", 50, Bytes{1});
@@ -23,10 +24,12 @@ TEST_F(Verify, NamesExactlyTheFilesThatDifferAreMissingOrAreExtra) {
   disk.put("/in/bin/setup", as_bytes("#!/bin/sh\n"), 0644);
   for (const char* path : {"/in/small/21", "/in/empty", "/in/latest", "/in/zeros"}) must(disk.remove(path));
   must(disk.make_link("/in/latest", "stock.csv"));
-  EXPECT_THAT(lines(verdict("/office").differences),
-              ElementsAre("differs /in/bin/setup", "missing /in/empty", "differs /in/latest", "differs /in/maps/north",
-                          "differs /in/small/20", "missing /in/small/21", "differs /in/small/30", "extra /in/small/new",
-                          "missing /in/zeros"));
+  std::vector<std::string> all = lines(compare(disk, "/in", index));
+  EXPECT_THAT(all, ElementsAre("differs /in/bin/setup", "missing /in/empty", "differs /in/latest",
+                               "differs /in/maps/north", "differs /in/small/20", "missing /in/small/21",
+                               "differs /in/small/30", "extra /in/small/new", "missing /in/zeros"));
+  std::erase(all, "extra /in/small/new");  // a published folder may hold what was left out
+  EXPECT_EQ(lines(verdict("/office").differences), all);
 }
 
 TEST_F(Verify, AcceptsAnExecutableBitOnlyWhereTheFileSystemGivesEveryFileOne) {

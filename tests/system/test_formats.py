@@ -68,10 +68,12 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
 
 
 @pytest.mark.parametrize("offset", [4, 9], ids=["the export", "its signed head"])
-def test_a_later_releases_export_is_refused(fleet, tmp_path, offset):
-    kestrel("export", tmp_path / "stick", *fleet.source(write_random(tmp_path / "maps", 1000)).places[:6])
-    path = next(tmp_path.glob("stick/*/head"))
-    label = bytearray(path.read_bytes())
-    label[offset] += 1
-    path.write_bytes(label)
-    assert "upgrade" in kestrel("import", tmp_path / "stick", *fleet.machine().places, code=2).stderr
+def test_a_later_releases_export_is_refused(offset):
+    """Only an export of format 1 has its head in the clear, where a test can change it."""
+    with fleet_at_home() as (fleet, _, _):
+        restore(STATES / "0.1.0.tar.gz")
+        path = next(HOME.glob("stick/*/head"))
+        label = bytearray(path.read_bytes())
+        label[offset] = 3
+        path.write_bytes(label)
+        assert "upgrade" in kestrel("import", HOME / "stick", *fleet.machine().places, code=2).stderr

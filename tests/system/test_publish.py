@@ -124,6 +124,7 @@ def test_what_is_left_out_stays_at_home_and_does_not_spoil_the_publishers_copy(f
     assert "typo" in done.stderr
     assert "private" not in done.stdout
     machine.start().wait_for("complete")
+    machine.verify()
     peer = fleet.machine().start(peers=[machine])
     peer.wait_for("complete")
     assert snapshot(peer.out / "maps") == wanted

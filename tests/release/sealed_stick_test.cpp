@@ -1,0 +1,169 @@
+// A stick is safe to trust and to lose, and one bad export on it stops only itself.
+#include "bundle/pages.hpp"
+#include "release/parcel.hpp"
+#include "release/sealed_seeds.hpp"
+#include "store/state_folder.hpp"
+#include "tests/release/office.hpp"
+
+namespace kestrel::release {
+namespace {
+
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+auto Says(const std::string& text) { return Field(&Error::message, HasSubstr(text)); }
+
+class SealedStick : public Office {
+ protected:
+  SealedStick() : first(*must(publish(disk, request())).signed_head) {}
+  bundle::Index index() { return must(store::read_index(disk, "/office", first)); }
+  bool shows(const std::string& path, ByteView clear) {
+    const Bytes stored = *disk.get(path);
+    return !std::ranges::search(stored, clear).empty();
+  }
+  void publish_second() {
+    disk.edit("/in/stock.csv", 100'000, noise(50, 3));
+    must(publish(disk, request()));
+  }
+  static std::vector<std::string> carried(const Outcome& outcome) {
+    std::vector<std::string> names;
+    names.reserve(outcome.carried.size());
+    for (const Carried& one : outcome.carried) names.push_back(fmt::format("{} {}", one.head->name, one.head->number));
+    return names;
+  }
+
+  const bundle::SignedHead first;
+  const std::string data = "/stick/kit-v1.kestrel/data0000";
+};
+
+TEST_F(SealedStick, ShowsNeitherContentNorNamesNorTheHeadAndOpensOnlyWithTheSecret) {
+  must(to_stick());
+  const Bytes content = *disk.get("/in/stock.csv");
+  for (const std::string& path : disk.files("/stick")) {
+    for (const ByteView clear : {ByteView(content).first(16), as_bytes("stock.csv"), ByteView(first->root.hash)}) {
+      EXPECT_FALSE(shows(path, clear)) << path;
+    }
+  }
+  EXPECT_THAT(all_of(import_bundles(disk, {"/stick", "/laptop", "/out", {publisher, {5}}})),
+              FailsWith("another fleet"));
+  must(disk.rename("/stick/kit-v1.kestrel", "/stick/a.kestrel"));
+  EXPECT_TRUE(from_stick());
+}
+
+TEST_F(SealedStick, EachExportHasItsOwnKeyWhichMendingKeeps) {
+  must(to_stick());
+  const Bytes sealed = *disk.get(data);
+  must(export_all("/other"));
+  EXPECT_NE(disk.get("/other/kit-v1.kestrel/data0000"), sealed);
+  disk.flip(data, 5);
+  must(to_stick());
+  EXPECT_EQ(disk.get(data), sealed);
+}
+
+TEST_F(SealedStick, DamageCostsOnlyTheSegmentThatItTouches) {
+  must(to_stick());
+  const bundle::Segment second = index().segments.at(1);
+  disk.flip(data, second.end() + 31);  // the last byte of its tag
+  EXPECT_THAT(from_stick(), FailsWith("data0000"));
+  EXPECT_EQ(must(store::read_bundles(disk, "/laptop")).at(0).newest.decoded_bytes,
+            first->total_bytes - second.plain.bytes);
+}
+
+TEST_F(SealedStick, ADamagedLabelIsNeverTakenForAnotherFleetsOrForSound) {
+  const Bytes label = Label{first, crypto::Secret{1}}.encode(fleet().secret);
+  EXPECT_EQ(must(Label::parse(label, fleet())).head.id(), first.id());
+  for (std::size_t at = 5; at < label.size(); ++at) {
+    Bytes damaged = label;
+    damaged[at] ^= 1;
+    EXPECT_THAT(Label::parse(damaged, fleet()), FailsWith("damaged")) << at;
+  }
+}
+
+TEST_F(SealedStick, AStickThatWritesTheLastBundleOverTheFirstIsFoundOut) {
+  must(publish(disk, request("/in/maps", "maps")));
+  ExportRequest both{.state = "/office", .fleet = fleet(), .to = "/stick"};
+  both.writing = [&](std::uint64_t, std::uint64_t) {
+    if (disk.stat("/stick/maps-v1.kestrel")) disk.flip(data, 10);
+  };
+  const Outcome outcome = must(export_bundles(disk, both));
+  EXPECT_THAT(carried(outcome), ElementsAre("maps 1"));
+  EXPECT_THAT(outcome.failed, ElementsAre(Says("does not keep what is written")));
+  EXPECT_FALSE(disk.stat("/stick/kit-v1.kestrel/head"));
+}
+
+TEST_F(SealedStick, ABundleThatCannotBeExportedStopsOnlyItself) {
+  must(publish(disk, request("/in/bin", "tools")));
+  disk.flip("/in/stock.csv", 5);
+  const Outcome outcome = must(export_all());
+  EXPECT_THAT(carried(outcome), ElementsAre("tools 1"));
+  EXPECT_THAT(outcome.failed, ElementsAre(Says("stock.csv")));
+}
+
+TEST_F(SealedStick, EachBadExportIsNamedAndTheRestAreInstalled) {
+  must(to_stick());
+  publish_second();
+  for (const char* name : {"a-cut", "b-label", "c-index", "d-data", "z-sound"})
+    must(publish(disk, request("/in/maps", name)));
+  must(to_stick());
+  must(disk.remove("/stick/a-cut-v1.kestrel/head"));
+  disk.flip("/stick/b-label-v1.kestrel/head", 20);
+  disk.flip("/stick/c-index-v1.kestrel/index", 20);
+  must(disk.remove("/stick/d-data-v1.kestrel/data0000"));
+  const Outcome outcome = must(import_all());
+  EXPECT_THAT(carried(outcome), ElementsAre("kit 2", "z-sound 1"));
+  EXPECT_THAT(outcome.failed, ElementsAre(Says("a-cut-v1"), Says("b-label-v1"), Says("c-index-v1"), Says("d-data-v1")));
+  EXPECT_THAT(outcome.outdated, ElementsAre(Says("kit-v1")));
+}
+
+TEST_F(SealedStick, AnOlderExportIsInstalledIfTheNewerCannotBeOpened) {
+  must(to_stick());
+  publish_second();
+  must(to_stick());
+  disk.flip("/stick/kit-v2.kestrel/index", 20);
+  EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 1"));
+}
+
+TEST_F(SealedStick, TwoDamagedCopiesOfOneVersionMakeAWholeOne) {
+  must(to_stick());
+  must(disk.rename("/stick/kit-v1.kestrel", "/stick/copy.kestrel"));
+  must(to_stick());
+  disk.flip("/stick/copy.kestrel/data0000", 10);
+  disk.flip(data, first->total_bytes);
+  EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 1"));
+}
+
+TEST_F(SealedStick, AnExportOfFormatOneStillOpensAndIsSealedByExportingAgain) {
+  Bytes label = to_bytes(as_bytes("KSEX\1")), stream = *disk.get("/in/bin/setup");
+  Writer(label).raw(first.bytes());
+  for (const char* path : {"/in/maps/north", "/in/stock.csv"}) Writer(stream).raw(*disk.get(path));
+  disk.put(data, stream);
+  disk.put("/stick/kit-v1.kestrel/index", bundle::join_pages(index().pages));
+  disk.put("/stick/kit-v1.kestrel/head", label);
+  must(from_stick());
+  EXPECT_TRUE(verdict("/laptop").ok());
+  must(to_stick());
+  EXPECT_FALSE(shows(data, ByteView(stream).last(16)));
+}
+
+TEST_F(SealedStick, AsASeedItGivesItsPlainBytes) {
+  must(to_stick());
+  store::Config config{.seed_from = {"/in/maps", "/stick/kit-v1.kestrel"}};
+  unseal_seeds(disk, fleet(), config);
+  ASSERT_EQ(config.sealed_seeds.size(), 1);
+  Bytes north(500'000);
+  config.sealed_seeds[0].read(index().tree.entries()[*index().tree.find("maps/north")].offset, north);
+  EXPECT_EQ(north, disk.get("/in/maps/north"));
+}
+
+TEST_F(SealedStick, CarriesAWithdrawal) {
+  must(to_stick());
+  must(from_stick());
+  must(withdraw(disk, request()));
+  must(to_stick());
+  EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 2"));
+  EXPECT_THAT(disk.files("/out/kit"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::release

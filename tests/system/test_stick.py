@@ -1,0 +1,53 @@
+"""A stick is safe to lose, and one bad export on it stops only itself."""
+
+import os
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import kestrel, snapshot, write_random, write_tree
+
+NOBODY = 65534
+
+
+def test_a_finder_reads_nothing_and_another_fleet_cannot_import_it(fleet, make_fleet, tmp_path):
+    office = fleet.machine()
+    office.publish(write_tree(tmp_path / "tree"))
+    assert "read back" in kestrel("export", tmp_path / "stick", *office.places[:6]).stdout
+    found = b"".join(path.read_bytes() for path in tmp_path.glob("stick/*/*"))
+    assert len(found) > 600_000
+    assert b"supplies" not in found
+    assert b"north.bin" not in found
+    stranger = make_fleet().machine()
+    assert "another fleet" in kestrel("import", tmp_path / "stick", *stranger.places, code=2).stderr
+
+
+def test_outdated_and_cut_short_exports_are_named_and_stop_only_themselves(fleet, tmp_path):
+    office, laptop, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
+    for version in (1, 2):
+        office.publish(write_random(tmp_path / f"maps{version}", 1000, seed=version))
+        kestrel("export", stick, *office.places[:6])
+    assert "maps-v1.kestrel" in kestrel("import", stick, *laptop.places).stderr
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "maps2")
+
+    office.publish(write_tree(tmp_path / "orders"), "orders")
+    kestrel("export", stick, *office.places[:6])
+    (stick / "maps-v2.kestrel/head").unlink()
+    assert "maps-v2.kestrel" in kestrel("import", stick, *laptop.places, code=1).stderr
+    assert snapshot(laptop.out / "orders") == snapshot(tmp_path / "orders")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_imports_from_a_stick_that_the_services_user_may_not_enter(fleet, tmp_path):
+    office, laptop = fleet.machine(), fleet.machine()
+    office.publish(write_tree(tmp_path / "tree"))
+    kestrel("export", tmp_path / "media/stick", *office.places[:6])
+    (tmp_path / "media").chmod(0o700)
+    with tempfile.TemporaryDirectory() as home:
+        laptop.state, laptop.out = Path(home, "state"), Path(home, "out")
+        laptop.state.mkdir()
+        for folder in (home, laptop.state):
+            os.chown(folder, NOBODY, NOBODY)
+        kestrel("import", tmp_path / "media/stick", *laptop.places)
+        assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "tree")
+        assert (laptop.out / "maps").stat().st_uid == NOBODY
