@@ -84,6 +84,14 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   return head;
 }
 
+Status Lineage::reaffirm() {
+  // A running peer has heard the fleet already, and reads the note again only while that blocks a go.
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  const bool ignored = last && last->ignored_for((*newest_)->number, last->content_hash == (*newest_)->root.hash);
+  if (request_.dry_run || (request_.peer != nullptr && !ignored)) return {};
+  return store::note_publication(disk_, request_.state, crypto::public_key(request_.key), *newest_);
+}
+
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
   KESTREL_TRY(store::note_publication(disk_, request_.state, publisher, head));  // a peer looks once it sees the head

@@ -29,6 +29,9 @@ class Lineage {
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
+  // For files that the newest version already has. If the fleet turns out to have passed that version, this
+  // publication then counts as ignored, as a new version would.
+  Status reaffirm();
 
   // A file of the publisher's own, such as "maps.chunks".
   [[nodiscard]] std::string own_file(std::string_view name) const;

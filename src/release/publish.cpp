@@ -123,6 +123,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
                       old->head->is_private == built.head.is_private;
     if (same && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
+      KESTREL_TRY(lineage.reaffirm());
       return as_unchanged(std::move(published), *newest);
     }
     if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, **newest, old));

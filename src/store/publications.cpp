@@ -45,6 +45,7 @@ std::string publication_path(const std::string& state, const std::string& bundle
 Status note_publication(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
                         const bundle::SignedHead& head) {
   KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));  // its files' names are those of the bundles
+  KESTREL_TRY(disk::remove_tree(disk, taken_path(state, head->name)));  // it may be the same version once more
   return disk::replace_file(disk, publication_path(state, head->name),
                             encode({publisher, head->name, head->number, head.id(), head->root.hash}));
 }

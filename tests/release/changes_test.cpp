@@ -1,4 +1,5 @@
 // What a version changes, the versions that are not signed, and the end of a bundle.
+#include "store/publications.hpp"
 #include "store/state_folder.hpp"
 #include "tests/release/office.hpp"
 
@@ -125,6 +126,14 @@ TEST_F(NextVersion, IsNotMadeOfTheSameFilesButTheirNewPlaceIsRecorded) {
   EXPECT_EQ(same.signed_head->id(), first);
   EXPECT_EQ(newest().path, "/moved");
   EXPECT_TRUE(verdict("/office").ok());
+}
+
+TEST_F(NextVersion, TheSameFilesOnARestoredDiskCountAsIgnoredIfTheFleetHasPassedThem) {
+  const auto last = [&] { return store::read_publication(disk, "/office", "kit").value(); };
+  must(store::note_taken(disk, "/office", last()));
+  EXPECT_FALSE(last().ignored_for(3, false));
+  EXPECT_TRUE(must(publish(disk, request())).unchanged);
+  EXPECT_TRUE(last().ignored_for(3, false));
 }
 
 TEST_F(NextVersion, IsMadeOfTheSameFilesIfThatIsTheOnlyWayToServeThem) {
