@@ -1,5 +1,6 @@
 #include "sim/engine/file_tree.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "disk/files.hpp"
@@ -11,7 +12,11 @@ using disk::Kind;
 
 namespace {
 
-constexpr std::uint64_t kChangeBytesMax = 256 << 10;
+// The shape of an update, as on the link bed.
+constexpr std::uint64_t kEditBytes = 128'000;
+constexpr double kAddedShare = 0.2;        // of the new bytes, in a folder
+constexpr double kInsertedShare = 1.0 / 3;  // of the rest
+constexpr double kMovedShare = 0.05;       // of the files
 constexpr std::size_t kTextRunBytes = 64 << 10;
 
 Bytes draw_bytes(std::uint64_t count, double compressible_share, Random& random) {
@@ -34,6 +39,61 @@ FileTree::iterator draw_file(FileTree& tree, Random& random) {
     if (random.below(total) <= at->second.bytes.size()) chosen = at;
   }
   return chosen;
+}
+
+// Calls `use` with runs of new bytes that have `bytes` in all, and `mean` each on average.
+void draw_runs(std::uint64_t bytes, std::uint64_t mean, Random& random, const auto& use) {
+  while (bytes > 0) {
+    Bytes run = draw_bytes(std::min(bytes, 1 + random.below(2 * mean)), 0, random);
+    bytes -= run.size();
+    use(std::move(run));
+  }
+}
+
+template <class T>
+T take_any(std::vector<T>& items, Random& random) {
+  std::swap(items[random.below(items.size())], items.back());
+  T item = std::move(items.back());
+  items.pop_back();
+  return item;
+}
+
+// Each block of each file is as likely as any other, so many small files are rewritten whole. Gives how many bytes
+// found no place.
+std::uint64_t overwrite(FileTree& tree, std::uint64_t bytes, std::uint64_t block_bytes, Random& random) {
+  std::vector<ByteSpan> blocks;
+  for (auto& [path, item] : tree) {
+    if (item.kind != Kind::file) continue;
+    for (ByteSpan rest = item.bytes; !rest.empty(); rest = rest.subspan(blocks.back().size())) {
+      blocks.push_back(rest.first(std::min(block_bytes, rest.size())));
+    }
+  }
+  while (bytes > 0 && !blocks.empty()) {
+    const ByteSpan block = take_any(blocks, random);
+    const Bytes run = draw_bytes(std::min(bytes, block.size()), 0, random);
+    std::ranges::copy(run, block.begin());
+    bytes -= run.size();
+  }
+  return bytes;
+}
+
+// A path that is not taken, in a folder of that name.
+std::string new_path(FileTree& tree, const std::string& folder, Random& random) {
+  tree[folder] = {Kind::folder};
+  const std::string path = fmt::format("{}/f{}", folder, random.below(1'000'000));
+  return tree.contains(path) ? new_path(tree, folder, random) : path;
+}
+
+void move_files(FileTree& tree, Random& random) {
+  std::vector<std::string> paths;
+  for (const auto& [path, item] : tree) {
+    if (item.kind == Kind::file) paths.push_back(path);
+  }
+  for (double left = kMovedShare * paths.size(); left > 0; --left) {
+    auto moved = tree.extract(take_any(paths, random));
+    moved.key() = new_path(tree, "/moved", random);
+    tree.insert(std::move(moved));
+  }
 }
 
 }  // namespace
@@ -59,26 +119,21 @@ FileTree make_tree(const BundleSpec& spec, Random& random) {
 }
 
 void change_tree(FileTree& tree, std::uint64_t new_bytes, Random& random) {
-  const std::uint64_t run_max = std::clamp<std::uint64_t>(new_bytes / 4, 1, kChangeBytesMax);
-  if (tree.size() > 1) {
-    auto renamed = tree.extract(draw_file(tree, random));
-    renamed.key() = fmt::format("/renamed{}", random.below(1000));
-    tree.insert(std::move(renamed));
-    std::erase_if(tree, [](const auto& item) { return item.first.starts_with("/added"); });
-    tree[fmt::format("/added{}", random.below(1000))] = {.bytes = draw_bytes(run_max, 0, random)};
-    new_bytes -= std::min(new_bytes, run_max);
-  }
-  while (new_bytes > 0) {
-    const Bytes run = draw_bytes(std::min(new_bytes, run_max), 0, random);
+  const std::uint64_t edit_bytes = std::clamp<std::uint64_t>(new_bytes / 4, 1, kEditBytes);
+  const bool is_folder = tree.size() > 1;
+  std::erase_if(tree, [](const auto& item) { return item.first.starts_with("/added"); });
+  const std::uint64_t added = is_folder ? std::ceil(kAddedShare * new_bytes) : 0;
+  std::uint64_t inserted = kInsertedShare * (new_bytes - added);
+  inserted += overwrite(tree, new_bytes - added - inserted, edit_bytes, random);  // first, so that it covers no new byte
+  draw_runs(inserted, edit_bytes, random, [&](const Bytes& run) {
     Bytes& bytes = draw_file(tree, random)->second.bytes;
-    const std::size_t at = random.below(bytes.size() + 1);
-    if (at + run.size() <= bytes.size() && random.chance(0.5)) {
-      std::ranges::copy(run, bytes.begin() + at);
-    } else {
-      bytes.insert(bytes.begin() + at, run.begin(), run.end());
-    }
-    new_bytes -= run.size();
-  }
+    bytes.insert(bytes.begin() + random.below(bytes.size() + 1), run.begin(), run.end());
+  });
+  if (is_folder) move_files(tree, random);
+  draw_runs(added, edit_bytes, random, [&](Bytes run) {
+    const std::string path = new_path(tree, "/added", random);
+    tree[path] = {.bytes = std::move(run)};
+  });
 }
 
 void write_tree(MemoryDisk& disk, const std::string& top, const FileTree& tree) {

@@ -19,7 +19,8 @@ using FileTree = std::map<std::string, Item>;
 
 // One file, or a folder whose files have sizes by Zipf's law, with a link, an empty file and an empty folder too.
 FileTree make_tree(const BundleSpec& spec, Random& random);
-// Overwrites and inserts runs of new bytes, and in a folder also adds, renames and removes a file.
+// Overwrites and inserts runs of new bytes, and in a folder also adds and moves files, and removes those that it added
+// the time before.
 void change_tree(FileTree& tree, std::uint64_t new_bytes, Random& random);
 
 // Durably, as another program, and even on a full disk. What `top` held is removed first.
