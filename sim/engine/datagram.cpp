@@ -1,5 +1,9 @@
 #include "sim/engine/datagram.hpp"
 
+#include <cstring>
+
+#include "crypto/aead.hpp"
+
 namespace kestrel::sim {
 
 namespace {
@@ -18,6 +22,10 @@ DatagramPtr take_spare() {
   return datagram;
 }
 
+bool is_all_zero(ByteView bytes) {
+  return bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
 }  // namespace
 
 Endpoint Endpoint::of(const link::Address& address) {
@@ -31,11 +39,25 @@ void recycle(DatagramPtr datagram) {
   if (spares().size() < kSparesMax) spares().push_back(std::move(datagram));
 }
 
-DatagramPtr make_datagram(ByteView bytes, std::uint32_t wire_bytes) {
+DatagramPtr make_datagram(ByteView bytes, std::uint32_t wire_bytes, std::uint16_t zeros) {
+  const std::size_t tail = zeros + crypto::kTagBytes;
+  const bool hollow = zeros > 0 && bytes.size() >= tail && is_all_zero(bytes.last(tail).first(zeros));
   DatagramPtr datagram = take_spare();
   *datagram = {.wire_bytes = wire_bytes, .bytes = std::move(datagram->bytes)};
-  datagram->bytes.assign(bytes.begin(), bytes.end());
+  datagram->bytes.assign(bytes.begin(), hollow ? bytes.end() - tail : bytes.end());
+  if (hollow) {
+    datagram->zeros = zeros;
+    datagram->bytes.insert(datagram->bytes.end(), bytes.end() - crypto::kTagBytes, bytes.end());
+  }
   return datagram;
+}
+
+ByteSpan whole_bytes(Datagram& datagram) {
+  if (datagram.zeros == 0 || datagram.bytes.size() < crypto::kTagBytes) return datagram.bytes;  // it may be cut short
+  thread_local Bytes whole;
+  whole = datagram.bytes;
+  whole.insert(whole.end() - crypto::kTagBytes, datagram.zeros, 0);
+  return whole;
 }
 
 DatagramPtr copy_of(const Datagram& datagram) {

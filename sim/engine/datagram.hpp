@@ -42,6 +42,7 @@ struct alignas(64) Datagram {
   Endpoint source, destination;  // as its receiver sees the one, and as its sender gave the other
   std::uint32_t wire_bytes = 0;
   std::uint8_t hop_limit = 1;  // of multicast: above 1, it may leave its site
+  std::uint16_t zeros = 0;     // that are left out of `bytes`, just before the tag
   Position position;
   Duration flight{};  // the delay that it still has to spend
   Duration queued{};  // so far
@@ -54,7 +55,10 @@ using DatagramPtr = std::unique_ptr<Datagram>;
 // Each thread keeps the datagrams that it has finished with, for those that it sends next. They are still in its cache,
 // and freeing them would mean locking the arena of the thread that made them.
 void recycle(DatagramPtr datagram);
-DatagramPtr make_datagram(ByteView bytes, std::uint32_t wire_bytes);
+// If that many zeros come just before the tag, as a hollow packet's payload does, they take no memory on the way.
+DatagramPtr make_datagram(ByteView bytes, std::uint32_t wire_bytes, std::uint16_t zeros = 0);
+// With any such zeros put back. Valid until this thread's next call.
+ByteSpan whole_bytes(Datagram& datagram);
 DatagramPtr copy_of(const Datagram& datagram);
 
 // Starts to fetch two cache lines: a Datagram, or most of a hollow one's bytes.

@@ -14,9 +14,9 @@ namespace {
 
 // The shape of an update, as on the link bed.
 constexpr std::uint64_t kEditBytes = 128'000;
-constexpr double kAddedShare = 0.2;        // of the new bytes, in a folder
+constexpr double kAddedShare = 0.2;         // of the new bytes, in a folder
 constexpr double kInsertedShare = 1.0 / 3;  // of the rest
-constexpr double kMovedShare = 0.05;       // of the files
+constexpr double kMovedShare = 0.05;        // of the files
 constexpr std::size_t kTextRunBytes = 64 << 10;
 
 Bytes draw_bytes(std::uint64_t count, double compressible_share, Random& random) {
@@ -124,7 +124,8 @@ void change_tree(FileTree& tree, std::uint64_t new_bytes, Random& random) {
   std::erase_if(tree, [](const auto& item) { return item.first.starts_with("/added"); });
   const std::uint64_t added = is_folder ? std::ceil(kAddedShare * new_bytes) : 0;
   std::uint64_t inserted = kInsertedShare * (new_bytes - added);
-  inserted += overwrite(tree, new_bytes - added - inserted, edit_bytes, random);  // first, so that it covers no new byte
+  inserted +=
+      overwrite(tree, new_bytes - added - inserted, edit_bytes, random);  // first, so that it covers no new byte
   draw_runs(inserted, edit_bytes, random, [&](const Bytes& run) {
     Bytes& bytes = draw_file(tree, random)->second.bytes;
     bytes.insert(bytes.begin() + random.below(bytes.size() + 1), run.begin(), run.end());

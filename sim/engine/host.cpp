@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "crypto/aead.hpp"
-#include "link/datagram.hpp"
 #include "sim/hollow_coder.hpp"
 #include "sim/null_cipher.hpp"
 
@@ -12,13 +10,6 @@ namespace kestrel::sim {
 namespace {
 constexpr std::size_t kSocketDatagrams = 2048, kBatchDatagrams = 64;
 constexpr Duration kTimerSlack = 50us;  // as on Linux. It also keeps a deadline in the past from stopping time
-
-// Only under the null cipher, which leaves a message readable.
-bool carries_data(ByteView datagram) {
-  constexpr std::size_t kMessageOffset = link::kOverheadBytes - crypto::kTagBytes;
-  return datagram.size() > link::kOverheadBytes && datagram[0] == static_cast<std::uint8_t>(link::Kind::sealed) &&
-         link::channel_of(datagram[kMessageOffset]) == link::Channel::data;
-}
 }  // namespace
 
 Tally& Tally::operator+=(const Tally& other) {
@@ -41,7 +32,7 @@ Host::Host(const Scenario& scenario, std::uint32_t index, Network& network, std:
       network_(network),
       storage_(std::move(storage)),
       random_(Random::mix(Random::mix(scenario.seed + 1) + index)),
-      datagram_us_(spec().cpu_percent > 0 ? scenario.datagram_cpu_us * 100 / spec().cpu_percent : 0) {
+      slowness_(spec().cpu_percent > 0 ? 100 / spec().cpu_percent : 0) {
   const SiteSpec& site = scenario.sites[spec().site];
   config.link.fleet_secret = crypto::sha256(as_bytes("simulated fleet"));
   config.link.site = site.labelled ? site.name : "";
@@ -145,9 +136,10 @@ void Host::take_turn() {
   bool stirred = poll_at_ <= now_ || !socket_.empty();
   if (std::exchange(contacts_changed_, false)) node_->set_contacts(clock(), contacts_);
   for (std::size_t i = 0; i < kBatchDatagrams && !socket_.empty(); ++i, socket_.pop_front()) {
-    node_->receive(clock(), socket_.front()->source.address(), socket_.front()->bytes);
+    Datagram& datagram = *socket_.front();
+    node_->receive(clock(), datagram.source.address(), whole_bytes(datagram));
+    owed_us_ += slowness_ * (scenario_.datagram_cpu_us + scenario_.intake_cpu_ms_per_mb * datagram.wire_bytes / 1e3);
     recycle(std::move(socket_.front()));
-    owed_us_ += datagram_us_;
     --datagrams_to_milestone_;
   }
   if (storage_->next() <= now_) {
@@ -174,12 +166,9 @@ void Host::take_turn() {
 }
 
 void Host::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
-  // A hollow data packet takes the airtime of the payload that it leaves out.
-  const std::uint32_t payload =
-      !scenario_.payloads && carries_data(datagram) ? scenario_.bundle.geometry.symbol_bytes : 0;
-  tally_.data_bytes_sent += payload;
-  DatagramPtr outgoing = make_datagram(datagram, datagram.size() + payload + netem::kHeaderBytes);
-  owed_us_ += datagram_us_;
+  const std::uint32_t zeros = scenario_.payloads ? 0 : scenario_.bundle.geometry.symbol_bytes;
+  DatagramPtr outgoing = make_datagram(datagram, datagram.size() + netem::kHeaderBytes, zeros);
+  owed_us_ += slowness_ * scenario_.datagram_cpu_us;
   if (!std::ranges::all_of(taps, [&](Tap* tap) { return tap->on_send(now_, *this, to, outgoing->bytes); })) return;
   network_.send(now_, index_, to, std::move(outgoing));
 }

@@ -98,7 +98,8 @@ class Host final : private node::Ports {
 
   Time now_{}, start_at_ = kNever, poll_at_ = kNever, free_at_{};
   Clock clock_;
-  double datagram_us_, owed_us_ = 0;  // CPU time
+  double slowness_;  // the time that passes for each unit of CPU time. Zero with no limit
+  double owed_us_ = 0;
   std::deque<DatagramPtr> socket_;
   std::vector<store::Notice> notices_;
   std::vector<link::Address> contacts_;

@@ -134,9 +134,11 @@ struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
   double deadline_s = 300;
-  double linger_s = 0;         // how long to go on once all have finished
-  double datagram_cpu_us = 4;  // what a host with a CPU limit pays for each datagram, in or out
-  bool payloads = false;       // true for real bytes, ciphers and stores
+  double linger_s = 0;  // how long to go on once all have finished
+  // What a host with a CPU limit pays for each datagram, in or out, and to decode, hash and store what it receives.
+  // These are the daemon's costs at 100 Mbit/s (journal/simulated-links.md), and must follow it as it gets cheaper.
+  double datagram_cpu_us = 6, intake_cpu_ms_per_mb = 11;
+  bool payloads = false;  // true for real bytes, ciphers and stores
   bool recode = true;
   Chain chain = Chain::none;
   Multicast multicast = Multicast::none;

@@ -81,6 +81,7 @@ class Expander {
     top.read("deadline_s", out_.deadline_s);
     top.read("linger_s", out_.linger_s);
     top.read("datagram_cpu_us", out_.datagram_cpu_us);
+    top.read("intake_cpu_ms_per_mb", out_.intake_cpu_ms_per_mb);
     top.read("payloads", out_.payloads);
     top.read("recode", out_.recode);
     top.choose("chain", kChains, Chain::hosts, out_.chain);

@@ -24,10 +24,7 @@ Outcome Receiver::on_data(Time now, Parent& parent, Transfers& transfers, ByteVi
   Transfer* transfer = route && in.ok() ? transfers.find(route->slot) : nullptr;
   if (transfer == nullptr) return Outcome::unwanted;
 
-  // A packet takes the airtime of a whole symbol, whatever the Coder puts in it.
-  const std::uint32_t symbol_bytes = assembler_.at(route->slot).head->geometry.symbol_bytes;
-  const std::size_t message_bytes = message.size() + symbol_bytes - assembler_.coder().payload_bytes(symbol_bytes);
-  downlink_.on_arrival(now, parent, header, parent.neighbour->packet_bytes(message_bytes));
+  downlink_.on_arrival(now, parent, header, parent.neighbour->packet_bytes(message.size()));
   if (!route->of_page) {
     ++transfer->received;
     transfer->recoded += header.recoded ? 1 : 0;
@@ -61,7 +58,7 @@ code::PacketView Receiver::read_packet(Reader& in, const wire::DataHeader& heade
   coefficients_.resize(layout.members(header.group).size());
   if (!header.recoded) code::coefficients_from_seed(header.seed(salt), coefficients_);
   packet.coefficients = header.recoded ? in.raw(coefficients_.size()) : coefficients_;
-  packet.payload = in.rest();
+  if (in.left() == layout.symbol_bytes()) packet.payload = in.raw(assembler_.coder().payload_bytes(in.left()));
   return packet;
 }
 

@@ -84,8 +84,10 @@ void Transmitter::transmit(Time now, Child& child, Upload& upload, code::PacketV
   Writer out(message_);
   header.write(out);
   out.raw(packet.coefficients);
-  const std::uint32_t bytes = child.neighbour->packet_bytes(message_.size() + upload.layout->symbol_bytes());
+  const std::size_t message_bytes = message_.size() + upload.layout->symbol_bytes();
   out.raw(packet.payload);
+  message_.resize(message_bytes);  // whatever the Coder puts in it
+  const std::uint32_t bytes = child.neighbour->packet_bytes(message_bytes);
   child.neighbour->send(now, message_);
 
   child.in_flight.push_back({now, header.request, header.group});

@@ -93,6 +93,7 @@ Json run_with_cpu(const Scenario& scenario) {
 TEST(StarvedPeers, AskForLessServeLessAndDoNotHoldBackTheRest) {
   constexpr double kCpuPercent = 0.7;
   Scenario scenario = flat_fleet(3, 10, 20, 48);
+  scenario.datagram_cpu_us = 4, scenario.intake_cpu_ms_per_mb = 0;
   const Json usual = run_with_cpu(scenario);
   const double unstarved = mean(usual, "completed_s", 3, 11);
   for (HostSpec& host : std::span(scenario.hosts).last(2)) host.cpu_percent = kCpuPercent;

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "sim/engine/file_tree.hpp"
 #include "sim/engine/recordings.hpp"
 #include "tests/sim/fleets.hpp"
 #include "tests/sim/wires.hpp"
@@ -131,6 +132,51 @@ TEST(Contacts, IncludePeersIfTheSourcesAreAwayAndAreTheHopBeforeInAChain) {
   scenario.events = {{.at_s = 15, .action = Action::kill, .hosts = {0}}};
   EXPECT_EQ(run_to_end(scenario)["status"], "ok");
   EXPECT_EQ(run_to_end(must(parse_scenario(kRegions, {"chain=sites", "bundle.mb=0.2"})))["status"], "ok");
+}
+
+// The link layer checks that large datagrams get through, and on a thin link that costs much.
+TEST(HollowPackets, HaveTheirTrueLengthForThePeersAndTakeNoMemoryOnTheWay) {
+  Bytes sealed(1200);
+  sealed[31] = sealed[1184] = 1;
+  const DatagramPtr hollow = make_datagram(sealed, 1228, 1152);
+  EXPECT_EQ(hollow->bytes.size(), 48);
+  EXPECT_EQ(to_bytes(whole_bytes(*hollow)), sealed);
+  sealed[32] = 1;
+  EXPECT_EQ(make_datagram(sealed, 1228, 1152)->bytes, sealed);
+
+  Simulation fleet(flat_fleet(1, 1, 10, 1, 0));
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  const node::NodeStatus source = fleet.host(0).status();
+  EXPECT_GT(source.data_bytes_sent, 1e6);
+  EXPECT_NEAR(source.data_bytes_sent + source.control_bytes_sent, fleet.network().access(0).up.traffic.bytes, 1e3);
+}
+
+TEST(Cpu, IsPaidForEachDatagramAndForWhatIsReceived) {
+  Scenario scenario = flat_fleet(1, 1, 100, 10, 0);
+  scenario.hosts[1].cpu_percent = 1;
+  scenario.datagram_cpu_us = 6, scenario.intake_cpu_ms_per_mb = 11;
+  const double packets = 10e6 / scenario.bundle.geometry.symbol_bytes;
+  const double least_s = (packets * 6e-6 + 10 * 11e-3) / 0.01;
+  EXPECT_THAT(run_to_end(scenario)["last_s"].get<double>() / least_s, testing::AllOf(testing::Gt(1), testing::Lt(1.5)));
+}
+
+TEST(Update, HasJustItsNewBytesScatteredOverManyFilesAndMovesSome) {
+  Random random(1);
+  const FileTree before = make_tree({.bytes = 2'000'000, .files = 200}, random);
+  FileTree after = before;
+  change_tree(after, 200'000, random);
+  std::int64_t grown = 0, added = 0, moved = 0, changed = 0;
+  for (const auto& [path, item] : before) grown -= std::ssize(item.bytes);
+  for (const auto& [path, item] : after) {
+    grown += std::ssize(item.bytes);
+    if (path.starts_with("/added/")) added += std::ssize(item.bytes);
+    moved += path.starts_with("/moved/") ? 1 : 0;
+    changed += before.contains(path) && before.at(path) != item ? 1 : 0;
+  }
+  EXPECT_EQ(added, 40'000);
+  EXPECT_NEAR(grown - added, 160'000 / 3.0, 1);
+  EXPECT_EQ(moved, 11);  // of 201, with the empty one
+  EXPECT_GT(changed, 5);
 }
 
 TEST(Figures, CountDropsInEveryQueueAndWaitsOnlyInThoseWithRealTraffic) {

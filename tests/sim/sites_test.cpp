@@ -112,8 +112,13 @@ TEST(Sites, ARelayBoxFeedsLaptopsWithThinUplinks) {
 TEST(Sites, ClosePeersWithThinUplinksFetchFromOutsideAfterAll) {
   Scenario scenario = camp_fleet(4, 30, {.up_mbit = 0.5, .down_mbit = 5, .delay_ms = 1});
   scenario.sites[1].link = {};
-  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed)
-    EXPECT_LE(run_to_end(scenario)["last_over_bound"], 1.35) << scenario.seed;
+  std::vector<double> ratios;
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    ratios.push_back(run_to_end(scenario)["last_over_bound"]);
+  }
+  std::ranges::sort(ratios);
+  EXPECT_LE(ratios[9], 1.25);
+  EXPECT_LE(ratios[17], 1.35);
 }
 
 // The members are as far from each other as from the sources, but one has met only a much more distant outsider.
