@@ -20,9 +20,10 @@ Status Device::admit(Call call, const std::string& path) {
     if (cut_at == index) cut_power({});
     if (kill_at == index) stop();
     const double chance = call == Call::sync ? options.sync_failure : options.write_failure;
-    if (running && index >= failures_from && index < failures_to)
-      return failure(failure_kind, "{}: input/output error", path);
-    fails = !running || random.chance(chance);
+    const bool planned = running && index >= failures_from && index < failures_to;
+    fails = planned || !running || random.chance(chance);
+    counts.failed_changes += fails ? 1 : 0;
+    if (planned) return failure(failure_kind, "{}: input/output error", path);
   }
   if (fails) return failure(io, "{}: input/output error", path);
   return {};

@@ -2,12 +2,16 @@
 
 #include "base/overloaded.hpp"
 #include "sim/faults/aftermath.hpp"
+#include "sim/faults/commands.hpp"
+#include "store/paths.hpp"
+#include "store/stuck_list.hpp"
 
 namespace kestrel::sim {
 
 namespace {
 
-constexpr double kRehearsedShare = 0.15;  // of reports of progress, which get a power cut on a copy of the disk
+constexpr double kRehearsedShare = 0.15;   // of reports of progress, which get a power cut on a copy of the disk
+constexpr double kQuestionedShare = 0.02;  // of the store's notices, at which `status` and `verify` are run
 
 std::string difference(const FileTree& wanted, const FileTree& found) {
   const std::string lacking = first_difference(wanted, found);
@@ -21,7 +25,8 @@ Checker::Checker(Record& record, Host& host, std::uint64_t seed)
       history_(record.history),
       host_(host),
       storage_(dynamic_cast<DiskStorage&>(host.storage())),
-      random_(seed) {
+      random_(seed),
+      commands_random_(Random::mix(seed)) {
   host.taps.push_back(this);
   storage_.inspect = [this](Time now, const store::Notice& notice) { inspect(now, notice); };
 }
@@ -30,6 +35,7 @@ void Checker::forget_reports() {
   harmed_ = true;
   reported_.clear();
   newest_.clear();
+  stuck_.clear();
 }
 
 void Checker::on_start(Time now, Host& /*host*/) {
@@ -41,6 +47,7 @@ void Checker::on_start(Time now, Host& /*host*/) {
 
 void Checker::on_stop(Time now, Host& /*host*/) {
   history_.record(now, host_, "stop");
+  run_commands(now);
   checked_.clear();
   complete_.clear();
   known_.clear();
@@ -107,7 +114,11 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
                    for (const std::uint32_t segment : lost.segments) known_[lost.version].held.erase(segment);
                    complete_.erase(lost.version);
                  },
-                 [&](const store::Blocked&) { record_.ailing.insert(id_); },
+                 [&](const store::Blocked& blocked) {
+                   record_.ailing.insert(id_);
+                   note_full_disk(blocked);
+                   run_commands(now);
+                 },
                  [&](const store::BlobRead& read) {
                    if (read.bytes) check_blob(now, read.blob, read.bytes, "a blob to serve");
                    if (!read.bytes && harmed_) record_.ailing.insert(id_);
@@ -123,12 +134,36 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
 
 void Checker::inspect(Time now, const store::Notice& notice) {
   if (const auto* completed = std::get_if<store::Completed>(&notice)) check_completed(now, *completed);
+  if (commands_random_.chance(kQuestionedShare)) run_commands(now);
   const auto* progress = std::get_if<store::Progress>(&notice);
   if (progress == nullptr || progress->saved_bytes == 0 || harmed_ || !random_.chance(kRehearsedShare)) return;
   const auto copy = after_power_cut(storage_, random_);
   check_installs(now, copy->disk);
   const std::string problem = check_recovery(*copy, truth(progress->version), *progress, polluted());
   if (!problem.empty()) history_.violation(now, host_, "promise 2: after a power cut now: {}", problem);
+}
+
+// A disk that was full from the first start, or that has failed in other ways, may have taken no word of it.
+void Checker::note_full_disk(const store::Blocked& blocked) {
+  if (!blocked.reason || blocked.reason->kind != Error::Kind::no_space) return;
+  const auto list = storage_.disk.outside().stat(store::paths::stuck(storage_.config.state));
+  if (storage_.disk.counts().failed_changes > 0 || !list || list->size < store::StuckList::kFileBytes) return;
+  stuck_.insert_or_assign(truth(blocked.version).head->name, truth(blocked.version).head);
+}
+
+void Checker::run_commands(Time now) {
+  Expected expected{.harmed = harmed_, .known = newest_};
+  for (const auto& [name, head] : stuck_) {
+    if (!expected.known.contains(name) || head.supersedes(expected.known.at(name)))
+      expected.known.insert_or_assign(name, head);
+  }
+  for (const auto& [version, reported] : reported_) {
+    if (!harmed_ && !polluted())
+      expected.saved[version] = reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes);
+  }
+  const std::string problem =
+      check_commands(storage_.disk, storage_.config, record_.content, expected, commands_random_);
+  if (!problem.empty()) history_.violation(now, host_, "{}", problem);
 }
 
 void Checker::check_completed(Time now, const store::Completed& completed) {

@@ -62,6 +62,8 @@ class Checker final : public Tap {
                      const std::vector<code::Packet>& packets);
   void check_blob(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes, std::string_view where);
   void check_resumes(Time now, const bundle::VersionId& version, std::uint32_t segment);
+  void run_commands(Time now);
+  void note_full_disk(const store::Blocked& blocked);
   void check_installs(Time now, MemoryDisk& disk);
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truths().at(id); }
   [[nodiscard]] bool polluted() const { return !record_.liars.empty(); }
@@ -70,11 +72,12 @@ class Checker final : public Tap {
   History& history_;
   Host& host_;
   DiskStorage& storage_;
-  Random random_;
+  Random random_, commands_random_;
   link::PeerId id_{};
   bool harmed_ = false;
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
+  std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk
   std::map<std::string, bundle::SignedHead> installed_;  // by path
   // These are about the running peer alone.
   std::map<bundle::VersionId, std::string> checked_, complete_;  // to paths: by the store, and by the peer

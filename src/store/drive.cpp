@@ -55,7 +55,7 @@ Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const
     Writer(body).sized(as_bytes(path));
   }
   Records(Records::Kind::drive).append(framed, body, kSturdyCopies);
-  return disk::replace_file(disk, paths::drive(state), framed);
+  return disk::replace_file(disk, paths::drive(state), framed, disk::Access::create_private);
 }
 
 Drive::Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take take)

@@ -8,7 +8,7 @@ namespace {
 
 // The file has two copies, and each is synced before the next is touched, so one is whole at any moment.
 constexpr std::size_t kCopies = 2;
-constexpr std::size_t kCopyBytes = 32 << 10;
+constexpr std::size_t kCopyBytes = StuckList::kFileBytes / kCopies;
 constexpr std::size_t kBodyBytesMax = kCopyBytes - Records::kHeaderBytes;
 
 Status write_copies(disk::File& file, ByteView copy) {
@@ -62,7 +62,7 @@ StuckList::Content StuckList::read(disk::FileSystem& disk, const std::string& st
 StuckList::StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher)
     : disk_(disk), path_(paths::stuck(state)), content_(read(disk, state)) {
   const auto found = disk.stat(path_);
-  saved_ = found && found->size == kCopies * kCopyBytes && content_.publisher == publisher;
+  saved_ = found && found->size == kFileBytes && content_.publisher == publisher;
   if (content_.publisher != publisher) content_ = {publisher};
   if (saved_) return;
   save();
@@ -96,7 +96,7 @@ void StuckList::clear(const bundle::SignedHead& head) {
 
 void StuckList::save() {
   saved_ = false;
-  const auto file = disk_.open(path_, disk::Access::create);
+  const auto file = disk_.open(path_, disk_.stat(path_) ? disk::Access::write : disk::Access::create_private);
   if (!file) return;
   Bytes copy;
   Records(Records::Kind::stuck).append(copy, content_.encode());

@@ -12,6 +12,8 @@ namespace kestrel::store {
 // Thread-safe. It does what the disk allows, and never fails.
 class StuckList {
  public:
+  static constexpr std::size_t kFileBytes = 64 << 10;
+
   struct Entry {
     bundle::SignedHead head;
     std::string problem;

@@ -1,0 +1,23 @@
+// The bodies of the state folder's `stuck` and `drive` records.
+#include <cstdlib>
+
+#include "store/drive.hpp"
+#include "store/stuck_list.hpp"
+
+using namespace kestrel;
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const ByteView input(data, size);
+  std::ignore = store::DriveRecord::parse(input);
+  std::ignore = store::StuckList::Content::parse(input);
+
+  // After a signed head, so that what lies behind the signature is reached.
+  static const crypto::Secret key{1};
+  static const auto head = bundle::SignedHead::sign({.name = "a", .number = 1, .root = {.bytes = 1}}, key).value();
+  Bytes body = store::StuckList::Content{crypto::public_key(key), {{head, ""}}}.encode();
+  body.pop_back();
+  Writer(body).raw(input);
+  const auto content = store::StuckList::Content::parse(body);
+  if (store::StuckList::Content::parse(content.encode()).entries.size() != content.entries.size()) std::abort();
+  return 0;
+}
