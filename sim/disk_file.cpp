@@ -60,6 +60,11 @@ class MemoryFile final : public disk::File {
       status = failure(no_space, "no space is left for {}", path_);
     }
     if (!bytes.empty()) edit({Edit::Kind::write, offset, to_bytes(bytes)});
+    const MemoryDisk::Options& options = device_->options;
+    if (faulty_ && !bytes.empty() && options.lying_write > 0 && path_.starts_with(options.lies_beneath) &&
+        device_->random.chance(options.lying_write)) {
+      device_->image[inode_].unsynced.back().bytes[device_->random.below(bytes.size())] ^= 0xff;
+    }
     if (faulty_) device_->counts.bytes_written += bytes.size();
     return status;
   }
@@ -67,6 +72,11 @@ class MemoryFile final : public disk::File {
   Status resize(std::uint64_t size) override {
     KESTREL_TRY(check_writable());
     return change({Edit::Kind::resize, size, {}});
+  }
+  // It gives no blocks back.
+  Status punch_hole(std::uint64_t offset, std::uint64_t size) override {
+    KESTREL_TRY(check_writable());
+    return change({Edit::Kind::write, offset, Bytes(size)});
   }
   Status set_mode(std::uint32_t mode) override { return change({Edit::Kind::set_mode, mode, {}}); }
 

@@ -25,6 +25,9 @@ class MemoryDisk final : public disk::FileSystem {
     Duration clock_tick = 1ms;  // the grain of file times. Each changing call moves the clock on by 1 ms
     // The chance that a call of each sort fails with `io`.
     double read_failure = 0, write_failure = 0, sync_failure = 0;
+    // The chance that a write beneath `lies_beneath` reaches the medium with one byte wrong, and the cache right.
+    double lying_write = 0;
+    std::string lies_beneath;
   };
   // Of calls by the program under test.
   struct Counts {

@@ -174,6 +174,10 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
     history_.violation(now, host_, "promise 1: {} is complete, but {}{}", version_name(wanted.head), when, problem);
   };
   compare(storage_.disk, "");
+  MemoryDisk medium;
+  medium.restore(storage_.disk.snapshot());
+  medium.cut_power(1);
+  compare(medium, "on the medium ");
   if (!harmed_) compare(after_power_cut(storage_, random_)->disk, "after a power cut ");
   checked_[completed.version] = completed.path;
   if (completed.path.starts_with(storage_.config.out)) installed_.insert_or_assign(completed.path, wanted.head);

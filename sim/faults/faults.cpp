@@ -17,6 +17,7 @@ std::span<const Faults::Kind> Faults::kinds() {
       {"fleet_power_cut", false, &Faults::fleet_power_cut},
       {"failed_writes", false, &Faults::failed_writes},
       {"failed_reads", true, &Faults::failed_reads},
+      {"lying_disk", true, &Faults::lying_disk},
       {"full_disk", false, &Faults::full_disk},
       {"rollback", true, &Faults::rollback},
       {"wipe", true, &Faults::wipe},
@@ -120,6 +121,14 @@ void Faults::failed_reads(Host& host) {
   MemoryDisk::Options& options = disk(host).options();
   options.read_failure = random_.chance(0.2) ? 1 : 0.1;
   for_a_while([&options] { options.read_failure = 0; });
+}
+
+void Faults::lying_disk(Host& host) {
+  trial_.checker(host.index()).excuse_discards();
+  MemoryDisk::Options& options = disk(host).options();
+  options.lies_beneath = "/out";
+  options.lying_write = random_.chance(0.2) ? 1 : 0.1;
+  for_a_while([&options] { options.lying_write = 0; });
 }
 
 void Faults::full_disk(Host& host) {

@@ -32,6 +32,7 @@ class Faults {
   void fleet_power_cut(Host& host);
   void failed_writes(Host& host);
   void failed_reads(Host& host);
+  void lying_disk(Host& host);
   void full_disk(Host& host);
   void rollback(Host& host);
   void wipe(Host& host);

@@ -1,0 +1,113 @@
+// An output folder whose drive is away is waited for.
+#include "disk/files.hpp"
+#include "store/report.hpp"
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Drives : public testing::Test {
+ protected:
+  Drives() {
+    must(disk::make_folders(other, "/media"));
+    peer.disk.mount("/media");
+    peer.config.out = "/media/bundles";
+    peer.offer(folder_v1());
+  }
+  void unmount() {
+    must(other.rename("/media", "/drawer"));
+    must(other.make_folder("/media"));
+  }
+  void mount() { must(other.rename("/drawer", "/media")); }
+  void expect_waiting() {
+    peer.run(20s);
+    ASSERT_TRUE(peer.blocked);
+    EXPECT_THAT(must(other.list("/media")), IsEmpty());
+    const VersionStatus shown = must(read_report(other, "/state")).bundles.at(0).newest;
+    EXPECT_FALSE(shown.complete);
+    EXPECT_THAT(shown.problem, HasSubstr("is not mounted at \"/media\""));
+  }
+  void expect_back_with_nothing_lost() {
+    mount();
+    EXPECT_TRUE(peer.complete(folder_v1()));
+    peer.run(1s);
+    EXPECT_EQ(peer.puts, folder_v1().blobs.size());
+    EXPECT_THAT(peer.discards, IsEmpty());
+    EXPECT_EQ(must(read_report(other, "/state")).bundles.at(0).newest.problem, "");
+    EXPECT_FALSE(must(other.open("/media/bundles/.kestrel/lock", disk::Access::write))->lock());
+  }
+
+  Peer peer;
+  disk::FileSystem& other = peer.disk.outside();
+};
+
+TEST_F(Drives, AtAStart) {
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.stop();
+  unmount();
+  must(peer.start());
+  expect_waiting();
+  expect_back_with_nothing_lost();
+}
+
+TEST_F(Drives, BehindALinkThatNowLeadsNowhere) {
+  must(other.make_folder("/media/bundles"));
+  must(other.make_link("/out", "/media/bundles"));
+  peer.config.out = "/out";
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  unmount();
+  must(peer.start());
+  expect_waiting();
+  expect_back_with_nothing_lost();
+}
+
+TEST_F(Drives, BeneathACompleteCopy) {
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  unmount();
+  expect_waiting();
+  expect_back_with_nothing_lost();
+}
+
+TEST_F(Drives, BeneathADownload) {
+  must(peer.start());
+  peer.puts_left = 4;
+  peer.run(3s);
+  unmount();
+  expect_waiting();
+  peer.puts_left = SIZE_MAX;
+  expect_back_with_nothing_lost();
+}
+
+TEST_F(Drives, AFolderThatWasRemovedFromItsDriveIsFetchedAgain) {
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.stop();
+  must(disk::remove_tree(other, "/media/bundles"));
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(folder_v1()));
+}
+
+TEST_F(Drives, AnotherOutputFolderOrARemovedRecordEndsTheWait) {
+  for (const bool other_folder : {true, false}) {
+    Peer fresh;
+    must(disk::make_folders(fresh.disk, "/out"));
+    fresh.disk.mount("/out");
+    fresh.offer(folder_v1());
+    must(fresh.start());
+    ASSERT_TRUE(fresh.complete(folder_v1()));
+    must(fresh.disk.rename("/out", "/drawer"));
+    if (other_folder) fresh.config.out = "/elsewhere";
+    if (!other_folder) must(fresh.disk.remove("/state/drive"));
+    must(fresh.start());
+    EXPECT_TRUE(fresh.complete(folder_v1()));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::store

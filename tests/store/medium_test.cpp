@@ -1,0 +1,127 @@
+// Nothing is complete that the medium has not given back, and a bad place on it costs only itself.
+#include "store/report.hpp"
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const Release& small_files() {
+  static const Release release = [] {
+    Files files;
+    for (std::uint64_t i = 0; i < 200; ++i) files[fmt::format("tiles/{:03}", i)] = noise(900, i);
+    return Release::make(files);
+  }();
+  return release;
+}
+
+class Medium : public testing::Test {
+ protected:
+  // Calls `harm` for each new staged file that ends so, once its sync has put this many bytes in it.
+  void when_staged(const std::string& suffix, std::uint64_t bytes,
+                   const std::function<void(const std::string&)>& harm) {
+    peer.between_steps = [this, suffix, bytes, harm, seen = std::set<std::uint64_t>{}]() mutable {
+      for (const std::string& path : peer.disk.files("/out/.kestrel")) {
+        const disk::Stat stat = must(peer.disk.outside().stat(path));
+        if (path.ends_with(suffix) && stat.size >= bytes && seen.insert(stat.inode).second) harm(path);
+      }
+    };
+  }
+  void install(const Release& release) {
+    peer.offer(release);
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(release));
+  }
+  void expect_right_after_power_cut(const Release& release) {
+    peer.disk.cut_power();
+    EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release.listing);
+  }
+
+  Peer peer;
+};
+
+TEST_F(Medium, ASmallFileThatIsWrongBeneathTheCacheIsFetchedAgain) {
+  when_staged("tiles/077", 900, [&](const std::string& path) { peer.disk.flip_medium(path, 5); });
+  install(small_files());
+  EXPECT_EQ(peer.lost, 1);
+  expect_right_after_power_cut(small_files());
+}
+
+TEST_F(Medium, BytesThatAreCopiedFromLocalFilesAreReadBackToo) {
+  install(file_v1());
+  peer.run(1s);
+  when_staged(to_hex(ByteView(file_v2().head.id()).first(8)), 1000,
+              [&](const std::string& path) { peer.disk.flip_medium(path, 5); });
+  peer.offer(file_v2());
+  ASSERT_TRUE(peer.complete(file_v2()));
+  EXPECT_EQ(peer.lost, 1);
+  expect_right_after_power_cut(file_v2());
+}
+
+TEST_F(Medium, ARestartReadsTheMediumThoughTheCacheIsRight) {
+  install(small_files());
+  peer.stop();
+  peer.disk.flip_medium("/out/maps/tiles/150", 5);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(small_files()));
+  expect_right_after_power_cut(small_files());
+}
+
+TEST_F(Medium, APublishedFileThatIsWrongBeneathTheCacheIsNotComplete) {
+  peer.publish(folder_v1(), "/source");
+  peer.disk.flip_medium("/source/a/b/small", 5);
+  must(peer.start());
+  EXPECT_FALSE(peer.complete(folder_v1(), 3s));
+  EXPECT_THAT(peer.remarks, testing::Contains(HasSubstr("a/b/small\" differs")));
+}
+
+TEST_F(Medium, ASeedThatIsWrongBeneathTheCacheIsNotComplete) {
+  folder_v1().put(peer.disk, "/seed");
+  peer.disk.flip_medium("/seed/a/big", 5);
+  peer.config.seed_from = {"/seed"};
+  install(folder_v1());
+  expect_right_after_power_cut(folder_v1());
+}
+
+TEST_F(Medium, EachByteIsReadBackOnce) {
+  for (const Release* release : {&small_files(), &file_v1()}) {
+    Peer fresh;
+    fresh.offer(*release);
+    must(fresh.start());
+    ASSERT_TRUE(fresh.complete(*release));
+    EXPECT_EQ(fresh.counts_at_completion.bytes_read_back, release->bytes());
+  }
+}
+
+TEST_F(Medium, AFileMovesOffASectorThatCannotBeRead) {
+  int files = 0;
+  when_staged("a/big", 100'000, [&](const std::string& path) {
+    if (files++ == 0) peer.disk.spoil(path, 99'000);
+  });
+  install(folder_v1());
+  EXPECT_EQ(peer.puts, folder_v1().blobs.size() + 2);
+  EXPECT_THAT(peer.remarks, testing::Contains(HasSubstr("a/big\" has a part that the disk cannot read")));
+  EXPECT_FALSE(peer.blocked);
+  EXPECT_EQ(peer.disk.files("/out/.kestrel/bad").size(), 1);
+  expect_right_after_power_cut(folder_v1());
+}
+
+TEST_F(Medium, ADiskThatNeverKeepsASegmentIsNamedAndTriedEverMoreRarely) {
+  when_staged("a/big", 1000, [&](const std::string& path) { peer.disk.spoil(path, 500); });
+  peer.offer(folder_v1());
+  must(peer.start());
+  peer.run(40s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_EQ(peer.puts, folder_v1().blobs.size() + 3);
+  EXPECT_THAT(must(read_report(peer.disk, "/state")).bundles.at(0).newest.problem,
+              HasSubstr("a/big\" has a part that the disk cannot read"));
+  peer.between_steps = {};
+  peer.run(5min);  // which has room for rests of one and of two minutes, and not for the next
+  EXPECT_EQ(peer.puts, folder_v1().blobs.size() + 5);
+  EXPECT_EQ(peer.completions, 0);
+}
+
+}  // namespace
+}  // namespace kestrel::store

@@ -1,0 +1,128 @@
+// What `status` says is true, on a full disk and beside damaged records too.
+#include "store/report.hpp"
+
+#include "store/paths.hpp"
+#include "store/stuck_list.hpp"
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Reports : public testing::Test {
+ protected:
+  Report report() { return must(read_report(peer.disk.outside(), "/state")); }
+  VersionStatus newest() { return report().bundles.at(0).newest; }
+  void install(const Release& release) {
+    peer.offer(release);
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(release));
+    peer.run(1s);
+  }
+  void zero_records_of(const Release& release) {
+    for (const std::string& path : peer.disk.files(paths::version("/state", release.head.id()))) {
+      peer.disk.put(path, Bytes(peer.disk.get(path)->size()));
+    }
+  }
+
+  Peer peer;
+};
+
+TEST_F(Reports, AFullDiskDoesNotHideANewerVersionEvenAcrossAPowerCut) {
+  install(file_v1());
+  peer.disk.options().capacity_bytes = 0;
+  peer.offer(file_v2());
+  peer.run(2s);
+  for (int cuts = 0; cuts < 2; ++cuts) {
+    EXPECT_EQ(newest().head->number, 2);
+    EXPECT_FALSE(newest().complete);
+    EXPECT_THAT(newest().problem, HasSubstr("space"));
+    EXPECT_EQ(report().bundles.at(0).installed->head->number, 1);
+    peer.disk.cut_power(0);
+    must(peer.start());
+    peer.run(2s);
+  }
+  peer.disk.options().capacity_bytes = 1 << 30;
+  ASSERT_TRUE(peer.complete(file_v2()));
+  EXPECT_TRUE(newest().complete);
+  EXPECT_EQ(newest().problem, "");
+  EXPECT_THAT(StuckList::read(peer.disk, "/state").entries, IsEmpty());
+}
+
+TEST_F(Reports, NoProgressIsShownThatAPowerCutTakesBack) {
+  for (std::uint64_t changes = 0; changes < 150; ++changes) {
+    for (const bool fail : {false, true}) {
+      Peer stopped(changes);
+      stopped.offer(file_v1());
+      must(stopped.start());
+      fail ? stopped.disk.fail_after(changes, 1000, Error::Kind::no_space) : stopped.disk.kill_after(changes);
+      stopped.run(4s);
+      const auto shown = [&] {
+        const Report found = must(read_report(stopped.disk.outside(), "/state"));
+        return found.bundles.empty() ? 0 : found.bundles[0].newest.saved_bytes;
+      };
+      const std::uint64_t before = shown();
+      stopped.disk.cut_power(0);
+      ASSERT_GE(shown(), before) << changes << " changes, and a failure: " << fail;
+    }
+  }
+}
+
+TEST_F(Reports, DestroyedRecordsAreNamedUntilTheirVersionOrALaterOneIsBack) {
+  install(file_v1());
+  peer.stop();
+  zero_records_of(file_v1());
+  ASSERT_EQ(report().damaged.size(), 1);
+  EXPECT_EQ(report().damaged[0].name, "maps");
+  EXPECT_EQ(report().damaged[0].number, 1);
+  peer.forget_history();
+  install(file_v2());
+  EXPECT_THAT(report().damaged, IsEmpty());
+}
+
+TEST_F(Reports, TheLostLedgerOfANewerVersionDoesNotMakeTheOlderOneLookCurrent) {
+  install(file_v1());
+  peer.puts_left = 0;
+  peer.offer(file_v2());
+  peer.run(2s);
+  peer.stop();
+  must(peer.disk.remove(paths::ledger(paths::version("/state", file_v2().head.id()))));
+  EXPECT_THAT(report().bundles, IsEmpty());
+  EXPECT_EQ(report().damaged.at(0).number, 2);
+}
+
+TEST_F(Reports, RecordsThatHaveLostEvenTheirNameAreReported) {
+  install(file_v1());
+  peer.stop();
+  zero_records_of(file_v1());
+  must(peer.disk.remove(paths::label(paths::version("/state", file_v1().head.id()), *file_v1().head)));
+  EXPECT_THAT(report().damaged.at(0).problem, HasSubstr(to_hex(file_v1().head.id())));
+}
+
+TEST_F(Reports, ManyStuckVersionsLoseTheirReasonsBeforeTheirHeads) {
+  StuckList::Content content{publisher()};
+  content.entries.assign(100, {file_v1().head, std::string(1000, 'x')});
+  EXPECT_EQ(StuckList::Content::parse(content.encode()).entries.size(), 100);
+  content.entries.resize(1000, content.entries.front());
+  EXPECT_LT(content.encode().size(), StuckList::kFileBytes / 2);
+  EXPECT_GT(StuckList::Content::parse(content.encode()).entries.size(), 100);
+}
+
+TEST_F(Reports, APeerDoesNotStartUnderAnIdentityThatItCannotSave) {
+  for (std::uint64_t changes = 0; changes < 30; ++changes) {
+    Peer first;
+    first.disk.options().inodes_max = changes;
+    if (!first.start()) continue;
+    const crypto::Secret identity = first.store().identity();
+    first.disk.cut_power(0);
+    first.disk.options().inodes_max = UINT64_MAX;
+    first.config.fresh_identity = {8};
+    must(first.start());
+    EXPECT_EQ(first.store().identity(), identity) << changes;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::store

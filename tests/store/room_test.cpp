@@ -1,0 +1,103 @@
+// Room is reserved across bundles, in blocks and inodes.
+#include <regex>
+
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::HasSubstr;
+
+const Release& tiny_files() {
+  static const Release release = [] {
+    Files files;
+    for (std::uint64_t i = 0; i < 300; ++i) files[fmt::format("{}/{}", i / 100, i)] = noise(100, i);
+    return Release::make(files);
+  }();
+  return release;
+}
+
+class Rooms : public testing::Test {
+ protected:
+  Rooms() { must(peer.start()); }
+  disk::Space space() { return must(peer.disk.outside().space("/")); }
+  void leave_free(std::uint64_t bytes) { peer.disk.options().capacity_bytes += bytes - space().bytes; }
+  std::uint64_t asked_for() const {
+    std::smatch number;
+    const std::string message = peer.blocked.value_or(Error{}).message;
+    return std::regex_search(message, number, std::regex("at least (\\d+)")) ? std::stoull(number[1]) : 0;
+  }
+
+  Peer peer;
+};
+
+TEST_F(Rooms, OfTwoBundlesThatDoNotBothFitOneInstallsAndTheOtherFollowsOnceThereIsRoom) {
+  const Release first = Release::make({{"", noise(600'000, 1)}}, 1, "first");
+  const Release second = Release::make({{"", noise(600'000, 2)}}, 1, "second");
+  leave_free(1'100'000);
+  peer.offer(first);
+  peer.offer(second);
+  peer.run(20s);
+  EXPECT_EQ(peer.completions, 1);
+  EXPECT_EQ(std::min(peer.progress(first).saved_bytes, peer.progress(second).saved_bytes), 0);
+  ASSERT_TRUE(peer.blocked);
+  leave_free(1'000'000);
+  EXPECT_TRUE(peer.complete(first));
+  EXPECT_TRUE(peer.complete(second));
+}
+
+TEST_F(Rooms, WhenAnotherProgramTakesTheRoomForOneTheOtherStillInstalls) {
+  const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1, "first");
+  const Release second = Release::make({{"", noise(2'000'000, 2)}}, 1, "second");
+  peer.offer(first);
+  peer.offer(second);
+  peer.run(2s);
+  leave_free(2'800'000);
+  peer.run(40s);
+  EXPECT_EQ(peer.completions, 1);
+}
+
+TEST_F(Rooms, SmallFilesCountInWholeBlocksAndWhatIsAskedForIsEnough) {
+  leave_free(500'000);
+  peer.offer(tiny_files());
+  peer.run(3s);
+  EXPECT_EQ(peer.puts, 0);
+  EXPECT_GT(space().bytes, 400'000);
+  EXPECT_GT(asked_for() + space().bytes, 300 * 4096);
+  EXPECT_LT(asked_for() + space().bytes, 300 * 4096 * 4 / 3);
+  leave_free(space().bytes + asked_for() + 16'384);  // the word that it is stuck has taken a little since
+  EXPECT_TRUE(peer.complete(tiny_files()));
+}
+
+TEST_F(Rooms, TooFewInodesAreNamedBeforeAnyIsTaken) {
+  peer.disk.options().inodes_max = 200;
+  peer.offer(tiny_files());
+  peer.run(3s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_THAT(peer.blocked->message, HasSubstr("too few inodes"));
+  EXPECT_GT(space().inodes, 180);
+  peer.disk.options().inodes_max += asked_for() + 4;
+  EXPECT_TRUE(peer.complete(tiny_files()));
+}
+
+TEST_F(Rooms, NamesThatAreThereAlreadyNeedNoInodesAfterARestart) {
+  peer.offer(tiny_files());
+  peer.puts_left = 0;
+  peer.run(3s);
+  peer.disk.options().inodes_max = peer.disk.snapshot().used_inodes() + 20;
+  peer.puts_left = SIZE_MAX;
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(tiny_files()));
+}
+
+TEST_F(Rooms, ABundleMayNotTakeTheLastBlocksFromTheRecords) {
+  peer.puts_left = 0;
+  leave_free(file_v1().bytes() + 50'000);
+  peer.offer(file_v1());
+  peer.run(3s);
+  ASSERT_TRUE(peer.blocked);
+  EXPECT_THAT(peer.blocked->message, HasSubstr("kept for other bundles and for the peer's records"));
+}
+
+}  // namespace
+}  // namespace kestrel::store
