@@ -230,6 +230,12 @@ bool BlobChooser::sole_holder(const Parent& parent) {
   });
 }
 
+bool BlobChooser::awaits_site() {
+  return std::ranges::any_of(window(),
+                             [&](const Word& word) { return (unopened().word(word.index) & word.inside) != 0; }) ||
+         std::ranges::any_of(assembly().pieces, [&](const auto& entry) { return coming_inside(entry.first); });
+}
+
 std::uint32_t BlobChooser::backlog_inside(bool gateway) {
   std::uint32_t count = 0;
   for (const Word& word : window()) count += std::popcount(unopened().word(word.index) & word.held_inside);

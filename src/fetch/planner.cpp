@@ -42,9 +42,13 @@ void Planner::prepare(Round& round, const catalogue::Version& version) {
   assembler_.open_ahead(round.now, version.slot);
   Transfer& transfer = round.transfers.at(version.slot);
   transfer.ending = is_ending(assembly, round.parents);
-  const BlobChooser::View view{assembly,      round.parents,   requests_.attempts(),
-                               version.stage, transfer.fed_at, round.policy.reach};
-  round.outcome.behind_site |= is_behind_site(round, round.choosers.emplace_back(round.now, view, random_));
+  const bool ignores_claims = round.policy.reach == site::Reach::one_copy && transfer.claims.distrusted(round.now);
+  const site::Reach reach = ignores_claims ? site::Reach::anywhere : round.policy.reach;
+  const BlobChooser::View view{assembly, round.parents, requests_.attempts(), version.stage, transfer.fed_at, reach};
+  BlobChooser& chooser = round.choosers.emplace_back(round.now, view, random_);
+  transfer.claims.review(round.now, assembly.gained_at,
+                         [&] { return round.policy.has_inside && chooser.awaits_site(); });
+  round.outcome.behind_site |= is_behind_site(round, chooser);
 }
 
 bool Planner::is_ending(const assemble::Assembly& assembly, const Parents& parents) const {

@@ -3,6 +3,7 @@
 
 #include "base/bitmap.hpp"
 #include "base/id_map.hpp"
+#include "fetch/claim_watch.hpp"
 #include "wire/messages.hpp"
 
 namespace kestrel::fetch {
@@ -11,6 +12,7 @@ struct Transfer {
   Bitmap foretold;         // segments that were offered for recoding when requested, ahead of any packet
   bool ending = false;     // so little is missing that round trips set the time, not the links
   Time fed_at = kLongAgo;  // the latest useful packet that no probe brought
+  ClaimWatch claims;
   std::uint64_t received = 0, recoded = 0;  // packets of segments, late ones too
 };
 

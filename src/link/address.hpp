@@ -24,6 +24,8 @@ struct Address {
   [[nodiscard]] bool is_loopback() const;
   // Names one port of one machine: not multicast, the all-ones broadcast, unspecified or port zero.
   [[nodiscard]] bool is_unicast() const;
+  // Whether it can be passed to or taken from the peer at `other`, and still name the same port of the same machine.
+  [[nodiscard]] bool is_meaningful_at(const Address& other) const { return is_unicast() && scope() >= other.scope(); }
   [[nodiscard]] std::string text() const;
   // 7 bytes for IPv4 and 19 for IPv6.
   void write(Writer& out) const;

@@ -17,7 +17,7 @@ constexpr std::size_t kSiteSampleFrom = 256;  // guests
 constexpr std::size_t kPrefixHints = 3;       // few, because a shared prefix may mean nothing
 
 bool is_of_use(const link::Address& address, const link::Remote& asker) {
-  return address != asker.address && address.scope() >= asker.address.scope();
+  return address != asker.address && address.is_meaningful_at(asker.address);
 }
 
 }  // namespace

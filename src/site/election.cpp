@@ -10,6 +10,7 @@ using wire::Candidate;
 // Candidates hear each other directly, so they need less time than other members to tell that one has gone.
 constexpr Duration kTakeOverAfter = 1500ms, kForgetAfter = wire::SiteMessage::kAgeMax;
 constexpr Duration kElectionTime = 120ms;
+constexpr Duration kResignAfter = 15s, kResignFor = 60s;  // for a gateway that gets nothing
 // Scores count quarters of a doubling. A member keeps its place until another is clearly faster.
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
 
@@ -33,7 +34,8 @@ void Election::consider(const Candidate& candidate) {
   if (is_new) {
     best_.push_back(candidate);
   } else if (candidate.alive_at > known->alive_at) {
-    *known = candidate;
+    const link::Address address = candidate.address.is_unicast() ? candidate.address : known->address;
+    *known = {candidate.id, address, candidate.score, candidate.alive_at};
   }
   std::ranges::sort(best_, std::greater{}, [](const Candidate& c) { return std::tie(c.score, c.id); });
   best_.resize(std::min(best_.size(), wire::SiteMessage::kCandidatesMax));

@@ -11,9 +11,6 @@
 
 namespace kestrel::site {
 
-// A gateway that has got nothing for so long lets another member try.
-constexpr Duration kResignAfter = 15s, kResignFor = 60s;
-
 class Election {
  public:
   // This peer's own fitness.

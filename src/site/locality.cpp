@@ -5,21 +5,25 @@
 namespace kestrel::site {
 namespace {
 
-constexpr Duration kNearRtt = 25ms, kDoubtfulRtt = 300ms;
+constexpr Duration kNearRtt = 25ms;
+// With a shared label, the limit lies between these.
+constexpr Duration kLabelledRttMin = 50ms, kLabelledRttMax = 150ms;
+constexpr Duration kDoubtfulRtt = 300ms;  // queues are not taken to hide more than this
 
 }  // namespace
 
 void Locality::add_sample(const std::string& label, Duration rtt_min) {
-  Duration& closest = label == label_ ? member_rtt_ : outside_rtt_;
-  closest = std::min(closest, rtt_min);
+  std::optional<Duration>& closest = label == label_ ? member_rtt_ : outside_rtt_;
+  closest = std::min(closest.value_or(rtt_min), rtt_min);
 }
 
 bool Locality::is_near(const std::string& label, Duration rtt_min, bool vouched_for) const {
   if (!labelled() || label.empty()) return rtt_min < kNearRtt;
-  const Duration close = std::max(2 * kNearRtt, outside_rtt_ / 3);
+  if (!may_be_near(label, rtt_min)) return false;
+  const Duration close = std::clamp(outside_rtt_.value_or(0s) / 3, kLabelledRttMin, kLabelledRttMax);
   // A queue on either's uplink can hide how close they are, so another member's word counts too. It can add to a site
   // but not found one, or one peer's bad measurement would bind all its neighbours for good.
-  return label == label_ && (rtt_min < close || (vouched_for && member_rtt_ < close));
+  return rtt_min < close || (vouched_for && member_rtt_ && *member_rtt_ < close);
 }
 
 bool Locality::may_be_near(const std::string& label, Duration rtt_min) const {

@@ -1,8 +1,10 @@
 // Judges which neighbours are in this peer's site.
 //
-// A label is a hint. Without one, round trips decide; and peers that are not much closer than outsiders share no link.
+// A label is a hint, and machines that were cloned from one image share it wherever they are. So round trips decide. A
+// label only lets a member be further away, and only if the outsiders are much further still.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/time.hpp"
@@ -25,8 +27,8 @@ class Locality {
 
  private:
   std::string label_;
-  Duration outside_rtt_ = 1h;  // to the closest peer with another label that it has met
-  Duration member_rtt_ = 1h;   // and to the closest with its own
+  std::optional<Duration> outside_rtt_;  // to the closest peer with another label that it has met
+  std::optional<Duration> member_rtt_;   // and to the closest with its own
 };
 
 }  // namespace kestrel::site

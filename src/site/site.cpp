@@ -14,12 +14,20 @@ constexpr int kEnoughOutside = 16;  // neighbours that may serve this peer
 constexpr double kRedirectsPerPoll = 0.02;
 constexpr double kTrialsPerSecond = 2, kStandInsPerSecond = 0.25;  // among a member and its neighbours inside
 
+// The list without the addresses that mean something else, or nothing, to the peer at the other end.
+std::vector<Candidate> shared_with(const link::Remote& remote, std::vector<Candidate> list) {
+  for (Candidate& candidate : list) {
+    if (!candidate.address.is_meaningful_at(remote.address)) candidate.address = {};
+  }
+  return list;
+}
+
 }  // namespace
 
 Reach Site::reach(Time now) const {
   const bool fetches = shares_link() ? election_.is_gateway() || now < standing_in_until_ : now >= alone_from_;
   if (!fetches) return trials_.trying() ? Reach::copies : Reach::inside;
-  return trials_.trying() || now < ignores_claims_until_ ? Reach::anywhere : Reach::one_copy;
+  return trials_.trying() ? Reach::anywhere : Reach::one_copy;
 }
 
 Policy Site::policy(Time now) const {
@@ -76,25 +84,25 @@ void Site::hear_list(Time now, Member& from, std::vector<Candidate> list) {
   from.vouched_for = true;
   if (!seems_near(from)) return;
   const link::Remote& remote = from.neighbour->remote();
+  list = shared_with(remote, std::move(list));
   for (Candidate& candidate : list) {
     if (candidate.id == remote.id) candidate.address = remote.address;
   }
   // A member that overrates its own place is put right at once.
   if (election_.hear(now, remote.id, list) && now - answered_at_ > kAnswerGap) {
-    from.neighbour->send(now, list_message(now));
+    send_list(now, *from.neighbour);
     answered_at_ = now;
   }
 }
 
-Bytes Site::list_message(Time now) const {
-  return SiteMessage{SiteMessage::Kind::list, election_.candidates()}.encode(now);
+void Site::send_list(Time now, wire::Neighbour& to) const {
+  to.send(now, SiteMessage{SiteMessage::Kind::list, shared_with(to.remote(), election_.candidates())}.encode(now));
 }
 
 void Site::gossip(Time now) {
-  const Bytes message = list_message(now);
   const bool involved = is_candidate(own_id_) || represents(now);
   for (const Candidate& candidate : election_.candidates()) {
-    if (involved && candidate.id != own_id_) outputs_.seek(now, candidate.id, candidate.address);
+    if (involved && candidate.address.is_unicast()) outputs_.seek(now, candidate.id, candidate.address);
   }
   std::uint64_t left = inside_;
   std::uint64_t wanted = election_.take_change() ? kNewsFanOut : 1;
@@ -103,7 +111,7 @@ void Site::gossip(Time now) {
     assert(left > 0);
     const bool drawn = random_.below(left--) < wanted;
     wanted -= drawn ? 1 : 0;
-    if (drawn || (involved && is_candidate(member.neighbour->remote().id))) member.neighbour->send(now, message);
+    if (drawn || (involved && is_candidate(member.neighbour->remote().id))) send_list(now, *member.neighbour);
   }
   gossiped_at_ = now;
 }
@@ -112,7 +120,7 @@ void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
   from.redirects = true;
   const auto open = [](const Member& member) { return !member.near && !member.redirects; };
   if (!wanting_ || !may_fetch_outside(now) || std::ranges::count_if(members_, open) >= kEnoughOutside) return;
-  if (gateway.address.is_unicast() && gateway.address.scope() >= from.neighbour->remote().address.scope())
+  if (gateway.address.is_meaningful_at(from.neighbour->remote().address))
     outputs_.seek(now, gateway.id, gateway.address);
 }
 
@@ -133,7 +141,7 @@ void Site::redirect(Time now) {
     wire::Neighbour& neighbour = *member.neighbour;
     if (!member.redirected || !neighbour.wants_news() || !due) continue;
     const Candidate& gateway = election_.candidates().front();
-    if (gateway.address.scope() >= neighbour.remote().address.scope())
+    if (gateway.address.is_meaningful_at(neighbour.remote().address))
       neighbour.send(now, SiteMessage{SiteMessage::Kind::redirect, {gateway}}.encode(now));
   }
 }
@@ -163,8 +171,6 @@ void Site::take_demand(Time now, const Demand& demand) {
   wanting_ = demand.wanting;
   content_at_ = std::max(content_at_, demand.gained_at);
   if (!wanting_ || content_at_ == kLongAgo) content_at_ = now;
-  // A member may claim segments and never deliver them.
-  if (now - content_at_ > kResignAfter) ignores_claims_until_ = now + kResignFor;
 }
 
 // Members step forward a few at a time. All at once would swamp the link, and each with the same segments.

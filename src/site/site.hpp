@@ -77,7 +77,7 @@ class Site {
   void try_outside(Time now, double elapsed);
   void hear_list(Time now, Member& from, std::vector<wire::Candidate> list);
   void gossip(Time now);
-  [[nodiscard]] Bytes list_message(Time now) const;
+  void send_list(Time now, wire::Neighbour& to) const;
   void decide_redirect(Time now, Member& member);
   void redirect(Time now);
   void follow_redirect(Time now, Member& from, const wire::Candidate& gateway);
@@ -98,7 +98,7 @@ class Site {
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
   Time behind_at_ = kLongAgo;
   Time alone_from_ = kNever;  // until then, a newcomer waits to meet its site
-  Time standing_in_until_ = kLongAgo, ignores_claims_until_ = kLongAgo;
+  Time standing_in_until_ = kLongAgo;
 };
 
 }  // namespace kestrel::site

@@ -8,7 +8,7 @@ namespace kestrel::wire {
 // A member that could be its site's gateway.
 struct Candidate {
   link::PeerId id;
-  link::Address address;
+  link::Address address;  // zero if the sender knows none that the receiver could use
   std::uint8_t score;
   Time alive_at;
 };

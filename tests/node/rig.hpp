@@ -49,17 +49,23 @@ inline Bitmap everything(std::uint32_t size) {
   return all;
 }
 
-inline Swarm::Settings settings_for(bool payloads) {
-  Swarm::Settings settings{.publisher = crypto::public_key(kPublisherKey)};
+inline link::EndpointConfig config_for(std::uint32_t number, const std::string& site) {
+  link::EndpointConfig config = link::testing::config_of(number, 0, false);
+  config.site = site;
+  return config;
+}
+
+inline Swarm::Settings settings_for(bool payloads, const std::string& site) {
+  Swarm::Settings settings{.publisher = crypto::public_key(kPublisherKey), .site = site};
   if (!payloads) settings.coding.coder = std::make_shared<sim::HollowCoder>();
   return settings;
 }
 
 class Subject : public link::testing::Station, Swarm::Surroundings {
  public:
-  Subject(link::testing::Network& network, bool payloads)
-      : Station(network, link::testing::address_of(0), link::testing::config_of(0, 0, false)),
-        swarm(settings_for(payloads), endpoint, timers, *this) {}
+  Subject(link::testing::Network& network, bool payloads, const std::string& site = "")
+      : Station(network, link::testing::address_of(0), config_for(0, site)),
+        swarm(settings_for(payloads, site), endpoint, timers, *this) {}
 
   std::vector<std::string> warnings, accusations;
 
@@ -108,8 +114,8 @@ class Subject : public link::testing::Station, Swarm::Surroundings {
 // A neighbour that says what the test tells it to.
 class Puppet : public link::testing::Recorder {
  public:
-  Puppet(Subject& subject, std::uint32_t number)
-      : Recorder(subject.net, link::testing::address_of(number), link::testing::config_of(number, 0, false)) {
+  Puppet(Subject& subject, std::uint32_t number, const std::string& site = "")
+      : Recorder(subject.net, link::testing::address_of(number), config_for(number, site)) {
     dial(subject);
     net.run(20ms);
   }

@@ -101,7 +101,11 @@ TEST(StarvedPeers, AskForLessServeLessAndDoNotHoldBackTheRest) {
   // They would use far more than they are given, use nearly all of that, and are slowed.
   EXPECT_GT(mean(usual, "cpu_percent", 11, 13), 1.5 * kCpuPercent);
   EXPECT_GT(mean(result, "cpu_percent", 11, 13), 0.9 * kCpuPercent);
-  EXPECT_GT(mean(result, "completed_s", 11, 13), 1.2 * unstarved);
+  // How much varies by a twentieth with the seed, so that is a mean of three.
+  double starved = mean(result, "completed_s", 11, 13);
+  for (scenario.seed = 2; scenario.seed <= 3; ++scenario.seed)
+    starved += mean(run_with_cpu(scenario), "completed_s", 11, 13);
+  EXPECT_GT(starved / 3, 1.2 * unstarved);
 
   EXPECT_LE(mean(result, "completed_s", 3, 11), 1.15 * unstarved);
   EXPECT_LT(mean(result, "copies_out", 11, 13), mean(result, "copies_out", 3, 11));

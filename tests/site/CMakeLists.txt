@@ -1,0 +1,1 @@
+kestrel_test(site kestrel_site)

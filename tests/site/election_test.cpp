@@ -1,0 +1,73 @@
+#include "site/election.hpp"
+
+#include <gtest/gtest.h>
+
+#include "site/trials.hpp"
+
+namespace kestrel::site {
+namespace {
+
+constexpr link::PeerId kOwn{1}, kRival{2};
+
+class Electing : public testing::Test {
+ protected:
+  // This peer stands all the while. So does the rival, if it is given a score.
+  void run(Duration duration, std::optional<std::uint8_t> rival_score = {}, bool gaining = true) {
+    for (const Time end = now + duration; now < end; now += 25ms) {
+      if (rival_score) election.hear(now, kRival, std::vector<wire::Candidate>{{kRival, {}, *rival_score, now}});
+      if (gaining) gained_at = now;
+      election.stand(now, {.eligible = true, .uplink = 1e6, .gained_at = gained_at}, [](auto&) { return true; });
+    }
+  }
+
+  Time now{1h}, gained_at = now;
+  Election election{kOwn};  // its uplink scores 39
+};
+
+TEST_F(Electing, MakesTheFirstTheGatewayOnceItHasLedForAMoment) {
+  run(100ms, 30);
+  EXPECT_FALSE(election.is_gateway());
+  run(100ms, 30);
+  EXPECT_TRUE(election.is_gateway());
+}
+
+TEST_F(Electing, KeepsTheGatewayUntilAnotherIsClearlyFaster) {
+  run(2s);
+  run(2s, 46);
+  EXPECT_TRUE(election.is_gateway());
+  run(300ms, 48);
+  EXPECT_FALSE(election.is_gateway());
+}
+
+TEST_F(Electing, ReplacesAGatewayThatFallsSilent) {
+  run(2s, 60);
+  run(1400ms);
+  EXPECT_FALSE(election.is_gateway());
+  run(400ms);
+  EXPECT_TRUE(election.is_gateway());
+}
+
+TEST_F(Electing, LetsASlowerMemberTryWhenTheGatewayGetsNothing) {
+  run(14s, 10, false);
+  EXPECT_TRUE(election.is_gateway());
+  run(2s, 10, false);
+  EXPECT_FALSE(election.is_gateway());
+}
+
+TEST(Trials, GoOnOnlyIfTheyRaiseTheRateEnough) {
+  for (const double through : {130.0, 150.0}) {
+    Trials trials;
+    const Time start{1h};
+    const Trials::Reading before{.behind = true, .gateway = false, .through = 100, .patience = 3s};
+    ASSERT_TRUE(trials.review(start, before));
+    trials.start(start, before);
+    trials.review(start + 3s, {.behind = true, .gateway = false, .through = through, .patience = 3s});
+    EXPECT_EQ(trials.trying(), through > 140);
+    if (trials.trying()) continue;
+    EXPECT_FALSE(trials.review(start + 12s, before));
+    EXPECT_TRUE(trials.review(start + 13s, before));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::site

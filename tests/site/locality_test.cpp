@@ -1,0 +1,42 @@
+#include "site/locality.hpp"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::site {
+namespace {
+
+// The longest round trip, in whole milliseconds, at which such a peer is near. Zero if there is none.
+int limit_ms(const Locality& locality, const std::string& label, bool vouched_for = false) {
+  int ms = 10'000;
+  while (ms > 0 && !locality.is_near(label, ms * 1ms, vouched_for)) --ms;
+  return ms;
+}
+
+TEST(Locality, GoesByRoundTripAloneUnlessBothHaveLabels) {
+  EXPECT_EQ(limit_ms(Locality(""), "camp", true), 24);
+  EXPECT_EQ(limit_ms(Locality("camp"), "", true), 24);
+  EXPECT_EQ(limit_ms(Locality("camp"), "hq", true), 0);
+}
+
+TEST(Locality, LetsALabelStretchAsFarAsTheOutsidersJustifyAndNoFurther) {
+  Locality locality("camp");
+  EXPECT_EQ(limit_ms(locality, "camp"), 49);
+  locality.add_sample("hq", 8s);
+  EXPECT_EQ(limit_ms(locality, "camp"), 149);
+  locality.add_sample("hq", 300ms);
+  EXPECT_EQ(limit_ms(locality, "camp"), 99);
+  locality.add_sample("", 30ms);
+  EXPECT_EQ(limit_ms(locality, "camp"), 49);
+}
+
+TEST(Locality, TakesAMembersWordOnlyWithinASiteThatItHasMeasuredAndOnlySoFar) {
+  Locality locality("camp");
+  locality.add_sample("camp", 100ms);
+  EXPECT_EQ(limit_ms(locality, "camp", true), 49);
+  locality.add_sample("camp", 2ms);
+  EXPECT_EQ(limit_ms(locality, "camp", true), 299);
+  EXPECT_EQ(limit_ms(locality, "camp", false), 49);
+}
+
+}  // namespace
+}  // namespace kestrel::site

@@ -1,0 +1,122 @@
+#include "site/site.hpp"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "tests/wire/stub_neighbour.hpp"
+
+namespace kestrel::site {
+namespace {
+
+using link::Address;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using wire::SiteMessage;
+using wire::testing::StubNeighbour;
+
+constexpr link::PeerId kOwn{9}, kBest{8};
+const Address kLoopback = Address::v4(0x7f000001, 7400), kPrivate = Address::v4(0x0a000063, 7400),
+              kPublic = Address::v4(0xc0000201, 7400), kMulticast = Address::v4(0xe0000001, 7400);
+
+// A peer that is fetching, with one neighbour inside its site and one outside.
+class Camp final : public Outputs {
+ public:
+  explicit Camp(const Address& of_member = Address::v4(0x0a000001, 7400)) {
+    member.remote.address = of_member;
+    site.add(now, member.neighbour);
+    site.add(now, outsider.neighbour);
+    run(300ms);
+  }
+
+  void run(Duration duration) {
+    for (const Time end = now + duration; now < end; now += 25ms)
+      site.poll(now, {.lacking = true, .wanting = true, .gained_at = now, .uplink = 1e6});
+  }
+  // The neighbour names a third machine that is much faster than this peer.
+  void hear_of_best(const StubNeighbour& from, const Address& address, SiteMessage::Kind kind = {}) {
+    EXPECT_TRUE(site.on_message(now, from.id, SiteMessage{kind, {{kBest, address, 200, now}}}.encode(now)));
+    run(500ms);
+  }
+
+  Time now{1h};
+  Random random{1};
+  std::map<link::ConnectionId, bool> near, redirected;
+  std::set<Address> sought;
+  StubNeighbour member{1, 2ms, "camp"}, outsider{2, 600ms, "hq"};
+  Site site{kOwn, "camp", {}, random, *this};
+
+ private:
+  void on_side_changed(link::ConnectionId connection, bool is_near) override { near[connection] = is_near; }
+  void on_redirected(link::ConnectionId connection, bool is) override { redirected[connection] = is; }
+  void seek(Time /*now*/, const link::PeerId& /*peer*/, const Address& address) override { sought.insert(address); }
+};
+
+wire::Candidate first_named(const StubNeighbour& to) {
+  return SiteMessage::parse({}, to.sent.at(to.sent.size() - 1)).value().candidates.at(0);
+}
+
+TEST(Site, FetchesForItsMembersUntilABetterOneStandsAndThenSendsOutsidersThere) {
+  Camp camp;
+  EXPECT_TRUE(camp.near[camp.member.id] && !camp.near[camp.outsider.id]);
+  EXPECT_TRUE(camp.site.represents(camp.now));
+  EXPECT_EQ(camp.site.policy(camp.now).reach, Reach::one_copy);
+  EXPECT_THAT(camp.outsider.sent, IsEmpty());
+
+  camp.hear_of_best(camp.member, kPrivate);
+  EXPECT_EQ(camp.site.policy(camp.now).reach, Reach::inside);
+  EXPECT_TRUE(camp.redirected[camp.outsider.id]);
+  EXPECT_EQ(first_named(camp.outsider).address, kPrivate);
+}
+
+TEST(Site, TakesNoListFromAnOutsider) {
+  Camp camp;
+  camp.hear_of_best(camp.outsider, kPrivate);
+  EXPECT_FALSE(camp.site.is_candidate(kBest));
+}
+
+TEST(Site, DialsACandidateOnlyAtAnAddressThatMeansTheSameHere) {
+  struct Case {
+    Address member, named;
+    bool dials;
+  };
+  for (const Case& test : std::vector<Case>{{kPrivate, kLoopback, false},
+                                            {kPublic, kPrivate, false},
+                                            {kPrivate, kMulticast, false},
+                                            {kPrivate, {}, false},
+                                            {kLoopback, kLoopback, true},
+                                            {kPrivate, kPublic, true}}) {
+    Camp camp(test.member);
+    camp.hear_of_best(camp.member, test.named);
+    EXPECT_TRUE(camp.site.is_candidate(kBest));
+    EXPECT_EQ(camp.sought, test.dials ? std::set{test.named} : std::set<Address>{}) << test.named.text();
+  }
+}
+
+TEST(Site, FollowsARedirectOnlyToSuchAnAddress) {
+  Camp camp;
+  for (const Address& named : {kLoopback, kMulticast, kPublic})
+    camp.hear_of_best(camp.outsider, named, SiteMessage::Kind::redirect);
+  EXPECT_THAT(camp.sought, ElementsAre(kPublic));
+}
+
+TEST(Site, PassesOnACandidateButNotItsLoopbackAddressToAnotherMachine) {
+  Camp camp(kLoopback);
+  StubNeighbour other_machine(3, 2ms, "camp");
+  camp.site.add(camp.now, other_machine.neighbour);
+  camp.hear_of_best(camp.member, kLoopback);
+  EXPECT_EQ(first_named(camp.member).address, kLoopback);
+  EXPECT_EQ(first_named(other_machine).id, kBest);
+  EXPECT_EQ(first_named(other_machine).address, Address{});
+  EXPECT_THAT(camp.outsider.sent, IsEmpty());
+
+  // Hearing of it again with no address does not make this peer forget the one that it has.
+  camp.hear_of_best(other_machine, {});
+  camp.sought.clear();
+  camp.run(500ms);
+  EXPECT_THAT(camp.sought, ElementsAre(kLoopback));
+}
+
+}  // namespace
+}  // namespace kestrel::site
