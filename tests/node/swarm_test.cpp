@@ -208,13 +208,6 @@ TEST(Serving, GoesOnServingWhenAnotherChildLeavesWithItsRequestsOpen) {
   EXPECT_EQ(rig.subject.swarm.uploader().admission().children(), 1);
 }
 
-TEST(Admission, PromisesAChildInAnExemptSiteMoreThanTheCap) {
-  const site::Caps caps{.up = 1e3, .exempt_site = true};
-  const serve::Admission admission(caps);
-  EXPECT_EQ(admission.child_rate(false), caps.up);
-  EXPECT_GT(admission.child_rate(true), 100 * caps.up);
-}
-
 TEST(Serving, RefusesWhatItLacksAndSendsNothing) {
   Rig rig;
   const Version version(2, kLongSegment);

@@ -1,0 +1,1 @@
+kestrel_test(assemble kestrel_assemble kestrel_catalogue)

@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "tests/assemble/workbench.hpp"
+
+namespace kestrel::assemble::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Outcome = Assembler::Outcome;
+using Testimony = Reputation::Testimony;
+
+constexpr std::uint32_t kSymbols = Workbench::kSymbols;
+const Origin kHonest{{1}, {}, 1, false}, kLiar{{2}, {}, 2, false}, kRelay{{3}, {}, 3, true};
+
+void feed_wrong(Workbench& bench, std::uint32_t segment, const std::optional<Origin>& origin) {
+  ASSERT_EQ(bench.assembler.accept(bench.now, {bench.slot, segment}, bench.mix(segment + 1).view(), origin),
+            Outcome::gained);
+}
+
+TEST(Assembler, DecodesASegmentFromPacketsThatNobodyRequested) {
+  Workbench bench(3);
+  EXPECT_EQ(bench.state(1), SegmentState::wanted);
+  EXPECT_EQ(bench.feed(1, 3, kHonest), Outcome::gained);
+  EXPECT_EQ(bench.state(1), SegmentState::started);
+  EXPECT_EQ(bench.feed(1, kSymbols - 3), Outcome::finished);
+  EXPECT_EQ(bench.state(1), SegmentState::held);
+  EXPECT_EQ(*bench.submitted<store::PutSegment>().at(0).bytes, Version::content(1, Workbench::kSegmentBytes));
+  EXPECT_EQ(bench.feed(1, 1), Outcome::unwanted);
+}
+
+TEST(Assembler, TakesNoPacketThatItCannotUse) {
+  Workbench bench(3);
+  code::Packet packet = bench.mix(0);
+  const auto accept = [&](const BlobId& blob) { return bench.assembler.accept(bench.now, blob, packet.view(), {}); };
+  EXPECT_EQ(accept({bench.slot + 1, 0}), Outcome::unwanted);
+  EXPECT_EQ(accept({bench.slot, 3}), Outcome::unwanted);
+  EXPECT_EQ(accept({bench.slot}), Outcome::unwanted);
+  EXPECT_EQ(accept({bench.slot, {}, bench.version.head->root}), Outcome::unwanted);
+  EXPECT_EQ(accept({bench.slot, 0}), Outcome::gained);
+  EXPECT_EQ(accept({bench.slot, 0}), Outcome::useless);
+  packet.payload.pop_back();
+  EXPECT_EQ(accept({bench.slot, 0}), Outcome::malformed);
+  bench.assembler.on_blocked(bench.slot, {bench.version.head.id(), Error{}});
+  EXPECT_EQ(bench.feed(1, 1), Outcome::unwanted);
+}
+
+TEST(Assembler, OpensNoMoreSegmentsThanFitInMemoryHoweverManyAreSent) {
+  Workbench bench(200, 1 << 20);
+  for (std::uint32_t segment = 0; segment < 200; ++segment) bench.feed(segment, 1);
+  EXPECT_EQ(bench.assembler.at(bench.slot).pieces.size(), 96);
+}
+
+TEST(Assembler, SavesASlowPieceOnceAndResumesFromWhatTheDiskHas) {
+  Workbench before(1), after(1);
+  before.feed(0, 4);
+  for (const Duration age : {2s, 3s, 4s}) before.assembler.save(before.now + age);
+  ASSERT_EQ(before.submitted<store::SavePackets>().size(), 1);
+
+  const bundle::VersionId& version = after.version.head.id();
+  after.assembler.on_lost(after.slot, {version, {0}});
+  EXPECT_EQ(after.state(0), SegmentState::saved);
+  EXPECT_EQ(after.feed(0, 4), Outcome::unwanted);  // until the disk has answered
+  ASSERT_EQ(after.submitted<store::Recall>().size(), 1);
+  after.assembler.on_recalled(after.now, after.slot, {version, 0, before.submitted<store::SavePackets>()[0].packets});
+  EXPECT_EQ(after.feed(0, kSymbols - 4), Outcome::finished);
+  EXPECT_EQ(after.state(0), SegmentState::held);
+}
+
+TEST(Assembler, KeepsAClaimWhileThereIsASenderAndAPieceWhileItHasPackets) {
+  Workbench bench(2);
+  const Bitmap& claimed = bench.assembler.at(bench.slot).segments.marks()[wire::Mark::claimed];
+  for (const std::uint32_t segment : {0, 1}) {
+    bench.assembler.add_sender(*bench.assembler.open_segment(bench.now, bench.slot, segment), true);
+    bench.feed(segment, segment);
+    EXPECT_TRUE(claimed.test(segment));
+    bench.assembler.remove_sender(*bench.piece(segment));
+    EXPECT_FALSE(claimed.test(segment));
+  }
+  EXPECT_EQ(bench.state(0), SegmentState::wanted);
+  EXPECT_EQ(bench.state(1), SegmentState::started);
+  EXPECT_THAT(bench.paused, ElementsAre(1));
+}
+
+TEST(Assembler, StartsOverAfterAWrongPacketAndThenBlamesOnlyItsSender) {
+  Workbench bench(1);
+  feed_wrong(bench, 0, kLiar);
+  const std::shared_ptr<Piece> spoilt = bench.piece(0);
+  bench.feed(0, kSymbols - 1, kHonest);
+  EXPECT_THAT(bench.submitted<store::PutSegment>(), IsEmpty());
+  EXPECT_EQ(bench.submitted<store::DiscardPackets>().size(), 1);
+  EXPECT_THAT(bench.spoilt, ElementsAre(0));
+  EXPECT_THAT(bench.accused, IsEmpty());
+  EXPECT_EQ(bench.assembler.accept(bench.now, *spoilt, bench.mix(0).view(), kHonest), Outcome::unwanted);
+
+  bench.feed(0, kSymbols, kHonest);
+  EXPECT_EQ(bench.state(0), SegmentState::held);
+  EXPECT_THAT(bench.accused, ElementsAre(kLiar.peer));
+}
+
+TEST(Assembler, BlamesNobodyForAWrongPacketOfNoOrigin) {
+  Workbench bench(1);
+  feed_wrong(bench, 0, std::nullopt);
+  bench.feed(0, 2 * kSymbols - 1, kHonest);
+  EXPECT_EQ(bench.state(0), SegmentState::held);
+  EXPECT_THAT(bench.accused, IsEmpty());
+}
+
+TEST(Assembler, DropsWhatElseAConvictHasAddedTo) {
+  Workbench bench(3);
+  bench.feed(1, 1, kLiar);
+  bench.feed(2, 1, kHonest);
+  feed_wrong(bench, 0, kLiar);
+  bench.feed(0, kSymbols - 1, kLiar);
+  bench.assembler.drop_tainted(bench.now);
+  EXPECT_EQ(bench.state(1), SegmentState::wanted);
+  EXPECT_EQ(bench.state(2), SegmentState::started);
+}
+
+TEST(Reputation, ConvictsARelayOnlyIfItGoesOnToHoldWhatItNeverRetracted) {
+  for (const Testimony testimony : {Testimony::retracted, Testimony::held}) {
+    Workbench bench(1);
+    feed_wrong(bench, 0, kRelay);
+    bench.feed(0, kSymbols - 1, kRelay);
+    EXPECT_FALSE(bench.reputation.takes_recoded(bench.now, kRelay.peer));
+    for (const Testimony said : {Testimony::pending, testimony, Testimony::held})
+      bench.reputation.review(bench.now, [&](const Reputation::Case&) { return said; });
+    EXPECT_EQ(bench.reputation.shuns(bench.now, kRelay.peer), testimony == Testimony::held);
+    EXPECT_TRUE(bench.reputation.takes_recoded(bench.now + 30s, kRelay.peer));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::assemble::testing

@@ -1,0 +1,1 @@
+kestrel_test(catalogue kestrel_catalogue)

@@ -1,0 +1,54 @@
+#include "catalogue/catalogue.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/assemble/version.hpp"
+
+namespace kestrel::catalogue {
+namespace {
+
+bundle::SignedHead head_of(const std::string& name, std::uint64_t number) {
+  return assemble::testing::Version(1, 16, name, number).head;
+}
+
+Catalogue empty_catalogue() { return Catalogue(crypto::public_key(assemble::testing::kPublisherKey)); }
+
+TEST(Catalogue, VerifiesOnlyThePublishersHeadsAndKnowsThoseThatItHasHeard) {
+  Catalogue catalogue = empty_catalogue();
+  const bundle::SignedHead head = head_of("maps", 1);
+  Bytes forged = to_bytes(head.bytes());
+  forged.back() ^= 1;
+  EXPECT_FALSE(catalogue.verify(forged));
+  EXPECT_FALSE(Catalogue(crypto::public_key({8})).verify(head.bytes()));
+  EXPECT_TRUE(catalogue.verify(head.bytes()).value().is_new);
+  catalogue.hear(head);
+  EXPECT_FALSE(catalogue.verify(head.bytes()).value().is_new);
+}
+
+TEST(Catalogue, KeepsTheNewestHeadOfEachName) {
+  Catalogue catalogue = empty_catalogue();
+  EXPECT_TRUE(catalogue.hear(head_of("maps", 2)));
+  EXPECT_FALSE(catalogue.hear(head_of("maps", 2)));
+  EXPECT_FALSE(catalogue.hear(head_of("maps", 1)));
+  EXPECT_TRUE(catalogue.hear(head_of("forms", 1)));
+  EXPECT_EQ(catalogue.bundles().at("maps").newest->number, 2);
+}
+
+TEST(Catalogue, NeverUsesASlotAgainEvenForTheSameVersion) {
+  Catalogue catalogue = empty_catalogue();
+  const bundle::SignedHead head = head_of("maps", 1);
+  const wire::Slot first = catalogue.open(head, true);
+  EXPECT_TRUE(catalogue.set_stage(first, wire::Stage::indexed));
+  EXPECT_FALSE(catalogue.set_stage(first, wire::Stage::indexed));
+  catalogue.close(first);
+  EXPECT_EQ(catalogue.find(head.id()), nullptr);
+  EXPECT_EQ(catalogue.target_of("maps"), nullptr);
+
+  const wire::Slot second = catalogue.open(head, true);
+  EXPECT_NE(second, first);
+  EXPECT_EQ(catalogue.target_of("maps")->slot, second);
+  EXPECT_EQ(catalogue.find(head.id())->stage, wire::Stage::head);
+}
+
+}  // namespace
+}  // namespace kestrel::catalogue

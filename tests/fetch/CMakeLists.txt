@@ -1,0 +1,1 @@
+kestrel_test(fetch kestrel_fetch)

@@ -1,0 +1,172 @@
+#include "fetch/fetcher.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "tests/assemble/workbench.hpp"
+#include "tests/wire/stub_neighbour.hpp"
+
+namespace kestrel::fetch {
+namespace {
+
+using assemble::SegmentState;
+using site::Reach;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using wire::Mark;
+using wire::testing::StubNeighbour;
+using Outcome = assemble::Assembler::Outcome;
+
+// Four segments are wanted, and two neighbours have named their version.
+class Fetching : public testing::Test, protected assemble::testing::Workbench {
+ protected:
+  static constexpr wire::Slot kTheirSlot = 5;
+
+  Fetching() : Workbench(4) {
+    fetcher.open(slot, version.head);
+    for (const StubNeighbour* stub : {&a, &b}) {
+      fetcher.add(stub->neighbour);
+      fetcher.on_head(stub->id, kTheirSlot, version.head, false);
+      fetcher.on_note(now, stub->id, wire::StageNote{kTheirSlot, wire::Stage::indexed});
+    }
+  }
+
+  void says(const StubNeighbour& stub, Mark mark, std::uint32_t first, std::uint32_t count) {
+    fetcher.on_note(now, stub.id, wire::MarkNote{kTheirSlot, mark, true, first, count});
+  }
+  // Two rounds, since the first gives a new parent just one request.
+  void plan(Reach reach = Reach::one_copy) {
+    for (int round = 0; round < 2; ++round) {
+      now += 16ms;
+      a.remote.heard_at = b.remote.heard_at = now;
+      fetcher.plan(now, {.reach = reach});
+    }
+  }
+  [[nodiscard]] std::vector<wire::Request> requests_of(const StubNeighbour& stub) const {
+    wire::Report report;
+    fetcher.fill(now, fetcher.parents().at(stub.id), report);
+    return report.requests;
+  }
+  [[nodiscard]] std::set<std::uint32_t> segments_of(const StubNeighbour& stub) const {
+    std::set<std::uint32_t> segments;
+    for (const wire::Request& request : requests_of(stub)) segments.insert(request.segment.value());
+    return segments;
+  }
+  Outcome answer(const StubNeighbour& stub, const wire::Request& request, bool recoded) {
+    const wire::DataHeader header{.recoded = recoded, .request = request.id, .sequence = sequence++};
+    code::Packet packet = mix(*request.segment);
+    if (!recoded) {
+      code::coefficients_from_seed(header.seed(stub.remote.salt), packet.coefficients);
+      const Bytes blob = assemble::testing::Version::content(*request.segment, kSegmentBytes);
+      code::encode(*code::Layout::of({}, kSegmentBytes), blob, 0, packet.coefficients, packet.payload);
+    }
+    Bytes message;
+    Writer out(message);
+    header.write(out);
+    if (recoded) out.raw(packet.coefficients);
+    out.raw(packet.payload);
+    return fetcher.on_data(now, stub.id, message);
+  }
+
+  StubNeighbour a{1, 100ms}, b{2, 100ms};
+  Fetcher fetcher{{}, catalogue, assembler, reputation, random, *this};
+  std::uint16_t sequence = 0;
+};
+
+TEST_F(Fetching, RequestsOnlyWhatIsOfferedStatesWhatIsStillNeededAndThenEndsTheRequest) {
+  says(a, Mark::held, 2, 1);
+  plan();
+  EXPECT_THAT(requests_of(b), IsEmpty());
+  const wire::Request request = requests_of(a).at(0);
+  EXPECT_TRUE(request.segment == 2 && request.slot == kTheirSlot && request.mode == Mode::whole);
+  for (std::uint32_t i = 0; i < kSymbols - 1; ++i) ASSERT_EQ(answer(a, request, false), Outcome::gained);
+  EXPECT_THAT(requests_of(a).at(0).need, ElementsAre(1));
+  EXPECT_EQ(answer(a, request, false), Outcome::finished);
+  plan();
+  EXPECT_EQ(state(2), SegmentState::held);
+  EXPECT_EQ(fetcher.active_parents(), 0);
+}
+
+TEST_F(Fetching, TakesAPacketOnlyAsItsRequestAllows) {
+  says(a, Mark::held, 0, 1);
+  says(b, Mark::started, 1, 1);
+  plan();
+  const wire::Request whole = requests_of(a).at(0), follow = requests_of(b).at(0);
+  EXPECT_EQ(follow.mode, Mode::follow);
+  EXPECT_EQ(answer(a, whole, true), Outcome::malformed);
+  EXPECT_EQ(answer(b, follow, true), Outcome::gained);
+  EXPECT_EQ(answer(a, {.id = 9, .segment = 0}, false), Outcome::unwanted);
+  fetcher.close(slot);
+  EXPECT_EQ(answer(b, follow, true), Outcome::unwanted);
+}
+
+TEST_F(Fetching, CarriesOnWithAnotherParentWhenOneLeavesRefusesOrFallsSilent) {
+  const std::vector<std::function<void(const wire::Request&)>> failings{
+      [&](const wire::Request&) { now += 2s; },
+      [&](const wire::Request& request) {
+        fetcher.on_note(now, a.id, wire::RefuseNote{request.id, wire::RefuseNote::Reason::lacking});
+      },
+      [&](const wire::Request&) { fetcher.remove(a.id); }};
+  for (std::uint32_t segment = 0; segment < failings.size(); ++segment) {
+    now += 30s;
+    says(a, Mark::held, segment, 1);
+    plan();
+    const wire::Request first = requests_of(a).at(0);
+    ASSERT_EQ(answer(a, first, false), Outcome::gained);
+    failings[segment](first);
+    says(b, Mark::held, segment, 1);
+    plan();
+    const wire::Request second = requests_of(b).at(0);
+    EXPECT_THAT(second.need, ElementsAre(kSymbols - 1)) << segment;
+    for (std::uint32_t i = 1; i < kSymbols; ++i) answer(b, second, false);
+    EXPECT_EQ(state(segment), SegmentState::held);
+  }
+}
+
+class FetchingInASite : public Fetching,
+                        public testing::WithParamInterface<std::pair<Reach, std::set<std::uint32_t>>> {};
+
+// The member holds segment 0 but is too busy to send it, and has claimed segment 1.
+TEST_P(FetchingInASite, RequestsOfAnOutsiderWhatTheReachAllows) {
+  fetcher.set_near(a.id, true);
+  fetcher.on_report(now, a.id, {.busy = true});
+  says(a, Mark::held, 0, 1);
+  says(a, Mark::claimed, 1, 1);
+  says(b, Mark::held, 0, 3);
+  plan(GetParam().first);
+  EXPECT_EQ(segments_of(b), GetParam().second);
+  EXPECT_EQ(assembler.at(slot).segments.marks()[Mark::claimed].count(), GetParam().second.size());
+}
+INSTANTIATE_TEST_SUITE_P(
+    Reaches, FetchingInASite,
+    testing::ValuesIn(std::vector<FetchingInASite::ParamType>{
+        {Reach::inside, {}}, {Reach::one_copy, {2}}, {Reach::copies, {0}}, {Reach::anywhere, {0, 1, 2}}}));
+
+TEST_F(Fetching, BeginsWithTheSegmentsThatAHolderSuggestsTheLatestFirst) {
+  says(a, Mark::held, 0, 4);
+  for (const std::uint32_t segment : {0, 1, 2, 3, 99})
+    fetcher.on_note(now, a.id, wire::SuggestNote{kTheirSlot, segment});
+  plan();
+  std::vector<std::uint32_t> order;
+  for (const wire::Request& request : requests_of(a)) order.push_back(*request.segment);
+  order.resize(3);
+  EXPECT_THAT(order, ElementsAre(3, 2, 1));
+}
+
+TEST_F(Fetching, TellsWhatARelayHasSinceSaidOfASegment) {
+  using Testimony = assemble::Reputation::Testimony;
+  const auto testimony = [&](std::uint32_t segment, std::uint64_t salt) {
+    return fetcher.testimony({{a.remote.id, {}, salt, true}, slot, segment});
+  };
+  says(a, Mark::started, 0, 3);
+  fetcher.on_note(now, a.id, wire::MarkNote{kTheirSlot, Mark::started, false, 1, 1});
+  says(a, Mark::held, 1, 2);
+  EXPECT_EQ(testimony(0, a.remote.salt), Testimony::pending);
+  EXPECT_EQ(testimony(1, a.remote.salt), Testimony::retracted);
+  EXPECT_EQ(testimony(2, a.remote.salt), Testimony::held);
+  EXPECT_EQ(testimony(2, 77), Testimony::retracted);  // that connection has gone
+}
+
+}  // namespace
+}  // namespace kestrel::fetch

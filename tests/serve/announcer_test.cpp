@@ -1,0 +1,87 @@
+#include "serve/announcer.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/assemble/workbench.hpp"
+#include "tests/wire/stub_neighbour.hpp"
+
+namespace kestrel::serve {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// A neighbour that has already been told of the version.
+class Announcing : public testing::Test, protected assemble::testing::Workbench {
+ protected:
+  Announcing() : Workbench(200) {
+    announcer.add(stub.neighbour);
+    news();
+  }
+
+  // The mark notes of one report, such as "+held 5 2".
+  std::vector<std::string> news() {
+    announcer.tell_news(stub.id);
+    std::vector<std::string> said;
+    for (const wire::Note& note : stub.take_notes(now)) {
+      const auto* mark = std::get_if<wire::MarkNote>(&note);
+      if (mark == nullptr) continue;
+      const char* name = std::array{"held", "started", "claimed"}.at(static_cast<std::size_t>(mark->mark));
+      said.push_back(fmt::format("{}{} {} {}", mark->value ? '+' : '-', name, mark->first, mark->count));
+    }
+    EXPECT_FALSE(announcer.has_news(stub.id));
+    return said;
+  }
+
+  wire::testing::StubNeighbour stub{1};
+  Announcer announcer{catalogue, assembler};
+};
+
+TEST_F(Announcing, TellsEachChangeOnceAndInRuns) {
+  assembler.on_held(slot, {version.head.id(), {63, 64, 65}});
+  feed(7, 1);
+  EXPECT_TRUE(announcer.has_news(stub.id));
+  EXPECT_THAT(news(), ElementsAre("+held 63 3", "+started 7 1"));
+  feed(7, kSymbols - 1);
+  EXPECT_THAT(news(), ElementsAre("+held 7 1"));
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(Announcing, TellsClaimsOnlyInsideTheSiteAndNothingToARedirectedOutsider) {
+  assembler.add_sender(*assembler.open_segment(now, slot, 4), true);
+  EXPECT_THAT(news(), IsEmpty());
+  announcer.set_redirected(stub.id, true);
+  feed(4, 1);
+  EXPECT_THAT(news(), IsEmpty());
+  announcer.set_redirected(stub.id, false);
+  announcer.set_near(stub.id, true);
+  EXPECT_THAT(news(), ElementsAre("+started 4 1", "+claimed 4 1"));
+}
+
+TEST_F(Announcing, RepeatsAStartOnRequest) {
+  feed(4, 1);
+  news();
+  announcer.repeat(slot, 4);
+  feed(3, 1);
+  feed(5, 1);
+  EXPECT_THAT(news(), ElementsAre("+started 3 3"));
+}
+
+TEST_F(Announcing, TakesBackAStartThatWasToBeRepeatedIfThePieceIsClosedFirst) {
+  feed(4, 1);
+  news();
+  announcer.repeat(slot, 4);
+  assembler.on_lost(slot, {version.head.id(), {4}, false});
+  EXPECT_THAT(news(), ElementsAre("-started 4 1"));
+}
+
+TEST_F(Announcing, LetsNoLaterChangeOvertakeARetraction) {
+  feed(4, 1);
+  news();
+  announcer.retract(stub.id, slot, 4);
+  feed(4, kSymbols - 1);
+  EXPECT_THAT(news(), ElementsAre("-started 4 1", "+held 4 1"));
+}
+
+}  // namespace
+}  // namespace kestrel::serve

@@ -1,0 +1,135 @@
+#include "serve/uploader.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/assemble/workbench.hpp"
+#include "tests/wire/stub_neighbour.hpp"
+
+namespace kestrel::serve {
+namespace {
+
+using assemble::testing::Version;
+using Reason = wire::RefuseNote::Reason;
+
+// Segment 0 is held, and segment 1 has three of its packets.
+class Uploading : public testing::Test, protected assemble::testing::Workbench, Outputs {
+ protected:
+  Uploading() : Workbench(3) {
+    assembler.on_held(slot, {version.head.id(), {0}});
+    feed(1, 3);
+    uploader.open(slot, version.head);
+    uploader.add(child.neighbour);
+  }
+
+  void submit(store::Request request) override { Workbench::submit(std::move(request)); }
+  // Reports these requests, and serves for a tenth of a second.
+  void request(std::vector<wire::Request> requests) {
+    wire::Report report{.feedback = rate::Feedback{.grant = 1e6, .loss = {0, 1}}, .requests = std::move(requests)};
+    EXPECT_EQ(uploader.on_report(now, child.id, report), 0);
+    serve();
+  }
+  void serve() {
+    for (const Time end = now + 100ms; now < end; now += 1ms) uploader.poll(now);
+  }
+  void answer_read(const SharedBytes& bytes) {
+    const store::ReadSegment read = submitted<store::ReadSegment>().at(0);
+    uploader.on_read(now, {read.version, read.blob, bytes});
+    serve();
+  }
+  // The rank of what the child has been sent, all of which must be true mixes of that segment.
+  [[nodiscard]] std::uint32_t rank_sent(std::uint32_t segment) const {
+    code::Decoder decoder(code::Layout::of({}, kSegmentBytes), true);
+    for (const Bytes& message : child.sent) {
+      Reader in(message);
+      const auto header = wire::DataHeader::read(in);
+      Bytes seeded(kSymbols);
+      code::coefficients_from_seed(header.seed(child.remote.salt), seeded);
+      const code::PacketView packet{header.group, header.recoded ? in.raw(kSymbols) : seeded, in.rest()};
+      EXPECT_TRUE(code::is_true_mix(decoder.layout(), Version::content(segment, kSegmentBytes), packet));
+      decoder.add(packet);
+    }
+    return decoder.rank();
+  }
+  std::vector<std::pair<wire::RequestId, Reason>> refusals() {
+    std::vector<std::pair<wire::RequestId, Reason>> found;
+    for (const wire::Note& note : child.take_notes(now)) {
+      if (const auto* refusal = std::get_if<wire::RefuseNote>(&note))
+        found.emplace_back(refusal->request, refusal->reason);
+    }
+    return found;
+  }
+
+  wire::testing::StubNeighbour child{1};
+  Uploader uploader{{}, catalogue, assembler, random, *this};
+  const SharedBytes first_segment = std::make_shared<const Bytes>(Version::content(0, kSegmentBytes));
+};
+
+TEST_F(Uploading, ReadsAHeldSegmentOnceAndSendsJustWhatIsNeeded) {
+  request({{.id = 0, .segment = 0}});
+  EXPECT_TRUE(child.sent.empty());
+  answer_read(first_segment);
+  EXPECT_EQ(child.sent.size(), kSymbols);
+  EXPECT_EQ(rank_sent(0), kSymbols);
+
+  request({{.id = 1, .segment = 0, .need = {2}}});
+  EXPECT_EQ(uploader.packets_sent(slot), kSymbols + 2);
+  EXPECT_EQ(submitted<store::ReadSegment>().size(), 1);
+}
+
+TEST_F(Uploading, RecodesAnUnfinishedSegmentAsFarAsItLeads) {
+  request({{.id = 0, .segment = 1, .mode = Mode::follow}});
+  EXPECT_EQ(child.sent.size(), 3);
+  feed(1, 2);
+  uploader.on_holdings_changed();
+  serve();
+  EXPECT_EQ(child.sent.size(), 5);
+  EXPECT_EQ(rank_sent(1), 5);
+}
+
+TEST_F(Uploading, RefusesWhatItDoesNotHoldOrCannotRead) {
+  request({{.id = 0, .segment = 1}, {.id = 1, .segment = 2, .mode = Mode::follow}, {.id = 2, .segment = 0}});
+  answer_read(nullptr);
+  EXPECT_THAT(refusals(), testing::ElementsAre(std::pair{0, Reason::lacking}, std::pair{1, Reason::lacking},
+                                               std::pair{2, Reason::lacking}));
+  EXPECT_TRUE(child.sent.empty());
+}
+
+TEST_F(Uploading, SendsNothingForARequestThatHasBeenLeftOutEvenIfItComesBack) {
+  request({{.id = 0, .segment = 0}});
+  request({});
+  request({{.id = 0, .segment = 0}});
+  answer_read(first_segment);
+  EXPECT_TRUE(child.sent.empty());
+}
+
+TEST_F(Uploading, SendsNothingOfAVersionThatHasBeenClosed) {
+  request({{.id = 0, .segment = 0}});
+  uploader.close(slot);
+  assembler.close(slot);
+  answer_read(first_segment);
+  EXPECT_TRUE(child.sent.empty());
+}
+
+TEST(Admission, PromisesAChildInAnExemptSiteMoreThanTheCap) {
+  const site::Caps caps{.up = 1e3, .exempt_site = true};
+  const Admission admission(caps);
+  EXPECT_EQ(admission.child_rate(false), caps.up);
+  EXPECT_GT(admission.child_rate(true), 100 * caps.up);
+}
+
+TEST(Admission, RefusesAChildTooManyAndLaterEndsAnEarlierOnesTurnForIt) {
+  Admission admission({.up = 1e5});
+  const Time start{1h};
+  const site::Sides<Admission::Load> full{.far = {.children = 4, .granted = 1e6}};
+  Child early, late;
+  EXPECT_TRUE(admission.admit(start, early));
+  admission.update(start, full);
+  EXPECT_TRUE(admission.admit(start + 20s, early));  // since nobody is waiting
+  EXPECT_FALSE(admission.admit(start + 20s, late));
+  EXPECT_FALSE(admission.admit(start + 20s, early));
+  late.near = true;
+  EXPECT_TRUE(admission.admit(start + 20s, late));
+}
+
+}  // namespace
+}  // namespace kestrel::serve
