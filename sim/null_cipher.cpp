@@ -2,10 +2,10 @@
 
 #include <bit>
 #include <cstring>
-#include <numeric>
 
 #include "base/random.hpp"
 #include "link/exchange.hpp"
+#include "sim/zeros.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -14,19 +14,29 @@ using namespace link;
 
 constexpr std::size_t kHeaderBytes = kExchangeOverheadBytes - crypto::kTagBytes;
 
-// Quick, and no defence against an attacker. Blocks of zeros, which are most of a hollow packet, are skipped except at
-// the end, where a liar of the fault suite needs every word to count.
-std::uint64_t checksum(std::uint64_t seed, ByteView bytes) {
-  std::uint64_t sum = seed + bytes.size();
-  const auto add = [&](std::uint64_t word) { sum = std::rotl((sum ^ word) * 0x9e3779b97f4a7c15, 29); };
-  for (std::array<std::uint64_t, 8> block{}; bytes.size() >= 2 * sizeof block; bytes = bytes.subspan(sizeof block)) {
-    std::memcpy(block.data(), bytes.data(), sizeof block);
-    if (std::reduce(block.begin(), block.end(), std::uint64_t{}, std::bit_or{}) != 0) std::ranges::for_each(block, add);
-  }
+// Takes the whole words off the front of `bytes`.
+std::uint64_t add_words(std::uint64_t sum, ByteView& bytes) {
   for (std::uint64_t word = 0; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
     std::memcpy(&word, bytes.data(), sizeof word);
-    add(word);
+    sum = std::rotl((sum ^ word) * 0x9e3779b97f4a7c15, 29);
   }
+  return sum;
+}
+
+// Quick, and no defence against an attacker. It skips the zeros in the middle of a hollow packet. In the tail, a
+// liar of the fault suite needs every word to count.
+std::uint64_t checksum(std::uint64_t seed, ByteView bytes) {
+  constexpr std::size_t kHeadBytes = 64, kTailBytes = 64;
+  std::uint64_t sum = seed + bytes.size();
+  if (bytes.size() > kHeadBytes + kTailBytes) {
+    const std::size_t tail_at = (bytes.size() - kTailBytes) / sizeof sum * sizeof sum;
+    if (is_all_zero(bytes.first(tail_at).subspan(kHeadBytes))) {
+      ByteView head = bytes.first(kHeadBytes);
+      sum = add_words(sum, head);
+      bytes = bytes.subspan(tail_at);
+    }
+  }
+  sum = add_words(sum, bytes);
   for (const std::uint8_t byte : bytes) sum = std::rotl(sum, 8) ^ byte;
   return Random::mix(sum);
 }

@@ -1,8 +1,7 @@
 #include "sim/engine/datagram.hpp"
 
-#include <cstring>
-
 #include "crypto/aead.hpp"
+#include "sim/zeros.hpp"
 
 namespace kestrel::sim {
 
@@ -20,10 +19,6 @@ DatagramPtr take_spare() {
   DatagramPtr datagram = std::move(spares().back());
   spares().pop_back();
   return datagram;
-}
-
-bool is_all_zero(ByteView bytes) {
-  return bytes.front() == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
 }
 
 }  // namespace

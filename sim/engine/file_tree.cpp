@@ -89,7 +89,7 @@ void move_files(FileTree& tree, Random& random) {
   for (const auto& [path, item] : tree) {
     if (item.kind == Kind::file) paths.push_back(path);
   }
-  for (double left = kMovedShare * paths.size(); left > 0; --left) {
+  for (auto left = std::lround(std::ceil(kMovedShare * paths.size())); left > 0; --left) {
     auto moved = tree.extract(take_any(paths, random));
     moved.key() = new_path(tree, "/moved", random);
     tree.insert(std::move(moved));

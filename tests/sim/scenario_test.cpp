@@ -21,7 +21,7 @@ class Recordings : public testing::Test {
     fs::create_directories(top / "traces");
     std::ofstream(top / "scenarios" / "two.toml") << kTwoSites;
   }
-  ~Recordings() override { fs::remove_all(top); }
+  void TearDown() override { fs::remove_all(top); }
 
   static std::string xz(std::string_view text) {
     Bytes packed(lzma_stream_buffer_bound(text.size()));
@@ -177,6 +177,14 @@ TEST(Update, HasJustItsNewBytesScatteredOverManyFilesAndMovesSome) {
   EXPECT_NEAR(grown - added, 160'000 / 3.0, 1);
   EXPECT_EQ(moved, 11);  // of 201, with the empty one
   EXPECT_GT(changed, 5);
+}
+
+TEST(Simulation, GivesTheSameRunOnAnyNumberOfThreadsWithEveryKindOfLink) {
+  const Scenario scenario = must(
+      parse_scenario(kRegions, {"bundle.mb=1", "valley.trace=low_orbit", "valley.loss_percent=10", "valley.codel=true",
+                                "team.nat=ordinary", "team.medium_mbit=30", "team.policer=true", "team.jitter_ms=3",
+                                "team.loss_percent=20", "peer.slot_ms=5", "peer.clock_ppm=[-50,50]"}));
+  EXPECT_EQ(run_to_end(scenario, 3), run_to_end(scenario, 1));
 }
 
 TEST(Figures, CountDropsInEveryQueueAndWaitsOnlyInThoseWithRealTraffic) {
