@@ -185,6 +185,8 @@ class FileSystem {
   virtual Status sync_all(const std::string& folder) = 0;
   // Whether sync_all is known to do all that for `folder`.
   [[nodiscard]] virtual bool can_sync_all(const std::string& /*folder*/) { return false; }
+  // The permission bits that this process withholds from all that it makes.
+  [[nodiscard]] virtual std::uint32_t creation_mask() { return 0; }
   // Whether the file system that holds `path` is of a kind that may show modes which nobody set, as FAT and NTFS do.
   [[nodiscard]] virtual bool may_lack_modes(const std::string& /*path*/) { return false; }
   // Of the file system that holds `folder`.

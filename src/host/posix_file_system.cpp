@@ -32,6 +32,13 @@ using disk::Access;
 using disk::Kind;
 using SystemStat = struct ::stat;
 
+// It can be read only by setting it, so that happens before there is a second thread.
+const mode_t kCreationMask = []() noexcept {
+  const mode_t mask = ::umask(0);
+  ::umask(mask);
+  return mask;
+}();
+
 Kind kind_of(mode_t mode) {
   if (S_ISREG(mode)) return Kind::file;
   if (S_ISDIR(mode)) return Kind::folder;
@@ -343,6 +350,8 @@ bool PosixFileSystem::can_sync_all(const std::string& folder) {
          ::strverscmp(std::data(system.release), "5.8") >= 0 &&  // which made it report failures
          lies_on(folder, kKnown);
 }
+
+std::uint32_t PosixFileSystem::creation_mask() { return kCreationMask; }
 
 bool PosixFileSystem::may_lack_modes(const std::string& path) {
   constexpr std::uint32_t kNtfs = 0x5346544e, kNtfs3 = 0x7366746e;  // which <linux/magic.h> leaves out

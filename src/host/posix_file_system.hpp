@@ -31,6 +31,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  std::uint32_t creation_mask() override;
   bool may_lack_modes(const std::string& path) override;
   Result<disk::Space> space(const std::string& folder) override;
 

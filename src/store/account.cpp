@@ -37,7 +37,8 @@ void Account::start_afresh(const std::string& reason) {
   discard(ledger_.decoded_bytes, reason);
   ledger_.place = Place::staged;
   set_held(Bitmap(ledger_.held.size()), 0, 0);
-  ledger_.top_inode = 0;
+  ledger_.repair = Repair::none;
+  ledger_.modified.clear();
   ledger_.complete = false;
 }
 

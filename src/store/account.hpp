@@ -3,6 +3,8 @@
 // It tells the Node how far the version has got, and never before that is durable.
 #pragma once
 
+#include <utility>
+
 #include "store/context.hpp"
 #include "store/ledger.hpp"
 
@@ -28,9 +30,9 @@ class Account {
   void forget_packets(std::uint64_t bytes);
   // The version is to be staged from nothing.
   void start_afresh(const std::string& reason);
-  void set_top_inode(std::uint64_t inode) { ledger_.top_inode = inode; }
   void set_stamp(std::int64_t stamp_ns) { ledger_.stamp_ns = stamp_ns; }
-  void note_written(std::int64_t changed_ns) { ledger_.written_ns = std::max(ledger_.written_ns, changed_ns); }
+  // Returns whether that is news.
+  bool note_proven(std::int64_t changed_ns) { return std::exchange(ledger_.proven_ns, changed_ns) != changed_ns; }
   // Makes the index's pages durable, unless they are.
   Status save_index(const bundle::Index& index);
 

@@ -4,26 +4,13 @@
 #include <map>
 
 #include "bundle/names.hpp"
-#include "store/paths.hpp"
+#include "store/installer.hpp"
 
 namespace kestrel::store {
 namespace {
 
 constexpr std::uint64_t kNamedMax = 1000;
-constexpr std::size_t kCopyBytes = 1 << 20;
-
-Status copy_content(disk::File& from, disk::File& to) {
-  const disk::Stat stat = KESTREL_TRY(from.stat());
-  std::ignore = to.set_mode(stat.mode & 0777);  // not every file system has modes
-  if (to.clone(0, from, 0, stat.size)) return to.sync();
-  Bytes buffer(kCopyBytes);
-  for (std::uint64_t offset = 0;; offset += buffer.size()) {
-    const std::size_t count = KESTREL_TRY(from.read(offset, buffer));
-    KESTREL_TRY(to.write(offset, ByteView(buffer).first(count)));
-    if (count < buffer.size()) return to.sync();
-    to.start_writeback(offset, count);
-  }
-}
+constexpr std::uint64_t kMemoBytesMax = 1 << 10;
 
 }  // namespace
 
@@ -41,69 +28,107 @@ std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& o
   return folders;
 }
 
-Aside::Aside(const Context& context, std::string bundle_name)
-    : context_(context), bundle_name_(std::move(bundle_name)) {}
-
-Status Aside::move(const std::string& top, const std::string& relative) {
-  const std::string place = KESTREL_TRY(place_for(relative));
-  KESTREL_TRY(context_.disk.rename(disk::join(top, relative), place));
-  announce(relative, place);
-  return context_.disk.sync_folder(disk::parent_of(place));
-}
-
-Status Aside::copy(disk::File& file, const std::string& relative) {
-  const std::string place = KESTREL_TRY(place_for(relative));
-  const auto kept = KESTREL_TRY(context_.disk.open(place, disk::Access::create_new));
-  if (Status copied = copy_content(file, *kept); !copied) {
-    std::ignore = context_.disk.remove(place);
-    return copied;
+// NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path
+Status move_tree(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  const disk::Stat moved = KESTREL_TRY(disk.stat(from));
+  if (KESTREL_TRY(exists(disk, to))) {
+    if (moved.kind != disk::Kind::folder || KESTREL_TRY(disk.stat(to)).kind != disk::Kind::folder) {
+      return failure(Error::Kind::exists, "{} already exists", bundle::shown(to));
+    }
+  } else {
+    Status renamed = disk.rename(from, to);
+    if (renamed || renamed.error().kind != Error::Kind::bad_input || moved.kind != disk::Kind::folder ||
+        moved.device != KESTREL_TRY(disk.stat(disk::parent_of(to))).device) {
+      return renamed;
+    }
+    KESTREL_TRY(disk.make_private_folder(to));
+    std::ignore = disk.set_group(to, moved.group);
+    std::ignore = disk.set_folder_mode(to, moved.mode | 0700);
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
   }
-  announce(relative, place);
-  return context_.disk.sync_folder(disk::parent_of(place));
+  for (const disk::Entry& entry : KESTREL_TRY(disk.list(from))) {
+    KESTREL_TRY(move_tree(disk, disk::join(from, entry.name), disk::join(to, entry.name)));
+  }
+  KESTREL_TRY(disk.sync_folder(to));
+  return disk.remove(from);
 }
 
-Result<std::string> Aside::place_for(const std::string& relative) {
-  disk::FileSystem& disk = context_.disk;
-  const std::string& name = relative.empty() ? bundle_name_ : relative;
-  if (!batch_.empty() && KESTREL_TRY(make_way(disk::join(batch_, name)))) return disk::join(batch_, name);
+Aside::Aside(const Context& context, std::string bundle_name, std::string top)
+    : context_(context), bundle_name_(std::move(bundle_name)), top_(std::move(top)) {}
 
+std::string Aside::name_for(const std::string& path) const {
+  const std::string rest = path.substr(top_.size());
+  return rest.starts_with('/') ? rest.substr(1) : bundle_name_ + rest;
+}
+
+Status Aside::move(std::vector<std::string> paths) {
+  disk::FileSystem& disk = context_.disk;
+  std::erase_if(paths, [&](const std::string& path) { return !exists(disk, path).value_or(true); });
+  if (batch_.empty()) {
+    const Result<Bytes> noted = disk::read_file(disk, memo(), kMemoBytesMax);
+    if (!noted && noted.error().kind == Error::Kind::io) return tl::unexpected(noted.error());
+    for (const std::string& batch : list_aside(disk, context_.config.out, bundle_name_)) {
+      if (noted && disk::name_of(batch) == as_text(*noted)) batch_ = batch;
+    }
+  }
+  if (batch_.empty() || !KESTREL_TRY(make_way(paths))) {
+    KESTREL_TRY(start_batch());
+    KESTREL_TRY(make_way(paths));
+  }
+  for (const std::string& path : paths) {
+    const std::string place = disk::join(batch_, name_for(path));
+    KESTREL_TRY(move_tree(disk, path, place));
+    announce(path, place);
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(place)));
+  }
+  return {};
+}
+
+Status Aside::finish() {
+  batch_.clear();
+  return disk::remove_tree(context_.disk, memo());
+}
+
+Status Aside::start_batch() {
+  disk::FileSystem& disk = context_.disk;
   const std::string folder = paths::aside(context_.config.out);
   KESTREL_TRY(disk::make_folders(disk, folder));
   KESTREL_TRY(disk.sync_folder(context_.config.out));  // whoever made it may have been killed before its sync
   for (std::uint64_t number = 1;; ++number) {
-    const std::string batch = disk::join(folder, fmt::format("{}-{}", bundle_name_, number));
-    const Status made = disk.make_private_folder(batch);  // as the folder that the files leave may have been
+    const std::string name = fmt::format("{}-{}", bundle_name_, number), batch = disk::join(folder, name);
+    Status made = disk.make_private_folder(batch);  // as the folder that the files leave may have been
     if (!made && made.error().kind == Error::Kind::exists) continue;
-    KESTREL_TRY(Status(made));
-    KESTREL_TRY(disk.sync_folder(folder));
-    batch_ = batch;
-    KESTREL_TRY(make_way(disk::join(batch_, name)));
-    return disk::join(batch_, name);
+    if (made) made = disk.sync_folder(folder);
+    if (made) made = disk::replace_file(disk, memo(), as_bytes(name));
+    if (!made) std::ignore = disk.remove(batch);
+    if (made) batch_ = batch;
+    return made;
   }
 }
 
-Result<bool> Aside::make_way(const std::string& path) {
-  for (auto slash = batch_.size(); slash != std::string::npos; slash = path.find('/', slash + 1)) {
-    const std::string folder = path.substr(0, slash);
+Result<bool> Aside::make_way(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    if (!KESTREL_TRY(make_way(disk::join(batch_, name_for(path))))) return false;
+  }
+  return true;
+}
+
+Result<bool> Aside::make_way(const std::string& place) {
+  for (auto slash = batch_.size(); slash != std::string::npos; slash = place.find('/', slash + 1)) {
+    const std::string folder = place.substr(0, slash);
     const auto found = context_.disk.stat(folder);
     if (found && found->kind != disk::Kind::folder) return false;
-    if (found) continue;
-    Status made = disk::make_folders(context_.disk, folder);
-    if (!made) {
-      batch_.clear();  // it may now have a folder that is not durable
-      return tl::unexpected(made.error());
-    }
+    // One that is there may be the work of a process that was killed before its sync.
+    KESTREL_TRY(found ? context_.disk.sync_folder(disk::parent_of(folder)) : disk::make_folders(context_.disk, folder));
   }
-  const auto found = context_.disk.stat(path);
-  if (!found && found.error().kind != Error::Kind::not_found) return tl::unexpected(found.error());
-  return !found;
+  return !KESTREL_TRY(exists(context_.disk, place));
 }
 
-void Aside::announce(const std::string& relative, const std::string& place) {
+void Aside::announce(const std::string& path, const std::string& place) {
   if (++kept_ <= kNamedMax) {
     context_.outputs.notify(
         Remark{fmt::format("{} was added or changed on this machine, and is now kept as {}",
-                           bundle::shown(disk::join(bundle_name_, relative)), bundle::shown(place))});
+                           bundle::shown(bundle_name_ + path.substr(top_.size())), bundle::shown(place))});
   } else if (kept_ == kNamedMax + 1) {
     context_.outputs.notify(Remark{fmt::format("more such files are kept in {}", bundle::shown(batch_))});
   }

@@ -2,30 +2,42 @@
 #pragma once
 
 #include "store/context.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::store {
 
 // The folders that hold what was set aside from one bundle, oldest first. None if they cannot be listed.
 std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
 
+// Moves a file, link or folder. A folder that cannot be renamed, as in an overlay's lower layer, goes piece by piece.
+// Fails with `exists` rather than replace anything. The caller syncs.
+Status move_tree(disk::FileSystem& disk, const std::string& from, const std::string& to);
+
 class Aside {
  public:
-  Aside(const Context& context, std::string bundle_name);
+  // For what is taken from the tree at `top`. It all goes into one folder if it can, even across a restart, so that a
+  // database stays beside its log.
+  Aside(const Context& context, std::string bundle_name, std::string top);
 
-  // Both are durable on return. `relative` is a path in the bundle, and empty for its top.
-  Status move(const std::string& top, const std::string& relative);
-  Status copy(disk::File& file, const std::string& relative);
+  // Durably moves those of `paths` that exist, into the same folder. Each starts with the top.
+  Status move(std::vector<std::string> paths);
+  // No more is to be expected from that tree.
+  Status finish();
 
  private:
-  // A free name whose folders exist.
-  Result<std::string> place_for(const std::string& relative);
-  // False if something else has one of the names.
-  Result<bool> make_way(const std::string& path);
-  void announce(const std::string& relative, const std::string& place);
+  // Its path in the bundle. A lone file has the bundle's name.
+  [[nodiscard]] std::string name_for(const std::string& path) const;
+  [[nodiscard]] std::string memo() const { return top_ + std::string(paths::kAsideMemoSuffix); }
+  // Whether the batch has the folders for all of these, and none of their names.
+  Result<bool> make_way(const std::vector<std::string>& paths);
+  Result<bool> make_way(const std::string& place);
+  Status start_batch();
+  void announce(const std::string& path, const std::string& place);
 
   const Context& context_;
   std::string bundle_name_;
-  std::string batch_;  // a folder that this object made
+  std::string top_;
+  std::string batch_;  // the folder under _aside
   std::uint64_t kept_ = 0;
 };
 

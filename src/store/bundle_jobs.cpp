@@ -77,7 +77,7 @@ Time BundleJobs::work(Time now) {
   note_path(keeper_.path());
   if (closing && work_.empty()) {
     keeper_.flush();
-    return closing == Pruning::finish && keeper_.prune() ? now : kNever;
+    return closing == Pruning::finish && keeper_.prune(now) <= now ? now : kNever;
   }
   const Time next = keeper_.step(now);
   return work_.empty() ? next : now;

@@ -1,34 +1,42 @@
-// A version that this peer fetches into its own files. It leads the stager, the installer and the scrubber through the
-// phases below.
+// A version that this peer fetches into its own files. It leads the linker, the stager, the installer and the watcher
+// through the phases below.
+//
+// An installed tree is never written. A repair is an update to the same version: it stages a new tree, and exchanges
+// the two. It begins only when it can get somewhere, so a file that was just busy or away needs none.
 #pragma once
 
+#include <deque>
+
 #include "store/installer.hpp"
+#include "store/linker.hpp"
 #include "store/stager.hpp"
+#include "store/watcher.hpp"
 
 namespace kestrel::store {
 
 class Download final : public Holding {
  public:
   // Carries on from the account's ledger, whose place must be staged or installed. `copies` may have some of the bytes.
+  // `earlier` may have whole files, and the first of them is OUT/NAME if that exists.
   Download(const Context& context, Account& account, std::shared_ptr<Location> location,
-           std::vector<bundle::LocalCopy> copies);
+           std::vector<bundle::LocalCopy> copies, std::vector<Earlier> earlier);
 
   // Each answers its request, even if it fails.
-  Status put(const PutSegment& request) { return follow_losses(stager_.put(request)); }
+  Status put(const PutSegment& request);
   Status save(const SavePackets& request) { return stager_.save(request); }
   void discard(const DiscardPackets& request) { stager_.discard(request); }
   void recall(const Recall& request) { stager_.recall(request); }
   void put(const PutPage& request) { stager_.put(request); }
 
-  Result<Time> step(Time now) override { return follow_losses(advance(now)); }
+  Result<Time> step(Time now) override;
   Status recover() override;
-  Status commit() override { return follow_losses(stager_.commit()); }
+  Status commit() override { return stager_.commit(); }
   void doubt(std::uint32_t segment) override { stager_.doubt(segment); }
   [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
   void withdraw_completion() override;
 
   // Fails, with the bytes still needed, if the rest will not fit.
-  Status check_space() { return stager_.check_space(); }
+  Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
   // Durable or not.
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.
@@ -38,30 +46,44 @@ class Download final : public Holding {
 
  private:
   enum class Phase : std::uint8_t {
-    planning,    // finding out what local files have
+    linking,     // giving the staged tree the files that an earlier one has
+    planning,    // finding out what else local files have
     preparing,   // waiting for room, and for a top to write beneath
     staging,     // writing and proving segments, in the workshop
     installing,  // the files are in the output folder, but not durably
     verifying,   // they are installed, and not all known to be right
     complete,
+    modified,   // a program has changed them, and they are left so
+    relinking,  // a repair's first part, during which the installed tree still counts
   };
 
-  Result<Time> advance(Time now);
-  Result<Time> watch(Time now);
+  Result<Time> take_turns(Time now);
+  Result<Time> survey(Time now);
+  Result<Time> check(Time now);
   Status prepare();
-  Status finish();
-  Status last_look();
+  Status finish_staged();
+  Status finish_installed();
+  Status announce_complete(std::int64_t changed_ns);
   Status install();
   Status undo_install();
-  // If the installed files have been removed, the version goes back to being staged.
-  Status follow_removal();
 
-  // The stager's Lost has ended any Completed.
-  template <class Outcome>
-  Outcome follow_losses(Outcome outcome) {
-    if (phase_ == Phase::complete && !stager_.held().all()) phase_ = Phase::verifying;
-    return outcome;
-  }
+  // What is wrong with the installed tree.
+  struct Damage {
+    std::set<std::uint32_t> entries;
+    std::vector<std::uint32_t> changed;  // those that a program has written
+    std::string left;                    // why they are to be left so, if they are
+  };
+  [[nodiscard]] bool damaged() const { return !held().all() || !watcher_.faults().empty(); }
+  [[nodiscard]] Damage assess() const;
+  Result<Time> tend(Time now);
+  void leave_modified(const std::string& why);
+  void resume_repairs();
+  Status begin_repair(Damage damage);
+  Status relink_step();
+  Status abandon_repair();
+  void move_top(const std::string& top);
+  [[nodiscard]] std::vector<std::uint32_t> missing() const;
+  [[nodiscard]] bool installed() const { return ledger_.place == Place::installed; }
 
   const Context& context_;
   Account& account_;
@@ -70,7 +92,15 @@ class Download final : public Holding {
   Scrubber scrubber_;
   Stager stager_;
   Installer installer_;
+  Watcher watcher_;
+  std::optional<Linker> linker_;
   Phase phase_ = Phase::planning;
+
+  std::deque<PutSegment> waiting_;  // for a repair to have somewhere to write them
+  std::uint64_t waiting_bytes_ = 0;
+  std::vector<std::uint32_t> restoring_;  // entries, while relinking
+  Time tend_at_ = kLongAgo;
+  Time check_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::store

@@ -61,6 +61,7 @@ class Drive final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  std::uint32_t creation_mask() override { return disk_.creation_mask(); }
   bool may_lack_modes(const std::string& path) override { return disk_.may_lack_modes(path); }
   Result<disk::Space> space(const std::string& folder) override;
 

@@ -15,13 +15,7 @@ constexpr std::uint64_t kEntryBytes = 32;
 Status Footprint::measure(const std::string& top) {
   const disk::Space space = KESTREL_TRY(context_.disk.space(context_.config.out));
   names_ = KESTREL_TRY(missing_names(top, space));
-  for (auto segment = static_cast<std::uint32_t>(disk_bytes_.size()); segment < index_.segments.size(); ++segment) {
-    std::uint64_t& bytes = disk_bytes_.emplace_back();
-    for (const bundle::Slice& slice : index_.slices(segment)) {
-      bytes +=
-          round_up(slice.file_offset + slice.size, space.block_bytes) - round_up(slice.file_offset, space.block_bytes);
-    }
-  }
+  block_bytes_ = space.block_bytes;
   return {};
 }
 
@@ -43,15 +37,21 @@ Result<Need> Footprint::missing_names(const std::string& top, const disk::Space&
   return need;
 }
 
-std::uint64_t Footprint::disk_bytes_of(std::uint32_t segment) const {
-  return segment < disk_bytes_.size() ? disk_bytes_[segment] : 0;
+Need Footprint::need_of(std::uint32_t segment) const {
+  Need need;
+  for (const bundle::Slice& slice : index_.slices(segment)) {
+    if (files_.linked(slice.entry)) continue;
+    const std::uint64_t end = slice.file_offset + slice.size;
+    need += {slice.size, round_up(end, block_bytes_) - round_up(slice.file_offset, block_bytes_), 0};
+  }
+  return need;
 }
 
 Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) {
   const bool sharing = salvage && shares_blocks(*salvage);
   Need need = names_;
   for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
-    if (!sharing || !salvage->local().test(at)) need += {index_.segments[at].plain.bytes, disk_bytes_of(at), 0};
+    if (!sharing || !salvage->local().test(at)) need += need_of(at);
   }
   return need;
 }

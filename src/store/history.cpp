@@ -4,6 +4,11 @@
 #include "store/paths.hpp"
 
 namespace kestrel::store {
+namespace {
+
+bool may_foretell_switch(const Ledger& ledger) { return ledger.place == Place::staged && ledger.held.all(); }
+
+}  // namespace
 
 void History::add(std::unique_ptr<SavedVersion> version) {
   version->close();
@@ -18,16 +23,72 @@ std::vector<VersionId> History::ids() const {
   return ids;
 }
 
-const SavedVersion* History::installed_before(const bundle::SignedHead& head) const {
-  const auto found = std::ranges::find_if(versions_, [&](const auto& version) {
-    return version->ledger().place == Place::installed && head.supersedes(version->head());
-  });
-  return found == versions_.end() ? nullptr : found->get();
+const Ledger* History::installed_before(const bundle::SignedHead& head) const {
+  const auto found = std::ranges::find_if(
+      versions_, [&](const auto& version) { return version->ledger().in_out() && head.supersedes(version->head()); });
+  return found == versions_.end() ? nullptr : &(*found)->ledger();
 }
 
-std::shared_ptr<const bundle::Index> History::index_of(const SavedVersion& version) const {
-  auto index = read_index(context_.disk, context_.config.state, version.head());
+const Ledger* History::successor_of(const Replaced& tree, const Ledger& newest) const {
+  for (const auto& version : versions_) {
+    if (tree.replaced_by(context_.config.out, version->head())) return &version->ledger();
+  }
+  return tree.replaced_by(context_.config.out, newest.head) ? &newest : nullptr;
+}
+
+const Ledger* History::held_by(const Replaced& tree, const Ledger& newest) const {
+  const Ledger* successor = successor_of(tree, newest);
+  return successor == nullptr || tree.damaged_ns ? successor : installed_before(successor->head);
+}
+
+std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) const {
+  auto index = read_index(context_.disk, context_.config.state, ledger.head);
   return index ? std::make_shared<const bundle::Index>(std::move(*index)) : nullptr;
+}
+
+Earlier History::describe(const std::string& top, const Ledger* ledger, const Ledger& newest) const {
+  const std::string& state = context_.config.state;
+  const std::string target = paths::installed(context_.config.out, newest.head);
+  if (ledger != nullptr && ledger->path == target) return Earlier::of(context_.disk, top, *ledger, index_of(*ledger));
+  std::optional<Ledger> latest;
+  for (const disk::Entry& folder : context_.disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
+    auto other = read_ledger(context_.disk, state, folder.name);
+    if (!other || other->publisher == newest.publisher || !other->in_out() || other->path != target) continue;
+    if (!latest || other->proven_ns > latest->proven_ns) latest = std::move(*other);
+  }
+  return latest ? Earlier::of(context_.disk, top, *latest, index_of(*latest)) : Earlier{.top = top};
+}
+
+std::vector<Earlier> History::earlier(const Ledger& newest) const {
+  std::vector<Earlier> trees;
+  const std::string target = paths::installed(context_.config.out, newest.head);
+  if (context_.disk.stat(target)) {
+    const bool repairing = newest.repair == Repair::staging;
+    trees.push_back(describe(target, repairing ? &newest : installed_before(newest.head), newest));
+  }
+  const std::vector<Replaced> replaced = list_replaced(context_, newest.head->name).value_or(std::vector<Replaced>{});
+  const auto previous = std::find_if(replaced.rbegin(), replaced.rend(), [](const auto& it) { return !it.damaged_ns; });
+  if (previous != replaced.rend() && held_by(*previous, newest) != nullptr) {
+    trees.push_back(describe(previous->top, held_by(*previous, newest), newest));
+  }
+  return trees;
+}
+
+std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
+  const auto version = std::ranges::find(versions_, id, [](const auto& it) { return it->head().id(); });
+  if (version == versions_.end()) return std::nullopt;
+  const Ledger& ledger = (*version)->ledger();
+  if (ledger.place == Place::published || ledger.place == Place::seed) return ledger.path;
+  if (!ledger.in_out()) return paths::staged(context_.config.out, ledger.head);
+  if (!newest.in_out() && installed_before(newest.head) == &ledger) return ledger.path;
+  for (const Replaced& tree : list_replaced(context_, ledger.head->name).value_or(std::vector<Replaced>{})) {
+    if (!tree.damaged_ns && held_by(tree, newest) == &ledger) return tree.top;
+  }
+  return std::nullopt;
+}
+
+void History::keep(std::set<VersionId> ids) {
+  if (std::exchange(kept_, std::move(ids)) != kept_) restart_pruning();
 }
 
 std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::vector<std::string>& seeds) const {
@@ -38,17 +99,20 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   };
   for (const auto& version : versions_) {
     const Ledger& ledger = version->ledger();
-    const std::string top = ledger.place == Place::staged ? paths::staged(out, ledger.head) : ledger.path;
+    const std::string top = top_of(ledger.head.id(), newest).value_or("");
     if (ledger.held.count() == 0 || !is_new(top)) continue;
     // A publisher edits its files in place, and a seed may have been swapped for a newer one, so those are read afresh.
     const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
-    auto index = own ? index_of(*version) : nullptr;
-    copies.push_back({top, index, index && !ledger.held.all() ? std::optional(ledger.held) : std::nullopt});
+    auto index = own ? index_of(ledger) : nullptr;
+    copies.push_back(
+        {top, index,
+         index && !ledger.held.all() && ledger.repair == Repair::none ? std::optional(ledger.held) : std::nullopt});
   }
   std::vector<std::string> others = seeds;
   others.push_back(paths::installed(out, newest.head));
   others.push_back(newest.path);
-  if (newest.top_inode == 0) others.push_back(paths::staged(out, newest.head));  // its ledger may have been lost
+  if (newest.stamp_ns == 0 && !newest.in_out())
+    others.push_back(paths::staged(out, newest.head));  // its ledger may have been lost
   for (const std::string& top : others) {
     if (is_new(top)) copies.push_back({.top = top});
   }
@@ -57,10 +121,10 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
 
 Status History::settle() {
   for (const auto& version : versions_) {
-    const Place place = version->ledger().place;
-    KESTREL_TRY(settle_switch(context_, version->head(), place == Place::installed));
-    if (place != Place::installed) continue;
-    KESTREL_TRY(version->save());  // its install may be known only from the output folder, which is about to change
+    KESTREL_TRY(settle_switch(context_, version->ledger()));
+    // Whether its switch has happened may be known only from the output folder, which is about to change.
+    if (version->ledger().place != Place::installed && !may_foretell_switch(version->ledger())) continue;
+    KESTREL_TRY(version->save());
     version->close();
   }
   return {};
@@ -68,6 +132,10 @@ Status History::settle() {
 
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
+  if (may_foretell_switch(version.ledger())) {  // without its staged tree, such a ledger would seem to be installed
+    KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
+    KESTREL_TRY(context_.disk.sync_folder(disk::parent_of(version.folder())));
+  }
   if (version.ledger().place == Place::staged) {
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version.head())));
   }
@@ -77,63 +145,103 @@ Status History::drop(std::size_t at) {
 }
 
 Status History::drop_unfinished(bool keep_one) {
-  const auto unfinished = [](const auto& version) { return version->ledger().place == Place::staged; };
+  const auto unfinished = [](const auto& version) {
+    return version->ledger().place == Place::staged && !version->ledger().in_out();
+  };
   const auto fullest = std::ranges::max_element(
       versions_, {}, [&](const auto& version) { return unfinished(version) ? version->ledger().held.count() : 0; });
   const SavedVersion* kept = keep_one && fullest != versions_.end() ? fullest->get() : nullptr;
   for (std::size_t at = versions_.size(); at-- > 0;) {
+    if (const Ledger& ledger = versions_[at]->ledger(); ledger.place == Place::staged && ledger.in_out()) {
+      KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));  // a repair
+    }
     if (unfinished(versions_[at]) && versions_[at].get() != kept) KESTREL_TRY(drop(at));
   }
   return {};
 }
 
-Result<std::vector<std::string>> History::tops_in_workshop(const std::string& name) const {
-  const std::string workshop = paths::workshop(context_.config.out);
-  KESTREL_TRY(disk::make_folders(context_.disk, workshop));
-  std::vector<std::string> tops;
-  for (const disk::Entry& entry : KESTREL_TRY(context_.disk.list(workshop))) {
-    if (entry.name.starts_with(name + '@')) tops.push_back(disk::join(workshop, entry.name));
-  }
-  return tops;
+Retention& History::retention(const Ledger& newest) {
+  newest_ = &newest;
+  if (retention_) return *retention_;
+  const auto describe_tree = [this](const Replaced& tree) {
+    Earlier described = describe(tree.top, held_by(tree, *newest_), *newest_);
+    // The ledger's own times have moved on with the repair.
+    if (tree.damaged_ns && described.proven_ns != 0) described.proven_ns = *tree.damaged_ns;
+    return described;
+  };
+  const auto needed = [this](const Replaced& tree) {
+    const Ledger* held = held_by(tree, *newest_);
+    return held != nullptr && !tree.damaged_ns && kept_.contains(held->head.id());
+  };
+  return retention_.emplace(context_, newest.head->name, describe_tree, needed);
 }
 
-Result<bool> History::prune_replaced_step(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index) {
-  if (pruner_) {
-    const Result<bool> gone = pruner_->step();
-    if (gone.value_or(true)) pruner_.reset();
-    return gone ? Result<bool>(false) : gone;
-  }
-  const std::string& out = context_.config.out;
+void History::restart_pruning() {
+  if (retention_) retention_->stop();
+  swept_ = false;
+}
+
+Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
+                                 bool complete) {
+  now_ = now;
+  const Time next = KESTREL_TRY(retention(newest).step(now, index));
+  if (next <= now) swept_ = false;
+  if (next <= now || swept_ || !complete) return next;
+  KESTREL_TRY(sweep(newest));
+  return swept_ ? next : now;
+}
+
+bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index) {
+  const auto count = [&] {
+    return list_replaced(context_, newest.head->name).value_or(std::vector<Replaced>{}).size();
+  };
+  const std::size_t before = count();
+  if (before == 0) return false;
+  retention(newest).give_up();
+  while (retention_->step(now_, index).value_or(kNever) <= now_) continue;
+  swept_ = false;
+  return count() < before;
+}
+
+// Removes the records that no tree needs, and the scraps that a crash has left in the workshop.
+Status History::sweep(const Ledger& newest) {
+  const std::string &out = context_.config.out, &name = newest.head->name;
+  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(out)));
+  const std::size_t settled = KESTREL_TRY(list_replaced(context_, name)).size();
   KESTREL_TRY(settle());
-  KESTREL_TRY(settle_switch(context_, newest.head, newest.place == Place::installed));
-  const std::vector<std::string> tops = KESTREL_TRY(tops_in_workshop(newest.head->name));
-  const auto top = std::ranges::find_if(tops, [](const auto& path) { return path.ends_with(paths::kReplacedSuffix); });
-  if (top == tops.end()) return true;
-
-  // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
-  // Where this sync promises nothing, the Pruner syncs each folder.
-  if (KESTREL_TRY(exists(context_.disk, paths::aside(out)))) KESTREL_TRY(context_.whole_sync.sync(out));
-  const bundle::SignedHead* successor = &newest.head;
-  for (const auto& version : versions_) {
-    if (top->starts_with(paths::staged(out, version->head()))) successor = &version->head();
+  const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context_, name));
+  if (trees.size() != settled) {
+    restart_pruning();
+    return {};
   }
-  const SavedVersion* replaced = installed_before(*successor);
-  const auto own_index = replaced != nullptr ? index_of(*replaced) : nullptr;
-  pruner_.emplace(context_, newest.head->name, *top, own_index ? own_index : index,
-                  own_index ? std::optional(replaced->ledger()) : std::nullopt);
-  return false;
-}
 
-Result<bool> History::prune_step(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index) {
-  if (!KESTREL_TRY(prune_replaced_step(newest, index))) return false;
-  for (const std::string& top : KESTREL_TRY(tops_in_workshop(newest.head->name))) {
-    KESTREL_TRY(disk::remove_tree(context_.disk, top));
+  std::set<const Ledger*> needed{newest.in_out() ? nullptr : installed_before(newest.head)};
+  std::vector<std::string> tops;
+  for (const Replaced& tree : trees) {
+    needed.insert({successor_of(tree, newest), held_by(tree, newest)});
+    tops.push_back(tree.top);
   }
-  const SavedVersion* kept = newest.place == Place::installed ? nullptr : installed_before(newest.head);
   for (std::size_t at = versions_.size(); at-- > 0;) {
-    if (versions_[at].get() != kept) KESTREL_TRY(drop(at));
+    const Ledger& ledger = versions_[at]->ledger();
+    if (ledger.head.supersedes(newest.head) || kept_.contains(ledger.head.id())) {
+      if (!ledger.in_out()) tops.push_back(paths::staged(out, ledger.head));
+    } else if (!needed.contains(&ledger)) {
+      KESTREL_TRY(drop(at));
+    }
   }
-  return true;
+  for (const disk::Entry& entry : KESTREL_TRY(context_.disk.list(paths::workshop(out)))) {
+    const std::string path = disk::join(paths::workshop(out), entry.name);
+    const auto owns = [&](const std::string& top) { return path.starts_with(top); };
+    if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
+    if (!path.ends_with(paths::kLeavingSuffix)) {
+      KESTREL_TRY(disk::remove_tree(context_.disk, path));
+      continue;
+    }
+    restart_pruning();  // it was installed once, by a version whose record is lost
+    return context_.disk.rename(path, KESTREL_TRY(next_replaced_path(context_, newest.head, std::nullopt)));
+  }
+  swept_ = true;
+  return {};
 }
 
 }  // namespace kestrel::store

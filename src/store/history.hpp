@@ -1,12 +1,13 @@
 // The earlier versions of one bundle: what they can give to the newest, and when they are removed.
 //
-// Until the newest is complete, the installed version stays, and so does the fullest unfinished one. After that the
-// replaced files are pruned, and only the record of what is in the output folder remains.
+// Until the newest is complete, the installed version stays, and so does the fullest unfinished one. After that a
+// record stays only while a tree needs it. See retention.hpp for the trees.
 #pragma once
 
+#include <set>
+
 #include "bundle/reuse.hpp"
-#include "store/ledger.hpp"
-#include "store/pruner.hpp"
+#include "store/retention.hpp"
 
 namespace kestrel::store {
 
@@ -21,27 +22,46 @@ class History {
   [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest,
                                                       const std::vector<std::string>& seeds) const;
 
+  // The trees that `newest` may share whole files with: OUT/NAME first if it exists, then the previous version.
+  [[nodiscard]] std::vector<Earlier> earlier(const Ledger& newest) const;
+  // Where a version's files lie now, if it has any.
+  [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
+  // The trees and records of these versions stay, for as long as there is room.
+  void keep(std::set<VersionId> ids);
+
   // Ends the switches that a crash may have cut short.
   Status settle();
   // Removes unfinished versions, but for the fullest if `keep_one`. The newest version's ledger must be durable.
   Status drop_unfinished(bool keep_one);
-  // Prunes a little of what installs have replaced, and returns whether none is left. `index` is the newest version's.
-  Result<bool> prune_replaced_step(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index);
-  // Once the newest version is complete, and its ledger durable: does a little, and returns whether all is done.
-  Result<bool> prune_step(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index);
-  // The output folder may be about to change, so prune_step must start afresh.
-  void stop_pruning() { pruner_.reset(); }
+
+  // Prunes a little of what installs have replaced, and returns when to come back. `index` is the newest version's.
+  // Records go only if it is `complete`, and its ledger must then be durable.
+  Result<Time> prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
+                          bool complete);
+  // Prunes every replaced tree at once, the previous version too. Returns whether that has freed anything.
+  bool make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index);
+  // The output folder has changed, so prune_step must start afresh.
+  void restart_pruning();
 
  private:
-  [[nodiscard]] const SavedVersion* installed_before(const bundle::SignedHead& head) const;
-  [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const SavedVersion& version) const;
-  // This bundle's staged and replaced files.
-  Result<std::vector<std::string>> tops_in_workshop(const std::string& name) const;
+  // The record of what OUT/NAME held when `head` was installed, or holds now if it is not.
+  [[nodiscard]] const Ledger* installed_before(const bundle::SignedHead& head) const;
+  [[nodiscard]] const Ledger* successor_of(const Replaced& tree, const Ledger& newest) const;
+  [[nodiscard]] const Ledger* held_by(const Replaced& tree, const Ledger& newest) const;
+  // Without a record of this publisher's, it tries that of another: the machine may have moved to a new fleet.
+  [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger, const Ledger& newest) const;
+  [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const;
+  Retention& retention(const Ledger& newest);
+  Status sweep(const Ledger& newest);
   Status drop(std::size_t at);
 
   const Context& context_;
   std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
-  std::optional<Pruner> pruner_;
+  std::set<VersionId> kept_;
+  const Ledger* newest_ = nullptr;  // during a call that prunes
+  std::optional<Retention> retention_;
+  bool swept_ = false;
+  Time now_ = kLongAgo;
 };
 
 }  // namespace kestrel::store

@@ -1,57 +1,40 @@
 #include "store/installer.hpp"
 
+#include "disk/database_log.hpp"
+#include "store/aside.hpp"
+#include "store/dates.hpp"
+#include "store/in_use.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
+#include "store/replaced.hpp"
 
 namespace kestrel::store {
 namespace {
 
-Status move_top(disk::FileSystem& disk, Location& location, const std::string& to, bool exchange) {
-  const std::scoped_lock gate(location.gate);
-  KESTREL_TRY(exchange ? disk.exchange(location.top, to) : disk.rename(location.top, to));
-  location.top = to;
+// A bundle of one file has its companions beside it in the output folder, where a name may also be another bundle's.
+Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, from));
+  if (log && !disk::has_log_header(disk, *log).value_or(false)) return {};
+  for (const std::string_view suffix : kCompanionSuffixes) {
+    const auto found = disk.stat(from + std::string(suffix));
+    if (!found || found->kind != disk::Kind::file || (found->mode & 0222) == 0) continue;
+    KESTREL_TRY(disk.rename(from + std::string(suffix), to + std::string(suffix)));
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
+  }
   return {};
 }
 
-// One version is installed twice if its files are removed, perhaps before the first install's pruning is done.
-Result<std::string> free_replaced_path(const Context& context, const bundle::SignedHead& head) {
-  for (int earlier = 0;; ++earlier) {
-    std::string path = paths::replaced(context.config.out, head, earlier);
-    if (!KESTREL_TRY(exists(context.disk, path))) return path;
+// `damaged_ns` is set if the tree at `from` is a damaged copy of `successor` itself.
+Status retire(const Context& context, const std::string& from, const bundle::SignedHead& successor,
+              std::optional<std::int64_t> damaged_ns) {
+  const auto found = context.disk.stat(from);
+  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged_ns));
+  if (found->kind == disk::Kind::file) {
+    KESTREL_TRY(move_companions(context.disk, paths::installed(context.config.out, successor), to));
   }
-}
-
-// A sync that has failed cannot just be repeated: the names must change again. So this undoes the move.
-Status move_durably(const Context& context, Location& location, const std::string& to, bool exchange) {
-  const std::string from = location.top;
-  KESTREL_TRY(move_top(context.disk, location, to, exchange));
-  Status synced = context.disk.sync_folder(context.config.out);
-  if (!synced) std::ignore = move_top(context.disk, location, from, exchange);
-  return synced;
-}
-
-Status switch_to(const Context& context, const bundle::SignedHead& head, Location& location) {
-  disk::FileSystem& disk = context.disk;
-  const std::string target = paths::installed(context.config.out, head);
-  if (!KESTREL_TRY(exists(disk, target))) return move_durably(context, location, target, false);
-
-  Status exchanged = move_durably(context, location, target, true);
-  if (exchanged || exchanged.error().kind != Error::Kind::bad_input) return exchanged;
-
-  // This file system cannot exchange. The name is missing for a moment, and never a mix of both.
-  const std::string replaced = KESTREL_TRY(free_replaced_path(context, head));
-  KESTREL_TRY(disk.rename(target, replaced));
-  Status moved = disk.sync_folder(context.config.out);
-  if (moved) moved = move_durably(context, location, target, false);
-  if (!moved && location.top != target) std::ignore = disk.rename(replaced, target);
-  return moved;
-}
-
-Status undo_switch(const Context& context, const bundle::SignedHead& head, Location& location) {
-  const std::string staged = paths::staged(context.config.out, head);
-  const bool exchanged = KESTREL_TRY(exists(context.disk, staged));
-  KESTREL_TRY(move_top(context.disk, location, staged, exchanged));
-  return settle_switch(context, head, false);
+  KESTREL_TRY(move_tree(context.disk, from, to));
+  return context.disk.sync_folder(paths::workshop(context.config.out));
 }
 
 }  // namespace
@@ -62,36 +45,102 @@ Result<bool> exists(disk::FileSystem& disk, const std::string& path) {
   return found.has_value();
 }
 
-Status Installer::install() {
-  Status switched = switch_to(context_, account_.ledger().head, location_);
-  if (location_.top == account_.ledger().path) account_.set_place(Place::installed, location_.top);
-  return switched;
+Status Installer::move_top(const std::string& to, bool exchange) {
+  const std::scoped_lock gate(location_.gate);
+  KESTREL_TRY(exchange ? context_.disk.exchange(location_.top, to) : context_.disk.rename(location_.top, to));
+  location_.top = to;
+  return {};
 }
 
-// The ledger goes first: while it says staged, a restart can tell by the inode where the files are.
+// A sync that has failed cannot just be repeated: the names must change again. So this undoes the move.
+Status Installer::move_durably(bool exchange) {
+  const std::string from = location_.top;
+  KESTREL_TRY(move_top(account_.ledger().path, exchange));
+  Status synced = context_.disk.sync_folder(context_.config.out);
+  if (!synced) std::ignore = move_top(from, exchange);
+  return synced;
+}
+
+Status Installer::switch_trees() {
+  const Ledger& ledger = account_.ledger();
+  KESTREL_TRY(settle_switch(context_, ledger));
+  if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return move_durably(false);
+
+  Status exchanged = move_durably(true);
+  if (exchanged || exchanged.error().kind != Error::Kind::bad_input) return exchanged;
+
+  // This file system cannot exchange. The name is missing for a moment, and never a mix of both.
+  Status moved = move_tree(context_.disk, ledger.path, paths::leaving(context_.config.out, ledger.head));
+  if (moved) moved = context_.disk.sync_folder(context_.config.out);
+  if (moved) moved = move_durably(false);
+  if (!moved && location_.top != ledger.path) std::ignore = settle_switch(context_, ledger);
+  return moved;
+}
+
+Status Installer::install() {
+  const Ledger& ledger = account_.ledger();
+  const auto before = context_.disk.stat(ledger.path);
+  Status switched = switch_trees();
+  if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
+  if (!switched || !before || before->kind != disk::Kind::file) return switched;
+
+  // A lone file's new name moves its time of change, so only now can decay be told from a program's work.
+  const std::string staged = paths::staged(context_.config.out, ledger.head);
+  const auto replaced = context_.disk.open(staged, disk::Access::read);
+  const auto after = replaced ? (*replaced)->stat() : tl::unexpected(replaced.error());
+  if (ledger.repair == Repair::staging && after && untouched(*before, ledger.proven_ns) &&
+      after->modified_ns == before->modified_ns && (*replaced)->writers() == disk::Writers::none &&
+      !(*replaced)->hides_mapped_writes() && !context_.disk.may_lack_modes(staged) &&
+      !disk::unfolded_log(context_.disk, ledger.path).value_or("")) {
+    std::ignore = context_.disk.remove(staged);
+  }
+  return {};
+}
+
+// The ledger goes first. It foretells the switch, so that a restart looks for itself where the files are.
 Status Installer::undo() {
   const Ledger& ledger = account_.ledger();
+  const std::string staged = paths::staged(context_.config.out, ledger.head);
+  const bool exchanged = KESTREL_TRY(exists(context_.disk, staged));
   account_.set_place(Place::staged, ledger.path);
+  account_.set_complete(true);
   Status undone = account_.save();
-  if (undone) undone = undo_switch(context_, ledger.head, location_);
+  account_.set_complete(false);
+  if (undone) undone = move_top(staged, exchanged);
   if (location_.top == ledger.path) account_.set_place(Place::installed, ledger.path);
-  return undone;
+  return undone ? settle_switch(context_, ledger) : undone;
 }
 
-Status settle_switch(const Context& context, const bundle::SignedHead& head, bool installed) {
+Status Installer::settle() {
+  KESTREL_TRY(settle_switch(context_, account_.ledger()));
+  account_.set_repair(Repair::none);
+  return {};
+}
+
+Status settle_switch(const Context& context, const Ledger& ledger) {
   disk::FileSystem& disk = context.disk;
   const std::string& out = context.config.out;
-  const std::string staged = paths::staged(out, head);
-  if (installed) {
+  const std::string staged = paths::staged(out, ledger.head), leaving = paths::leaving(out, ledger.head);
+  const auto damaged_ns = ledger.repair == Repair::staging ? std::optional(ledger.proven_ns) : std::nullopt;
+  if (ledger.place == Place::installed) {
+    if (ledger.repair == Repair::linking) {
+      KESTREL_TRY(disk::remove_tree(disk, staged));
+      return disk.sync_folder(paths::workshop(out));
+    }
+    if (!KESTREL_TRY(exists(disk, staged)) && !KESTREL_TRY(exists(disk, leaving))) return {};
     KESTREL_TRY(disk.sync_folder(out));
-    if (!KESTREL_TRY(exists(disk, staged))) return {};
-    const std::string replaced = KESTREL_TRY(free_replaced_path(context, head));
-    KESTREL_TRY(disk.rename(staged, replaced));
-    return disk.sync_folder(paths::workshop(out));
+    KESTREL_TRY(retire(context, staged, ledger.head, damaged_ns));
+  } else {
+    if (!KESTREL_TRY(exists(disk, leaving))) return {};
+    const Status back = move_tree(disk, leaving, paths::installed(out, ledger.head));
+    if (back || back.error().kind != Error::Kind::exists) return back;
   }
-  const std::string target = paths::installed(out, head), replaced = paths::replaced(out, head, 0);
-  if (!KESTREL_TRY(exists(disk, replaced)) || KESTREL_TRY(exists(disk, target))) return {};
-  return disk.rename(replaced, target);
+  return retire(context, leaving, ledger.head, damaged_ns);
+}
+
+Status uninstall(const Context& context, const bundle::SignedHead& successor) {
+  KESTREL_TRY(retire(context, paths::installed(context.config.out, successor), successor, std::nullopt));
+  return context.disk.sync_folder(context.config.out);
 }
 
 }  // namespace kestrel::store

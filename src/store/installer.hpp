@@ -1,4 +1,5 @@
-// The switch of OUT/NAME from what it was to a staged version.
+// The switch of OUT/NAME from what it was to a staged tree. The two are exchanged whole, so a program that has one of
+// the old files open goes on using that file, and loses nothing.
 #pragma once
 
 #include "store/account.hpp"
@@ -11,21 +12,29 @@ class Installer {
   Installer(const Context& context, Account& account, Location& location)
       : context_(context), account_(account), location_(location) {}
 
-  // Moves the staged files into place, durably, and updates the location and the ledger's place. What was there is
-  // left for settle_switch. After a failure both are still right. If they say installed, the move is not durable, and
-  // must be undone before the call is repeated.
+  // Moves the staged files into place, durably, and updates the location and the ledger's place. After a failure both
+  // are still right. If they say installed, the move is not durable, and must be undone before the call is repeated.
   Status install();
   Status undo();
+  // While installed: gives what was replaced its lasting name, or removes a repair that was only begun.
+  Status settle();
 
  private:
+  Status switch_trees();
+  Status move_durably(bool exchange);
+  Status move_top(const std::string& to, bool exchange);
+
   const Context& context_;
   Account& account_;
   Location& location_;
 };
 
-// Ends a switch, which a crash may have cut short. If the new files are `installed`, what they replaced goes to
-// paths::replaced. If not, it goes back into place.
-Status settle_switch(const Context& context, const bundle::SignedHead& head, bool installed);
+// Ends a switch, which a crash may have cut short. If the version is installed, what it replaced becomes one of the
+// replaced trees. If not, that goes back into place.
+Status settle_switch(const Context& context, const Ledger& ledger);
+
+// Makes OUT/NAME one of the replaced trees, with nothing in its place. `successor` is the version that ends it.
+Status uninstall(const Context& context, const bundle::SignedHead& successor);
 
 // Fails only if the disk cannot tell.
 Result<bool> exists(disk::FileSystem& disk, const std::string& path);

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 8s;
 constexpr Duration kBackoffMaxWhenFull = 1s;
+constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
 
@@ -35,13 +36,12 @@ void Keeper::add(Ledger ledger) {
     account_.reset();
     index_.reset();
     problem_.reset();
-    history_.stop_pruning();
+    history_.restart_pruning();
     std::swap(version_, added);
     account_.emplace(context_, *version_);
     stage_ = Stage::found;
     saved_ = false;
   }
-  pruned_ = false;
   if (!added) return;
   if (added->ledger().place == Place::published && version_->ledger().place != Place::published) {
     context_.outputs.notify(Remark{fmt::format(
@@ -50,6 +50,7 @@ void Keeper::add(Ledger ledger) {
         newest()->number, newest()->name, added->head()->number)});
   }
   history_.add(std::move(added));
+  history_.restart_pruning();
 }
 
 std::string Keeper::path() const {
@@ -166,7 +167,7 @@ Status Keeper::open() {
 Status Keeper::save_first() {
   if (saved_) return {};
   const Ledger& ledger = version_->ledger();
-  if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, newest(), true));
+  if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
   account_->set_problem("");
   KESTREL_TRY(account_->save());
   saved_ = true;
@@ -200,7 +201,7 @@ Status Keeper::hold() {
   std::optional<std::string> in_place;
   if (ledger.place == Place::published) in_place = ledger.path;
   // A seed is served in place unless that would throw away a download.
-  if (ledger.place == Place::seed || (ledger.place == Place::staged && ledger.saved_bytes == 0)) {
+  if (ledger.place == Place::seed || (!ledger.in_out() && ledger.place == Place::staged && ledger.saved_bytes == 0)) {
     for (const std::string& seed : seeds_) {
       const std::string difference = Source::find_difference(context_.disk, seed, index_->tree);
       if (difference.empty()) in_place = in_place.value_or(seed);
@@ -244,7 +245,7 @@ Status Keeper::download() {
   if (ledger.place == Place::seed) account_->set_complete(false);  // even if it cannot be replaced
   const std::string target = paths::installed(context_.config.out, newest());
   const bool installed = ledger.place == Place::installed && ledger.path == target;
-  KESTREL_TRY(check_way(installed));
+  KESTREL_TRY(check_way(ledger.in_out() && ledger.path == target));
   if (paths::within(paths::versions(context_.config.state), target)) {
     return failure(
         Error::Kind::bad_input,
@@ -254,7 +255,7 @@ Status Keeper::download() {
   }
   if (!installed) {
     KESTREL_TRY(history_.settle());
-    KESTREL_TRY(settle_switch(context_, newest(), false));
+    if (ledger.place == Place::staged) KESTREL_TRY(settle_switch(context_, ledger));
     if (saved_) KESTREL_TRY(history_.drop_unfinished(true));
   }
   std::vector<bundle::LocalCopy> copies;
@@ -264,7 +265,9 @@ Status Keeper::download() {
   }
   account_->set_place(ledger.place, target);
   const std::string top = installed ? target : paths::staged(context_.config.out, newest());
-  download_.emplace(context_, *account_, offer(top), std::move(copies));
+  std::vector<Earlier> earlier;
+  if (!installed) earlier = history_.earlier(ledger);
+  download_.emplace(context_, *account_, offer(top), std::move(copies), std::move(earlier));
   return {};
 }
 
@@ -276,26 +279,31 @@ Result<Time> Keeper::step_holding(Time now) {
     if (saved_) account_->repeat();
   }
   if (holding() == nullptr) KESTREL_TRY(download());
-  if (staging()) KESTREL_TRY(check_way(false));  // another bundle may have been published from there meanwhile
-  const Time next = KESTREL_TRY(holding()->step(now));
-  if (!holding()->completed()) {
-    pruned_ = false;
-    history_.stop_pruning();
-  }
-  return next > now && prune() ? now : next;
+  if (staging())
+    KESTREL_TRY(check_way(version_->ledger().in_out()));  // another bundle may have been published from there meanwhile
+  const auto standing = [&] { return std::pair(version_->ledger().place, holding()->completed()); };
+  const auto before = standing();
+  const Result<Time> next = holding()->step(now);
+  if (standing() != before) history_.restart_pruning();
+  // The previous version is kept only while nothing needs its room.
+  const bool cramped = !next && next.error().kind == Error::Kind::no_space && staging();
+  if (cramped && history_.make_room(version_->ledger(), index_)) return now;
+  return !next || *next <= now ? next : std::min(*next, prune(now));
 }
 
-bool Keeper::prune() {
-  if (pruned_ || holding() == nullptr || !holding()->completed()) return false;
-  const Status committed = holding()->commit();
-  const Result<bool> done =
-      committed ? history_.prune_step(version_->ledger(), index_) : tl::unexpected(committed.error());
-  if (!done) {
-    context_.outputs.notify(Remark{fmt::format("the files of an earlier version of {} stay until the next start: {}",
-                                               newest()->name, done.error().message)});
+Time Keeper::prune(Time now) {
+  if (holding() == nullptr || (download_ && download_->install_unsynced())) return kNever;
+  if (now < prune_at_) return prune_at_;
+  const bool complete = holding()->completed();
+  const Status committed = complete ? holding()->commit() : Status{};
+  const Result<Time> next =
+      committed ? history_.prune_step(now, version_->ledger(), index_, complete) : tl::unexpected(committed.error());
+  if (next) return *next;
+  if (std::exchange(prune_problem_, next.error().message) != next.error().message) {
+    context_.outputs.notify(
+        Remark{fmt::format("the files of an earlier version of {} stay for now: {}", newest()->name, prune_problem_)});
   }
-  pruned_ = done.value_or(true);
-  return !pruned_;
+  return prune_at_ = now + kPruneRetry;
 }
 
 void Keeper::flush() {
@@ -323,11 +331,11 @@ Status Keeper::recover() {
   KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
-    while (!history_.prune_replaced_step(version_->ledger(), index_).value_or(true)) continue;
+    history_.make_room(version_->ledger(), index_);
     if (!download_->copying()) KESTREL_TRY(history_.drop_unfinished(false));
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
-  if (staging()) KESTREL_TRY(check_way(false));
+  if (staging()) KESTREL_TRY(check_way(version_->ledger().in_out()));
   if (stage_ == Stage::indexing && index_fetch_->done() && find_seeds()) KESTREL_TRY(hold());
   return save_first();
 }

@@ -29,8 +29,8 @@ class Keeper {
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
   void flush();
-  // Once the newest version is complete, removes a little of the earlier ones. Returns whether more is left.
-  bool prune();
+  // Removes a little of the earlier versions, and returns when to come back.
+  Time prune(Time now);
 
  private:
   enum class Stage { found, opened, indexing, holding, refused };
@@ -68,7 +68,8 @@ class Keeper {
   Time opened_at_ = kLongAgo;
   std::vector<std::string> seeds_;
   bool saved_ = false;  // by this process
-  bool pruned_ = false;
+  Time prune_at_ = kLongAgo;
+  std::string prune_problem_;  // the last one told
   std::optional<Account> account_;
   std::optional<IndexFetch> index_fetch_;
   std::shared_ptr<const bundle::Index> index_;

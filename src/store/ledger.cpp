@@ -2,6 +2,7 @@
 
 #include "base/tagged.hpp"
 #include "store/paths.hpp"
+#include "store/switch_check.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -70,19 +71,6 @@ std::optional<bundle::VersionId> version_named(std::string_view name) {
   return id;
 }
 
-Result<bool> has_inode(disk::FileSystem& disk, const std::string& path, std::uint64_t inode) {
-  const auto found = disk.stat(path);
-  if (!found && found.error().kind == Error::Kind::io) return tl::unexpected(found.error());
-  return found && found->inode == inode;
-}
-
-// An inode's number is given out again once its file is removed, so alone it proves no install.
-Result<bool> switched_unrecorded(disk::FileSystem& disk, const Ledger& ledger) {
-  if (ledger.place != Place::staged || ledger.top_inode == 0 || !ledger.held.all()) return false;
-  return KESTREL_TRY(has_inode(disk, ledger.path, ledger.top_inode)) &&
-         !KESTREL_TRY(has_inode(disk, paths::staged(disk::parent_of(ledger.path), ledger.head), ledger.top_inode));
-}
-
 }  // namespace
 
 Ledger Ledger::empty(const crypto::PublicKey& publisher, const bundle::SignedHead& head) {
@@ -101,9 +89,9 @@ Bytes Ledger::encode() const {
   out.sized(as_bytes(problem.substr(0, kTextBytesMax)));
   out.varint(saved_bytes);
   out.varint(decoded_bytes);
-  out.varint(top_inode);
+  out.varint(0);  // format 1 had an inode's number here
   out.fixed(static_cast<std::uint64_t>(stamp_ns));
-  out.fixed(static_cast<std::uint64_t>(written_ns));
+  out.fixed(static_cast<std::uint64_t>(proven_ns));
   write_runs(out, held);
   write_fields(out, *this);
   return body;
@@ -120,9 +108,9 @@ Result<Ledger> Ledger::parse(ByteView body) {
   ledger.problem = as_text(in.sized(kTextBytesMax));
   ledger.saved_bytes = in.varint(ledger.head->total_bytes);
   ledger.decoded_bytes = in.varint(ledger.saved_bytes);
-  ledger.top_inode = in.varint();
+  in.varint();
   ledger.stamp_ns = static_cast<std::int64_t>(in.fixed<std::uint64_t>());
-  ledger.written_ns = static_cast<std::int64_t>(in.fixed<std::uint64_t>());
+  ledger.proven_ns = static_cast<std::int64_t>(in.fixed<std::uint64_t>());
   read_runs(in, ledger.held);
   read_fields<Tag>(in, [&](Tag tag, Reader& value) { read_field(ledger, tag, value); });
   if (!in.done()) return failure(Error::Kind::damaged, "the ledger of {} is malformed", ledger.head->name);
@@ -134,10 +122,6 @@ void Ledger::hold_all() {
   saved_bytes = decoded_bytes = head->total_bytes;
 }
 
-bool Ledger::untouched(const disk::Stat& file) const {
-  return file.modified_ns == stamp_ns && file.changed_ns >= stamp_ns && file.changed_ns <= written_ns;
-}
-
 Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
                            Unreadable unreadable) {
   const auto id = version_named(folder_name);
@@ -146,7 +130,8 @@ Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, con
   const Bytes body = KESTREL_TRY(Records(Records::Kind::ledger, *id).read_last(disk, path, unreadable));
   Ledger ledger = KESTREL_TRY(Ledger::parse(body));
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
-  if (KESTREL_TRY(switched_unrecorded(disk, ledger))) {
+  if (ledger.place == Place::staged && ledger.complete && KESTREL_TRY(has_switched(disk, state, ledger))) {
+    std::ignore = disk.sync_folder(disk::parent_of(ledger.path));  // or a power cut could take back what this tells
     ledger.place = Place::installed;
     ledger.problem.clear();
   }

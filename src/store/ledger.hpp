@@ -19,12 +19,10 @@ enum class Repair : std::uint8_t {
 // While the version is staged, `path` is where it will be installed.
 struct Ledger : VersionStatus {
   crypto::PublicKey publisher{};
-  Bitmap held;                  // segments whose bytes are durable in the files
-  bool indexed = false;         // all its pages have been durable
-  std::uint64_t top_inode = 0;  // of the staged file or folder, or 0 before there is one
-  std::int64_t stamp_ns = 0;    // the time of modification that the store gives its files, or 0 before the first
-  std::int64_t written_ns = 0;  // the latest time of change that the store gave them, up to their install
-
+  Bitmap held;                 // segments whose bytes are durable in the files
+  bool indexed = false;        // all its pages have been durable
+  std::int64_t stamp_ns = 0;   // the time of modification that the store gives the files that it writes, or 0
+  std::int64_t proven_ns = 0;  // the latest time of change of any installed file, when they all had their signed bytes
   Repair repair = Repair::none;
   std::map<std::uint32_t, std::uint32_t> restored;  // by entry: how often a repair has undone a program's change
 
@@ -35,8 +33,6 @@ struct Ledger : VersionStatus {
   void hold_all();
   // Whether OUT/NAME holds this version, sound or not.
   [[nodiscard]] bool in_out() const { return place == Place::installed || repair != Repair::none; }
-  // Whether a file's times show that no program has touched it since the store wrote it.
-  [[nodiscard]] bool untouched(const disk::Stat& file) const;
 };
 
 // Reads the ledger in one of the folders under paths::versions. An install is one rename, which the ledger hears of

@@ -6,8 +6,9 @@
 
 namespace kestrel::store::paths {
 
-constexpr std::string_view kReplacedSuffix = ".old";
 constexpr char kLabelMark = '@';
+constexpr std::string_view kLeavingSuffix = ".leaving";
+constexpr std::string_view kAsideMemoSuffix = ".aside";
 
 // Held by the peer, to keep out a second one.
 inline std::string lock(const std::string& folder) { return disk::join(folder, "lock"); }
@@ -36,9 +37,9 @@ inline std::string installed(const std::string& out, const bundle::SignedHead& h
 inline std::string staged(const std::string& out, const bundle::SignedHead& head) {
   return disk::join(workshop(out), head->name + "@" + to_hex(ByteView(head.id()).first(8)));
 }
-// Where what was in the output folder waits to be pruned, once `head` has taken its place.
-inline std::string replaced(const std::string& out, const bundle::SignedHead& head, int earlier) {
-  return fmt::format("{}.{}{}", staged(out, head), earlier, kReplacedSuffix);
+// Where what was in the output folder lies while `head` takes its place, if the two cannot be exchanged.
+inline std::string leaving(const std::string& out, const bundle::SignedHead& head) {
+  return staged(out, head) + std::string(kLeavingSuffix);
 }
 
 // Whether `path` is `folder` or lies beneath it. Both must be resolved.

@@ -1,80 +1,191 @@
 #include "store/pruner.hpp"
 
+#include "bundle/stream.hpp"
+#include "disk/database_log.hpp"
 #include "disk/files.hpp"
+#include "store/dates.hpp"
+#include "store/in_use.hpp"
+#include "store/proof.hpp"
 
 namespace kestrel::store {
 namespace {
 
-constexpr int kStepEntries = 256;
+constexpr std::uint32_t kStepEntries = 256;
+constexpr std::size_t kWatchedMax = 64;
 
 }  // namespace
 
-Pruner::Pruner(const Context& context, const std::string& bundle_name, std::string top,
-               std::shared_ptr<const bundle::Index> index, std::optional<Ledger> ledger)
+Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<std::string> newer,
+               Signed signed_files)
     : disk_(context.disk),
-      top_(std::move(top)),
-      index_(std::move(index)),
-      ledger_(std::move(ledger)),
-      proof_(*index_),
-      survey_(disk_, index_->tree, *this),
-      aside_(context, bundle_name),
-      gone_(static_cast<std::uint32_t>(index_->tree.entries().size())),
-      redated_(gone_),
-      kept_(gone_),
-      left_(gone_.size()) {}
-
-Result<bool> Pruner::step() {
-  if (!surveyed_) {
-    surveyed_ = KESTREL_TRY(survey_.step(top_));
-  } else if (checked_ < index_->segments.size()) {
-    KESTREL_TRY(check(checked_));
-    ++checked_;
-  } else {
-    for (int count = 0; count < kStepEntries && left_ > 0; ++count, --left_) KESTREL_TRY(remove(left_ - 1));
-  }
-  return left_ == 0;
+      tree_(std::move(tree)),
+      index_(*tree_.index),
+      newer_(std::move(newer)),
+      signed_files_(signed_files),
+      survey_(disk_, index_.tree, *this),
+      aside_(context, bundle_name, tree_.top),
+      findings_(index_.tree.entries().size(), Finding::sound),
+      digests_(findings_.size()),
+      to_check_(static_cast<std::uint32_t>(index_.segments.size())) {
+  // The installer puts a lone file's companions beside it.
+  for (const std::string_view suffix : kCompanionSuffixes) to_set_aside_.push_back(tree_.top + std::string(suffix));
 }
 
+Result<bool> Pruner::step() {
+  const auto entries = static_cast<std::uint32_t>(findings_.size());
+  switch (stage_) {
+    case Stage::surveying:
+      if (KESTREL_TRY(survey_.step(tree_.top))) stage_ = Stage::checking;
+      break;
+    case Stage::checking:
+      if (next_ = to_check_.find(true, next_); next_ < to_check_.size()) {
+        KESTREL_TRY(check(next_++));
+        break;
+      }
+      std::ranges::sort(to_set_aside_);  // so each file comes before its companions
+      stage_ = Stage::setting_aside;
+      next_ = 0;
+      break;
+    case Stage::setting_aside:
+      if (next_ < to_set_aside_.size()) {
+        note(set_aside(to_set_aside_[next_++]));
+        break;
+      }
+      stage_ = Stage::removing;
+      next_ = 0;
+      break;
+    case Stage::removing:
+      for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;) note(remove(entries - ++next_));
+      if (next_ < entries) break;
+      if (trouble_ && in_use_.empty()) note(aside_.finish());
+      stage_ = Stage::done;
+      break;
+    case Stage::done:
+      break;
+  }
+  return stage_ == Stage::done;
+}
+
+void Pruner::note(Status status) {
+  if (trouble_) trouble_ = std::move(status);
+}
+
+void Pruner::wait_for(const std::string& path) {
+  if (in_use_.size() < kWatchedMax) in_use_.push_back(path);
+}
+
+// ---- Finding out whose work each file is ----
+
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
-  if (stat.size != index_->tree.entries()[entry].size) return on_wrong(entry);
-  proof_.observe(entry, stat);
-  redated_.set(entry, !ledger_ || !ledger_->untouched(stat));
+  const std::string relative = index_.tree.path(entry);
+  digests_[entry] = Proof::digest(stat);
+  if (std::ranges::any_of(newer_, [&](const auto& top) { return same_file(disk_, stat, disk::join(top, relative)); })) {
+    findings_[entry] = Finding::shared;
+    return {};
+  }
+  if (stat.size != index_.tree.entries()[entry].size) return on_wrong(entry);
+  if (!knows_file_system_) {
+    const auto file = bundle::open_entry(disk_, tree_.top, index_.tree, entry, disk::Access::read);
+    if (!file || (*file)->hides_mapped_writes()) tree_.proven_ns = 0;
+    knows_file_system_ = true;
+  }
+  if (untouched(stat, tree_.proven_ns)) return {};
+  findings_[entry] = Finding::doubtful;
+  const auto [first, end] = index_.segments_of(entry);
+  for (std::uint32_t segment = first; segment < end; ++segment) to_check_.set(segment);
   return {};
 }
 
 Status Pruner::on_missing(std::uint32_t entry) {
-  gone_.set(entry);
+  findings_[entry] = Finding::absent;
   return {};
 }
 
 Status Pruner::on_wrong(std::uint32_t entry) {
-  KESTREL_TRY(aside_.move(top_, index_->tree.path(entry)));
+  findings_[entry] = Finding::changed;
+  return on_stranger(index_.tree.path(entry));
+}
+
+Status Pruner::on_stranger(const std::string& relative) {
+  to_set_aside_.push_back(disk::join(tree_.top, relative));
+  return {};
+}
+
+Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
+  note(tl::unexpected(error));
   return on_missing(entry);
 }
 
 Status Pruner::check(std::uint32_t segment) {
-  const std::vector<Flaw> flaws = KESTREL_TRY(check_segment(disk_, top_, *index_, segment, proof_)).flaws;
-  if (flaws.empty()) return {};
-  for (const Flaw& flaw : flaws) kept_.set(flaw.entry);
-  // The checks that place the blame are short, so a file that another program has written gets no benefit of doubt.
-  for (const bundle::Slice& slice : index_->slices(segment)) {
-    if (redated_.test(slice.entry)) kept_.set(slice.entry);
+  const std::vector<bundle::Slice> slices = index_.slices(segment);
+  const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
+  if (std::ranges::none_of(slices, doubtful)) return {};
+  const std::vector<Flaw> flaws = KESTREL_TRY(read_back(disk_, tree_.top, index_, segment)).flaws;
+  for (const bundle::Slice& slice : slices) {
+    if (flaws.empty() || !doubtful(slice) || equals_installed(slice)) continue;
+    // The checks that place the blame are short, so only a file that still has the store's date gets the benefit of
+    // them.
+    const auto found = disk_.stat(disk::join(tree_.top, index_.tree.path(slice.entry)));
+    const bool dated = found && tree_.stamp_ns != 0 && is_stamped(*found) && found->modified_ns <= tree_.stamp_ns;
+    if (!dated || std::ranges::count(flaws, slice.entry, &Flaw::entry) > 0) KESTREL_TRY(on_wrong(slice.entry));
   }
   return {};
 }
 
-Status Pruner::remove(std::uint32_t entry) {
-  if (gone_.test(entry)) return {};
-  const std::string relative = index_->tree.path(entry), path = disk::join(top_, relative);
+bool Pruner::equals_installed(const bundle::Slice& slice) const {
+  const auto read = [&](const std::string& top) -> std::optional<Bytes> {
+    Bytes bytes(slice.size);
+    const auto file = bundle::open_entry(disk_, top, index_.tree, slice.entry, disk::Access::read);
+    const bool whole = file && disk::read_patiently(**file, slice.file_offset, bytes) == bytes.size();
+    return whole ? std::optional(std::move(bytes)) : std::nullopt;
+  };
+  const std::optional<Bytes> own = read(tree_.top);
+  return own && own == read(newer_.front());
+}
+
+// ---- Acting on it ----
+
+Status Pruner::set_aside(const std::string& path) {
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  // A program that still has the old files open may have written since they were checked.
-  bool keep = kept_.test(entry);
-  if (found->kind == disk::Kind::file) keep = keep || !proof_.as_last_seen(entry, *found);
-  if (found->kind == disk::Kind::folder) keep = !KESTREL_TRY(disk_.list(path)).empty();
-  // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
-  if (found->kind == disk::Kind::folder && !disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
-  return keep ? aside_.move(top_, relative) : disk_.remove(path);
+  if (store::in_use(disk_, path)) {
+    wait_for(path);
+    return {};
+  }
+  // A log with content makes the file beside it somebody's work too, whatever its own bytes are.
+  const bool is_log = found->kind == disk::Kind::file && found->size > 0 && disk::logged_file(path);
+  const std::string first = is_log ? std::string(principal_of(path)) : path;
+  std::vector<std::string> together{first};
+  for (const std::string_view suffix : kCompanionSuffixes) together.push_back(first + std::string(suffix));
+  return aside_.move(together);
+}
+
+Status Pruner::remove(std::uint32_t entry) {
+  const Finding finding = findings_[entry];
+  if (finding == Finding::absent || finding == Finding::changed) return {};
+  if (signed_files_ == Signed::keep && finding == Finding::shared) return {};
+  const std::string path = disk::join(tree_.top, index_.tree.path(entry));
+  const auto found = disk_.stat(path);
+  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+
+  if (found->kind == disk::Kind::file) {
+    // A program that still has the old files open may write at any time, and may have since they were checked.
+    const bool as_checked = Proof::digest(*found) == digests_[entry];
+    const bool goes = finding == Finding::shared ? found->names > 1 : as_checked && !has_writer(disk_, path);
+    if (!goes) wait_for(path);
+    const bool left_aside = !trouble_ || !in_use_.empty();
+    if (!goes || (left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
+  }
+  if (signed_files_ == Signed::keep) return {};
+  if (found->kind == disk::Kind::folder) {
+    if (!KESTREL_TRY(disk_.list(path)).empty()) {
+      if (trouble_ && in_use_.empty()) wait_for(path);  // it has been added to since the survey
+      return {};
+    }
+    // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
+    if (!disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
+  }
+  return disk_.remove(path);
 }
 
 }  // namespace kestrel::store

@@ -1,43 +1,70 @@
-// Removes the files of a version that has been replaced. A file is deleted only if it still has the bytes that were
-// signed. All else is somebody's work, and is set aside.
+// One pass over a tree that has been replaced. What a program added or changed there is set aside, with its companion
+// files. A file is deleted only if it is known to be nobody's work. A file that has a writer is left as it is, and so
+// is whatever cannot be moved or removed. Neither holds up the rest.
 #pragma once
 
 #include "store/aside.hpp"
-#include "store/ledger.hpp"
-#include "store/proof.hpp"
+#include "store/earlier.hpp"
 #include "store/survey.hpp"
 
 namespace kestrel::store {
 
 class Pruner : private Survey::Visitor {
  public:
-  // `index` need only be a guess at what `top` holds. `ledger` is that of those files, if it is known.
-  Pruner(const Context& context, const std::string& bundle_name, std::string top,
-         std::shared_ptr<const bundle::Index> index, std::optional<Ledger> ledger);
+  enum class Signed : std::uint8_t { keep, remove };
 
-  // Does a little, and returns whether `top` is gone.
+  // The tree's index need only be a guess at what it holds. `newer` are the tops that may have other names for its
+  // files, and of those the first is OUT/NAME.
+  Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<std::string> newer,
+         Signed signed_files);
+
+  // Does a little, and returns whether the pass is over.
   Result<bool> step();
 
+  // What it has left: some of the paths that are in use, and the first failure.
+  [[nodiscard]] const std::vector<std::string>& in_use() const { return in_use_; }
+  [[nodiscard]] const Status& trouble() const { return trouble_; }
+
  private:
+  enum class Stage : std::uint8_t { surveying, checking, setting_aside, removing, done };
+  enum class Finding : std::uint8_t {
+    absent,    // or it is to be left
+    shared,    // the same file has a name in a newer tree, or in _aside
+    sound,     // a file with its signed bytes, or with none that a program wrote; a folder; a link
+    doubtful,  // its bytes must be read
+    changed,
+  };
+
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
-  Status on_stranger(const std::string& relative) override { return aside_.move(top_, relative); }
+  Status on_stranger(const std::string& relative) override;
+  Status on_failure(std::uint32_t entry, const Error& error) override;
 
   Status check(std::uint32_t segment);
+  [[nodiscard]] bool equals_installed(const bundle::Slice& slice) const;
+  Status set_aside(const std::string& path);
   Status remove(std::uint32_t entry);
+  void wait_for(const std::string& path);
+  void note(Status status);
 
   disk::FileSystem& disk_;
-  std::string top_;
-  std::shared_ptr<const bundle::Index> index_;
-  std::optional<Ledger> ledger_;
-  Proof proof_;
+  Earlier tree_;
+  const bundle::Index& index_;
+  std::vector<std::string> newer_;
+  Signed signed_files_;
   Survey survey_;
   Aside aside_;
-  Bitmap gone_, redated_, kept_;  // by entry: not there; written by another program; to be set aside
-  bool surveyed_ = false;
-  std::uint32_t checked_ = 0;  // segments
-  std::uint32_t left_;         // entries
+
+  Stage stage_ = Stage::surveying;
+  std::vector<Finding> findings_;       // by entry
+  std::vector<std::uint64_t> digests_;  // of each file as it was surveyed
+  Bitmap to_check_;                     // segments
+  std::vector<std::string> to_set_aside_;
+  std::uint32_t next_ = 0;  // in the stage's own list
+  bool knows_file_system_ = false;
+  std::vector<std::string> in_use_;
+  Status trouble_;
 };
 
 }  // namespace kestrel::store

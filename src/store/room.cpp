@@ -48,6 +48,7 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
   if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
 
   if (need.inodes > 0 && need.inodes + kept.inodes > free.inodes) {
+    ++room_.shortages_;
     return failure(Error::Kind::no_space,
                    "the disk has too few inodes for {} version {}: it needs {} more files and folders in {}, and has "
                    "inodes for {}{}. Remove at least {} files, and it will carry on by itself",
@@ -55,6 +56,7 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
                    need.inodes + kept.inodes - free.inodes);
   }
   if (need.disk_bytes > 0 && need.disk_bytes + kept.disk_bytes > free.bytes) {
+    ++room_.shortages_;
     return failure(Error::Kind::no_space,
                    "the disk is too full for {} version {}: it needs {} more bytes in {}, which take {} in whole "
                    "blocks. {} are free{}. Free at least {} bytes, and it will carry on by itself",

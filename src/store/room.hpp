@@ -4,6 +4,7 @@
 // installs, and neither takes the last blocks from the peer's own records.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -24,6 +25,9 @@ struct Need {
 class Room {
  public:
   Room(disk::FileSystem& disk, const Config& config) : disk_(disk), config_(config) {}
+
+  // How often a version has not fitted. Every bundle then gives up its previous version.
+  [[nodiscard]] std::uint64_t shortages() const { return shortages_; }
 
   // One version's share, which ends with this object.
   class Reservation {
@@ -48,6 +52,7 @@ class Room {
 
   disk::FileSystem& disk_;
   const Config& config_;
+  std::atomic<std::uint64_t> shortages_ = 0;
   std::mutex mutex_;
   std::map<const Reservation*, Need> reserved_;
 };

@@ -9,6 +9,8 @@ constexpr Duration kFirstRoundAfter = 10s;  // the fleet's last peers still need
 constexpr Duration kRest = 24h;
 // About a tenth of what a slow disk can do.
 constexpr std::int64_t kBytesPerSecond = 4'000'000, kFilesPerSecond = 40;
+constexpr Duration kRetryDelayMin = 5s;
+constexpr Duration kRetryDelayMax = 10min;
 constexpr Duration kLeasePause = 100ms;
 
 }  // namespace
@@ -31,6 +33,21 @@ void Scrubber::doubt(std::uint32_t segment) {
     if (file) (*file)->drop_cache(start, round_up(slice.file_offset + slice.size, disk::kCacheRunBytes) - start);
   }
   proof_.suspect(segment);
+}
+
+Time Scrubber::retry_failed(Time now, const Bitmap& held) {
+  if (held.all()) {
+    retry_delay_ = {};
+    return retry_at_ = kNever;
+  }
+  if (retry_at_ == kNever) {
+    retry_delay_ = std::clamp(2 * retry_delay_, kRetryDelayMin, kRetryDelayMax);
+    retry_at_ = now + retry_delay_;
+  }
+  if (now < retry_at_) return retry_at_;
+  retry_at_ = kNever;
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) proof_.suspect(at);
+  return now;
 }
 
 Time Scrubber::scrub(Time now) {

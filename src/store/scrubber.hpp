@@ -26,6 +26,8 @@ class Scrubber {
   [[nodiscard]] bool surveyed_once() const { return survey_at_ != kLongAgo; }
   void end_survey(Time next_at) { survey_at_ = next_at; }
 
+  // Makes the segments that are not `held` suspects now and then, since the fault may pass. Returns when to come back.
+  Time retry_failed(Time now, const Bitmap& held);
   // Call while the copy is complete. When a segment is due, this makes it a suspect. Returns when to come back.
   Time scrub(Time now);
 
@@ -37,6 +39,8 @@ class Scrubber {
   Time survey_at_ = kLongAgo;
   std::uint32_t next_ = 0;  // segment
   Time due_at_ = kNever;
+  Time retry_at_ = kNever;
+  Duration retry_delay_{};
 };
 
 }  // namespace kestrel::store

@@ -34,6 +34,18 @@ Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Sl
   return {};
 }
 
+Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size) {
+  constexpr std::uint64_t kPieceBytes = 256 << 10;
+  for (std::uint64_t done = 0; done < size; done += kPieceBytes) {
+    Bytes piece(std::min(kPieceBytes, size - done));
+    const auto read = disk::read_patiently(from, offset + done, piece);
+    if (!read && read.error().kind != Error::Kind::damaged) return tl::unexpected(read.error());
+    if (std::ranges::any_of(piece, std::identity{})) KESTREL_TRY(to.write(offset + done, piece));
+  }
+  to.start_writeback(offset, size);
+  return size == 0 ? Status{} : to.resize(offset + size);
+}
+
 bool can_share(disk::FileSystem& disk, const std::string& probe, const Origin& origin) {
   const std::uint32_t entry = origin.tree.slices(origin.offset, 1).front().entry;
   const auto source = bundle::open_entry(disk, origin.top, origin.tree, entry, disk::Access::read);

@@ -18,6 +18,10 @@ struct Origin {
 Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Slice& slice, ByteView bytes,
                       const Origin* origin);
 
+// Copies a range to the same place in another file, whose end it becomes. What cannot be read is left as zeros, and
+// runs of zeros take no room.
+Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size);
+
 // Tries it out, with a scratch file at `probe`.
 bool can_share(disk::FileSystem& disk, const std::string& probe, const Origin& origin);
 

@@ -6,9 +6,6 @@
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kRetryDelayMin = 5s;
-constexpr Duration kRetryDelayMax = 10min;
-
 // Stops a survey at its first finding, with an error that names it. Tells `proof`, if there is one, what it sees.
 class Inspector final : public Survey::Visitor {
  public:
@@ -81,26 +78,11 @@ Result<Time> Source::step(Time now) {
     KESTREL_TRY(commit());
   } else if (now < scrubber_.survey_at()) {
     const Time scrub_at = completed_ ? scrubber_.scrub(now) : kNever;
-    return std::min({finish_at, scrubber_.survey_at(), scrub_at, retry_failed(now)});
+    return std::min({finish_at, scrubber_.survey_at(), scrub_at, scrubber_.retry_failed(now, held_)});
   } else if (const Result<bool> round_done = survey_.step(location_->top); round_done.value_or(true)) {
     if (!round_done) withdraw_completion();
     scrubber_.end_survey(now + survey_.pause());
   }
-  return now;
-}
-
-Time Source::retry_failed(Time now) {
-  if (held_.all()) {
-    retry_delay_ = {};
-    return retry_at_ = kNever;
-  }
-  if (retry_at_ == kNever) {
-    retry_delay_ = std::clamp(2 * retry_delay_, kRetryDelayMin, kRetryDelayMax);
-    retry_at_ = now + retry_delay_;
-  }
-  if (now < retry_at_) return retry_at_;
-  retry_at_ = kNever;
-  for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) proof_.suspect(at);
   return now;
 }
 

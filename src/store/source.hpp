@@ -33,7 +33,6 @@ class Source final : public Holding, private Survey::Visitor {
   Status on_stranger(const std::string& /*relative*/) override { return {}; }
 
   Status check(std::uint32_t segment);
-  Time retry_failed(Time now);
   Status finish();
   void complain(const std::string& damage);
 
@@ -50,8 +49,6 @@ class Source final : public Holding, private Survey::Visitor {
   bool unsaved_ = false;
   bool completed_ = false, was_whole_ = false;
   Time finish_at_ = kLongAgo;
-  Time retry_at_ = kNever;  // for segments that failed, perhaps only by a passing fault of the disk
-  Duration retry_delay_{};
 };
 
 }  // namespace kestrel::store

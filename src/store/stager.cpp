@@ -31,7 +31,7 @@ Stager::Stager(const Context& context, Account& account, Location& location, Scr
       scrubber_(scrubber),
       files_(context, location, account, scrubber.proof()),
       packets_(context.disk, account.version().folder(), account.id(), index_),
-      footprint_(context, index_, paths::staged(context.config.out, ledger_.head) + ".probe"),
+      footprint_(context, index_, files_, paths::staged(context.config.out, ledger_.head) + ".probe"),
       reservation_(context.room),
       held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
@@ -42,6 +42,12 @@ Stager::Stager(const Context& context, Account& account, Location& location, Scr
 // ---- Requests ----
 
 Status Stager::put(const PutSegment& request) {
+  Status stored = store(request);
+  context_.outputs.notify(Stored{request.version, request.segment});
+  return stored;
+}
+
+Status Stager::store(const PutSegment& request) {
   Status stored;
   if (planned_ && request.segment < held_.size() && !held_.test(request.segment)) {
     const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes);
@@ -49,7 +55,6 @@ Status Stager::put(const PutSegment& request) {
     if (stored) shelve(context_.disk, location_.shelf, index_, request.segment, *plain, *request.bytes);
   }
   if (!held_.test(request.segment)) context_.outputs.notify(Lost{request.version, {request.segment}});
-  context_.outputs.notify(Stored{request.version, request.segment});
   return stored;
 }
 
@@ -103,14 +108,26 @@ void Stager::doubt(std::uint32_t segment) {
 Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
   KESTREL_TRY(files_.write(segment, plain, origin));
-  held_.set(segment);
-  held_bytes_ += plain.size();
+  hold(segment);
   reservation_.use(footprint_.disk_bytes_of(segment));
   unsynced_.push_back(segment);
   unsynced_bytes_ += plain.size();
+  return {};
+}
+
+void Stager::hold(std::uint32_t segment) {
+  held_.set(segment);
+  held_bytes_ += bytes_of(segment);
+  blamed_.erase(segment);
   unsaved_ = true;
   if (salvage_) salvage_->settle(segment);
-  return {};
+}
+
+Result<std::vector<Flaw>> Stager::check(std::uint32_t segment) {
+  SegmentCheck found = KESTREL_TRY(scrubber_.check(segment));
+  for (const Flaw& flaw : found.flaws) files_.distrust(flaw.entry);
+  for (const std::uint32_t entry : found.cached) files_.distrust(entry);
+  return std::move(found.flaws);
 }
 
 void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string& reason) {
@@ -208,7 +225,14 @@ Result<Time> Stager::commit_step(Time now) {
 Result<Time> Stager::copy_local(Time now) {
   if (!copying()) return kNever;
   const std::uint32_t segment = salvage_->local().find(true);
-  if (const auto whole = salvage_->read_whole(segment)) {
+  // A segment that lies wholly in linked files is there already, and one read both finds and proves that.
+  const auto linked = [&](const bundle::Slice& slice) { return files_.linked(slice.entry); };
+  if (std::ranges::all_of(index_.slices(segment), linked)) {
+    if (const Time steady_at = scrubber_.proof().steady_at(now); now < steady_at) return steady_at;
+    KESTREL_TRY(check(segment));
+    if (scrubber_.proof().proven().test(segment)) hold(segment);
+  }
+  if (const auto whole = held_.test(segment) ? std::nullopt : salvage_->read_whole(segment)) {
     const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
     Status written = write(segment, *whole->plain, &origin);
     if (!written && written.error().kind == Error::Kind::no_space) footprint_.stop_counting_on_sharing();
@@ -227,17 +251,23 @@ Result<Time> Stager::check_suspect(Time now) {
   Proof& proof = scrubber_.proof();
   if (const Time steady_at = proof.steady_at(now); now < steady_at) return steady_at;
   std::optional<std::uint32_t> next = proof.next_suspect();
-  for (; next && !held_.test(*next); next = proof.next_suspect()) proof.settle(*next, false);
+  // An installed file may be put right by whoever changed it, so there even the lost segments are read again.
+  for (; next && !held_.test(*next) && ledger_.place == Place::staged; next = proof.next_suspect())
+    proof.settle(*next, false);
   if (!next && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
   if (!next) return kNever;
-  const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(*next)).flaws;
+  const std::vector<Flaw> flaws = KESTREL_TRY(check(*next));
   if (flaws.empty()) {
     strikes_.erase(*next);
+    if (held_.test(*next) || !proof.proven().test(*next)) return now;
+    hold(*next);
+    context_.outputs.notify(Held{account_.id(), {*next}});
     return now;
   }
-  proof.suspect(*next);  // until it is lost, in case of a failure on the way
-  // The checks that place the blame are short, so it may have missed a file.
-  for (const bundle::Slice& slice : index_.slices(*next)) KESTREL_TRY(files_.expose_edit(slice.entry));
+  if (ledger_.place == Place::installed) {
+    std::vector<std::uint32_t>& entries = blamed_[*next] = {};
+    std::ranges::transform(flaws, std::back_inserter(entries), &Flaw::entry);
+  }
   lose({*next}, describe(context_.disk, location_.top, index_.tree, flaws));
   if (ledger_.place == Place::staged) strike(*next, flaws, now);
   return now;

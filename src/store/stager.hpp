@@ -27,6 +27,9 @@ class Stager {
   void put(const PutPage& request);
   void doubt(std::uint32_t segment);
 
+  // The same as put, for a request that has been answered.
+  Status store(const PutSegment& request);
+
   // Does a little towards the plan, and returns whether Planned has been sent. No segment is taken before that.
   Result<bool> plan_step();
   // Sees that there is room, and a top to write beneath.
@@ -52,10 +55,14 @@ class Stager {
   [[nodiscard]] bool whole() const { return held_.all() && scrubber_.proof().proven().all(); }
   // Whether whole segments are still to be copied from local files.
   [[nodiscard]] bool copying() const { return salvage_ && (!planned_ || salvage_->local().count() > 0); }
+  // By lost segment of an installed tree: the entries that made it fail.
+  [[nodiscard]] const std::map<std::uint32_t, std::vector<std::uint32_t>>& blamed() const { return blamed_; }
   TreeWriter& files() { return files_; }
 
  private:
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
+  void hold(std::uint32_t segment);
+  Result<std::vector<Flaw>> check(std::uint32_t segment);
   Status commit_discards();
   Status reserve(bool begun);
   // A staged segment has failed its check, and is lost.
@@ -78,6 +85,7 @@ class Stager {
 
   Bitmap held_;
   std::uint64_t held_bytes_ = 0;
+  std::map<std::uint32_t, std::vector<std::uint32_t>> blamed_;
   std::vector<std::uint32_t> unsynced_;   // held segments
   std::vector<std::uint32_t> discarded_;  // segments whose packets were discarded since the last commit
   std::uint64_t discarded_bytes_ = 0;

@@ -20,6 +20,12 @@ disk::Kind kind_on_disk(bundle::Entry::Kind kind) {
 
 }  // namespace
 
+bool same_file(disk::FileSystem& disk, const disk::Stat& stat, const std::string& path) {
+  if (stat.names < 2) return false;
+  const auto other = disk.stat(path);
+  return other && other->device == stat.device && other->inode == stat.inode;
+}
+
 Survey::Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visitor)
     : disk_(disk),
       tree_(tree),
@@ -35,17 +41,25 @@ Duration Survey::pause() const { return std::max(kPauseMin, kPauseForEntry * lis
 
 Result<bool> Survey::step(const std::string& top) {
   for (const auto end = std::min(listed_.size(), next_ + kStepEntries); next_ < end; ++next_) {
-    if (!KESTREL_TRY(visit(top, next_))) continue;
-    for (const std::string& name : KESTREL_TRY(list(top, next_))) {
-      KESTREL_TRY(visitor_.on_stranger(disk::join(tree_.path(next_), name)));
-    }
+    const Status visited = visit_and_list(top, next_);
+    if (visited) continue;
+    KESTREL_TRY(visitor_.on_failure(next_, visited.error()));
+    reachable_.set(next_, false);
   }
   next_ %= listed_.size();
   return next_ == 0;
 }
 
+Status Survey::visit_and_list(const std::string& top, std::uint32_t entry) {
+  if (!KESTREL_TRY(visit(top, entry))) return {};
+  for (const std::string& name : KESTREL_TRY(list(top, entry))) {
+    KESTREL_TRY(visitor_.on_stranger(disk::join(tree_.path(entry), name)));
+  }
+  return {};
+}
+
 Status Survey::run(const std::string& top) {
-  next_ = 0;
+  rewind();
   while (!KESTREL_TRY(step(top))) continue;
   return {};
 }
@@ -79,6 +93,8 @@ Result<bool> Survey::visit(const std::string& top, std::uint32_t entry) {
     KESTREL_TRY(found ? visitor_.on_wrong(entry) : visitor_.on_missing(entry));
   } else if (found->kind == disk::Kind::file) {
     KESTREL_TRY(visitor_.on_file(entry, *found));
+  } else if (found->kind == disk::Kind::folder) {
+    KESTREL_TRY(visitor_.on_folder(entry, *found));
   }
   reachable_.set(entry, right || listed_.test(entry));
   return right && found->kind == disk::Kind::folder;
@@ -91,8 +107,8 @@ Result<std::vector<std::string>> Survey::list(const std::string& top, std::uint3
   for (const std::uint32_t child : children) listed_.set(child, false);
   std::vector<std::string> strangers;
   for (disk::Entry& found : present) {
-    const auto child =
-        std::ranges::lower_bound(children, found.name, {}, [&](auto at) -> auto& { return entries[at].name; });
+    const auto child = std::ranges::lower_bound(
+        children, found.name, {}, [&](auto at) -> auto& { return entries[at].name; });
     if (child != children.end() && entries[*child].name == found.name) {
       listed_.set(*child);
     } else {

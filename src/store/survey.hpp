@@ -15,11 +15,14 @@ class Survey {
    public:
     virtual ~Visitor() = default;
     virtual Status on_file(std::uint32_t entry, const disk::Stat& stat) = 0;
+    virtual Status on_folder(std::uint32_t /*entry*/, const disk::Stat& /*stat*/) { return {}; }
     virtual Status on_missing(std::uint32_t entry) = 0;
     // Something of another kind has its name, or a link has another target.
     virtual Status on_wrong(std::uint32_t entry) = 0;
     // A name, relative to the top, that the index does not have.
     virtual Status on_stranger(const std::string& relative) = 0;
+    // The entry cannot be looked at or listed. Unless this fails, the pass goes on without what is beneath it.
+    virtual Status on_failure(std::uint32_t /*entry*/, const Error& error) { return tl::unexpected(error); }
   };
 
   Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visitor);
@@ -29,6 +32,7 @@ class Survey {
   Result<bool> step(const std::string& top);
   // One whole pass, from the start.
   Status run(const std::string& top);
+  void rewind() { next_ = 0; }
   // Visits one entry and the folders above it, out of turn.
   Status visit_path(const std::string& top, std::uint32_t entry);
   // The visitor has made this entry.
@@ -39,6 +43,7 @@ class Survey {
   [[nodiscard]] Duration pause() const;
 
  private:
+  Status visit_and_list(const std::string& top, std::uint32_t entry);
   // Returns whether it is a folder that was in place.
   Result<bool> visit(const std::string& top, std::uint32_t entry);
   // Updates listed_ for a folder's entries, and returns its other names.
@@ -52,6 +57,9 @@ class Survey {
   Bitmap reachable_;                      // folders that this pass found to be folders, not links to some
   std::uint32_t next_ = 0;
 };
+
+// Whether `path` is a second name of the file that `stat` has just been taken of.
+bool same_file(disk::FileSystem& disk, const disk::Stat& stat, const std::string& path);
 
 // Whether a file's mode agrees with its entry.
 inline bool mode_agrees(const bundle::Entry& entry, const disk::Stat& stat) {

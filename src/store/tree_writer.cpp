@@ -1,7 +1,10 @@
 #include "store/tree_writer.hpp"
 
-#include "bundle/names.hpp"
+#include <cassert>
+
 #include "bundle/stream.hpp"
+#include "store/dates.hpp"
+#include "store/in_use.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -14,17 +17,6 @@ using bundle::Entry;
 constexpr std::size_t kSyncsMax = 32;
 constexpr std::size_t kWritebackBytesMin = 64 << 10;  // smaller writes are left for the sync to gather
 constexpr std::uint64_t kPresizeBytesMin = 1 << 30;   // so that a limit on the size of files shows at once
-constexpr std::int64_t kTickNs = 2'000'000'000;       // of the coarsest clock
-
-std::uint32_t mode_for(const Entry& entry, std::uint32_t mode) {
-  return entry.executable ? mode | 0100 | (mode & 0044) >> 2 : mode & ~0111U;
-}
-
-bool holds(disk::File& file, std::uint64_t offset, ByteView bytes) {
-  Bytes found(bytes.size());
-  const auto read = read_patiently(file, offset, found);
-  return read && *read == found.size() && std::ranges::equal(found, bytes);
-}
 
 }  // namespace
 
@@ -36,41 +28,83 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
       ledger_(account.ledger()),
       proof_(proof),
       survey_(context.disk, index_.tree, *this),
-      aside_(context, ledger_.head->name),
+      aside_(context, ledger_.head->name, paths::staged(context.config.out, ledger_.head)),
+      modes_(context, ledger_.head, index_.tree),
+      linked_(static_cast<std::uint32_t>(index_.tree.entries().size())),
       can_sync_all_(context.disk.can_sync_all(context.config.out)),
       failures_seen_(context.whole_sync.failures()) {
   proof_.set_stamp(ledger_.stamp_ns);
   // The last process may have been killed after a sync that failed.
   const auto& entries = index_.tree.entries();
-  for (std::uint32_t at = 0; ledger_.place == Place::staged && at < entries.size(); ++at) {
+  for (std::uint32_t at = 0; ledger_.place == Place::staged && ledger_.stamp_ns != 0 && at < entries.size(); ++at) {
     if (entries[at].executable) to_reshape_.insert(at);
   }
 }
 
+void TreeWriter::begin(const Earlier* installed) {
+  modes_.follow(installed);
+  earlier_stamp_ns_ = installed != nullptr ? installed->stamp_ns : 0;
+  linked_ = Bitmap(linked_.size());
+  twins_.clear();
+  survey_.rewind();
+  synced_once_ = false;
+  dirty_ = ledger_.place == Place::installed;  // a repair's first sync keeps what the linker has made
+}
+
+void TreeWriter::note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
+  proof_.observe(entry, before);
+  // Any write would have moved its time of modification.
+  const bool alone = is_stamped(after) && after.modified_ns == before.modified_ns && after.size == before.size &&
+                     after.inode == before.inode && !coarsely_dated(after);
+  proof_.changed_by_store(entry, after, alone);
+}
+
+void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
+  linked_.set(entry);
+  to_reshape_.erase(entry);
+  note_touch(entry, before, after);
+}
+
+void TreeWriter::keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns) {
+  twins_[entry] = {&*twin_tops_.insert(top).first, modified_ns};
+}
+
+void TreeWriter::distrust(std::uint32_t entry) {
+  if (ledger_.place == Place::staged && linked_.test(entry)) to_reshape_.insert(entry);
+}
+
+std::string TreeWriter::path_of(std::uint32_t entry) const {
+  return disk::join(location_.top, index_.tree.path(entry));
+}
+
 Status TreeWriter::prepare() {
-  if (ledger_.place != Place::staged) return {};
+  assert(ledger_.place == Place::staged);
   KESTREL_TRY(disk::make_folders(context_.disk, disk::parent_of(location_.top)));
   KESTREL_TRY(survey_.visit_path(location_.top, 0));
-  const disk::Stat top = KESTREL_TRY(context_.disk.stat(location_.top));
-  account_.set_top_inode(top.inode);
-  if (ledger_.stamp_ns == 0) account_.set_stamp((top.changed_ns / kTickNs - 1) * kTickNs);
-  if (ledger_.stamp_ns == 0) account_.set_stamp(-kTickNs);
-  proof_.set_stamp(ledger_.stamp_ns);
+  KESTREL_TRY(choose_stamp());
   dirty_ = dirty_ || !synced_once_;
   return {};
 }
 
-// A file's time of change moves with its name. Any write would have moved its time of modification too.
+Status TreeWriter::choose_stamp() {
+  if (ledger_.stamp_ns != 0) return {};
+  account_.set_stamp(next_stamp(KESTREL_TRY(context_.disk.stat(location_.top)).changed_ns, earlier_stamp_ns_));
+  proof_.set_stamp(ledger_.stamp_ns);
+  return {};
+}
+
+// A file's time of change moves with its name.
 void TreeWriter::follow_move() {
   const auto top = context_.disk.stat(location_.top);
   if (!top || top->kind != disk::Kind::file) return;
-  const bool untouched =
-      top->inode == ledger_.top_inode && top->modified_ns == ledger_.stamp_ns && top->size == index_.tree.total_bytes();
-  proof_.changed_by_store(0, *top, untouched);
-  account_.note_written(top->changed_ns);
+  const bool alone = top->inode == top_file_.inode && top->modified_ns == top_file_.modified_ns && is_stamped(*top) &&
+                     top->size == top_file_.size;
+  proof_.changed_by_store(0, *top, alone);
+  changed_ns_ = std::max(changed_ns_, top->changed_ns);
 }
 
 Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
+  assert(ledger_.place == Place::staged);
   for (const bundle::Slice& slice : index_.slices(segment)) {
     KESTREL_TRY(write_slice(slice, plain.subspan(slice.range_offset, slice.size), origin));
   }
@@ -78,39 +112,25 @@ Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* or
   return {};
 }
 
+bool TreeWriter::has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const {
+  Bytes found(bytes.size());
+  const auto file = bundle::open_entry(context_.disk, top, index_.tree, slice.entry, disk::Access::read);
+  return file && disk::read_patiently(**file, slice.file_offset, found) == found.size() &&
+         std::ranges::equal(found, bytes);
+}
+
 Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin) {
+  if (linked(slice.entry) && has_bytes(location_.top, slice, bytes)) return {};
+  const auto twin = twins_.find(slice.entry);
+  if (twin != twins_.end() && !has_bytes(*twin->second.top, slice, bytes)) twins_.erase(twin);
   disk::File& file = *KESTREL_TRY(open(slice.entry));
-  if (ledger_.place == Place::installed) {
-    // A segment of many files may be wrong in only one. The others that a user has touched stay as they are.
-    const disk::Stat stat = KESTREL_TRY(file.stat());
-    proof_.observe(slice.entry, stat);
-    if (changed_by_user(slice.entry, stat) && holds(file, slice.file_offset, bytes)) return {};
-  }
   KESTREL_TRY(modify(slice.entry, file, [&] { return share_or_write(context_.disk, file, slice, bytes, origin); }));
   if (bytes.size() >= kWritebackBytesMin) file.start_writeback(slice.file_offset, bytes.size());
   return {};
 }
 
-bool TreeWriter::changed_by_user(std::uint32_t entry, const disk::Stat& stat) const {
-  if (ledger_.place != Place::installed || stat.size == 0) return false;
-  if (const auto own = repaired_.find(entry); own != repaired_.end()) return own->second != Proof::digest(stat);
-  return stat.modified_ns != ledger_.stamp_ns || stat.size > index_.tree.entries()[entry].size;
-}
-
-// Decay moves neither of a file's times, and no program can put back the time of change. The new date keeps this
-// finding through restarts, until the repair.
-Status TreeWriter::expose_edit(std::uint32_t entry) {
-  if (ledger_.place != Place::installed || repaired_.contains(entry)) return {};
-  const auto found = context_.disk.stat(disk::join(location_.top, index_.tree.path(entry)));
-  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  if (found->kind != disk::Kind::file || found->modified_ns != ledger_.stamp_ns || ledger_.untouched(*found)) return {};
-  return KESTREL_TRY(open(entry))->set_modified(found->changed_ns);
-}
-
 Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change) {
-  if (ledger_.place == Place::installed && changed_by_user(entry, KESTREL_TRY(file.stat()))) {
-    KESTREL_TRY(aside_.copy(file, index_.tree.path(entry)));
-  }
+  KESTREL_TRY(choose_stamp());
   // A file within one segment needs no lease: all of it is read back afterwards.
   const auto [first, end] = index_.segments_of(entry);
   const bool spans_segments = end - first > 1;
@@ -118,9 +138,11 @@ Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::func
   if (spans_segments) gate.lock();
   const bool leased = spans_segments && file.begin_lease();
 
+  const auto twin = twins_.find(entry);
   const Result<disk::Stat> before = file.stat();
   Status changed = before ? change() : tl::unexpected(before.error());
-  const bool stamped = file.set_modified(ledger_.stamp_ns).has_value();
+  const bool stamped =
+      file.set_modified(twin != twins_.end() ? twin->second.modified_ns : ledger_.stamp_ns).has_value();
   const Result<disk::Stat> after = file.stat();
   const bool alone = leased && file.end_lease();
 
@@ -128,23 +150,60 @@ Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::func
   const bool dated = stamped && after && !coarsely_dated(*after) && !file.hides_mapped_writes();
   dates_work_ = dates_work_ && dated;
   proof_.changed_by_store(entry, after.value_or(disk::Stat{}), alone && dated && before);
-  if (ledger_.place == Place::installed && after) repaired_[entry] = Proof::digest(*after);
-  if (ledger_.place == Place::staged && after) account_.note_written(after->changed_ns);
   return changed;
 }
 
 Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
   if (const auto kept = dirty_files_.find(entry); kept != dirty_files_.end()) return kept->second.get();
+  const auto open_to_read = [&] {
+    return bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read);
+  };
+  auto file = open_to_read();
+  if (!file && means_absent(file.error())) {
+    KESTREL_TRY(survey_.visit_path(location_.top, entry));
+    if (const auto made = dirty_files_.find(entry); made != dirty_files_.end()) return made->second.get();
+    file = open_to_read();
+  }
+  if (!file) return tl::unexpected(file.error());
+  if (linked_.test(entry) || KESTREL_TRY((*file)->stat()).names > 1) {
+    KESTREL_TRY(unshare(entry, **file));
+    file = KESTREL_TRY(open_to_read());
+  }
+  return &keep_open(entry, KESTREL_TRY(open_to_write(entry, **file)));
+}
+
+// Staged files are read-only too, so that nothing is left to do at the switch.
+Result<std::unique_ptr<disk::File>> TreeWriter::open_to_write(std::uint32_t entry, disk::File& reading) {
   const auto open_once = [&] {
     return bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::write);
   };
   auto file = open_once();
-  if (!file && means_absent(file.error())) {
-    KESTREL_TRY(survey_.visit_path(location_.top, entry));
-    if (const auto made = dirty_files_.find(entry); made != dirty_files_.end()) return made->second.get();
-    file = open_once();
-  }
-  return &keep_open(entry, KESTREL_TRY(std::move(file)));
+  if (file || file.error().kind != Error::Kind::denied) return file;
+  const disk::Stat before = KESTREL_TRY(reading.stat());
+  if (!reading.set_mode(before.mode | 0200)) return file;
+  file = open_once();
+  KESTREL_TRY(reading.set_mode(before.mode));
+  note_touch(entry, before, KESTREL_TRY(reading.stat()));
+  return file;
+}
+
+Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared) {
+  disk::FileSystem& disk = context_.disk;
+  to_reshape_.insert(entry);  // so it counts as needing room
+  const std::string spare = location_.top + ".copy";
+  KESTREL_TRY(disk::remove_tree(disk, spare));
+  const auto copy_over = [&]() -> Status {
+    const auto copy = KESTREL_TRY(modes_.make_file(entry, disk::parent_of(spare), disk::name_of(spare)));
+    const disk::Stat stat = KESTREL_TRY(shared.stat());
+    if (!copy->clone(0, shared, 0, stat.size)) KESTREL_TRY(copy_range(shared, *copy, 0, stat.size));
+    KESTREL_TRY(copy->sync());
+    KESTREL_TRY(disk.rename(spare, path_of(entry)));
+    linked_.set(entry, false);
+    return disk.sync_folder(disk::parent_of(path_of(entry)));
+  };
+  Status copied = copy_over();
+  if (!copied) std::ignore = disk.remove(spare);
+  return copied;
 }
 
 // A handle that stays open until the sync is sure to hear of a write that failed in the background.
@@ -212,14 +271,14 @@ Status TreeWriter::sync_each() {
   return context_.disk.sync_folder(disk::parent_of(location_.top));
 }
 
-Result<bool> TreeWriter::survey_step() {
-  strict_ = false;
-  return survey_.step(location_.top);
-}
+Result<bool> TreeWriter::survey_step() { return survey_.step(location_.top); }
 
 Status TreeWriter::survey_run() {
   strict_ = true;
-  return survey_.run(location_.top);
+  changed_ns_ = 0;
+  Status surveyed = survey_.run(location_.top);
+  strict_ = false;
+  return surveyed;
 }
 
 Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
@@ -230,22 +289,34 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
     if (entry != 0) mark_folder(wanted.parent);
   }
   proof_.observe(entry, stat);
-  const bool misshapen = stat.size > wanted.size || (modes_work_ && !mode_agrees(wanted, stat));
+  changed_ns_ = std::max(changed_ns_, stat.changed_ns);
+  if (entry == 0) top_file_ = stat;
+  if (strict_ && linked(entry) && has_writer(context_.disk, path_of(entry))) {
+    // Its program must go on with the old tree's file alone. The copy has the same bytes, if it is proven.
+    if (is_stamped(stat)) keep_date(entry, ledger_.path, stat.modified_ns);
+    distrust(entry);
+  }
+  const bool misshapen = stat.size > wanted.size || (strict_ && !modes_.satisfied(modes_.wanted(entry), stat));
   if (!misshapen && !to_reshape_.contains(entry)) return {};
   return shape(entry, *KESTREL_TRY(open(entry)));
 }
 
+Status TreeWriter::on_folder(std::uint32_t entry, const disk::Stat& stat) {
+  if (!strict_) return {};
+  const Modes::Wanted wanted = modes_.wanted(entry);
+  if (modes_.satisfied(wanted, stat)) return {};
+  dirty_ = true;
+  mark_folder(entry);
+  return modes_.apply(wanted, path_of(entry), nullptr);
+}
+
 Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
-  const Entry& wanted = index_.tree.entries()[entry];
+  const std::uint64_t size = index_.tree.entries()[entry].size;
   const auto change = [&]() -> Status {
     const disk::Stat stat = KESTREL_TRY(file.stat());
-    if (stat.size >= wanted.size) KESTREL_TRY(file.resize(wanted.size));
-    Status set = file.set_mode(mode_for(wanted, stat.mode));
-    if (!set && (set.error().kind == Error::Kind::io || set.error().kind == Error::Kind::no_space)) return set;
-    // Only a kind of file system that may have no modes is excused a wrong one.
-    if (!set && !mode_agrees(wanted, stat) && !context_.disk.may_lack_modes(location_.top)) return set;
-    modes_work_ = mode_agrees(wanted, KESTREL_TRY(file.stat()));
-    return {};
+    if (stat.size >= size) KESTREL_TRY(file.resize(size));
+    if (to_reshape_.contains(entry)) std::ignore = file.set_mode(stat.mode);  // it may look right, and not be durable
+    return modes_.apply(modes_.wanted(entry), path_of(entry), &file);
   };
   KESTREL_TRY(modify(entry, file, change));
   to_reshape_.erase(entry);
@@ -255,17 +326,14 @@ Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
 
 Status TreeWriter::on_missing(std::uint32_t entry) {
   const Entry& wanted = index_.tree.entries()[entry];
-  if (entry == 0 && ledger_.place == Place::installed) {
-    return failure(Error::Kind::not_found, "{} has been removed", bundle::shown(location_.top));
-  }
-  const std::string path = disk::join(location_.top, index_.tree.path(entry));
+  const std::string path = path_of(entry);
   dirty_ = true;
   if (entry == 0) {
     synced_once_ = false;
   } else {
     mark_folder(wanted.parent);
   }
-  if (wanted.kind == Entry::Kind::folder) KESTREL_TRY(context_.disk.make_folder(path));
+  if (wanted.kind == Entry::Kind::folder) KESTREL_TRY(modes_.make_folder(entry, path));
   if (wanted.kind == Entry::Kind::link) KESTREL_TRY(context_.disk.make_link(path, wanted.target));
   if (wanted.kind == Entry::Kind::file) KESTREL_TRY(make_file(entry));
   survey_.made(entry);
@@ -274,29 +342,31 @@ Status TreeWriter::on_missing(std::uint32_t entry) {
 
 Status TreeWriter::make_file(std::uint32_t entry) {
   const Entry& wanted = index_.tree.entries()[entry];
-  auto made = bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::create_new);
-  if (!made) return tl::unexpected(made.error());
+  auto made = KESTREL_TRY(entry == 0 ? modes_.make_file(0, disk::parent_of(location_.top), disk::name_of(location_.top))
+                                     : modes_.make_file(entry, location_.top, index_.tree.path(entry)));
+  linked_.set(entry, false);
   proof_.observe(entry, {});
+  if (wanted.executable) shaped_.insert(entry);
   // Its first write will bring a sync, so one now would double the cost of syncing each file.
-  if (!can_sync_all_ && !wanted.executable && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
-  disk::File& file = keep_open(entry, std::move(*made));
-  if (wanted.executable && modes_work_) KESTREL_TRY(shape(entry, file));
+  if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
+  disk::File& file = keep_open(entry, std::move(made));
+  if (wanted.size == 0) return modify(entry, file, [] { return Status{}; });  // for its date
   if (wanted.size < kPresizeBytesMin) return {};
   Status sized = modify(entry, file, [&] { return file.resize(wanted.size); });
   if (!sized) {
     dirty_files_.erase(entry);
-    std::ignore = context_.disk.remove(disk::join(location_.top, index_.tree.path(entry)));
+    std::ignore = context_.disk.remove(path_of(entry));
   }
   return sized;
 }
 
 Status TreeWriter::on_wrong(std::uint32_t entry) {
-  KESTREL_TRY(aside_.move(location_.top, index_.tree.path(entry)));
+  KESTREL_TRY(aside_.move({path_of(entry)}));
   return on_missing(entry);
 }
 
 Status TreeWriter::on_stranger(const std::string& relative) {
-  return strict_ ? aside_.move(location_.top, relative) : Status{};
+  return strict_ ? aside_.move({disk::join(location_.top, relative)}) : Status{};
 }
 
 }  // namespace kestrel::store

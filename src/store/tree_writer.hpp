@@ -1,5 +1,5 @@
-// A copy that the store may write: the staged one, or the installed one when it needs repair. It makes entries as they
-// are needed, and keeps a Proof true across its own writes.
+// Writes the staged tree, and no other. It makes entries as they are needed, and keeps a Proof true across its own
+// writes. A file that is a hard link to an installed one is never changed: a copy takes its place first.
 //
 // Each write happens under a lease, between two looks at the file, and ends by dating the file to one fixed time in the
 // past. So another program's write shows in the next look however coarse the clock is, and none can hide among ours.
@@ -9,6 +9,7 @@
 
 #include "store/account.hpp"
 #include "store/aside.hpp"
+#include "store/modes.hpp"
 #include "store/proof.hpp"
 #include "store/server.hpp"
 #include "store/sharing.hpp"
@@ -18,45 +19,66 @@ namespace kestrel::store {
 
 class TreeWriter : private Survey::Visitor {
  public:
-  // Sets the ledger's top_inode, stamp_ns and written_ns.
+  // Sets the ledger's stamp_ns.
   TreeWriter(const Context& context, Location& location, Account& account, Proof& proof);
+
+  // A tree is to be staged. `installed` is what it will replace, if anything.
+  void begin(const Earlier* installed);
+  // It is not to be after all.
+  void end() { dirty_ = false; }
+  // From the linker: the staged file is now a hard link, which took it from `before` to `after`.
+  void note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
+  // From the linker: the file seems to be as it is under `top`, and so keeps that date for as long as it does.
+  void keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns);
+  // Whether a file is a link that is expected to stay one, and so needs no room.
+  [[nodiscard]] bool linked(std::uint32_t entry) const { return linked_.test(entry) && !to_reshape_.contains(entry); }
+  Modes& modes() { return modes_; }
 
   // Makes the top of a staged copy, if it is missing.
   Status prepare();
   // Writes a segment, which is not durable before sync().
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin = nullptr);
-  // For a file of a segment that has failed its check. If another program changed it and put the store's date back,
-  // this dates it to that change, so that the repair keeps a copy.
-  Status expose_edit(std::uint32_t entry);
+  // This file has failed a check, or cannot be checked, so a link will not do for it.
+  void distrust(std::uint32_t entry);
   // The top has been given another name.
   void follow_move();
   [[nodiscard]] bool dirty() const { return dirty_; }
   // After a failure, nothing written since the last success is durable until it is written again.
   Status sync();
 
-  // Both make what is missing and put right what is wrong. Only `run` sets aside what a user has added.
+  // Both make what is missing and put right what is wrong. Only `run` looks at every mode, sets aside what a user
+  // has added, and parts from linked files that have a writer.
   Result<bool> survey_step();
   Status survey_run();
 
-  [[nodiscard]] const Survey& survey() const { return survey_; }
+  // The latest time of change of any file, in the last survey_run and the move after it.
+  [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
   // Whether a proof can last. If not, every segment is read at the end.
   [[nodiscard]] bool dates_work() const { return dates_work_; }
 
  private:
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
+  Status on_folder(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
 
+  Status choose_stamp();
   Status make_file(std::uint32_t entry);
   // Gives a file its mode, and cuts off what lies past its size.
   Status shape(std::uint32_t entry, disk::File& file);
   // Valid until the next call.
   Result<disk::File*> open(std::uint32_t entry);
+  Result<std::unique_ptr<disk::File>> open_to_write(std::uint32_t entry, disk::File& reading);
+  // Puts a copy in the place of a file that has other names.
+  Status unshare(std::uint32_t entry, disk::File& shared);
+  // The store has changed a file's mode or names, and not its bytes.
+  void note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
+  [[nodiscard]] bool has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const;
+  [[nodiscard]] std::string path_of(std::uint32_t entry) const;
   disk::File& keep_open(std::uint32_t entry, std::unique_ptr<disk::File> file);
   Status write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin);
   Status modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change);
-  [[nodiscard]] bool changed_by_user(std::uint32_t entry, const disk::Stat& stat) const;
   // Closes the open files. What was written to them becomes durable now, or with the next sync of the file system.
   void close_files();
   void sync_files();
@@ -71,10 +93,18 @@ class TreeWriter : private Survey::Visitor {
   Proof& proof_;
   Survey survey_;
   Aside aside_;
+  Modes modes_;
   bool strict_ = false;     // within survey_run
-  bool modes_work_ = true;  // false on a file system such as FAT32
   bool dates_work_ = true;  // false once a file could not be finely dated, after which only reading proves a segment
-  std::map<std::uint32_t, std::uint64_t> repaired_;  // installed files as the store left them, by digest
+  std::int64_t earlier_stamp_ns_ = 0, changed_ns_ = 0;
+  Bitmap linked_;  // by entry
+  struct Twin {
+    const std::string* top;  // in twin_tops_
+    std::int64_t modified_ns;
+  };
+  std::set<std::string> twin_tops_;
+  std::map<std::uint32_t, Twin> twins_;
+  disk::Stat top_file_;  // of a bundle of one file, at the last look
 
   const bool can_sync_all_;
   bool dirty_ = false;

@@ -24,7 +24,8 @@ Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
 std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
   std::ranges::sort(ledgers, [](const auto& a, const auto& b) { return a.head.supersedes(b.head); });
   std::vector<BundleStatus> bundles;
-  for (VersionStatus& version : ledgers) {
+  for (Ledger& version : ledgers) {
+    if (version.in_out()) version.place = Place::installed;  // a repair leaves the damaged tree there until its end
     if (version.place == Place::staged) version.path.clear();
     const auto known = std::ranges::find(bundles, version.head->name, [](auto& b) { return b.newest.head->name; });
     if (known == bundles.end()) {

@@ -265,7 +265,7 @@ TEST_F(Downloads, ADiskThatFillsUpAllowsForWhatIsStored) {
 
 // ---- Updates ----
 
-TEST_F(Downloads, AnUpdateFetchesOnlyWhatChangedAndPrunesTheOldVersion) {
+TEST_F(Downloads, AnUpdateFetchesOnlyWhatChangedAndKeepsTheOldVersionWhileThereIsRoom) {
   install(folder_v1());
   peer.offer(folder_v2());
   peer.between_steps = [&] {
@@ -276,6 +276,9 @@ TEST_F(Downloads, AnUpdateFetchesOnlyWhatChangedAndPrunesTheOldVersion) {
   EXPECT_LT(peer.puts, folder_v2().blobs.size() / 2 + 1);
   EXPECT_GT(peer.recalled_bytes, 0);
   EXPECT_GT(peer.disk.counts().bytes_cloned, 0);
+  EXPECT_THAT(peer.replaced(), ElementsAre(folder_v1().listing));
+  peer.leave_free(1 << 20);
+  peer.run(3s);
   EXPECT_EQ(must(peer.disk.list("/state/versions")).size(), 1);
   EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
   EXPECT_THAT(peer.remarks, IsEmpty());

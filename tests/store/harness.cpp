@@ -206,6 +206,18 @@ bool Peer::holds(const Release& release, std::uint32_t segment) const {
   return transfer != transfers_.end() && transfer->second.held.test(segment);
 }
 
+std::vector<Listing> Peer::replaced() {
+  std::vector<Listing> trees;
+  for (const disk::Entry& entry : must(disk.outside().list("/out/.kestrel"))) {
+    if (entry.name.ends_with(".old") || entry.name.ends_with(".damaged")) {
+      trees.push_back(list_tree(disk, "/out/.kestrel/" + entry.name));
+    }
+  }
+  return trees;
+}
+
+void Peer::leave_free(std::uint64_t bytes) { disk.options().capacity_bytes = disk.snapshot().used_bytes() + bytes; }
+
 void Peer::forget_history() {
   records_.clear();
   reported_numbers_.clear();

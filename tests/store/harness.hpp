@@ -77,6 +77,10 @@ class Peer : private Outputs {
   [[nodiscard]] Progress progress(const Release& release) const;
   [[nodiscard]] bool holds(const Release& release, std::uint32_t segment) const;
   SharedBytes ask(Request read);
+  // The trees that installs have replaced, in no order.
+  std::vector<Listing> replaced();
+  // Shrinks or grows the disk.
+  void leave_free(std::uint64_t bytes);
   // The disk has been set back, so the promises start afresh.
   void forget_history();
 

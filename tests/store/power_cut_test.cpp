@@ -21,7 +21,7 @@ struct Job {
   std::string name;
   const Release& (*from)();  // null for a first install
   const Release& (*to)();
-  bool plain_disk = false;  // without reflinks or exchanges
+  bool plain_disk = false;  // without reflinks, hard links or exchanges
   bool whole_syncs = true;
 };
 
@@ -44,7 +44,7 @@ class EveryOperation : public testing::TestWithParam<Job> {
     const Job& job = GetParam();
     const Release& release = job.to();
     Peer peer(operation);
-    peer.disk.options().reflinks = peer.disk.options().exchanges = !job.plain_disk;
+    peer.disk.options().reflinks = peer.disk.options().hard_links = peer.disk.options().exchanges = !job.plain_disk;
     peer.disk.options().whole_syncs = job.whole_syncs;
     must(peer.start());
     Listing before;
@@ -70,9 +70,15 @@ class EveryOperation : public testing::TestWithParam<Job> {
     EXPECT_TRUE(peer.complete(release));
     peer.run(1s);
     EXPECT_THAT(peer.discards, IsEmpty());
+    if (job.from != nullptr) {
+      EXPECT_THAT(peer.replaced(), testing::ElementsAre(job.from().listing));
+    }
+    peer.leave_free(1 << 20);
+    peer.run(3s);
     EXPECT_THAT(peer.disk.files("/out/.kestrel"), testing::ElementsAre("/out/.kestrel/lock"));
     const std::vector<std::string> kept = peer.disk.files("/out/_aside");
     const auto notes = std::ranges::count_if(kept, [](const std::string& path) { return path.ends_with("/a/notes"); });
+    EXPECT_EQ(notes, std::ssize(kept));
     EXPECT_EQ(notes, before.contains("a/notes") ? 1 : 0);
     return true;
   }

@@ -93,7 +93,8 @@ def test_wrong_bytes_on_the_medium_are_found_though_the_cache_has_the_right_ones
 
     def decay(offset):
         with image.open("r+b") as file, mmap.mmap(file.fileno(), 0) as medium:
-            medium[medium.find(signed[offset : offset + 16])] ^= 1
+            while (at := medium.find(signed[offset : offset + 16])) >= 0:  # a repair leaves the old blocks too
+                medium[at] ^= 1
 
     peer.start(peers=[fleet.source(path)]).wait_for("complete")
     decay(3_000_000)
@@ -141,47 +142,50 @@ def start_unprivileged(machine, *options, peers):
 
 
 @pytest.mark.parametrize(
-    ("change", "locked"),
+    "change",
     [
-        (lambda top: append_to(top / "notes.txt"), "notes.txt"),
-        (lambda top: (top / "maps/north.bin").unlink(), "maps"),
-        (lambda top: write_random(top / "tool", 5000, seed=9), "tool"),
+        lambda top: append_to(top / "notes.txt"),
+        lambda top: (top / "maps/north.bin").unlink(),
+        lambda top: write_random(top / "tool", 5000, seed=9),
     ],
     ids=["grown", "removed", "rewritten"],
 )
-def test_a_copy_that_cannot_be_repaired_is_no_longer_complete(fleet, tmp_path, change, locked):
+def test_a_copy_that_cannot_be_repaired_is_no_longer_complete(fleet, tmp_path, change):
     tree = write_tree(tmp_path / "tree")
     peer = start_unprivileged(fleet.machine(), "--http", "0", peers=[fleet.source(tree)])
     peer.wait_for("complete")
     wait_until(lambda: verified(peer))
     top = peer.out / "maps"
-    mode = (top / locked).stat().st_mode
     peer.process.send_signal(signal.SIGSTOP)
+    for name in ("notes.txt", "tool"):
+        (top / name).chmod((top / name).stat().st_mode | 0o200)
     change(top)
-    (top / locked).chmod(mode & ~0o222)
+    top.chmod(0o555)  # so it cannot be exchanged
     peer.process.send_signal(signal.SIGCONT)
     wait_until(lambda: "Permission denied" in (peer.status()[0]["problem"] or ""))
     assert not peer.status()[0]["complete"]
     wait_until(lambda: not verified(peer))
 
-    (top / locked).chmod(mode)
+    top.chmod(0o755)
     wait_until(lambda: len(peer.events("complete")) == 2)
     assert snapshot(top) == snapshot(tree)
     assert all("damaged or missing" not in loss["reason"] for loss in peer.events("discarded")), "announced twice"
 
 
-def test_a_copy_with_an_added_file_that_cannot_be_set_aside_is_not_complete(fleet, tmp_path):
-    peer = start_unprivileged(fleet.machine(), peers=[fleet.source(write_tree(tmp_path / "tree"))])
+def test_an_added_file_that_cannot_be_set_aside_is_named_and_stops_nothing_else(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    peer = start_unprivileged(fleet.machine(), peers=[source])
     peer.wait_for("complete")
-    peer.stop()
     write_random(peer.out / "maps/nothing/diary", 100).parent.chmod(0o555)
-    start_unprivileged(peer, peers=[])
-    wait_until(lambda: "Permission denied" in (peer.status()[0]["problem"] or ""))
-    assert not peer.status()[0]["complete"]
-
-    (peer.out / "maps/nothing").chmod(0o755)
-    peer.wait_for("complete")
-    assert peer.status()[0]["complete"]
+    write_random(peer.out / "maps/plan", 100)
+    for version in (2, 3):
+        source.publish(write_tree(tmp_path / f"v{version}", seed=version + 5))
+        peer.wait_for("complete", version=version)
+    peer.wait_for_log("nothing/diary")
+    oldest = next(peer.out.glob(".kestrel/maps@*.0.old"))
+    wait_until(lambda: [path.name for path in oldest.iterdir()] == ["nothing"])
+    assert (oldest / "nothing/diary").exists()
+    assert list(peer.out.glob("_aside/*/plan"))
 
 
 def test_a_read_only_copy_holds_up_its_update_and_is_named_once(fleet, tmp_path):

@@ -20,7 +20,7 @@ def test_other_users_can_read_installed_bundles_but_no_records_and_nothing_set_a
     source, peer = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
     assert readable_by_others(source.state) == []
     diary = write_random(peer.out / "maps/diary", 100)
-    diary.parent.chmod(0o700)
+    diary.chmod(0o644)
     peer.start("--on-complete", "true", peers=[source], umask=0o022).wait_for("complete")
     wait_until(lambda: list(peer.out.glob("_aside/*/diary")))
     cache = tmp_path / "cache"

@@ -1,0 +1,28 @@
+// What the times of a file can tell about who wrote it.
+#pragma once
+
+#include "disk/file_system.hpp"
+
+namespace kestrel::store {
+
+constexpr std::int64_t kStampGrainNs = 2'000'000'000;  // the tick of the coarsest clock
+
+// The time of modification for the files that a version writes. It lies just before `now_ns`, unless it must be later
+// to differ from that of the version before. Never 0.
+inline std::int64_t next_stamp(std::int64_t now_ns, std::int64_t earlier_stamp_ns) {
+  std::int64_t stamp = (now_ns / kStampGrainNs - 1) * kStampGrainNs;
+  if (earlier_stamp_ns != 0) stamp = std::max(stamp, earlier_stamp_ns + kStampGrainNs);
+  return stamp == 0 ? kStampGrainNs : stamp;
+}
+
+// Whether a file bears a date that the store may have given it.
+inline bool is_stamped(const disk::Stat& file) { return file.modified_ns % kStampGrainNs == 0; }
+
+// Whether a file's times show that no program has touched it since `proven_ns`, when it had its signed bytes. Decay
+// moves neither time, and no program can put back the time of change. A new name moves it too, so false proves nothing.
+inline bool untouched(const disk::Stat& file, std::int64_t proven_ns) {
+  const bool finely_dated = file.changed_ns % 1'000'000'000 != 0;
+  return proven_ns != 0 && is_stamped(file) && finely_dated && file.changed_ns <= proven_ns;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,23 @@
+// A tree that has, or once had, the name OUT/NAME.
+#pragma once
+
+#include "store/ledger.hpp"
+
+namespace kestrel::store {
+
+struct Earlier {
+  std::string top;
+  // The rest comes from the record of the version that it holds, and is empty if there is none.
+  std::shared_ptr<const bundle::Index> index;
+  bool is_private = false;
+  std::int64_t stamp_ns = 0;
+  std::int64_t proven_ns = 0;  // 0 where the file system's times are not to be trusted
+
+  static Earlier of(disk::FileSystem& disk, std::string top, const Ledger& ledger,
+                    std::shared_ptr<const bundle::Index> index) {
+    const std::int64_t proven_ns = disk.may_lack_modes(top) ? 0 : ledger.proven_ns;
+    return {std::move(top), std::move(index), ledger.head->is_private, ledger.stamp_ns, proven_ns};
+  }
+};
+
+}  // namespace kestrel::store

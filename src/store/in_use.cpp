@@ -1,0 +1,42 @@
+#include "store/in_use.hpp"
+
+#include <algorithm>
+
+#include "disk/files.hpp"
+
+namespace kestrel::store {
+
+std::string_view principal_of(std::string_view path) {
+  for (const std::string_view suffix : kCompanionSuffixes) {
+    if (!path.ends_with(suffix)) continue;
+    const std::string_view principal = path.substr(0, path.size() - suffix.size());
+    if (!principal.empty() && !principal.ends_with('/')) return principal;
+  }
+  return path;
+}
+
+bool has_writer(disk::FileSystem& disk, const std::string& path) {
+  for (std::vector todo{path}; !todo.empty();) {
+    const std::string at = std::move(todo.back());
+    todo.pop_back();
+    const disk::Kind kind = disk.stat(at).value_or(disk::Stat{}).kind;
+    if (kind == disk::Kind::folder) {
+      for (const disk::Entry& entry : disk.list(at).value_or(std::vector<disk::Entry>{})) {
+        todo.push_back(disk::join(at, entry.name));
+      }
+    } else if (kind == disk::Kind::file) {
+      const auto file = disk.open(at, disk::Access::read);
+      if (file ? (*file)->writers() == disk::Writers::some : file.error().kind == Error::Kind::busy) return true;
+    }
+  }
+  return false;
+}
+
+bool in_use(disk::FileSystem& disk, const std::string& path) {
+  const std::string principal(principal_of(path));
+  return has_writer(disk, principal) || std::ranges::any_of(kCompanionSuffixes, [&](std::string_view suffix) {
+           return has_writer(disk, principal + std::string(suffix));
+         });
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,120 @@
+#include "store/retention.hpp"
+
+#include "bundle/names.hpp"
+#include "store/in_use.hpp"
+#include "store/installer.hpp"
+#include "store/paths.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kLookEvery = 2s;
+constexpr Duration kRetryAfterFault = 8s;
+constexpr Duration kRetryAfterRefusal = 10min;  // only a person can mend that
+
+bool running_low(const Context& context) {
+  constexpr std::uint64_t kLowBytes = 64 << 20, kLowInodes = 1000;
+  const auto free = context.disk.space(context.config.out);
+  return free && (free->bytes < kLowBytes || free->inodes < kLowInodes);
+}
+
+}  // namespace
+
+Retention::Retention(const Context& context, std::string bundle_name, Describe describe, Needed needed)
+    : context_(context),
+      name_(std::move(bundle_name)),
+      describe_(std::move(describe)),
+      needed_(std::move(needed)),
+      shortages_seen_(context.room.shortages()) {}
+
+void Retention::stop() {
+  pruner_.reset();
+  left_.clear();
+  listed_ = giving_up_ = false;
+  shortages_seen_ = context_.room.shortages();
+}
+
+void Retention::give_up() {
+  stop();
+  giving_up_ = true;
+}
+
+Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index>& guess) {
+  if (pruner_) {
+    const Result<bool> over = pruner_->step();
+    if (over.value_or(true)) end_pass(now, over ? pruner_->trouble() : tl::unexpected(over.error()));
+    return now;
+  }
+  if (!listed_) {
+    listed_ = !KESTREL_TRY(start_next(now, guess));
+    return now;
+  }
+  if (left_.empty()) return kNever;
+  if (now < look_at_) return look_at_;
+  look_at_ = now + kLookEvery;
+  // Another bundle, or another program, needs the room more.
+  const bool keeps_any = std::ranges::any_of(left_, [](const auto& tree) { return tree.second.whole; });
+  if (keeps_any && (context_.room.shortages() != shortages_seen_ || running_low(context_))) give_up();
+  const auto due = [&](const auto& tree) {
+    const auto free = [&](const std::string& path) { return !in_use(context_.disk, path); };
+    return now >= tree.second.retry_at || std::ranges::any_of(tree.second.in_use, free);
+  };
+  if (std::erase_if(left_, due) > 0) listed_ = false;
+  return listed_ ? look_at_ : now;
+}
+
+bool Retention::stays(const std::vector<Replaced>& trees, std::size_t at) const {
+  // Without hard links each tree is a whole copy, which a stick can seldom spare.
+  if (giving_up_ || context_.disk.may_lack_modes(context_.config.out)) return false;
+  if (needed_(trees[at])) return true;
+  if (trees[at].damaged_ns) {
+    return at + 1 == trees.size() &&
+           context_.disk.stat(trees[at].top).value_or(disk::Stat{}).kind == disk::Kind::folder;
+  }
+  return std::ranges::all_of(std::span(trees).subspan(at + 1),
+                             [](const Replaced& it) { return it.damaged_ns.has_value(); });
+}
+
+Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle::Index>& guess) {
+  const std::string& out = context_.config.out;
+  const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context_, name_));
+  const auto next = std::ranges::find_if(trees, [&](const Replaced& tree) { return !left_.contains(tree.top); });
+  if (next == trees.end()) return false;
+
+  // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
+  // Where this sync promises nothing, the Pruner syncs each folder.
+  if (KESTREL_TRY(exists(context_.disk, paths::aside(out)))) KESTREL_TRY(context_.whole_sync.sync(out));
+  std::vector<std::string> newer{disk::join(out, name_)};
+  for (const Replaced& tree : std::span(next + 1, trees.end())) newer.push_back(tree.top);
+  std::ranges::copy(list_aside(context_.disk, out, name_), std::back_inserter(newer));
+
+  giving_up_ = giving_up_ || running_low(context_);
+  Earlier tree = describe_(*next);
+  const bool whole = tree.index && stays(trees, next - trees.begin());
+  if (!tree.index) tree = {.top = tree.top, .index = guess};
+  top_ = tree.top;
+  left_[top_].whole = whole;
+  look_at_ = now;
+  pruner_.emplace(context_, name_, std::move(tree), std::move(newer),
+                  whole ? Pruner::Signed::keep : Pruner::Signed::remove);
+  return true;
+}
+
+void Retention::end_pass(Time now, const Status& trouble) {
+  Left& left = left_[top_];
+  left.in_use = pruner_->in_use();
+  look_at_ = now + kLookEvery;
+  if (!trouble) {
+    left.retry_at = now + (trouble.error().kind == Error::Kind::denied ? kRetryAfterRefusal : kRetryAfterFault);
+    if (std::exchange(named_[top_], trouble.error().message) != trouble.error().message) {
+      context_.outputs.notify(Remark{fmt::format("part of an earlier copy of {} stays in {} for now: {}", name_,
+                                                 bundle::shown(top_), trouble.error().message)});
+    }
+  } else if (left.in_use.empty() && !exists(context_.disk, top_).value_or(true)) {
+    left_.erase(top_);
+    named_.erase(top_);
+  }
+  pruner_.reset();
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,65 @@
+#include "store/watcher.hpp"
+
+#include <utility>
+
+#include "disk/database_log.hpp"
+#include "disk/files.hpp"
+#include "store/modes.hpp"
+
+namespace kestrel::store {
+
+Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, Proof& proof, std::string top)
+    : disk_(disk), tree_(tree), proof_(proof), top_(std::move(top)), survey_(disk, tree, *this) {}
+
+Result<bool> Watcher::step() {
+  if (!survey_.under_way()) changed_ns_ = 0;
+  if (!KESTREL_TRY(survey_.step(top_))) return false;
+  faults_ = std::exchange(found_, {});
+  return true;
+}
+
+Status Watcher::run() {
+  survey_.rewind();
+  found_.clear();
+  while (!KESTREL_TRY(step())) continue;
+  return {};
+}
+
+void Watcher::forget() {
+  survey_.rewind();
+  faults_.clear();
+  found_.clear();
+}
+
+Status Watcher::fault(std::uint32_t entry) {
+  faults_.insert(entry);
+  found_.insert(entry);
+  return {};
+}
+
+Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
+  proof_.observe(entry, stat);
+  changed_ns_ = std::max(changed_ns_, stat.changed_ns);
+  const bundle::Entry& wanted = tree_.entries()[entry];
+  if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(top_), wanted, stat)) return fault(entry);
+  if (entry != 0) return {};
+  // Beside a bundle of one file, that name may be another bundle's.
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk_, top_));
+  return log && disk::has_log_header(disk_, *log).value_or(false) ? fault(entry) : Status{};
+}
+
+Status Watcher::on_missing(std::uint32_t entry) {
+  proof_.observe(entry, {});
+  return fault(entry);
+}
+
+Status Watcher::on_stranger(const std::string& relative) {
+  const std::optional<std::string> logged = disk::logged_file(relative);
+  const std::optional<std::uint32_t> entry = logged ? tree_.find(*logged) : std::nullopt;
+  if (!entry || tree_.entries()[*entry].kind != bundle::Entry::Kind::file) return {};
+  const auto log = disk_.stat(disk::join(top_, relative));
+  if (!log) return means_absent(log.error()) ? Status{} : tl::unexpected(log.error());
+  return log->kind == disk::Kind::file && log->size > 0 ? fault(*entry) : Status{};
+}
+
+}  // namespace kestrel::store

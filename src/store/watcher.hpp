@@ -1,0 +1,46 @@
+// Looks at the names, kinds, sizes and times of an installed tree, and changes nothing. What a user has added is no
+// fault, unless it is a database's log with content, which changes what programs read from the signed file beside it.
+#pragma once
+
+#include <set>
+
+#include "store/proof.hpp"
+#include "store/survey.hpp"
+
+namespace kestrel::store {
+
+class Watcher : private Survey::Visitor {
+ public:
+  // Tells `proof` what it sees.
+  Watcher(disk::FileSystem& disk, const bundle::Tree& tree, Proof& proof, std::string top);
+
+  // Carries on, and returns whether that ended a pass.
+  Result<bool> step();
+  // One whole pass, from the start.
+  Status run();
+  // Another tree has the name now.
+  void forget();
+
+  // Entries that are missing or misshapen, or have a log. One stays here until a whole pass has found it right.
+  [[nodiscard]] const std::set<std::uint32_t>& faults() const { return faults_; }
+  // The latest time of change of any file, in the last whole pass.
+  [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
+  [[nodiscard]] Duration pause() const { return survey_.pause(); }
+
+ private:
+  Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
+  Status on_missing(std::uint32_t entry) override;
+  Status on_wrong(std::uint32_t entry) override { return on_missing(entry); }
+  Status on_stranger(const std::string& relative) override;
+  Status fault(std::uint32_t entry);
+
+  disk::FileSystem& disk_;
+  const bundle::Tree& tree_;
+  Proof& proof_;
+  std::string top_;
+  Survey survey_;
+  std::set<std::uint32_t> faults_, found_;  // the second in this pass
+  std::int64_t changed_ns_ = 0;
+};
+
+}  // namespace kestrel::store
