@@ -9,7 +9,7 @@
 #include "console/roster_file.hpp"
 #include "host/clock.hpp"
 #include "host/posix_file_system.hpp"
-#include "store/state_folder.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -137,18 +137,22 @@ class ShowFleet final : public Command {
   // What was published here counts from that moment, and not only once a peer has passed it on.
   Status read_state() {
     host::PosixFileSystem disk;
-    const auto bundles = store::read_bundles(disk, state_, publisher_);
-    if (!bundles && bundles.error().kind == Error::Kind::not_found) return {};  // a machine that only watches
-    if (!bundles) return tl::unexpected(bundles.error());  // a go might be for an older version than is published here
+    const auto report = store::read_report(disk, state_, publisher_);
+    if (!report && report.error().kind == Error::Kind::not_found) return {};  // a machine that only watches
+    if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here
     goal_.publications = store::read_publications(disk, state_, publisher_);
     goal_.known.clear();
-    for (const store::BundleStatus& status : *bundles) {
+    for (const store::BundleStatus& status : report->bundles) {
       const bundle::SignedHead& head = status.newest.head;
       goal_.known.push_back(
           {head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
       std::erase_if(goal_.publications, [&](const store::Publication& own) {  // the fleet had those files already
         return own.bundle == head->name && own.content_hash == head->root.hash && own.id != head.id();
       });
+    }
+    if (report->damaged.empty()) return {};
+    for (const store::Publication& own : goal_.publications) {  // the damaged ledger may be that of any
+      goal_.known.push_back({own.bundle, own.number, census::short_id(own.id)});
     }
     return {};
   }

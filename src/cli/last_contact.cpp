@@ -44,7 +44,7 @@ LastContact LastContact::read(disk::FileSystem& disk, const std::string& state) 
 
 std::string LastContact::since_text() const {
   const std::uint64_t today = host::calendar_seconds();
-  const std::string date = fmt::format("since {:%Y-%m-%d %H:%M %Z}", fmt::localtime(static_cast<std::time_t>(unix_s)));
+  std::string date = fmt::format("since {:%Y-%m-%d %H:%M %Z}", fmt::localtime(static_cast<std::time_t>(unix_s)));
   if (unix_s > today) return date;  // the clock has been set back
   return fmt::format("{}, {} ago", date, duration_text(std::chrono::seconds(today - unix_s)));
 }

@@ -10,31 +10,45 @@ PublicationWatch::PublicationWatch(std::string state, const crypto::PublicKey& p
   deliver_(store::read_publications(disk_, state_, publisher_));
 }
 
-void PublicationWatch::on_tick(const node::NodeStatus& peer) {
-  if (queued_ > 1 && peer.newly_taken.empty()) return;  // the disk is slow
-  std::vector<bundle::VersionId> heads, ignored;
+bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
+  std::vector<bundle::VersionId> heads;
+  std::vector<bundle::SignedHead> overriding;
   for (const node::BundleStatus& bundle : peer.bundles) {
     heads.push_back(bundle.head.id());
-    if (bundle.obstacle != census::Obstacle::publication_ignored) continue;
-    ignored.push_back(bundle.head.id());
-    if (std::ranges::count(ignored_, bundle.head.id()) > 0) continue;
+    if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.head);
+  }
+  // A new record comes with a new head, and one that blocks a go may be deleted at any time.
+  const bool stale = heads != heads_ || !overriding.empty();
+  if ((stale && queued_ < 2) || !peer.newly_taken.empty()) {
+    heads_ = std::move(heads);
+    ++queued_;
+    worker_.post([this, taken = peer.newly_taken, overriding] {
+      reread(taken, overriding);
+      --queued_;
+    });
+  }
+  return overriding.empty() || any_ignored_;
+}
+
+void PublicationWatch::reread(const std::vector<store::Publication>& taken,
+                              const std::vector<bundle::SignedHead>& overriding) {
+  // One that fails comes again with the next tick, and the store reports a full or failing disk.
+  for (const store::Publication& publication : taken) std::ignore = store::note_taken(disk_, state_, publication);
+  std::vector<store::Publication> publications = store::read_publications(disk_, state_, publisher_);
+  std::vector<bundle::VersionId> confirmed;
+  for (const bundle::SignedHead& head : overriding) {
+    const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
+    if (own == publications.end() || !own->ignored_for(*head)) continue;
+    confirmed.push_back(head.id());
+    if (std::ranges::count(warned_of_, head.id()) > 0) continue;
     screen_.warn(fmt::format(
         "the fleet ignored what was last published here, since it has {}. There is no go until you publish again, or "
         "delete {} to accept the fleet's version",
-        version_text(*bundle.head), store::publication_path(state_, bundle.head->name)));
+        version_text(*head), store::publication_path(state_, head->name)));
   }
-  // A new record comes with a new head, and one that blocks a go may be deleted at any time.
-  const bool stale = heads != heads_ || !ignored.empty() || !peer.newly_taken.empty();
-  heads_ = std::move(heads);
-  ignored_ = std::move(ignored);
-  if (!stale) return;
-  ++queued_;
-  worker_.post([this, taken = peer.newly_taken] {
-    // One that fails comes again with the next tick, and the store reports a full or failing disk.
-    for (const store::Publication& publication : taken) std::ignore = store::note_taken(disk_, state_, publication);
-    deliver_(store::read_publications(disk_, state_, publisher_));
-    --queued_;
-  });
+  any_ignored_ = !confirmed.empty();
+  warned_of_ = std::move(confirmed);
+  deliver_(std::move(publications));
 }
 
 }  // namespace kestrel::cli

@@ -17,14 +17,19 @@ class PublicationWatch {
 
   PublicationWatch(std::string state, const crypto::PublicKey& publisher, Screen& screen, Deliver deliver);
 
-  void on_tick(const node::NodeStatus& peer);
+  // Returns false while the peer may call a publication ignored only because it has not read of a later one.
+  bool on_tick(const node::NodeStatus& peer);
 
  private:
+  void reread(const std::vector<store::Publication>& taken, const std::vector<bundle::SignedHead>& overriding);
+
   std::string state_;
   crypto::PublicKey publisher_;
   Screen& screen_;
   Deliver deliver_;
-  std::vector<bundle::VersionId> heads_, ignored_;  // at the last tick
+  std::vector<bundle::VersionId> heads_;      // at the last tick
+  std::vector<bundle::VersionId> warned_of_;  // for the worker alone
+  std::atomic<bool> any_ignored_ = false;     // by the records as last read
   host::PosixFileSystem disk_;
   std::atomic<unsigned> queued_ = 0;
   host::Worker worker_;  // last: its thread uses the rest

@@ -184,9 +184,9 @@ class Run final : public Command, private host::Observer {
 
   void on_tick(Time now, const host::Health& health) override {
     report_->on_tick(now, health);
-    publications_->on_tick(health.node);
+    const bool settled = publications_->on_tick(health.node);
     if (hook_) hook_->on_tick(now, health.node.bundles);
-    if (!exit_when_complete_ || stopping_) return;
+    if (!exit_when_complete_ || stopping_ || !settled) return;
     finish_->observe(now, health.node);
     stopping_ = finish_->crossed(now);
     if (!stopping_) return;

@@ -43,8 +43,7 @@ struct Peer {
 // Why a complete copy does not count for a go. Empty if nothing is known against it.
 std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
   const auto published = store::read_publication(disk, state, head->name);
-  if (published && bundle::SignedHead::parse(head.bytes(), published->publisher) &&
-      published->ignored_for(head->number, published->content_hash == head->root.hash)) {
+  if (published && bundle::SignedHead::parse(head.bytes(), published->publisher) && published->ignored_for(*head)) {
     return fmt::format("the fleet ignored v{} as it was published here. Publish again", published->number);
   }
   const HookRecords hooks(disk, state);

@@ -40,7 +40,7 @@ census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
   if (const auto last = publications_.find(head->name); last != publications_.end()) {
     store::Publication publication = last->second;
     publication.taken |= taken(publication.id);
-    if (publication.ignored_for(head->number, publication.content_hash == head->root.hash)) {
+    if (publication.ignored_for(*head)) {
       return census::Obstacle::publication_ignored;
     }
   }

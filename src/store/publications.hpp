@@ -25,6 +25,9 @@ struct Publication {
   [[nodiscard]] bool ignored_for(std::uint64_t newest_number, bool same_files) const {
     return !same_files && (newest_number == number || (newest_number > number && !taken));
   }
+  [[nodiscard]] bool ignored_for(const bundle::Head& newest) const {
+    return ignored_for(newest.number, newest.root.hash == content_hash);
+  }
 };
 
 // Both are durable. Only the command that publishes calls the first, and only the peer the second.

@@ -152,7 +152,7 @@ def _no_time_to_repeat(history: History, claim: Record) -> bool:
 
 
 def hooks_follow_completions(history: History) -> Findings:
-    """A command succeeds for each completed version and no other, unless a later version came before its turn or rerun."""
+    """A command succeeds for each completed version and no other, unless a later one came before its turn."""
     ends = _hooks(history, "ends")
     for hook in _hooks(history, "begins"):
         history.tally["hooks"] += 1

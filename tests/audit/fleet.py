@@ -266,6 +266,6 @@ class Fleet:
         if event["event"] == "complete":
             event["snapshot"] = trees.snapshot(Path(event["path"]))
             machine.complete[event["name"]] = event
-        elif "name" in event:
+        elif "name" in event and event["event"] != "hook":
             machine.complete.pop(event["name"], None)
         self.note(event.pop("event"), machine, **event)

@@ -60,9 +60,13 @@ def _inode(path: Path) -> int | None:
         return None
 
 
+def _sockets(folder: str, names: list[str]) -> list[str]:
+    return [name for name in names if Path(folder, name).is_socket()]
+
+
 def copy(source: Path, target: Path) -> None:
     if source.is_dir():
-        shutil.copytree(source, target, symlinks=True)
+        shutil.copytree(source, target, symlinks=True, ignore=_sockets)
     else:
         shutil.copy2(source, target)
 

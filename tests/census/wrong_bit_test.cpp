@@ -59,8 +59,8 @@ TEST_P(WrongBit, InTheBeatOfAnAck) {
   expect_recovery<Ack>([](Ack& ack) -> std::uint32_t& { return ack.route.beat; }, 50s);
 }
 
-TEST_P(WrongBit, InTheSequenceOfAReport) {
-  expect_recovery<Report>([](Report& report) -> std::uint32_t& { return report.sequence; }, 50s);
+TEST_P(WrongBit, InTheSequenceOfAReportThatCarriesACard) {
+  expect_recovery<Report>([](Report& report) -> std::uint32_t& { return report.sequence; }, 0s);
 }
 
 INSTANTIATE_TEST_SUITE_P(SeedsAndBits, WrongBit,

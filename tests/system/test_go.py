@@ -59,7 +59,11 @@ def test_a_hook_blocks_a_go_while_it_runs_and_until_a_repeat_succeeds(fleet, off
 @pytest.mark.parametrize("ending", ["exit 3", "kill -KILL $$"])
 def test_a_hook_that_did_not_succeed_gives_1_and_runs_again_at_the_next_start(fleet, office, tmp_path, ending):
     calls, mended = tmp_path / "calls", tmp_path / "mended"
-    options = ["--exit-when-complete", "--on-complete", f"echo $KESTREL_ATTEMPT >> {calls}; [ -e {mended} ] || {ending}"]
+    options = [
+        "--exit-when-complete",
+        "--on-complete",
+        f"echo $KESTREL_ATTEMPT >> {calls}; [ -e {mended} ] || {ending}",
+    ]
     laptop = fleet.machine()
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 1
     assert "has not succeeded" in laptop.status()[0]["obstacle"]
@@ -136,6 +140,18 @@ def test_no_go_after_a_restored_publisher_was_ignored_until_it_publishes_again(f
     assert ask_json(fleet, laptop, "--expect", "2", "--wait")["versions"][0]["version"] == 4
 
 
+def test_a_publication_counts_even_if_its_ledger_is_damaged(fleet, office, tmp_path):
+    laptop = join(fleet, office, "laptop")
+    laptop.wait_for("complete")
+    office.stop()
+    before = set(office.state.glob("versions/*/ledger"))
+    office.publish(write_random(tmp_path / "v2", 1000, seed=2))
+    [ledger] = set(office.state.glob("versions/*/ledger")) - before
+    ledger.write_bytes(b"")
+    table = kestrel("fleet", *office.places[:6], "--peer", laptop.address, "--expect", "1", code=1).stdout
+    assert table.startswith("NO-GO: 0 of 1")
+
+
 def test_a_publication_that_was_taken_and_then_replaced_is_not_ignored(fleet, office, tmp_path):
     second = join(fleet, office, "second")
     second.wait_for("complete")
@@ -144,6 +160,14 @@ def test_a_publication_that_was_taken_and_then_replaced_is_not_ignored(fleet, of
     second.wait_for("complete", version=2)
     assert office.start("--exit-when-complete", peers=[second]).wait_for_exit() == 0
     assert office.events("complete")[-1]["version"] == 2
+
+
+def test_nor_is_one_that_the_same_machine_replaced_before_anybody_came(office, tmp_path):
+    for version in (2, 3):
+        office.publish(write_random(tmp_path / f"v{version}", 1000, seed=version))
+        office.wait_for("complete", version=version)
+    assert office.stop() == 0
+    assert "ignored" not in office.log()
 
 
 @pytest.mark.parametrize("as_contact", [False, True])

@@ -55,7 +55,7 @@ def test_on_complete_skips_a_version_that_was_replaced_while_it_waited(fleet, so
         peer = fleet.machine().start("--on-complete", hook, peers=[source])
         wait_until(calls.exists)
         for version in (2, 3):
-            source.publish(write_random(tmp_path / f"v{version}", 1000, seed=version))
+            source.publish(write_random(tmp_path / f"v{version}", 100_000, seed=version))
             peer.wait_for("complete", version=version)
         os.write(held, b"\n" * 3)
         assert peer.stop() == 0
@@ -71,7 +71,7 @@ def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, t
     for _ in range(2):
         peer.start(*hook, peers=[source]).wait_for("complete")
         assert peer.stop() == 0
-    source.publish(write_random(tmp_path / "v2", 1000))
+    source.publish(write_random(tmp_path / "v2", 100_000, seed=2))
     peer.start(*hook, peers=[source]).wait_for("complete", version=2)
     peer.stop()
     assert calls.read_text().splitlines() == [f"maps {version} {peer.out}/maps" for version in (1, 2)]
