@@ -1,10 +1,17 @@
 #include "rate/path.hpp"
 
 namespace kestrel::rate {
+namespace {
+
+// Two clocks part by up to this share of the time that passes. Cheap crystals stay within a fifth of it.
+constexpr double kDriftMax = 500e-6;
+
+}  // namespace
 
 int Path::note_transit(Time now, Stamp stamp) {
   transit_ = static_cast<Stamp>(stamp_of(now) - stamp);
-  if (!std::exchange(heard_, true)) transit_base_ = transit_;
+  if (!knows_clock(now)) transit_base_ = transit_, data_excess_min_ = INT16_MAX;
+  heard_at_ = now;
   const int excess = static_cast<std::int16_t>(transit_ - transit_base_);
   if (excess >= 0) return excess;
   transit_base_ = transit_;
@@ -13,6 +20,7 @@ int Path::note_transit(Time now, Stamp stamp) {
 }
 
 void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
+  const Duration silence = std::min(now - heard_at_, kClockLife);
   const int excess = note_transit(now, stamp);
   if (!echo) return;
   const Duration sample = age_of(*echo, now) + kStampUnit;
@@ -22,7 +30,8 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
 
   // One direction cannot have more queue than the round trip has. Any more is the two clocks drifting apart.
   const auto drift = excess - (sample - rtt_min_) / kStampUnit - 2;
-  if (drift > 0) transit_base_ = static_cast<Stamp>(transit_base_ + 1);
+  const auto possible = 1 + from_seconds(kDriftMax * to_seconds(silence)) / kStampUnit;
+  if (drift > 0) transit_base_ = static_cast<Stamp>(transit_base_ + std::min(drift, possible));
 }
 
 double Path::on_data(Time now, Stamp stamp, double rate) {
@@ -47,7 +56,7 @@ void Path::accept_as_base(double seconds) {
 }
 
 std::optional<Stamp> Path::echo(Time now) const {
-  if (!heard_) return std::nullopt;
+  if (!knows_clock(now)) return std::nullopt;
   return static_cast<Stamp>(stamp_of(now) - transit_);
 }
 

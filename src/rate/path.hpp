@@ -37,12 +37,16 @@ class Path {
   [[nodiscard]] double jitter() const { return jitter_; }
 
  private:
+  // Clocks drift apart, so what a stamp showed of the neighbour's clock is forgotten after this long.
+  static constexpr Duration kClockLife = 10s;
+
+  [[nodiscard]] bool knows_clock(Time now) const { return now - heard_at_ < kClockLife; }
   int note_transit(Time now, Stamp stamp);
 
   Duration rtt_, rtt_min_;
-  bool heard_ = false;
+  Time heard_at_ = kLongAgo;
   Stamp transit_ = 0;                                  // arrival less stamp, of the latest message
-  Stamp transit_base_ = 0;                             // the least so far
+  Stamp transit_base_ = 0;                             // the least since the clock has been known
   int data_excess_min_ = INT16_MAX, data_excess_ = 0;  // over the base, in stamp units
   double jitter_ = 0;
   int samples_ = 0;

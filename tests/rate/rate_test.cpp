@@ -98,19 +98,29 @@ TEST(QueueTarget, ShrinksAfterAnOverflowAndGivesThatUpOnlyIfItCostsThroughputOnA
   }
 }
 
-// Two ends, 50 ms apart, that trade reports every 100 ms for ten minutes. The far clock runs at another pace.
+// Two ends, 50 ms apart, trade reports at some interval, fall silent, and then trade two more. The far clock runs at
+// another pace.
 TEST(Path, FindsTheRoundTripAndAQueueWhateverTheClocksDo) {
-  for (const double drift : {0.0, 200e-6, -200e-6}) {
-    const auto far_clock = [&](Time time) { return time + 12'345ms + from_seconds(drift * to_seconds(time - Time{})); };
-    Path here(1s), there(1s);
-    Time now{};
-    for (; now < Time{10min}; now += 100ms) {
-      there.on_report(far_clock(now + 50ms), stamp_of(now), here.echo(now));
-      here.on_report(now + 100ms, stamp_of(far_clock(now + 50ms)), there.echo(far_clock(now + 50ms)));
+  using Span = std::pair<Duration, Duration>;  // between reports, and of silence
+  for (const auto& [interval, silence] : {Span{100ms, 0s}, Span{9s, 0s}, Span{25s, 0s}, Span{100ms, 2h}}) {
+    for (const double drift : {0.0, 20e-6, -20e-6, 200e-6, -200e-6}) {
+      SCOPED_TRACE(testing::Message() << to_seconds(interval) << " s apart, drift " << drift);
+      const auto far_clock = [&](Time t) { return t + 12'345ms + from_seconds(drift * to_seconds(t - Time{})); };
+      Path here(100ms), there(1s);
+      Time now{};
+      const auto trade = [&](Duration then_wait) {
+        there.on_report(far_clock(now + 50ms), stamp_of(now), here.echo(now));
+        here.on_report(now + 100ms, stamp_of(far_clock(now + 50ms)), there.echo(far_clock(now + 50ms)));
+        now += then_wait;
+      };
+      while (now < Time{1h}) trade(interval);
+      now += silence;
+      trade(100ms), trade(100ms);
+      EXPECT_NEAR(to_seconds(here.rtt()), 0.1, 0.002);
+      EXPECT_NEAR(to_seconds(there.rtt_min()), 0.1, 0.003);
+      EXPECT_NEAR(here.on_data(now + 50ms, stamp_of(far_clock(now)), 1e9), 0, 0.002);
+      EXPECT_NEAR(here.on_data(now + 180ms, stamp_of(far_clock(now + 100ms)), 1e9), 0.03, 0.002);
     }
-    EXPECT_NEAR(to_seconds(here.rtt()), 0.1, 0.002);
-    EXPECT_NEAR(here.on_data(now + 50ms, stamp_of(far_clock(now)), 1e9), 0, 0.002);
-    EXPECT_NEAR(here.on_data(now + 180ms, stamp_of(far_clock(now + 100ms)), 1e9), 0.03, 0.002);
   }
 }
 
