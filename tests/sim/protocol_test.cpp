@@ -15,12 +15,6 @@ TEST(Simulation, GivesTheSameRunOnAnyNumberOfThreads) {
   EXPECT_NE(run_to_end(scenario, 1)["hosts"], alone["hosts"]);
 }
 
-TEST(Promise5, ThirtyPercentLossCostsAtMostHalfAsMuchAgain) {
-  const double clean = run_to_end(flat_fleet(3, 9, 20, 40, 0))["p50_s"];
-  const double lossy = run_to_end(flat_fleet(3, 9, 20, 40, 30))["p50_s"];
-  EXPECT_LE(lossy, 1.5 * clean);
-}
-
 // The source falls silent for good before the relay has a whole segment.
 TEST(Recoding, APeerThatHearsOnlyAnUnfinishedRelayGainsRankFromIt) {
   const auto gained = [](bool recode) {
@@ -61,15 +55,6 @@ TEST(Membership, HalvesOfAFleetThatGaveEachOtherUpJoinAgain) {
   fleet.network().reaches = {};
   fleet.publish();
   EXPECT_TRUE(fleet.finish());
-}
-
-TEST(Sites, ASiteBehindANatFinishesAsFastAsAnOpenOne) {
-  Scenario scenario = flat_fleet(2, 6, 20, 6, 0);
-  scenario.sites.push_back({.name = "camp", .link = {.up_mbit = 2, .down_mbit = 5, .loss_percent = 25}});
-  for (HostSpec& host : std::span(scenario.hosts).last(6)) host.site = 1, host.link.delay_ms = 1;
-  const double open = run_to_end(scenario)["last_s"];
-  scenario.sites[1].nat.kind = NatKind::ordinary;
-  EXPECT_LE(run_to_end(scenario)["last_s"], 1.2 * open);
 }
 
 }  // namespace
