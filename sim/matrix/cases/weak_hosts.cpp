@@ -33,6 +33,7 @@ void starved_peers_ask_for_less_serve_less_and_hold_nobody_back(Run& run) {
   const auto of_rest = [](const Json& result, const char* key) { return mean_of_hosts(result, key, 3, 11); };
   const auto of_starved = [](const Json& result, const char* key) { return mean_of_hosts(result, key, 11, 13); };
   Scenario scenario = flat_fleet(3, 10, 20, 48);
+  scenario.datagram_cpu_us = 4, scenario.intake_cpu_ms_per_mb = 0;
   const Json usual = finish_with_cpu(run, scenario);
   const double unstarved_s = of_rest(usual, "completed_s");
   for (HostSpec& host : std::span(scenario.hosts).last(2)) host.cpu_percent = kCpuPercent;

@@ -1,0 +1,13 @@
+"""With CI set, a skipped test fails: a machine that lacks a privilege must not pass for one that checked everything."""
+
+import os
+
+import pytest
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    report = (yield).get_result()
+    if report.skipped and os.environ.get("CI"):
+        report.outcome = "failed"
+        report.longrepr = f"skipped while CI is set: {report.longrepr}"
