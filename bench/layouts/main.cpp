@@ -78,8 +78,8 @@ void run_all(std::vector<Series>& all, std::uint32_t jobs) {
       series->outcomes[seed] = run(trial, seed);
     }
   };
-  std::vector<std::future<void>> workers;
-  for (std::uint32_t i = 0; i < jobs; ++i) workers.push_back(std::async(std::launch::async, work));
+  std::vector<std::future<void>> workers(jobs);
+  for (auto& worker : workers) worker = std::async(std::launch::async, work);
   for (auto& worker : workers) worker.get();
 }
 

@@ -80,7 +80,9 @@ class Results {
     if (!trouble && !stored && !options_.record && options_.scenarios.empty()) trouble = "it has no baseline: --record";
     ++(trouble ? failed_ : passed_);
     if (!trouble && !options_.all && !options_.each) return;
-    const auto shown = [](const Spread& s) { return fmt::format("{:.4g} / {:.4g} / {:.4g}", s.median, s.p90, s.worst); };
+    const auto shown = [](const Spread& s) {
+      return fmt::format("{:.4g} / {:.4g} / {:.4g}", s.median, s.p90, s.worst);
+    };
     fmt::print("{:<5} {:<62} {:<28}{}{}\n", trouble ? "FAILS" : "ok", key, shown(spread),
                stored ? " was " + shown(*stored) : "", trouble ? ": " + *trouble : "");
     if (options_.each) fmt::print("      {:.4g}\n", fmt::join(values, " "));

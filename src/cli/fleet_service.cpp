@@ -83,7 +83,7 @@ Status FleetService::serve(const host::HostPort& place) {
 template <class Value>
 std::optional<Value> FleetService::ask(std::function<Value(node::Node&, Time)> task) {
   const auto promise = std::make_shared<std::promise<Value>>();
-  daemon_.post([promise, task](node::Node& node, Time now) { promise->set_value(task(node, now)); });
+  daemon_.post([promise, task = std::move(task)](node::Node& node, Time now) { promise->set_value(task(node, now)); });
   std::future<Value> answer = promise->get_future();
   for (Duration waited{}; !stopping_ && waited < kAnswerWithin; waited += kStopWithin) {
     if (answer.wait_for(kStopWithin) == std::future_status::ready) return answer.get();

@@ -12,11 +12,13 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 KESTREL = str(Path(os.environ.get("KESTREL") or os.environ.get("KESTREL_BIN") or ROOT / "build/kestrel").resolve())
 PATIENCE_S = int(os.environ.get("KESTREL_PATIENCE_S", "120"))  # only ends a test that hangs
+# Runs a command so that modes bind it, even as root.
+WITHOUT_OVERRIDE = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
 
 
-def kestrel(*arguments, code=0, **options):
+def kestrel(*arguments, code=0, under=(), **options):
     """Runs one command to its end, and checks its exit code."""
-    command = [KESTREL, *map(str, arguments)]
+    command = [*under, KESTREL, *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False, **options)
     assert done.returncode == code, f"{command} exited with {done.returncode}:\n{done.stdout}{done.stderr}"
     return done

@@ -1,11 +1,10 @@
 """Each mistake exits with 2, names its cause, and changes nothing."""
 
-import os
 import re
 import socket
 
 import pytest
-from harness import kestrel, snapshot, write_random
+from harness import WITHOUT_OVERRIDE, kestrel, snapshot, write_random
 
 
 @pytest.fixture
@@ -19,11 +18,11 @@ def refused(make_fleet, tmp_path):
         "import": {"--fleet": "fleet0/keys/fleet.toml", "--state": "state", "--out": "out"},
     }
 
-    def run(line):
+    def run(line, under=()):
         words = line.split()
         words += [f"{name}={value}" for name, value in usual.get(line.split(" ")[0], {}).items() if name not in words]
         before = snapshot(tmp_path)
-        done = kestrel(*words, code=2, cwd=tmp_path)
+        done = kestrel(*words, code=2, cwd=tmp_path, under=under)
         assert snapshot(tmp_path) == before
         assert done.stdout == ""
         return done.stderr
@@ -92,10 +91,9 @@ def test_a_web_port_in_use(refused):
         assert str(port) in refused(f"run --http {port}")
 
 
-@pytest.mark.skipif(os.geteuid() == 0, reason="root may write anywhere")
 def test_a_read_only_output_folder(refused, tmp_path):
     (tmp_path / "locked").mkdir(0o555)
-    assert "read-only" in refused("run --out locked/out")
+    assert "read-only" in refused("run --out locked/out", under=WITHOUT_OVERRIDE)
 
 
 def test_an_output_folder_on_a_read_only_file_system(refused):

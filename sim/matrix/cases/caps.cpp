@@ -78,7 +78,8 @@ void add_cap_cases(Cases& cases) {
                      [=](Run& run) { caps_leave_a_sites_own_traffic_alone_on_request(run, exempt); }});
   }
   for (const double ppm : {-20.0, 20.0}) {
-    cases.push_back({fmt::format("caps/idle_hours,ppm={}", ppm), [=](Run& run) { cap_holds_after_idle_hours(run, ppm); }});
+    cases.push_back(
+        {fmt::format("caps/idle_hours,ppm={}", ppm), [=](Run& run) { cap_holds_after_idle_hours(run, ppm); }});
   }
 }
 

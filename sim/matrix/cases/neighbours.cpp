@@ -84,8 +84,9 @@ void add_neighbour_cases(Cases& cases) {
   for (const std::uint32_t sources : {1, 3}) {
     for (const double queue_ms : {100.0, 1000.0}) {
       for (const double later_s : {-10.0, 0.0, 5.0}) {
-        cases.push_back({fmt::format("tcp/sources={},queue={},later={}", sources, queue_ms, later_s),
-                         [=](Run& run) { a_peer_keeps_a_quarter_and_leaves_a_third(run, sources, queue_ms, later_s); }});
+        cases.push_back({fmt::format("tcp/sources={},queue={},later={}", sources, queue_ms, later_s), [=](Run& run) {
+                           a_peer_keeps_a_quarter_and_leaves_a_third(run, sources, queue_ms, later_s);
+                         }});
       }
     }
   }

@@ -73,7 +73,8 @@ void add_recovery_cases(Cases& cases) {
     cases.push_back({fmt::format("recovery/outage,{}s", seconds),
                      [=](Run& run) { run.at_least("speed", speed_after(run, Action::cut, seconds), 0.9); }});
   }
-  cases.push_back({"recovery/restart", [](Run& run) { run.at_least("speed", speed_after(run, Action::kill, 2), 0.5); }});
+  cases.push_back(
+      {"recovery/restart", [](Run& run) { run.at_least("speed", speed_after(run, Action::kill, 2), 0.5); }});
   cases.push_back({"recovery/short_queue", a_short_queue_stops_overflowing_after_a_spell_of_loss});
   cases.push_back({"recovery/new_loss", an_update_does_not_crawl_over_links_that_were_clean});
   cases.push_back({"recovery/sleep", after_hours_asleep_data_flows_within_seconds_and_without_a_flood});

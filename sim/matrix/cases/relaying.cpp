@@ -25,7 +25,8 @@ void recoding_earns_its_place_on_a_chain(Run& run) {
   run.at_most("over_no_recoding", with["last_s"].get<double>() / run.finish(scenario)["last_s"].get<double>(), 0.999,
               Seeds::all);
   double useless = 0;
-  for (std::size_t host = 1; host <= 6; ++host) useless = std::max<double>(useless, with["hosts"][host]["useless_share"]);
+  for (std::size_t host = 1; host <= 6; ++host)
+    useless = std::max<double>(useless, with["hosts"][host]["useless_share"]);
   run.at_most("worst_useless_share", useless, 0.045);
   run.at_least("recoded_share", mean_of_hosts(with, "recoded_share", 2, 7), 0.5);
 }
