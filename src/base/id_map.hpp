@@ -66,7 +66,14 @@ class IdMap {
   [[nodiscard]] Iterator<const T> end() const { return {values_.end()}; }
 
  private:
-  [[nodiscard]] std::ptrdiff_t place_of(Id id) const { return std::ranges::lower_bound(ids_, id) - ids_.begin(); }
+  // As std::lower_bound, but with no branch to guess wrong: each packet makes several look-ups.
+  [[nodiscard]] std::ptrdiff_t place_of(Id id) const {
+    if (ids_.empty()) return 0;
+    std::ptrdiff_t first = 0;
+    for (std::ptrdiff_t count = std::ssize(ids_); count > 1; count -= count / 2)
+      first += ids_[first + count / 2 - 1] < id ? count / 2 : 0;
+    return first + (ids_[first] < id ? 1 : 0);
+  }
 
   std::vector<Id> ids_;
   Values values_;

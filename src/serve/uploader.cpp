@@ -20,6 +20,8 @@ bool still_requests(const wire::Report& report, wire::RequestId id) {
   return std::ranges::binary_search(report.requests, id, {}, &wire::Request::id);
 }
 
+bool has_blob(const Upload& upload) { return upload.bytes != nullptr; }
+
 void refuse(Child& child, wire::RequestId id, Reason reason) {
   child.neighbour->tell(wire::RefuseNote{id, reason});
   child.neighbour->report_soon();
@@ -147,7 +149,7 @@ void Uploader::on_read(Time now, const store::BlobRead& read) {
 }
 
 void Uploader::on_holdings_changed() {
-  const auto has_blob = [](const Upload& upload) { return upload.bytes != nullptr; };
+  if (!std::exchange(any_awaits_holdings_, false)) return;
   for (const link::ConnectionId connection : turns_) {
     Child& child = children_.at(connection);
     if (!child.drained || std::ranges::all_of(child.uploads, has_blob)) continue;
@@ -186,6 +188,7 @@ Time Uploader::serve(Time now, Child& child) {
   const int sent = work_through(now, child, burst.packets);
   child.trains.on_burst(now, sent, child.next_sequence);
   child.drained = sent < burst.packets;
+  any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, has_blob);
   return child.drained ? kNever : now;
 }
 

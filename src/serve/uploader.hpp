@@ -77,6 +77,7 @@ class Uploader {
   IdMap<wire::Slot, Served> served_;
   std::vector<link::ConnectionId> turns_;  // all that have uploads, least recently served first
   bool serving_ = false;                   // from the first upload until take_stock finds none
+  bool any_awaits_holdings_ = false;       // a child is drained, and has an upload with no blob
   Time next_send_ = kNever;
 };
 
