@@ -246,3 +246,37 @@ The last three each have two sources of 50 Mbit/s.
 - Uneven 10 stays near 1.8. Its bound leaves out the 25 to 30% that the sites lose of what the one thin source sends, so
   no design can beat 1.33 there.
 - Uneven 14 varies from 1.36 to 1.51 between commits, and of eight seeds that nothing was tuned on, three took 1.36 to 1.55.
+
+## One label on distant machines
+
+The limit for a labelled member was a third of the round trip to the closest outsider, and that began at an hour. So in a fleet
+cloned from one image everyone was inside, and a peer with `--down 2mbit --exempt-site` took 20 Mbit/s from a machine 60 to
+600 ms away. Starting from no outsider was not enough: with one at 900 ms, a machine 200 ms away still lifted the cap. The limit is
+now 50 ms until an outsider is known, and never over 150 ms. A member's word counts only up to 300 ms.
+
+A machine 100 ms away with the same label still counts as a member if all outsiders are beyond 300 ms. Round trips cannot
+tell it from a slow radio mesh behind a satellite link, which must form a site.
+
+The simulator's flat fleets have one label, so until now they had only ever used the near side. Medians of `last_over_bound`
+on 10 seeds hardly moved: 1.193 to 1.194 for flat with 29 peers, and 1.355 to 1.364 for orbit with 13, both at 32 MB. The chain and
+the sites were unchanged.
+
+## A bundle that cannot be had
+
+After 15 s with no gain in any bundle, a gateway ignored its members' claims on every bundle for a minute. One bundle that nobody
+held, or an outage, kept that on. Keeping the time for each bundle would not have been enough, as the outage shows.
+Getting nothing says nothing against the members unless they claim something. So the time now runs for each version, and only
+while a member holds or claims a segment that is missing.
+
+I could not show the gain in a whole simulated camp, and tried twice. With a relay box among thin laptops, 10 seeds gave 1.06 to 2.14
+copies without such a bundle and 1.06 to 2.04 with one: who wins the election swamps everything else. With the next bundle already on one
+member, about half of it crossed the link either way, probably because the gateway starts a trial while its measured rate is still zero. Both are worth fixing for
+their own sake. The test therefore scripts one gateway's two neighbours.
+
+Resigning and standing in still go by gains in all bundles together.
+
+## Candidates' addresses
+
+Redirects followed membership's rule for scopes, and lists did not. A member that one machine knew as 127.0.0.1 was dialled at
+127.0.0.1 by another. Dropping such a candidate would leave members disagreeing about the gateway, so it stays in the list with its
+address blanked, by the sender and again by the receiver.
