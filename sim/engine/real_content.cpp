@@ -47,7 +47,9 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
                                         .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
                                         .allow_shrink = true};
   write_tree(on.disk, request.path, tree);
-  const bundle::SignedHead head = *KESTREL_TRY(release::publish(on.disk.outside(), request)).signed_head;
+  const bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? release::withdraw(on.disk.outside(), request)
+                                                            : release::publish(on.disk.outside(), request))
+                                       .signed_head;
   Truth truth{head, std::move(tree), request.path,
               KESTREL_TRY(store::read_index(on.disk.outside(), request.state, head))};
   for (std::uint32_t i = 0; i < head->segment_count; ++i) {

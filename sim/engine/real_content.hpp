@@ -27,6 +27,7 @@ class RealContent final : public Content {
   std::unique_ptr<Storage> make_storage(const HostSpec& host, std::uint64_t seed) override;
   Release publish(Time now, Storage& on) override;
   // Writes the tree to a new path and publishes that, as the next number that the host knows unless one is given.
+  // An empty tree withdraws the name.
   Result<bundle::SignedHead> publish(DiskStorage& on, const std::string& name, FileTree tree,
                                      std::optional<std::uint64_t> number = {});
 

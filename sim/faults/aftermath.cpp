@@ -47,8 +47,10 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
                            bool polluted) {
   StoreProbe probe(copy, Time{});
   if (!probe.started()) return "the store does not start";
+  probe.submit(store::Adopt{truth.head});  // it may have been waiting for an older version
+  probe.settle();
   for (const auto& opened : probe.all<store::Opened>()) {
-    if (opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
+    if (opened.target && opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
   }
   probe.supply_pages(truth);
   for (const auto& discarded : probe.all<store::Discarded>()) {

@@ -36,6 +36,7 @@ void Checker::forget_reports() {
   reported_.clear();
   newest_.clear();
   stuck_.clear();
+  finished_.clear();
 }
 
 void Checker::on_start(Time now, Host& /*host*/) {
@@ -63,12 +64,17 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
   std::visit(Overloaded{
                  [&](const node::ProgressEvent& progress) { check_progress(now, progress.status); },
                  [&](const node::DiscardedEvent& discarded) {
+                   if (is_replaced(discarded)) {
+                     reported_[discarded.head.id()].replaced_bytes += discarded.bytes;
+                     return;
+                   }
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
                    if (harmed_ || polluted()) return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
                    check_no_rollback(now, done.head);
+                   finished_.insert_or_assign(done.head->name, done.head);
                    complete_[done.head.id()] = done.path;
                    if (checked_[done.head.id()] == done.path) return;
                    history_.violation(now, host_, "promise 1: {} is complete unchecked", version_name(done.head));
@@ -102,6 +108,7 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
                    known_.erase(opened.head.id());
                    complete_.erase(opened.head.id());
                  },
+                 [&](const store::Lent& lent) { complete_.erase(lent.version); },
                  [&](const store::Planned& plan) {
                    for (std::uint32_t segment = 0; segment < plan.segments->size(); ++segment) {
                      if (plan.held.test(segment)) known_[plan.version].held.insert(segment);
@@ -159,7 +166,7 @@ void Checker::run_commands(Time now) {
   }
   for (const auto& [version, reported] : reported_) {
     if (!harmed_ && !polluted())
-      expected.saved[version] = reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes);
+      expected.saved[version] = reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes + reported.replaced_bytes);
   }
   const std::string problem =
       check_commands(storage_.disk, storage_.config, record_.content, expected, commands_random_);
@@ -168,8 +175,14 @@ void Checker::run_commands(Time now) {
 
 void Checker::check_completed(Time now, const store::Completed& completed) {
   const Truth& wanted = truth(completed.version);
+  const std::string in_out = out_path(wanted.head);
+  const std::string& path = wanted.head->withdrawn ? in_out : completed.path;
+  if (path != in_out && storage_.disk.outside().stat(in_out)) {
+    history_.violation(now, host_, "promise 1: {} is complete, but programs read {}", version_name(wanted.head),
+                       in_out);
+  }
   const auto compare = [&](MemoryDisk& disk, std::string_view when) {
-    const std::string problem = difference(wanted.tree, read_tree(disk, completed.path));
+    const std::string problem = difference(wanted.tree, read_tree(disk, path));
     if (problem.empty()) return;
     history_.violation(now, host_, "promise 1: {} is complete, but {}{}", version_name(wanted.head), when, problem);
   };
@@ -180,11 +193,13 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   compare(medium, "on the medium ");
   if (!harmed_) compare(after_power_cut(storage_, random_)->disk, "after a power cut ");
   checked_[completed.version] = completed.path;
-  if (completed.path.starts_with(storage_.config.out)) installed_.insert_or_assign(completed.path, wanted.head);
+  if (path == in_out) installed_.insert_or_assign(path, wanted.head);
 }
 
 void Checker::check_files(Time now, const bundle::VersionId& version) {
-  const std::string problem = difference(truth(version).tree, read_tree(storage_.disk, complete_.at(version)));
+  const Truth& wanted = truth(version);
+  const std::string path = wanted.head->withdrawn ? out_path(wanted.head) : complete_.at(version);
+  const std::string problem = difference(wanted.tree, read_tree(storage_.disk, path));
   if (!problem.empty()) history_.violation(now, host_, "promise 1: in the end {}", problem);
 }
 
@@ -209,12 +224,15 @@ void Checker::check_progress(Time now, const node::BundleStatus& status) {
   Reported& before = reported_[status.head.id()];
   const auto fall = [](std::uint64_t from, std::uint64_t to) { return from - std::min(from, to); };
   const std::uint64_t saved_fall = fall(before.saved_bytes, status.saved_bytes);
-  if (std::max(saved_fall, fall(before.decoded_bytes, status.decoded_bytes)) > before.discarded_bytes) {
+  if (std::max(fall(saved_fall, before.replaced_bytes), fall(before.decoded_bytes, status.decoded_bytes)) >
+      before.discarded_bytes) {
     history_.violation(now, host_, "promise 2: {} went back from {} saved and {} decoded bytes to {} and {}",
                        version_name(status.head), before.saved_bytes, before.decoded_bytes, status.saved_bytes,
                        status.decoded_bytes);
   }
-  before = {status.saved_bytes, status.decoded_bytes, fall(before.discarded_bytes, saved_fall)};
+  before = {status.saved_bytes, status.decoded_bytes,
+            fall(before.discarded_bytes, fall(saved_fall, before.replaced_bytes)),
+            fall(before.replaced_bytes, saved_fall)};
 }
 
 void Checker::check_no_failed_segments(Time now) {
@@ -231,12 +249,23 @@ void Checker::check_accusation(Time now, const node::CulpritEvent& culprit) {
   history_.violation(now, host_, "it accuses honest {}: {}", culprit.address.text(), culprit.reason);
 }
 
+// Only the packets of a version that has a successor may go for this reason.
+bool Checker::is_replaced(const node::DiscardedEvent& discarded) const {
+  return discarded.reason.find("replaces this one") != std::string::npos &&
+         record_.content.newest(discarded.head->name).head.supersedes(discarded.head);
+}
+
+// A peer may turn to an older version than one that it has begun, but not below that one's floor.
 void Checker::check_no_rollback(Time now, const bundle::SignedHead& head) {
   bundle::SignedHead& newest = newest_.try_emplace(head->name, head).first->second;
-  if (newest.supersedes(head)) {
-    history_.violation(now, host_, "it went back from {} to {}", version_name(newest), version_name(head));
+  if (head.supersedes(newest)) newest = head;
+  const auto finished = finished_.find(head->name);
+  if (finished != finished_.end() && finished->second.supersedes(head)) {
+    history_.violation(now, host_, "it went back from {} to {}", version_name(finished->second), version_name(head));
   }
-  newest = head;
+  if (head->number < newest->floor) {
+    history_.violation(now, host_, "{} is below the floor of {}", version_name(head), version_name(newest));
+  }
 }
 
 void Checker::check_packets(Time now, const bundle::VersionId& version, std::uint32_t segment,

@@ -40,6 +40,7 @@ class Checker final : public Tap {
   struct Reported {
     std::uint64_t saved_bytes = 0, decoded_bytes = 0;
     std::uint64_t discarded_bytes = 0;  // announced, and not yet seen as a fall
+    std::uint64_t replaced_bytes = 0;   // the same, of packets alone
   };
   // What the running peer's store has told it of one version.
   struct Known {
@@ -66,6 +67,10 @@ class Checker final : public Tap {
   void note_full_disk(const store::Blocked& blocked);
   void check_installs(Time now, MemoryDisk& disk);
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truths().at(id); }
+  [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded) const;
+  [[nodiscard]] std::string out_path(const bundle::SignedHead& head) const {
+    return storage_.config.out + "/" + head->name;
+  }
   [[nodiscard]] bool polluted() const { return !record_.liars.empty(); }
 
   Record& record_;
@@ -78,6 +83,7 @@ class Checker final : public Tap {
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk
+  std::map<std::string, bundle::SignedHead> finished_;   // by name: the latest that it has reported complete
   std::map<std::string, bundle::SignedHead> installed_;  // by path
   // These are about the running peer alone.
   std::map<bundle::VersionId, std::string> checked_, complete_;  // to paths: by the store, and by the peer

@@ -37,6 +37,9 @@ std::span<const Faults::Kind> Faults::kinds() {
       {"lose_contacts", true, &Faults::lose_contacts},
       {"stranger", false, &Faults::stranger},
       {"publish", true, &Faults::publish},
+      {"quick_versions", true, &Faults::quick_versions},
+      {"orphan_head", true, &Faults::orphan_head},
+      {"withdraw", true, &Faults::withdraw},
       {"twin_heads", true, &Faults::twin_heads},
       {"publisher_amnesia", true, &Faults::publisher_amnesia},
       {"other_name", true, &Faults::other_name},
@@ -56,6 +59,7 @@ void Faults::strike(const Kind& kind) {
 
 void Faults::calm() {
   trial_.history.record(now(), fleet_.host(0), "calm");
+  calm_ = true;
   for (std::function<void()>& undo : undos_) {
     if (undo) std::exchange(undo, {})();
   }
@@ -292,11 +296,31 @@ void Faults::stranger(Host& host) {
 
 void Faults::publish_changed(std::uint32_t host, const std::string& name, std::optional<std::uint64_t> number) {
   FileTree tree = trial_.content.newest(name).tree;
+  if (tree.empty()) tree = trial_.content.first();  // it has been withdrawn
   change_tree(tree, 1 + random_.below(fleet_.scenario().bundle.bytes / (random_.chance(0.5) ? 3 : 30) + 1), random_);
   trial_.publish(host, name, std::move(tree), number);
 }
 
 void Faults::publish(Host& /*host*/) { publish_changed(sources_.front(), RealContent::kName, {}); }
+
+void Faults::quick_versions(Host& host) {
+  const Duration period = draw_time(3s);
+  for (int left = 2 + static_cast<int>(random_.below(4)); left >= 0; --left) {
+    fleet_.at(now() + left * period, [this, &host] {
+      if (!calm_) publish(host);
+    });
+  }
+}
+
+// The head gets out, and little else.
+void Faults::orphan_head(Host& host) {
+  publish(host);
+  fleet_.at(now() + 1s + draw_time(1s), [this] {
+    if (!calm_) restart(fleet_.host(sources_.front()), 1h);
+  });
+}
+
+void Faults::withdraw(Host& /*host*/) { trial_.publish(sources_.front(), RealContent::kName, {}); }
 
 void Faults::twin_heads(Host& /*host*/) {
   const std::uint64_t number = trial_.content.newest(RealContent::kName).head->number + 1;

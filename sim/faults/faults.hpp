@@ -54,6 +54,9 @@ class Faults {
   void stranger(Host& host);
 
   void publish(Host& host);
+  void quick_versions(Host& host);
+  void orphan_head(Host& host);
+  void withdraw(Host& host);
   void twin_heads(Host& host);
   void publisher_amnesia(Host& host);
   void other_name(Host& host);
@@ -77,7 +80,7 @@ class Faults {
   std::vector<std::uint32_t> sources_;
   std::deque<std::function<void()>> undos_;
   std::set<std::uint32_t> to_restart_;  // whose installed files were changed behind them
-  bool publisher_harmed_ = false, contacts_moved_ = false;
+  bool publisher_harmed_ = false, contacts_moved_ = false, calm_ = false;
 };
 
 }  // namespace kestrel::sim

@@ -85,7 +85,7 @@ void Assembler::on_planned(wire::Slot slot, const store::Planned& planned) {
   assembly.blobs = planned.segments;
   const auto state_of = [&](std::uint32_t segment) {
     if (planned.held.test(segment)) return SegmentState::held;
-    if (planned.local.test(segment)) return SegmentState::absent;
+    if (planned.local.test(segment) || !assembly.fetched) return SegmentState::absent;
     return planned.saved.test(segment) || planned.reusable.test(segment) ? SegmentState::saved : SegmentState::wanted;
   };
   for (std::uint32_t segment = 0; segment < assembly.segments.size(); ++segment)

@@ -22,6 +22,7 @@ class Account {
   void set_complete(bool complete) { ledger_.complete = complete; }
   void set_problem(const std::string& problem) { ledger_.problem = problem; }
   void set_modified(const std::string& modified) { ledger_.modified = modified; }
+  void set_origin(const std::string& origin) { ledger_.origin = origin; }
   void set_waiting(bool waiting) { ledger_.waiting = waiting; }
   void set_repair(Repair repair) { ledger_.repair = repair; }
   void count_restored(std::uint32_t entry) { ++ledger_.restored[entry]; }

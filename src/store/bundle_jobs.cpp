@@ -38,7 +38,7 @@ BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Out
       outputs_(outputs),
       server_(shared.disk, *this),
       context_{shared, *this, server_},
-      keeper_(context_) {
+      versions_(context_) {
   for (const Lane lane : kLanes) {
     jobs_[static_cast<std::size_t>(lane)] =
         lanes[lane].add({[this, lane](Time now) { return lane == Lane::serve ? serve(now) : work(now); },
@@ -67,25 +67,20 @@ Time BundleJobs::serve(Time now) {
 }
 
 Time BundleJobs::work(Time now) {
-  for (std::vector<Ledger>& versions : found_.take_all()) {
-    for (Ledger& ledger : versions) keeper_.add(std::move(ledger));
-  }
-  for (const Server::Doubt& doubt : server_.take_doubts()) keeper_.doubt(doubt);
+  for (std::vector<Ledger>& found : found_.take_all()) versions_.add(std::move(found));
+  for (const Server::Doubt& doubt : server_.take_doubts()) versions_.doubt(doubt);
   const std::optional<Pruning> closing = lanes_.closing;
-  if (keeper_.ready() && (closing || requests_in_a_row_++ < kRequestsInARowMax) && handle_request()) return now;
+  if (versions_.ready() && (closing || requests_in_a_row_++ < kRequestsInARowMax) && handle_request()) return now;
   requests_in_a_row_ = 0;
-  note_path(keeper_.path());
-  if (closing && work_.empty()) {
-    keeper_.flush();
-    return closing == Pruning::finish && keeper_.prune(now) <= now ? now : kNever;
-  }
-  const Time next = keeper_.step(now);
+  note_path(versions_.path());
+  if (closing && work_.empty()) return versions_.close_step(now, *closing) ? now : kNever;
+  const Time next = versions_.step(now);
   return work_.empty() ? next : now;
 }
 
 bool BundleJobs::handle_request() {
   const std::optional<Request> request = work_.pop();
-  if (request && !keeper_.handle(*request)) decline(outputs_, *request);
+  if (request && !versions_.handle(*request)) decline(outputs_, *request);
   return request.has_value();
 }
 

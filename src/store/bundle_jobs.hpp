@@ -2,8 +2,8 @@
 #pragma once
 
 #include "store/inbox.hpp"
-#include "store/keeper.hpp"
 #include "store/schedule.hpp"
+#include "store/succession.hpp"
 
 namespace kestrel::store {
 
@@ -44,7 +44,7 @@ class BundleJobs final : private Outputs {
   Outputs& outputs_;
   Server server_;
   const Context context_;
-  Keeper keeper_;  // the work lane's own
+  Succession versions_;  // the work lane's own
   int requests_in_a_row_ = 0;
 
   std::array<Schedule::JobId, kLanes.size()> jobs_{};

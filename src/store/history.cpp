@@ -16,6 +16,18 @@ void History::add(std::unique_ptr<SavedVersion> version) {
   versions_.insert(older, std::move(version));
 }
 
+std::unique_ptr<SavedVersion> History::take(const VersionId& id) {
+  const auto found = std::ranges::find(versions_, id, [](const auto& it) { return it->head().id(); });
+  std::unique_ptr<SavedVersion> version = std::move(*found);
+  versions_.erase(found);
+  return version;
+}
+
+const SavedVersion* History::find(const VersionId& id) const {
+  const auto found = std::ranges::find(versions_, id, [](const auto& it) { return it->head().id(); });
+  return found == versions_.end() ? nullptr : found->get();
+}
+
 std::vector<VersionId> History::ids() const {
   std::vector<VersionId> ids;
   ids.reserve(versions_.size());
@@ -75,9 +87,9 @@ std::vector<Earlier> History::earlier(const Ledger& newest) const {
 }
 
 std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
-  const auto version = std::ranges::find(versions_, id, [](const auto& it) { return it->head().id(); });
-  if (version == versions_.end()) return std::nullopt;
-  const Ledger& ledger = (*version)->ledger();
+  const SavedVersion* version = find(id);
+  if (version == nullptr) return std::nullopt;
+  const Ledger& ledger = version->ledger();
   if (ledger.place == Place::published || ledger.place == Place::seed) return ledger.path;
   if (!ledger.in_out()) return paths::staged(context_.config.out, ledger.head);
   if (!newest.in_out() && installed_before(newest.head) == &ledger) return ledger.path;
@@ -110,7 +122,7 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   }
   std::vector<std::string> others = seeds;
   others.push_back(paths::installed(out, newest.head));
-  others.push_back(newest.path);
+  if (newest.place != Place::published) others.push_back(newest.path);
   if (newest.stamp_ns == 0 && !newest.in_out())
     others.push_back(paths::staged(out, newest.head));  // its ledger may have been lost
   for (const std::string& top : others) {
@@ -144,18 +156,42 @@ Status History::drop(std::size_t at) {
   return {};
 }
 
-Status History::drop_unfinished(bool keep_one) {
-  const auto unfinished = [](const auto& version) {
-    return version->ledger().place == Place::staged && !version->ledger().in_out();
-  };
-  const auto fullest = std::ranges::max_element(
-      versions_, {}, [&](const auto& version) { return unfinished(version) ? version->ledger().held.count() : 0; });
-  const SavedVersion* kept = keep_one && fullest != versions_.end() ? fullest->get() : nullptr;
-  for (std::size_t at = versions_.size(); at-- > 0;) {
-    if (const Ledger& ledger = versions_[at]->ledger(); ledger.place == Place::staged && ledger.in_out()) {
+std::size_t History::count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const {
+  const Bitmap& held = ledger.held;
+  const auto index = wanted.empty() || held.count() == 0 ? nullptr : index_of(ledger);
+  std::size_t count = 0;
+  for (auto at = held.find(true); index && at < held.size(); at = held.find(true, at + 1)) {
+    count += wanted.count(index->segments[at].plain);
+  }
+  return count;
+}
+
+Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful) {
+  std::vector<const Ledger*> unfinished;
+  for (const auto& version : versions_) {
+    const Ledger& ledger = version->ledger();
+    if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
+    if (ledger.in_out()) {
       KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));  // a repair
+    } else if (version != versions_.front() || newest.head.supersedes(ledger.head)) {
+      unfinished.push_back(&ledger);
     }
-    if (unfinished(versions_[at]) && versions_[at].get() != kept) KESTREL_TRY(drop(at));
+  }
+  if (unfinished.size() <= kept) return {};
+
+  std::set<BlobRef> wanted;
+  for (std::uint32_t at = 0; index != nullptr && at < index->segments.size(); ++at) {
+    if (newest.place != Place::staged || !newest.held.test(at)) wanted.insert(index->segments[at].plain);
+  }
+  std::map<const Ledger*, std::size_t> use;
+  for (const Ledger* ledger : unfinished) use[ledger] = count_held(*ledger, wanted);
+  std::ranges::stable_sort(unfinished, std::greater{}, [&](const Ledger* ledger) {
+    return std::tuple(use[ledger], kept_.contains(ledger->head.id()), ledger->held.count());
+  });
+  for (const Ledger* ledger : std::span(unfinished).subspan(kept)) {
+    if (spare_useful && use[ledger] > 0) continue;
+    const auto found = std::ranges::find(versions_, ledger, [](const auto& it) { return &it->ledger(); });
+    KESTREL_TRY(drop(found - versions_.begin()));
   }
   return {};
 }
@@ -184,7 +220,8 @@ void History::restart_pruning() {
 Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
                                  bool complete) {
   now_ = now;
-  const Time next = KESTREL_TRY(retention(newest).step(now, index));
+  retention(newest).set_ended(newest.head->withdrawn);
+  const Time next = KESTREL_TRY(retention_->step(now, index));
   if (next <= now) swept_ = false;
   if (next <= now || swept_ || !complete) return next;
   KESTREL_TRY(sweep(newest));

@@ -1,6 +1,7 @@
-// The earlier versions of one bundle: what they can give to the newest, and when they are removed.
+// The versions of one bundle other than its target: what they can give to that, and when they are removed. Here
+// `newest` is the target. The history may have later versions too, which wait for their turn.
 //
-// Until the newest is complete, the installed version stays, and so does the fullest unfinished one. After that a
+// Until the newest is complete, the installed version stays, and so do a few unfinished ones. After that a
 // record stays only while a tree needs it. See retention.hpp for the trees.
 #pragma once
 
@@ -16,7 +17,11 @@ class History {
   explicit History(const Context& context) : context_(context) {}
 
   void add(std::unique_ptr<SavedVersion> version);
-  // Newest first.
+  // Requires that it is here.
+  std::unique_ptr<SavedVersion> take(const VersionId& id);
+  [[nodiscard]] const SavedVersion* find(const VersionId& id) const;
+  // Both are newest first.
+  [[nodiscard]] const std::vector<std::unique_ptr<SavedVersion>>& versions() const { return versions_; }
   [[nodiscard]] std::vector<VersionId> ids() const;
   // All local files that may have bytes of `newest`, the likeliest first.
   [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest,
@@ -26,13 +31,16 @@ class History {
   [[nodiscard]] std::vector<Earlier> earlier(const Ledger& newest) const;
   // Where a version's files lie now, if it has any.
   [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
+  // Null if its pages are not all here.
+  [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const;
   // The trees and records of these versions stay, for as long as there is room.
   void keep(std::set<VersionId> ids);
 
   // Ends the switches that a crash may have cut short.
   Status settle();
-  // Removes unfinished versions, but for the fullest if `keep_one`. The newest version's ledger must be durable.
-  Status drop_unfinished(bool keep_one);
+  // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
+  // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
+  Status drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful = false);
 
   // Prunes a little of what installs have replaced, and returns when to come back. `index` is the newest version's.
   // Records go only if it is `complete`, and its ledger must then be durable.
@@ -50,7 +58,7 @@ class History {
   [[nodiscard]] const Ledger* held_by(const Replaced& tree, const Ledger& newest) const;
   // Without a record of this publisher's, it tries that of another: the machine may have moved to a new fleet.
   [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger, const Ledger& newest) const;
-  [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const;
+  [[nodiscard]] std::size_t count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const;
   Retention& retention(const Ledger& newest);
   Status sweep(const Ledger& newest);
   Status drop(std::size_t at);

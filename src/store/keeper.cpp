@@ -1,5 +1,6 @@
 #include "store/keeper.hpp"
 
+#include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
@@ -13,44 +14,35 @@ constexpr Duration kBackoffMaxWhenFull = 1s;
 constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
-
-Indexed indexed(const VersionId& version, const bundle::Index& index) {
-  if (std::ranges::none_of(index.segments, &bundle::Segment::packed)) return {version};
-  auto plain = std::make_shared<std::vector<BlobRef>>();
-  std::ranges::transform(index.segments, std::back_inserter(*plain), &bundle::Segment::plain);
-  return {version, std::move(plain)};
-}
+constexpr std::size_t kUnfinishedKeptMax = 4;
 
 }  // namespace
 
-void Keeper::add(Ledger ledger) {
-  auto added = std::make_unique<SavedVersion>(context_.disk, context_.config.state, std::move(ledger));
-  if (!version_ || added->head().supersedes(newest())) {
-    if (const Ledger* old = staging() ? &version_->ledger() : nullptr) {
-      account_->set_held(download_->held(), old->decoded_bytes, old->saved_bytes - old->decoded_bytes);
-    }
-    if (version_) context_.server.withdraw(newest().id());
-    download_.reset();
-    source_.reset();
-    index_fetch_.reset();
-    account_.reset();
-    index_.reset();
-    problem_.reset();
-    history_.restart_pruning();
-    std::swap(version_, added);
-    account_.emplace(context_, *version_);
-    stage_ = Stage::found;
-    saved_ = false;
-  }
-  if (!added) return;
-  if (added->ledger().place == Place::published && version_->ledger().place != Place::published) {
-    context_.outputs.notify(Remark{fmt::format(
-        "the fleet already has a version {} of {}, which wins over the version {} that was published here. To send "
-        "those files after all, publish them again",
-        newest()->number, newest()->name, added->head()->number)});
-  }
-  history_.add(std::move(added));
+void Keeper::begin(std::unique_ptr<SavedVersion> version) {
+  assert(!version_);
+  version_ = std::move(version);
+  account_.emplace(context_, *version_);
+  account_->set_waiting(false);
+  stage_ = Stage::found;
+  saved_ = out_checked_ = false;
   history_.restart_pruning();
+}
+
+Keeper::Released Keeper::release() {
+  if (index_fetch_) index_fetch_->flush();
+  // Even segments that cannot be made durable may serve the next version, which checks what it copies.
+  if (download_ && !download_->commit() && staging()) {
+    const Ledger& old = version_->ledger();
+    account_->set_held(download_->held(), old.decoded_bytes, old.saved_bytes - old.decoded_bytes);
+  }
+  download_.reset();
+  source_.reset();
+  removal_.reset();
+  index_fetch_.reset();
+  account_.reset();
+  index_.reset();
+  problem_.reset();
+  return {std::move(version_), std::move(location_)};
 }
 
 std::string Keeper::path() const {
@@ -64,13 +56,12 @@ std::string Keeper::path() const {
 bool Keeper::handle(const Request& request) {
   return std::visit(
       [&](const auto& kind) {
-        if constexpr (requires { kind.head; }) {
-          if (!version_ || kind.head.supersedes(newest())) add(Ledger::empty(context_.config.publisher, kind.head));
-        } else if constexpr (requires { take(kind); }) {
-          if (!version_ || kind.version != newest().id()) return false;
+        if constexpr (requires { take(kind); }) {
+          if (!version_ || kind.version != head().id()) return false;
           take(kind);
+          return true;
         }
-        return true;
+        return false;
       },
       request);
 }
@@ -102,12 +93,13 @@ void Keeper::take(const Recall& request) {
   context_.outputs.notify(Recalled{request.version, request.segment});
 }
 
-void Keeper::doubt(const Server::Doubt& doubt) {
-  if (holding() != nullptr && doubt.version == newest().id()) holding()->doubt(doubt.segment);
+void Keeper::doubt(std::uint32_t segment) {
+  if (holding() != nullptr) holding()->doubt(segment);
 }
 
 Holding* Keeper::holding() {
   if (download_) return &*download_;
+  if (removal_) return &*removal_;
   return source_ ? &*source_ : nullptr;
 }
 
@@ -139,11 +131,11 @@ Time Keeper::step(Time now) {
 
 Result<Time> Keeper::advance(Time now) {
   if (stage_ == Stage::found) {
-    context_.outputs.notify(Opened{newest()});
+    context_.outputs.notify(Opened{head(), version_->ledger().whole()});
     stage_ = Stage::opened;
     opened_at_ = now;
   }
-  if (stage_ == Stage::opened) KESTREL_TRY(open());
+  if (stage_ == Stage::opened) KESTREL_TRY(head()->withdrawn ? begin_removal() : open());
   if (stage_ == Stage::indexing && index_fetch_->done() && !find_seeds()) return now + kSeedCheckEvery;
   if (stage_ == Stage::indexing && index_fetch_->done()) {
     KESTREL_TRY(hold());
@@ -153,11 +145,21 @@ Result<Time> Keeper::advance(Time now) {
   return stage_ == Stage::holding ? step_holding(now) : kNever;
 }
 
+Status Keeper::begin_removal() {
+  index_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
+  if (const Status saved = save_first(); !saved) context_.stuck.set(head(), saved.error().message);
+  removal_.emplace(context_, *account_, history_, index_);
+  stage_ = Stage::holding;
+  return {};
+}
+
 Status Keeper::open() {
   // The first page is asked for before the syncs, which then overlap its round trip.
   index_fetch_.emplace(context_, *version_);
   KESTREL_TRY(index_fetch_->start(history_.ids()));
   stage_ = Stage::indexing;
+  // Its totals are reported once it is known that it stays where it is.
+  if (version_->ledger().place == Place::published && index_fetch_->done()) return {};
   // A peer whose disk is full can still serve, so only a download waits for this to succeed.
   const Status saved = save_first();
   return saved || index_fetch_->done() ? Status{} : saved;
@@ -192,7 +194,7 @@ Status Keeper::hold() {
     auto index = index_fetch_->finish();
     if (!index) {
       stage_ = Stage::refused;
-      return failure(Error::Kind::bad_input, "version {} of {} is refused: {}", newest()->number, newest()->name,
+      return failure(Error::Kind::bad_input, "version {} of {} is refused: {}", head()->number, head()->name,
                      index.error().message);
     }
     index_ = std::make_shared<const bundle::Index>(std::move(*index));
@@ -219,31 +221,39 @@ Status Keeper::hold() {
   return {};
 }
 
-std::shared_ptr<Location> Keeper::offer(const std::string& top) {
-  auto location = std::make_shared<Location>();
-  location->index = index_;
-  location->top = top;
-  location->shelf = disk::join(version_->folder(), "packed");
-  context_.server.offer(newest().id(), location);
-  context_.outputs.notify(indexed(newest().id(), *index_));
-  return location;
+std::shared_ptr<Location> Keeper::offer(const std::string& top, const std::string& origin) {
+  return location_ = context_.server.offer(head().id(), index_, top, version_->folder(), origin);
 }
 
 Status Keeper::check_way(bool installed) const {
-  const std::string target = paths::installed(context_.config.out, newest());
+  const std::string target = paths::installed(context_.config.out, head());
   if (const auto kept = context_.originals.in_the_way(target, installed)) {
     return failure(Error::Kind::bad_input,
                    "version {} of {} cannot be installed at {}, since {} was published or given as a seed, and such "
                    "files are never changed: move them, or use another output folder",
-                   newest()->number, newest()->name, bundle::shown(target), bundle::shown(*kept));
+                   head()->number, head()->name, bundle::shown(target), bundle::shown(*kept));
   }
   return {};
 }
 
+std::string Keeper::serve_origin() {
+  const Ledger& ledger = version_->ledger();
+  if (ledger.place == Place::published) account_->set_origin(ledger.path);
+  if (ledger.origin.empty() || ledger.in_out() || !context_.disk.stat(ledger.origin)) return "";
+  if (location_) return ledger.origin;
+  offer(ledger.origin);
+  Bitmap all(ledger.held.size());
+  all.set_range(0, all.size(), true);
+  context_.outputs.notify(only_served(head().id(), *index_, all));
+  return ledger.origin;
+}
+
 Status Keeper::download() {
   const Ledger& ledger = version_->ledger();
+  const bool published = ledger.place == Place::published;
+  const std::string origin = serve_origin();
   if (ledger.place == Place::seed) account_->set_complete(false);  // even if it cannot be replaced
-  const std::string target = paths::installed(context_.config.out, newest());
+  const std::string target = paths::installed(context_.config.out, head());
   const bool installed = ledger.place == Place::installed && ledger.path == target;
   KESTREL_TRY(check_way(ledger.in_out() && ledger.path == target));
   if (paths::within(paths::versions(context_.config.state), target)) {
@@ -251,33 +261,52 @@ Status Keeper::download() {
         Error::Kind::bad_input,
         "version {} of {} cannot be installed at {}, which holds this peer's own records: use another output "
         "folder",
-        newest()->number, newest()->name, bundle::shown(target));
+        head()->number, head()->name, bundle::shown(target));
   }
   if (!installed) {
     KESTREL_TRY(history_.settle());
     if (ledger.place == Place::staged) KESTREL_TRY(settle_switch(context_, ledger));
-    if (saved_) KESTREL_TRY(history_.drop_unfinished(true));
+    KESTREL_TRY(drop_unfinished());
   }
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
+  if (!origin.empty()) copies.push_back({origin, index_});
   if (!installed && ledger.place != Place::staged) {
     account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
   }
+  if (published && !saved_) account_.emplace(context_, *version_);  // nothing was reported, so nothing is lost
   account_->set_place(ledger.place, target);
-  const std::string top = installed ? target : paths::staged(context_.config.out, newest());
+  const std::string top = installed ? target : paths::staged(context_.config.out, head());
   std::vector<Earlier> earlier;
   if (!installed) earlier = history_.earlier(ledger);
-  download_.emplace(context_, *account_, offer(top), std::move(copies), std::move(earlier));
+  download_.emplace(context_, *account_, offer(top, origin), std::move(copies), std::move(earlier));
   return {};
 }
 
-Result<Time> Keeper::step_holding(Time now) {
-  if (source_ && source_->disappointed()) {
-    source_.reset();
-    context_.server.withdraw(newest().id());
-    context_.outputs.notify(Opened{newest()});
-    if (saved_) account_->repeat();
+Status Keeper::leave_place_if_out_exists() {
+  const std::string target = paths::installed(context_.config.out, head());
+  const bool replaceable = check_way(false) && !paths::within(paths::versions(context_.config.state), target);
+  if (replaceable && KESTREL_TRY(exists(context_.disk, target))) {
+    // Published files are served throughout. A seed's have not been checked yet.
+    version_->ledger().place == Place::published ? source_.reset() : start_over();
+    KESTREL_TRY(download());
   }
+  out_checked_ = true;
+  std::ignore = save_first();  // a peer whose disk is full can still serve
+  return {};
+}
+
+void Keeper::start_over() {
+  source_.reset();
+  location_.reset();
+  context_.server.withdraw(head().id());
+  context_.outputs.notify(Opened{head(), version_->ledger().whole()});
+  if (saved_) account_->repeat();
+}
+
+Result<Time> Keeper::step_holding(Time now) {
+  if (source_ && !out_checked_) KESTREL_TRY(leave_place_if_out_exists());
+  if (source_ && source_->disappointed()) start_over();
   if (holding() == nullptr) KESTREL_TRY(download());
   if (staging())
     KESTREL_TRY(check_way(version_->ledger().in_out()));  // another bundle may have been published from there meanwhile
@@ -285,6 +314,10 @@ Result<Time> Keeper::step_holding(Time now) {
   const auto before = standing();
   const Result<Time> next = holding()->step(now);
   if (standing() != before) history_.restart_pruning();
+  if (download_ && completed() && !location_->origin.empty()) {
+    const std::scoped_lock gate(location_->gate);
+    location_->origin.clear();
+  }
   // The previous version is kept only while nothing needs its room.
   const bool cramped = !next && next.error().kind == Error::Kind::no_space && staging();
   if (cramped && history_.make_room(version_->ledger(), index_)) return now;
@@ -301,9 +334,13 @@ Time Keeper::prune(Time now) {
   if (next) return *next;
   if (std::exchange(prune_problem_, next.error().message) != next.error().message) {
     context_.outputs.notify(
-        Remark{fmt::format("the files of an earlier version of {} stay for now: {}", newest()->name, prune_problem_)});
+        Remark{fmt::format("the files of an earlier version of {} stay for now: {}", head()->name, prune_problem_)});
   }
   return prune_at_ = now + kPruneRetry;
+}
+
+Status Keeper::drop_unfinished() {
+  return saved_ ? history_.drop_unfinished(version_->ledger(), index_.get(), kUnfinishedKeptMax) : Status{};
 }
 
 void Keeper::flush() {
@@ -321,9 +358,9 @@ void Keeper::note(const Status& status) {
   if (!problem_) retry_at_ = kNever;
   if (problem_ && problem_->kind == error.kind && stage_ != Stage::refused) return;
   problem_ = error;
-  context_.outputs.notify(Blocked{newest().id(), problem_});
+  context_.outputs.notify(Blocked{head().id(), problem_});
   if (saved_) account_->record_problem(problem_->message);
-  if (!saved_) context_.stuck.set(newest(), problem_->message);
+  if (!saved_) context_.stuck.set(head(), problem_->message);
 }
 
 Status Keeper::recover() {
@@ -332,7 +369,7 @@ Status Keeper::recover() {
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
     history_.make_room(version_->ledger(), index_);
-    if (!download_->copying()) KESTREL_TRY(history_.drop_unfinished(false));
+    KESTREL_TRY(history_.drop_unfinished(version_->ledger(), index_.get(), 0, download_->copying()));
   }
   if (holding() != nullptr) KESTREL_TRY(holding()->recover());
   if (staging()) KESTREL_TRY(check_way(version_->ledger().in_out()));
@@ -342,7 +379,7 @@ Status Keeper::recover() {
 
 void Keeper::unblock() {
   problem_.reset();
-  context_.outputs.notify(Blocked{newest().id(), std::nullopt});
+  context_.outputs.notify(Blocked{head().id(), std::nullopt});
   account_->record_problem("");
 }
 

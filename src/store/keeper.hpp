@@ -1,39 +1,52 @@
-// Keeps one bundle: follows its newest version from head to index to files, and waits out failures.
+// Keeps one bundle's target: follows it from head to index to files, and waits out failures.
 #pragma once
 
 #include "store/download.hpp"
 #include "store/history.hpp"
 #include "store/index_fetch.hpp"
+#include "store/removal.hpp"
 #include "store/source.hpp"
 
 namespace kestrel::store {
 
 class Keeper {
  public:
-  explicit Keeper(const Context& context) : context_(context), history_(context) {}
+  struct Released {
+    std::unique_ptr<SavedVersion> version;
+    std::shared_ptr<Location> location;  // null unless it is being served
+  };
 
-  // A version that is on the disk or is about to be. The newest is opened by the next step.
-  void add(Ledger ledger);
-  // Requires an add.
-  [[nodiscard]] const bundle::SignedHead& newest() const { return version_->head(); }
+  Keeper(const Context& context, History& history) : context_(context), history_(history) {}
+
+  // Requires that there is no target. The next step opens this one.
+  void begin(std::unique_ptr<SavedVersion> version);
+  // Saves what it can of the target, if there is one, and gives it up.
+  Released release();
+  // Null if there is no target.
+  [[nodiscard]] const Ledger* ledger() const { return version_ ? &version_->ledger() : nullptr; }
+  [[nodiscard]] bool completed() { return holding() != nullptr && holding()->completed(); }
 
   // Where its files are, as far as is known.
   [[nodiscard]] std::string path() const;
 
-  // Whether requests can be handled. The newest version's Opened goes first.
+  // Whether requests can be handled. The target's Opened goes first.
   [[nodiscard]] bool ready() const { return !version_ || stage_ != Stage::found; }
-  // False if the request is about another version than the newest, and so has not been answered.
+  // False if the request is about another version, and so has not been answered.
   bool handle(const Request& request);
-  void doubt(const Server::Doubt& doubt);
+  void doubt(std::uint32_t segment);
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
   void flush();
   // Removes a little of the earlier versions, and returns when to come back.
   Time prune(Time now);
+  // Leaves only the few unfinished versions that are of most use.
+  Status drop_unfinished();
 
  private:
   enum class Stage { found, opened, indexing, holding, refused };
+
+  [[nodiscard]] const bundle::SignedHead& head() const { return version_->head(); }
 
   void take(const PutPage& request);
   void take(const PutSegment& request);
@@ -48,8 +61,14 @@ class Keeper {
   // Returns whether it is known yet which seeds answer.
   bool find_seeds();
   Status hold();
-  std::shared_ptr<Location> offer(const std::string& top);
+  Status begin_removal();
+  // Programs read OUT/NAME, so where that exists a version is not only served in place, but copied there.
+  Status leave_place_if_out_exists();
+  void start_over();
+  std::shared_ptr<Location> offer(const std::string& top, const std::string& origin = "");
   [[nodiscard]] Status check_way(bool installed) const;
+  // The files that were published here, if they are still to be copied. They are served whatever holds that up.
+  std::string serve_origin();
   Status download();
   [[nodiscard]] bool staging() const { return download_ && version_->ledger().place == Place::staged; }
   Result<Time> step_holding(Time now);
@@ -62,7 +81,7 @@ class Keeper {
   void unblock();
 
   const Context& context_;
-  History history_;
+  History& history_;
   std::unique_ptr<SavedVersion> version_;
   Stage stage_ = Stage::found;
   Time opened_at_ = kLongAgo;
@@ -75,6 +94,9 @@ class Keeper {
   std::shared_ptr<const bundle::Index> index_;
   std::optional<Download> download_;
   std::optional<Source> source_;
+  std::optional<Removal> removal_;
+  std::shared_ptr<Location> location_;
+  bool out_checked_ = false;
 
   std::optional<Error> problem_;
   Time retry_at_ = kNever;  // set by the first step after a failure

@@ -77,6 +77,15 @@ Ledger Ledger::empty(const crypto::PublicKey& publisher, const bundle::SignedHea
   return {{.head = head}, publisher, Bitmap(head->segment_count)};
 }
 
+Ledger Ledger::published(const crypto::PublicKey& publisher, const bundle::SignedHead& head, const std::string& top) {
+  Ledger ledger = empty(publisher, head);
+  ledger.place = Place::published;
+  ledger.path = ledger.origin = top;
+  ledger.complete = true;
+  ledger.hold_all();
+  return ledger;
+}
+
 Bytes Ledger::encode() const {
   Bytes body;
   Writer out(body);
@@ -130,6 +139,7 @@ Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, con
   const Bytes body = KESTREL_TRY(Records(Records::Kind::ledger, *id).read_last(disk, path, unreadable));
   Ledger ledger = KESTREL_TRY(Ledger::parse(body));
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
+  if (ledger.head->withdrawn) return ledger;  // it installs nothing
   if (ledger.place == Place::staged && ledger.complete && KESTREL_TRY(has_switched(disk, state, ledger))) {
     std::ignore = disk.sync_folder(disk::parent_of(ledger.path));  // or a power cut could take back what this tells
     ledger.place = Place::installed;

@@ -27,10 +27,13 @@ struct Ledger : VersionStatus {
   std::map<std::uint32_t, std::uint32_t> restored;  // by entry: how often a repair has undone a program's change
 
   static Ledger empty(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
+  static Ledger published(const crypto::PublicKey& publisher, const bundle::SignedHead& head, const std::string& top);
   static Result<Ledger> parse(ByteView body);
   [[nodiscard]] Bytes encode() const;
 
   void hold_all();
+  // Whether this machine has had all of it, and so must never go back to an earlier version.
+  [[nodiscard]] bool whole() const { return place != Place::staged || in_out() || complete || !origin.empty(); }
   // Whether OUT/NAME holds this version, sound or not.
   [[nodiscard]] bool in_out() const { return place == Place::installed || repair != Repair::none; }
 };

@@ -14,6 +14,8 @@ constexpr std::uint64_t kSlackShare = 32;
 constexpr std::uint64_t kSlackBytesMin = 64 << 10;
 constexpr std::uint64_t kSlackBytesMax = 64 << 20;
 
+std::string log_path(const std::string& folder) { return disk::join(folder, "packets"); }
+
 std::uint32_t payload_bytes(std::span<const code::Packet> packets) {
   std::size_t sum = 0;
   for (const code::Packet& packet : packets) sum += packet.payload.size();
@@ -56,7 +58,11 @@ std::optional<PacketRecord> PacketRecord::parse(ByteView body) {
 
 PacketLog::PacketLog(disk::FileSystem& disk, const std::string& folder, const bundle::VersionId& version,
                      const bundle::Index& index)
-    : disk_(disk), index_(index), path_(disk::join(folder, "packets")), records_(Records::Kind::packets, version) {}
+    : disk_(disk), index_(index), path_(log_path(folder)), records_(Records::Kind::packets, version) {}
+
+Status PacketLog::remove(disk::FileSystem& disk, const std::string& folder) {
+  return disk::remove_tree(disk, log_path(folder));
+}
 
 Status PacketLog::load(const Bitmap& finished) {
   auto opened = disk_.open(path_, disk::Access::write);

@@ -31,6 +31,9 @@ class PacketLog {
   PacketLog(disk::FileSystem& disk, const std::string& folder, const bundle::VersionId& version,
             const bundle::Index& index);
 
+  // For a version that is not being fetched.
+  static Status remove(disk::FileSystem& disk, const std::string& folder);
+
   // Reads what an earlier process left, but for the packets of `finished` segments.
   Status load(const Bitmap& finished);
 

@@ -65,7 +65,7 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
 
 bool Retention::stays(const std::vector<Replaced>& trees, std::size_t at) const {
   // Without hard links each tree is a whole copy, which a stick can seldom spare.
-  if (giving_up_ || context_.disk.may_lack_modes(context_.config.out)) return false;
+  if (giving_up_ || ended_ || context_.disk.may_lack_modes(context_.config.out)) return false;
   if (needed_(trees[at])) return true;
   if (trees[at].damaged_ns) {
     return at + 1 == trees.size() &&

@@ -23,6 +23,8 @@ class Retention {
   Result<Time> step(Time now, const std::shared_ptr<const bundle::Index>& guess);
   // The trees may be about to change, so the next step starts afresh.
   void stop();
+  // While this is set no tree stays whole, since the bundle has been withdrawn.
+  void set_ended(bool ended) { ended_ = ended; }
   // None of the present trees stays whole any longer.
   void give_up();
 
@@ -46,7 +48,7 @@ class Retention {
   std::map<std::string, Left> left_;          // by top: the trees that have had a pass
   std::map<std::string, std::string> named_;  // by top: the failure that has been told
   bool listed_ = false;                       // no tree is waiting for its first pass
-  bool giving_up_ = false;
+  bool giving_up_ = false, ended_ = false;
   std::uint64_t shortages_seen_;
   Time look_at_ = kLongAgo;
 };

@@ -6,14 +6,35 @@
 #include "bundle/names.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
+#include "disk/files.hpp"
 #include "store/shelf.hpp"
 
 namespace kestrel::store {
 
-void Server::offer(const VersionId& version, std::shared_ptr<Location> location) {
-  const std::scoped_lock lock(mutex_);
-  locations_[version] = std::move(location);
+Planned only_served(const VersionId& version, const bundle::Index& index, const Bitmap& held) {
+  const Bitmap none(held.size());
+  return {version, std::make_shared<const std::vector<BlobRef>>(index.blobs()), held, none, none, none};
+}
+
+std::shared_ptr<Location> Server::offer(const VersionId& version, std::shared_ptr<const bundle::Index> index,
+                                        std::string top, const std::string& folder, std::string origin) {
+  Indexed indexed{version};
+  if (std::ranges::any_of(index->segments, &bundle::Segment::packed)) {
+    auto plain = std::make_shared<std::vector<BlobRef>>();
+    std::ranges::transform(index->segments, std::back_inserter(*plain), &bundle::Segment::plain);
+    indexed.plain = std::move(plain);
+  }
+  auto location = std::make_shared<Location>();
+  location->index = std::move(index);
+  location->top = std::move(top);
+  location->origin = std::move(origin);
+  location->shelf = disk::join(folder, "packed");
+  std::unique_lock lock(mutex_);
+  locations_[version] = location;
   lists_.erase(version);
+  lock.unlock();
+  outputs_.notify(std::move(indexed));
+  return location;
 }
 
 void Server::offer_list(const VersionId& version, const BlobRef& page, SharedBytes bytes) {
@@ -44,14 +65,20 @@ std::vector<Server::Doubt> Server::take_doubts() {
   return std::exchange(doubts_, {});
 }
 
-SharedBytes Server::read(const VersionId& version, Location& location, std::uint32_t segment) {
+SharedBytes Server::read(Location& location, std::uint32_t segment) {
   const bundle::Segment& wanted = location.index->segments[segment];
   auto plain = std::make_shared<Bytes>(wanted.plain.bytes);
-  std::shared_lock gate(location.gate);
-  const Status filled = bundle::read_stream(disk_, location.top, location.index->tree, wanted.offset, *plain);
-  gate.unlock();
-  if (filled && wanted.plain.matches(*plain)) return plain;
+  for (const std::string* top : {&location.origin, &location.top}) {
+    std::shared_lock gate(location.gate);
+    const bool filled = !top->empty() && bundle::read_stream(disk_, *top, location.index->tree, wanted.offset, *plain);
+    gate.unlock();
+    if (filled && wanted.plain.matches(*plain)) return plain;
+  }
+  return nullptr;
+}
 
+SharedBytes Server::read(const VersionId& version, Location& location, std::uint32_t segment) {
+  if (SharedBytes plain = read(location, segment)) return plain;
   std::unique_lock lock(mutex_);
   doubts_.push_back({version, segment});
   lock.unlock();

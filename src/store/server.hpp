@@ -14,12 +14,16 @@ namespace kestrel::store {
 struct Location {
   std::shared_ptr<const bundle::Index> index;
   std::string top;
+  std::string origin;                        // the published files, while they are being copied to `top`
   std::string shelf;                         // see shelf.hpp
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
   // The serve lane holds this shared while it has a file open. The work lane holds it to change `top`, and for the
   // length of a lease, which no other open handle may overlap.
   std::shared_mutex gate;
 };
+
+// The plan of a version that has nothing to fetch.
+Planned only_served(const VersionId& version, const bundle::Index& index, const Bitmap& held);
 
 class Server {
  public:
@@ -30,22 +34,26 @@ class Server {
 
   Server(disk::FileSystem& disk, Outputs& outputs) : disk_(disk), outputs_(outputs) {}
 
-  // Takes the place of all that was offered for this version.
-  void offer(const VersionId& version, std::shared_ptr<Location> location);
+  // Takes the place of all that was offered for this version, and sends its Indexed. `folder` has its records.
+  std::shared_ptr<Location> offer(const VersionId& version, std::shared_ptr<const bundle::Index> index, std::string top,
+                                  const std::string& folder, std::string origin = "");
   // A list of chunks that was fetched, and so can be served before its segment is here.
   void offer_list(const VersionId& version, const BlobRef& page, SharedBytes bytes);
   void withdraw(const VersionId& version);
 
   void answer(const ReadSegment& request);
   void answer(const ReadPage& request);
+  // A segment's plain bytes, which have passed their hash, or null.
+  SharedBytes read(Location& location, std::uint32_t segment);
   // The segments that failed a read since the last call, for the work lane to look into.
   std::vector<Doubt> take_doubts();
 
  private:
   std::shared_ptr<Location> find(const VersionId& version);
   SharedBytes find_list(const VersionId& version, const BlobRef& page);
-  // A segment's plain bytes, and its blob from those. Each has passed its hash, or is null.
+  // A failure becomes a doubt.
   SharedBytes read(const VersionId& version, Location& location, std::uint32_t segment);
+  // Null if it does not give the signed blob.
   SharedBytes pack(Location& location, std::uint32_t segment, const SharedBytes& plain);
 
   disk::FileSystem& disk_;

@@ -181,6 +181,10 @@ Result<bool> Stager::plan_step() {
       none};
   PagesWanted lists;
   if (salvage_) lists = salvage_->start(planned);
+  if (!location_.origin.empty()) {
+    const Bitmap& local = planned.local;
+    for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) planned.held.set(at);
+  }
   context_.outputs.notify(std::move(planned));
   if (!lists.pages.empty()) context_.outputs.notify(std::move(lists));
   planned_ = true;

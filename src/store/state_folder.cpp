@@ -47,12 +47,7 @@ Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& stat
 
 Status record_publication(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
                           const bundle::SignedHead& head, const bundle::Index& index, const std::string& source) {
-  Ledger ledger = Ledger::empty(publisher, head);
-  ledger.place = Place::published;
-  ledger.path = ledger.origin = source;
-  ledger.complete = true;
-  ledger.hold_all();
-  SavedVersion version(disk, state, std::move(ledger));
+  SavedVersion version(disk, state, Ledger::published(publisher, head, source));
   KESTREL_TRY(save_pages(disk, version, index.pages));
   return version.save();  // last, since a folder counts as a version once it has a ledger
 }

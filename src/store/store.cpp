@@ -116,11 +116,10 @@ class Store::Parts {
   }
 
   void add(Ledger ledger) {
-    if (ledger.place == Place::published) {
-      has_published_ = true;
-      if (!ledger.head->withdrawn) {
-        originals_.add_publication(paths::version(config_.state, ledger.head.id()), ledger.path);
-      }
+    const std::string& origin = ledger.place == Place::published ? ledger.path : ledger.origin;
+    has_published_ |= !origin.empty();
+    if (!origin.empty() && !ledger.in_out() && !ledger.head->withdrawn) {
+      originals_.add_publication(paths::version(config_.state, ledger.head.id()), origin);
     }
     if (concerns(ledger.head)) found_[ledger.head->name].push_back(std::move(ledger));
   }

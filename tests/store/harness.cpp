@@ -74,6 +74,14 @@ Release Release::make(const Files& files, std::uint64_t number, const std::strin
   return release;
 }
 
+Release Release::withdrawal(std::uint64_t number) {
+  bundle::Built built = must(bundle::build_empty());
+  built.head.name = "maps";
+  built.head.number = built.head.floor = number;
+  built.head.withdrawn = true;
+  return {must(bundle::SignedHead::sign(built.head, kKey)), built.index};
+}
+
 void Release::put(sim::MemoryDisk& disk, const std::string& top) const { put_files(disk, top, files); }
 
 const Release& folder_v1() {
@@ -130,6 +138,13 @@ void Peer::offer(const Release& release) {
   requests_.emplace_back(Adopt{release.head});
 }
 
+void Peer::send(const Release& release, Request request) {
+  releases_[release.head.id()] = &release;
+  sent_.push_back(&release);
+  if (std::holds_alternative<FallBack>(request)) reported_numbers_.erase(release.head->name);
+  requests_.push_back(std::move(request));
+}
+
 void Peer::publish(const Release& release, const std::string& top) {
   releases_[release.head.id()] = &release;
   release.put(disk, top);
@@ -164,7 +179,7 @@ bool Peer::complete(const Release& release, Duration patience) {
 }
 
 void Peer::fetch(Transfer& transfer) {
-  if (transfer.wanted.empty() || transfer.blocked) return;
+  if (transfer.wanted.empty() || transfer.blocked || transfer.lent) return;
   const Release& release = *transfer.release;
   const std::uint32_t segment = transfer.wanted.front();
   if (transfer.to_recall.erase(segment) != 0) {
@@ -230,14 +245,17 @@ void Peer::notify(Notice notice) {
 }
 
 void Peer::hear(const Opened& notice) {
-  EXPECT_GE(notice.head->number, reported_numbers_[notice.head->name]) << "the head rolled back";
-  std::erase_if(transfers_, [&](const auto& it) { return it.second.release->head->name == notice.head->name; });
-  transfers_[notice.head.id()].release = releases_.at(notice.head.id());
+  const std::string& name = notice.head->name;
+  if (notice.target) {
+    EXPECT_GE(notice.head->number, reported_numbers_[name]) << "the head rolled back";
+    std::erase_if(transfers_, [&](const auto& it) { return it.second.release->head->name == name && !it.second.lent; });
+  }
+  transfers_[notice.head.id()] = {.release = releases_.at(notice.head.id()), .lent = !notice.target};
 }
 
 void Peer::hear(const PagesWanted& notice) {
   const Release* release = transfers_.at(notice.version).release;
-  if (std::ranges::count(offered_, release) == 0) return;
+  if (std::ranges::count(offered_, release) + std::ranges::count(sent_, release) == 0) return;
   for (const WantedPage& page : notice.pages) {
     requests_.emplace_back(PutPage{notice.version, page.blob, release->pages.at(page.blob)});
   }
@@ -298,7 +316,7 @@ void Peer::hear(const Progress& notice) {
   EXPECT_TRUE(!fell || record.excused) << "progress fell unannounced";
   record.excused = record.excused && !fell;
   record.progress = notice;
-  reported_numbers_[head->name] = head->number;
+  if (!transfers_.at(notice.version).lent) reported_numbers_[head->name] = head->number;
 }
 
 void Peer::hear(const Discarded& notice) {
@@ -308,7 +326,10 @@ void Peer::hear(const Discarded& notice) {
 
 void Peer::hear(const Completed& notice) {
   Transfer& transfer = transfers_.at(notice.version);
-  EXPECT_EQ(list_tree(disk, notice.path), transfer.release->listing) << "a wrong Completed";
+  const bundle::SignedHead& head = transfer.release->head;
+  EXPECT_EQ(list_tree(disk, head->withdrawn ? disk::join(config.out, head->name) : notice.path),
+            transfer.release->listing)
+      << "a wrong Completed";
   EXPECT_EQ(records_[notice.version].progress.decoded_bytes, transfer.release->bytes());
   transfer.completed = true;
   ++completions;

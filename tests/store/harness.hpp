@@ -30,6 +30,7 @@ struct Release {
 
   // A folder also gets an empty file, an empty folder and a link, and its file "run" is executable, as is a lone file.
   static Release make(const Files& files, std::uint64_t number = 1, const std::string& name = "maps");
+  static Release withdrawal(std::uint64_t number);
   void put(sim::MemoryDisk& disk, const std::string& top) const;
   [[nodiscard]] std::uint64_t bytes() const { return head->total_bytes; }
 };
@@ -67,6 +68,8 @@ class Peer : private Outputs {
   Store& store() { return *store_; }
   // The swarm has this version. It must outlive the Peer.
   void offer(const Release& release);
+  // As `offer`, but the store is given this request in place of an Adopt, and not again after a restart.
+  void send(const Release& release, Request request);
   void publish(const Release& release, const std::string& top);
 
   // Both return early if the disk stops.
@@ -127,7 +130,7 @@ class Peer : private Outputs {
   Time now_{};
   std::deque<Request> requests_;
   std::map<VersionId, const Release*> releases_;
-  std::vector<const Release*> offered_;
+  std::vector<const Release*> offered_, sent_;
   std::map<VersionId, Transfer> transfers_;
   std::map<VersionId, Record> records_;
   std::map<std::string, std::uint64_t> reported_numbers_;

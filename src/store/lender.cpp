@@ -1,0 +1,80 @@
+#include "store/lender.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kRetryEvery = 1min;
+
+}  // namespace
+
+void Lender::lend(const SavedVersion& version, const Ledger& target) {
+  const Ledger& ledger = version.ledger();
+  const VersionId& id = ledger.head.id();
+  const auto [loan, added] = loans_.try_emplace(id);
+  if (!added) return;
+  context_.outputs.notify(Opened{.head = ledger.head, .whole = ledger.whole(), .target = false});
+  const auto index = ledger.held.count() > 0 ? history_.index_of(ledger) : nullptr;
+  const std::optional<std::string> top = index ? history_.top_of(id, target) : std::nullopt;
+  if (!top) return;
+  loan->second.location = context_.server.offer(id, index, *top, version.folder());
+  context_.outputs.notify(only_served(id, *index, ledger.held));
+}
+
+void Lender::inherit(const SavedVersion& version, std::shared_ptr<Location> location) {
+  loans_[version.head().id()] = {std::move(location)};
+  context_.outputs.notify(Lent{version.head().id(), version.ledger().whole()});
+}
+
+void Lender::hand_over(const VersionId& version) {
+  context_.server.withdraw(version);
+  loans_.erase(version);
+}
+
+void Lender::close_all_but(const std::set<VersionId>& kept) {
+  std::erase_if(loans_, [&](const auto& loan) {
+    if (kept.contains(loan.first)) return false;
+    context_.outputs.notify(Closed{loan.first});
+    context_.server.withdraw(loan.first);
+    return true;
+  });
+}
+
+void Lender::follow(const VersionId& version, Location& location, const Ledger& target) const {
+  const std::optional<std::string> top = history_.top_of(version, target);
+  if (!top || *top == location.top) return;
+  const std::scoped_lock gate(location.gate);
+  location.top = *top;
+}
+
+void Lender::doubt(const Server::Doubt& doubt, const Ledger& target) {
+  const auto loan = loans_.find(doubt.version);
+  if (loan == loans_.end() || !loan->second.location || loan->second.lost.contains(doubt.segment)) return;
+  follow(doubt.version, *loan->second.location, target);
+  if (context_.server.read(*loan->second.location, doubt.segment)) return;
+  loan->second.lost.insert(doubt.segment);
+  context_.outputs.notify(Lost{doubt.version, {doubt.segment}, false});
+}
+
+Time Lender::step(Time now, const Ledger& target) {
+  for (auto& [version, loan] : loans_) {
+    if (loan.to_retry.empty()) continue;
+    const std::uint32_t segment = loan.to_retry.back();
+    loan.to_retry.pop_back();
+    follow(version, *loan.location, target);
+    if (context_.server.read(*loan.location, segment)) {
+      loan.lost.erase(segment);
+      context_.outputs.notify(Held{version, {segment}});
+    } else {
+      loan.to_retry.clear();  // the fault has not passed
+    }
+    return now;
+  }
+  if (std::ranges::all_of(loans_, [](const auto& loan) { return loan.second.lost.empty(); })) return retry_at_ = kNever;
+  if (retry_at_ == kNever) retry_at_ = now + kRetryEvery;
+  if (now < retry_at_) return retry_at_;
+  retry_at_ = kNever;
+  for (auto& [version, loan] : loans_) loan.to_retry.assign(loan.lost.begin(), loan.lost.end());
+  return now;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,35 @@
+// A version that ends its bundle: it takes OUT/NAME away, and has all the bundle's files pruned.
+//
+// It needs no room on the disk. Its record may well be saved only once the files have gone.
+#pragma once
+
+#include "store/account.hpp"
+#include "store/history.hpp"
+
+namespace kestrel::store {
+
+class Removal final : public Holding {
+ public:
+  // `empty` is the index of an empty folder.
+  Removal(const Context& context, Account& account, History& history, std::shared_ptr<const bundle::Index> empty);
+
+  Result<Time> step(Time now) override;
+  Status recover() override { return phase_ == Phase::uninstalling ? uninstall_bundle() : Status{}; }
+  Status commit() override { return {}; }
+  void doubt(std::uint32_t /*segment*/) override {}
+  [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
+  void withdraw_completion() override {}
+
+ private:
+  enum class Phase : std::uint8_t { uninstalling, pruning, complete };
+
+  Status uninstall_bundle();
+
+  const Context& context_;
+  Account& account_;
+  History& history_;
+  std::shared_ptr<const bundle::Index> empty_;
+  Phase phase_;
+};
+
+}  // namespace kestrel::store

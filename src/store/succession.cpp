@@ -1,0 +1,185 @@
+#include "store/succession.hpp"
+
+#include "bundle/target.hpp"
+#include "store/packet_log.hpp"
+#include "store/paths.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kRecordAgainAfter = 1s;  // a failure
+
+}  // namespace
+
+std::vector<const Ledger*> Succession::ledgers() const {
+  std::vector<const Ledger*> all;
+  if (keeper_.ledger() != nullptr) all.push_back(keeper_.ledger());
+  for (const auto& version : history_.versions()) all.push_back(&version->ledger());
+  return all;
+}
+
+const Ledger& Succession::newest() const {
+  return *std::ranges::max(ledgers(), [](const Ledger* a, const Ledger* b) { return b->head.supersedes(a->head); });
+}
+
+bool Succession::is_target(const VersionId& version) const {
+  return keeper_.ledger() != nullptr && keeper_.ledger()->head.id() == version;
+}
+
+// ---- Choosing the target ----
+
+void Succession::add(std::vector<Ledger> found) {
+  std::vector<bundle::SignedHead> published;
+  for (Ledger& ledger : found) {
+    if (ledger.place == Place::published) published.push_back(ledger.head);
+    history_.add(std::make_unique<SavedVersion>(context_.disk, context_.config.state, std::move(ledger)));
+  }
+  const Ledger& winner = newest();
+  for (const bundle::SignedHead& head : published) {
+    if (winner.place == Place::published || !winner.origin.empty()) break;
+    context_.outputs.notify(Remark{fmt::format(
+        "the fleet already has a version {} of {}, which wins over the version {} that was published here. To send "
+        "those files after all, publish them again",
+        winner.head->number, head->name, head->number)});
+  }
+  choose([](const Ledger& ledger) { return !ledger.waiting; });
+}
+
+void Succession::learn(const bundle::SignedHead& head) {
+  if (is_target(head.id()) || history_.find(head.id()) != nullptr) return;
+  history_.add(std::make_unique<SavedVersion>(context_.disk, context_.config.state,
+                                              Ledger::empty(context_.config.publisher, head)));
+}
+
+void Succession::choose(const Test& obtainable) {
+  std::vector<bundle::Candidate> candidates;
+  for (const Ledger* ledger : ledgers()) {
+    candidates.push_back({&ledger->head, ledger->whole(), obtainable(*ledger), ledger == keeper_.ledger()});
+  }
+  const VersionId chosen = bundle::choose_target(candidates).id();
+  record_at_ = kLongAgo;
+  history_.restart_pruning();
+  if (is_target(chosen)) return;
+  const bool opened = keeper_.ready();
+  if (Keeper::Released old = keeper_.release(); old.version) {
+    if (opened) lender_.inherit(*old.version, std::move(old.location));
+    history_.add(std::move(old.version));
+  }
+  lender_.hand_over(chosen);
+  unsaved_.erase(chosen);
+  keeper_.begin(history_.take(chosen));
+}
+
+void Succession::serve_from(const ServeFrom& request) {
+  const VersionId& id = request.head.id();
+  learn(request.head);
+  const Ledger& known = is_target(id) ? *keeper_.ledger() : history_.find(id)->ledger();
+  if (known.in_out() || (known.place == Place::published && known.path == request.path)) return;
+  is_target(id) ? void(keeper_.release()) : void(history_.take(id));
+  lender_.hand_over(id);
+  unsaved_.insert(id);
+  context_.originals.add_publication(paths::version(context_.config.state, id), request.path);
+  add({Ledger::published(context_.config.publisher, request.head, request.path)});
+}
+
+bool Succession::handle(const Request& request) {
+  const auto aim_at = [&](const bundle::SignedHead& head) {
+    learn(head);
+    choose([&](const Ledger& ledger) { return ledger.head.id() == head.id(); });
+  };
+  const Ledger* target = keeper_.ledger();
+  if (const auto* adopt = std::get_if<Adopt>(&request)) {
+    if (target == nullptr || adopt->head.supersedes(target->head)) aim_at(adopt->head);
+  } else if (const auto* fall_back = std::get_if<FallBack>(&request)) {
+    aim_at(fall_back->head);
+  } else if (const auto* remember = std::get_if<Remember>(&request)) {
+    learn(remember->head);
+    choose([&](const Ledger& ledger) { return &ledger == target; });
+  } else if (const auto* serve = std::get_if<ServeFrom>(&request)) {
+    serve_from(*serve);
+  } else if (const auto* pin = std::get_if<Pin>(&request)) {
+    pinned_.erase(pin->version);
+    if (pin->pinned) pinned_.insert(pin->version);
+  } else {
+    return keeper_.handle(request);
+  }
+  return true;
+}
+
+void Succession::doubt(const Server::Doubt& doubt) {
+  is_target(doubt.version) ? keeper_.doubt(doubt.segment) : lender_.doubt(doubt, *keeper_.ledger());
+}
+
+// ---- The other versions ----
+
+Status Succession::record_others() {
+  const bundle::SignedHead& target = keeper_.ledger()->head;
+  for (const auto& version : history_.versions()) {
+    const Ledger& ledger = version->ledger();
+    const bool waits = ledger.head.supersedes(target);
+    const std::uint64_t packet_bytes = waits ? 0 : ledger.saved_bytes - ledger.decoded_bytes;
+    if ((waits && !ledger.waiting) || packet_bytes > 0) unsaved_.insert(ledger.head.id());
+    if (!unsaved_.contains(ledger.head.id())) continue;
+
+    lender_.lend(*version, *keeper_.ledger());  // the Node hears only of versions that are open
+    Account account(context_, *version);
+    account.set_waiting(waits);
+    account.discard(packet_bytes, fmt::format("the packets of unfinished segments are of no use to version {}, which "
+                                              "replaces this one",
+                                              target->number));
+    account.forget_packets(packet_bytes);
+    if (Status saved = account.save(); !saved) {
+      if (waits) context_.stuck.set(ledger.head, saved.error().message);
+      return saved;
+    }
+    version->close();
+    if (!waits) KESTREL_TRY(PacketLog::remove(context_.disk, version->folder()));
+    unsaved_.erase(ledger.head.id());
+  }
+  return keeper_.drop_unfinished();
+}
+
+void Succession::lend_others() {
+  const bundle::SignedHead& last = newest().head;
+  const std::vector<std::string>& seeds = context_.config.seed_from;
+  std::set<VersionId> lent, kept;
+  bool has_whole = keeper_.ledger()->in_out() || keeper_.completed();
+  for (const auto& version : history_.versions()) {
+    const Ledger& ledger = version->ledger();
+    const VersionId& id = ledger.head.id();
+    const bool latest_whole = ledger.whole() && !std::exchange(has_whole, true);
+    if (id != last.id() && !bundle::may_precede(ledger.head, last)) continue;
+    if (ledger.place == Place::seed && std::ranges::count(seeds, ledger.path) == 0) continue;
+    if (pinned_.contains(id)) kept.insert(id);
+    const bool paused = ledger.waiting && ledger.saved_bytes > 0 && ledger.head.supersedes(keeper_.ledger()->head);
+    if (id != last.id() && !latest_whole && !paused && !kept.contains(id)) continue;
+    lent.insert(id);
+    lender_.lend(*version, *keeper_.ledger());
+  }
+  lender_.close_all_but(lent);
+  history_.keep(std::move(kept));
+}
+
+Time Succession::step(Time now) {
+  if (keeper_.ledger() == nullptr) return kNever;
+  // The target's first pages are asked for before these syncs.
+  if (keeper_.ready() && now >= record_at_) record_at_ = record_others() ? kNever : now + kRecordAgainAfter;
+  if (record_at_ != kLongAgo) lend_others();
+  const bool was_completed = keeper_.completed();
+  const std::size_t versions = history_.versions().size();
+  const Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
+  return keeper_.completed() != was_completed || history_.versions().size() != versions ? now : next;
+}
+
+bool Succession::close_step(Time now, Pruning pruning) {
+  if (keeper_.ledger() == nullptr) return false;
+  if (!keeper_.ready()) keeper_.step(now);
+  if (std::exchange(record_at_, kNever) != kNever) std::ignore = record_others();
+  keeper_.flush();
+  if (pruning == Pruning::leave) return false;
+  pinned_.clear();
+  lend_others();
+  return keeper_.prune(now) <= now;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,52 @@
+// All the versions of one bundle on this disk: which is the keeper's target, and what becomes of the others.
+#pragma once
+
+#include "store/keeper.hpp"
+#include "store/lender.hpp"
+
+namespace kestrel::store {
+
+class Succession {
+ public:
+  explicit Succession(const Context& context)
+      : context_(context), history_(context), keeper_(context, history_), lender_(context, history_) {}
+
+  // Versions that have been found on the disk.
+  void add(std::vector<Ledger> found);
+  // Where the target's files are, as far as is known.
+  [[nodiscard]] std::string path() const { return keeper_.path(); }
+
+  // Whether requests can be handled. The target's Opened goes first.
+  [[nodiscard]] bool ready() const { return keeper_.ready(); }
+  // False if the request needs the target, is about another version, and so has not been answered.
+  bool handle(const Request& request);
+  void doubt(const Server::Doubt& doubt);
+
+  // Does one short piece of work, and returns when to come back.
+  Time step(Time now);
+  // The same before an exit. Returns whether more is left.
+  bool close_step(Time now, Pruning pruning);
+
+ private:
+  using Test = std::function<bool(const Ledger&)>;
+
+  void learn(const bundle::SignedHead& head);
+  void serve_from(const ServeFrom& request);
+  [[nodiscard]] std::vector<const Ledger*> ledgers() const;
+  [[nodiscard]] const Ledger& newest() const;
+  [[nodiscard]] bool is_target(const VersionId& version) const;
+  void choose(const Test& obtainable);
+  // Brings the records of the other versions into line with the target.
+  Status record_others();
+  void lend_others();
+
+  const Context& context_;
+  History history_;
+  Keeper keeper_;
+  Lender lender_;
+  std::set<VersionId> pinned_;   // neighbours are fetching these
+  std::set<VersionId> unsaved_;  // ledgers of the history
+  Time record_at_ = kNever;
+};
+
+}  // namespace kestrel::store

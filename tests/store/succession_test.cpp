@@ -1,0 +1,224 @@
+// Several versions of one bundle on one disk.
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::HasSubstr, testing::IsEmpty, testing::Pointee;
+
+SharedBytes serve(Peer& peer, const Release& release, std::uint32_t segment) {
+  return peer.ask(ReadSegment{release.head.id(), segment, release.index.segments[segment].blob});
+}
+
+void expect_serves_all(Peer& peer, const Release& release) {
+  for (std::uint32_t segment = 0; segment < release.blobs.size(); ++segment) {
+    EXPECT_THAT(serve(peer, release, segment), Pointee(*release.blobs[segment])) << segment;
+  }
+}
+
+void install(Peer& peer, const Release& release) {
+  peer.send(release, Adopt{release.head});
+  peer.run(250ms);
+  peer.puts_left = SIZE_MAX;
+  ASSERT_TRUE(peer.complete(release));
+  peer.run(3s);
+}
+
+// Leaves it with so many segments, and saved packets of another.
+void begin(Peer& peer, const Release& release, std::size_t segments) {
+  peer.send(release, Adopt{release.head});
+  peer.run(250ms);
+  peer.puts_left = segments;
+  peer.run(10s);
+}
+
+Release unrelated(std::uint64_t number) { return Release::make({{"big", noise(500'000, 100 + number)}}, number); }
+
+BundleStatus status_of(Peer& peer) { return must(read_bundles(peer.disk.outside(), "/state")).at(0); }
+
+TEST(Succession, TheInstalledVersionIsServedWhileTheNextIsFetchedAndAfterARestart) {
+  const Release next = unrelated(2);
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v1());
+  begin(peer, next, 2);
+  expect_serves_all(peer, folder_v1());
+  must(peer.start());
+  peer.run(1s);
+  EXPECT_TRUE(peer.holds(folder_v1(), 0));
+  expect_serves_all(peer, folder_v1());
+}
+
+TEST(Succession, APinnedVersionIsServedThroughLaterInstallsUntilItIsReleased) {
+  const std::array later{unrelated(2), unrelated(3), unrelated(4)};
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v1());
+  peer.store().submit(Pin{folder_v1().head.id(), true});
+  for (const Release& release : later) install(peer, release);
+  serve(peer, folder_v1(), 0);  // which finds that the files have moved
+  expect_serves_all(peer, folder_v1());
+  const std::uint64_t used = peer.disk.snapshot().used_bytes();
+  peer.store().submit(Pin{folder_v1().head.id(), false});
+  peer.run(3s);
+  EXPECT_EQ(serve(peer, folder_v1(), 0), nullptr);
+  EXPECT_LT(peer.disk.snapshot().used_bytes(), used - folder_v1().bytes());
+}
+
+TEST(Succession, ARememberedHeadOutlivesARestartAndKeepsTheOlderVersionFromPassingForCurrent) {
+  Peer peer;
+  must(peer.start());
+  begin(peer, folder_v1(), 5);
+  peer.send(folder_v2(), Remember{folder_v2().head});
+  peer.run(1s);
+  must(peer.start());
+  peer.puts_left = SIZE_MAX;
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.run(3s);
+  EXPECT_THAT(peer.discards, IsEmpty());
+  EXPECT_EQ(status_of(peer).newest.head->number, 2);
+  EXPECT_FALSE(status_of(peer).newest.complete);
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(folder_v2()));
+}
+
+TEST(Succession, FallingBackKeepsAllThatTheNewerVersionHas) {
+  const Release orphan = unrelated(2);
+  Peer peer;
+  must(peer.start());
+  begin(peer, orphan, 3);
+  const Progress before = peer.progress(orphan);
+  ASSERT_GT(before.saved_bytes, before.decoded_bytes);
+  peer.send(folder_v1(), FallBack{folder_v1().head});
+  peer.run(250ms);
+  peer.puts_left = SIZE_MAX;
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.run(3s);
+  EXPECT_THAT(serve(peer, orphan, 0), Pointee(*orphan.blobs[0]));
+  peer.puts = 0;
+  install(peer, orphan);
+  EXPECT_EQ(peer.puts, orphan.blobs.size() - 3);
+  EXPECT_GT(peer.recalled_packets, 0);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST(Succession, NothingFallsBackBehindAnInstalledVersion) {
+  const Release orphan = unrelated(3);
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v2());
+  begin(peer, orphan, 1);
+  peer.send(folder_v1(), FallBack{folder_v1().head});
+  peer.puts_left = SIZE_MAX;
+  EXPECT_TRUE(peer.complete(orphan));
+  EXPECT_EQ(peer.completions, 2);
+}
+
+TEST(Succession, AReplacedVersionAnnouncesItsPacketsAndGivesItsSegmentsThoughAnotherIsFuller) {
+  const Release wrong = unrelated(1), right = unrelated(2), other = unrelated(3), fixed = Release::make(right.files, 4);
+  Peer peer;
+  must(peer.start());
+  begin(peer, wrong, 6);
+  const Progress before = peer.progress(wrong);
+  begin(peer, right, 4);
+  ASSERT_EQ(peer.discards.size(), 1);
+  EXPECT_EQ(peer.discards[0].version, wrong.head.id());
+  EXPECT_GE(peer.discards[0].bytes, before.saved_bytes - before.decoded_bytes);
+  EXPECT_EQ(peer.progress(wrong).saved_bytes, before.decoded_bytes);
+  EXPECT_THAT(peer.discards[0].reason, HasSubstr("version 2"));
+  begin(peer, other, 5);
+  peer.puts = 0;
+  install(peer, fixed);
+  EXPECT_EQ(peer.puts, fixed.blobs.size() - 4);
+}
+
+TEST(Succession, WhatIsPublishedHereIsServedAtOnceButCompleteOnlyInTheOutputFolder) {
+  const Release next = unrelated(2);
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v1());
+  peer.publish(next, "/top");
+  peer.disk.options().capacity_bytes = peer.disk.snapshot().used_bytes() + 100'000;
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_FALSE(peer.complete(next, 5s));
+    EXPECT_TRUE(peer.holds(next, 0));
+    expect_serves_all(peer, next);
+    must(peer.start());
+  }
+  peer.disk.options().capacity_bytes = UINT64_MAX;
+  ASSERT_TRUE(peer.complete(next));
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), next.listing);
+  EXPECT_EQ(list_tree(peer.disk, "/top"), next.listing);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST(Succession, ASeedUpdatesTheOutputFolder) {
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v1());
+  folder_v2().put(peer.disk, "/seed");
+  peer.config.seed_from = {"/seed"};
+  must(peer.start());
+  peer.puts = 0;
+  install(peer, folder_v2());
+  EXPECT_EQ(peer.puts, 0);
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v2().listing);
+}
+
+TEST(Succession, AVersionThatWasBeingFetchedCanBeServedFromAFolder) {
+  Peer peer;
+  must(peer.start());
+  begin(peer, folder_v1(), 2);
+  folder_v1().put(peer.disk, "/top");
+  peer.send(folder_v1(), ServeFrom{folder_v1().head, "/top"});
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  EXPECT_EQ(status_of(peer).newest.path, "/top");
+}
+
+TEST(Withdrawal, FreesAFullDiskKeepsAUsersFileAndLetsTheNameReturn) {
+  const Release end = Release::withdrawal(3), again = unrelated(4);
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v1());
+  install(peer, folder_v2());
+  peer.disk.put("/out/maps/notes", noise(100, 1));
+  const std::uint64_t used = peer.disk.options().capacity_bytes = peer.disk.snapshot().used_bytes();
+  install(peer, end);
+  peer.run(20s);
+  EXPECT_LT(peer.disk.snapshot().used_bytes(), used - folder_v2().bytes());
+  EXPECT_THAT(peer.disk.files("/out/.kestrel"), testing::Each(testing::Not(HasSubstr("maps@"))));
+  EXPECT_THAT(peer.disk.files("/out/_aside"), testing::Contains(testing::EndsWith("/notes")));
+  EXPECT_TRUE(status_of(peer).newest.complete);
+
+  peer.disk.options().capacity_bytes = UINT64_MAX;
+  must(peer.start());
+  peer.send(folder_v2(), FallBack{folder_v2().head});
+  ASSERT_TRUE(peer.complete(end));
+  EXPECT_FALSE(peer.complete(folder_v2(), 5s));
+  install(peer, again);
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), again.listing);
+}
+
+TEST(Withdrawal, IsFinishedAfterAPowerCutAtAnyCall) {
+  const Release end = Release::withdrawal(3);
+  for (std::uint64_t calls = 0; !HasFailure(); ++calls) {
+    SCOPED_TRACE(calls);
+    Peer peer(calls);
+    must(peer.start());
+    install(peer, folder_v1());
+    peer.disk.put("/out/maps/notes", noise(100, 1));
+    peer.disk.cut_power_after(calls);
+    peer.offer(end);
+    peer.run(3s);
+    if (peer.disk.running()) break;
+    peer.forget_history();
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(end));
+    peer.run(3s);
+    EXPECT_THAT(peer.disk.files("/out/.kestrel"), testing::Each(testing::Not(HasSubstr("maps@"))));
+    EXPECT_THAT(peer.disk.files("/out/_aside"), testing::ElementsAre(testing::EndsWith("/notes")));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::store
