@@ -141,7 +141,7 @@ void Peer::offer(const Release& release) {
 void Peer::send(const Release& release, Request request) {
   releases_[release.head.id()] = &release;
   sent_.push_back(&release);
-  if (std::holds_alternative<FallBack>(request)) reported_numbers_.erase(release.head->name);
+  if (std::holds_alternative<FallBack>(request)) falls_back_ = true;
   requests_.push_back(std::move(request));
 }
 
@@ -247,7 +247,8 @@ void Peer::notify(Notice notice) {
 void Peer::hear(const Opened& notice) {
   const std::string& name = notice.head->name;
   if (notice.target) {
-    EXPECT_GE(notice.head->number, reported_numbers_[name]) << "the head rolled back";
+    EXPECT_TRUE(std::exchange(falls_back_, false) || notice.head->number >= reported_numbers_[name])
+        << "the head rolled back";
     std::erase_if(transfers_, [&](const auto& it) { return it.second.release->head->name == name && !it.second.lent; });
   }
   transfers_[notice.head.id()] = {.release = releases_.at(notice.head.id()), .lent = !notice.target};

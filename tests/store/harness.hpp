@@ -134,6 +134,7 @@ class Peer : private Outputs {
   std::map<VersionId, Transfer> transfers_;
   std::map<VersionId, Record> records_;
   std::map<std::string, std::uint64_t> reported_numbers_;
+  bool falls_back_ = false;  // the next target may be an older version
   SharedBytes last_read_;
 };
 

@@ -1,0 +1,104 @@
+// Versions that come faster than a link fetches them, and heads that nobody holds.
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using testing::IsEmpty;
+
+class Completions final : public Tap {
+ public:
+  explicit Completions(Host& host) { host.taps.push_back(this); }
+  std::vector<std::uint64_t> numbers;
+
+ private:
+  void on_event(Time /*now*/, Host& /*host*/, const node::Event& event) override {
+    if (const auto* done = std::get_if<node::CompleteEvent>(&event)) numbers.push_back(done->head->number);
+  }
+};
+
+// The last host's link needs about 20 s for the bundle. With `relay`, it reaches only a fast peer that keeps up.
+Scenario thin_fleet(bool relay) {
+  Scenario scenario = flat_fleet(1, relay ? 1 : 0, 20, 0.4, 0);
+  scenario.add_hosts(
+      1, {.group = "thin", .link = {.up_mbit = 0.25, .down_mbit = 0.25, .delay_ms = 150, .loss_percent = 30}});
+  scenario.bundle.files = 4;
+  return scenario;
+}
+
+class Treadmill : public testing::TestWithParam<bool> {};
+TEST_P(Treadmill, AThinLinkKeepsGettingWholeVersionsThoughEachIsAllNew) {
+  Trial trial(thin_fleet(GetParam()));
+  const std::uint32_t thin = trial.honest().back();
+  const Completions completions(trial.fleet.host(thin));
+  if (GetParam())
+    trial.fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
+  trial.begin();
+  Random random(1);
+  for (int version = 0; version < 45; ++version) {
+    trial.fleet.run_for(4s);
+    ASSERT_TRUE(trial.publish(0, RealContent::kName, make_tree(trial.fleet.scenario().bundle, random)));
+    EXPECT_NE(trial.fleet.host(thin).status().bundles.at(0).phase, node::Phase::complete);
+  }
+  EXPECT_GE(completions.numbers.size(), 3) << "in nine times what one takes";
+  expect_settles(trial);
+}
+INSTANTIATE_TEST_SUITE_P(Relayed, Treadmill, testing::Bool());
+
+TEST(OrphanHead, LeavesANewPeerWithTheOlderVersionAndNotUpToDate) {
+  Trial trial(flat_fleet(1, 2, 0.5, 0.5));
+  const Completions completions(trial.fleet.host(2));
+  trial.begin();
+  trial.fleet.host(2).kill(trial.fleet.now());
+  const bundle::VersionId first = trial.content.newest(RealContent::kName).head.id();
+  ASSERT_TRUE(trial.fleet.run_until(trial.fleet.now() + 1min, [&] { return trial.checker(1).complete(first); }));
+  Random random(1);
+  ASSERT_TRUE(trial.publish(0, RealContent::kName, make_tree(trial.fleet.scenario().bundle, random)));
+  trial.fleet.run_for(3s);
+  trial.fleet.host(0).kill(trial.fleet.now());
+  trial.fleet.host(2).set_contacts({trial.fleet.network().address(1)});
+  trial.fleet.host(2).start_at(trial.fleet.now());
+
+  trial.fleet.run_for(2min);
+  EXPECT_THAT(completions.numbers, testing::ElementsAre(1));
+  const node::BundleStatus status = trial.fleet.host(2).status().bundles.at(0);
+  EXPECT_EQ(status.head->number, 2);
+  EXPECT_EQ(status.phase, node::Phase::no_holder);
+  trial.fleet.host(0).start_at(trial.fleet.now());
+  expect_settles(trial);
+}
+
+TEST(Withdrawal, ReachesAPeerThatWasOffThroughOneThatHasRestarted) {
+  Trial trial(flat_fleet(1, 2, 2, 0.2));
+  trial.begin();
+  expect_settles(trial);
+  trial.fleet.host(2).kill(trial.fleet.now());
+  const bundle::VersionId end = trial.publish(0, RealContent::kName, {}).value().id();
+  ASSERT_TRUE(trial.fleet.run_until(trial.fleet.now() + 1min, [&] { return trial.checker(1).complete(end); }));
+  for (const std::uint32_t host : {0, 1}) trial.fleet.host(host).kill(trial.fleet.now());
+  trial.fleet.host(2).set_contacts({trial.fleet.network().address(1)});
+  for (const std::uint32_t host : {1, 2}) trial.fleet.host(host).start_at(trial.fleet.now());
+  ASSERT_TRUE(trial.fleet.run_until(trial.fleet.now() + 1min, [&] { return trial.checker(2).complete(end); }));
+  EXPECT_THAT(read_tree(trial.storage(2).disk, "/out/bundle"), IsEmpty());
+  EXPECT_THAT(trial.history.violations(), IsEmpty());
+}
+
+TEST(IndexPages, ArriveAlthoughNoLifeOfThePeerIsLongEnoughForOne) {
+  Scenario scenario = flat_fleet(1, 1, 0.024, 0.02, 0);
+  scenario.bundle.files = 4000;
+  Trial trial(scenario);
+  trial.begin();
+  const RealContent::Truth& truth = trial.content.newest(RealContent::kName);
+  ASSERT_TRUE(
+      std::ranges::any_of(truth.index.pages, [](const auto& page) { return page.first.bytes > 24'000 / 8 * 7; }));
+  for (int life = 0; life < 60 && !trial.checker(1).complete(truth.head.id()); ++life) {
+    trial.fleet.host(1).kill(trial.fleet.now(), true);
+    trial.fleet.host(1).start_at(trial.fleet.now());
+    trial.fleet.run_for(7s);
+  }
+  EXPECT_GT(trial.fleet.host(1).status().bundles.at(0).saved_bytes, 0);
+  EXPECT_THAT(trial.history.violations(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::sim

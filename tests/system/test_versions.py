@@ -1,0 +1,73 @@
+"""Which version a machine works on, and what its programs read meanwhile."""
+
+from harness import kestrel, snapshot, wait_until, write_random, write_tree
+
+
+def withdraw(machine, name="maps"):
+    places = ["--config", "/dev/null", "--fleet", machine.fleet.file, "--state", machine.state]
+    kestrel("withdraw", name, "--key", machine.fleet.key, *places)
+
+
+def test_a_second_publisher_is_complete_only_once_its_output_folder_is_current(fleet, tmp_path):
+    first = fleet.source(write_tree(tmp_path / "v1"))
+    second = fleet.machine().start(peers=[first])
+    second.wait_for("complete", version=1)
+    new = write_tree(tmp_path / "v2", seed=2)
+    second.publish(new)
+    assert second.wait_for("complete", version=2)["path"] == str(second.out / "maps")
+    assert snapshot(second.out / "maps") == snapshot(new)
+    assert not second.events("discarded")
+    first.wait_for("complete", version=2)
+
+
+def test_a_seed_of_the_next_version_updates_the_output_folder(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    peer.stop()
+    source.publish(write_tree(tmp_path / "v2", seed=2))
+    seed = write_tree(tmp_path / "seed", seed=2)
+    peer.start("--seed-from", seed, peers=[source]).wait_for("complete", version=2)
+    assert snapshot(peer.out / "maps") == snapshot(seed)
+    assert peer.events("progress")[-1]["packets_received"] == 0
+
+
+def test_a_withdrawal_spares_a_users_work_and_the_name_can_return(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    (peer.out / "maps/tool").chmod(0o755)
+    with (peer.out / "maps/tool").open("ab") as writer:
+        withdraw(source)
+        peer.wait_for("withdrawn")
+        assert not (peer.out / "maps").exists()
+        writer.write(b"written after the withdrawal")
+    wait_until(lambda: not list((peer.out / ".kestrel").glob("maps@*")), "the space to be freed")
+    kept = [path for path in (peer.out / "_aside").rglob("*") if path.is_file()]
+    assert [path.read_bytes()[-28:] for path in kept] == [b"written after the withdrawal"]
+
+    again = write_tree(tmp_path / "v3", seed=3)
+    source.publish(again)
+    peer.wait_for("complete", version=3)
+    assert snapshot(peer.out / "maps") == snapshot(again)
+
+
+def test_a_head_without_a_holder_leaves_a_new_peer_with_the_older_version(fleet, tmp_path):
+    old = write_random(tmp_path / "v1", 300_000)
+    source = fleet.source(old)
+    holder = fleet.machine().start(peers=[source])
+    holder.wait_for("complete")
+    source.stop()
+    new = write_random(tmp_path / "v2", 300_000, seed=2)
+    source.publish(new)
+    new.unlink()
+    source.start(peers=[holder])
+    holder.wait_for("progress", version=2)
+    source.stop()
+
+    peer = fleet.machine().start("--exit-when-complete", peers=[holder])
+    peer.wait_for("complete", version=1)
+    assert snapshot(peer.out / "maps") == snapshot(old)
+    done = len(peer.events())
+    wait_until(lambda: sum(e["event"] == "progress" for e in peer.events()[done:]) >= 3, "it to wait for version 2")
+    assert [(bundle["version"], bundle["complete"]) for bundle in peer.status() if "version" in bundle] == [(2, False)]
