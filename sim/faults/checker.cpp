@@ -166,7 +166,8 @@ void Checker::run_commands(Time now) {
   }
   for (const auto& [version, reported] : reported_) {
     if (!harmed_ && !polluted())
-      expected.saved[version] = reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes + reported.replaced_bytes);
+      expected.saved[version] =
+          reported.saved_bytes - std::min(reported.saved_bytes, reported.discarded_bytes + reported.replaced_bytes);
   }
   const std::string problem =
       check_commands(storage_.disk, storage_.config, record_.content, expected, commands_random_);

@@ -6,7 +6,7 @@ namespace {
 constexpr std::uint64_t kOpenBytesMax = 96 << 20, kUnwrittenBytesMax = 32 << 20;
 constexpr std::size_t kPagesOpenMax = 128, kRecalledAheadMax = 64;
 // A piece that finishes sooner is written once, decoded. One that takes longer has its packets logged first.
-constexpr Duration kSaveAfter = 3s;
+constexpr Duration kSaveAfter = 3s, kSavePageAfter = 1s;
 constexpr Duration kSetAsideAfter = 10s;  // with no useful packet
 
 void add_known(code::Decoder& decoder, const store::Recalled::Range& range, std::uint32_t blob_bytes) {
@@ -126,7 +126,10 @@ void Assembler::restore(Time now, Assembly& assembly, Piece& piece, std::span<co
   for (const code::Packet& packet : packets) {
     if (decoder.fits(packet.view())) decoder.add(packet.view());
   }
-  if (decoder.rank() > 0) offer(piece);
+  if (decoder.rank() > 0) {
+    offer(piece);
+    piece.began_at_ = kLongAgo;  // it has been slow before, so its next packets are saved at once
+  }
   for (const auto& range : known) add_known(decoder, range, piece.blob_.bytes);
   while (piece.provenance_.packets() < decoder.rank()) piece.provenance_.add(std::nullopt);
   piece.state_ = Piece::State::filling;
@@ -328,7 +331,8 @@ void Assembler::drop_tainted(Time now) {
 
 std::vector<code::Packet> Assembler::take_unsaved(Time now, Piece& piece) {
   std::vector<code::Packet> packets;
-  for (; piece.began_at_ <= now - kSaveAfter && piece.rank_saved_ < piece.decoder_.rank(); ++piece.rank_saved_)
+  const bool slow = piece.began_at_ <= now - (piece.is_page() ? kSavePageAfter : kSaveAfter);
+  for (; slow && piece.rank_saved_ < piece.decoder_.rank(); ++piece.rank_saved_)
     packets.push_back(code::Packet::copy(piece.decoder_.packet(piece.rank_saved_)));
   return packets;
 }

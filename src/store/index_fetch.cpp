@@ -3,7 +3,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kReadAgainEvery = 10s, kSyncDelay = 1s;
+constexpr Duration kReadAgainEvery = 10s, kSyncDelay = 200ms;
 
 }  // namespace
 

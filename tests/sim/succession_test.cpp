@@ -1,4 +1,5 @@
 // Versions that come faster than a link fetches them, and heads that nobody holds.
+#include "store/state_folder.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -34,6 +35,7 @@ TEST_P(Treadmill, AThinLinkKeepsGettingWholeVersionsThoughEachIsAllNew) {
   if (GetParam())
     trial.fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 1 || to == 1; };
   trial.begin();
+  if (GetParam()) trial.fleet.host(thin).set_contacts({trial.fleet.network().address(1)});
   Random random(1);
   for (int version = 0; version < 45; ++version) {
     trial.fleet.run_for(4s);
@@ -84,19 +86,20 @@ TEST(Withdrawal, ReachesAPeerThatWasOffThroughOneThatHasRestarted) {
 }
 
 TEST(IndexPages, ArriveAlthoughNoLifeOfThePeerIsLongEnoughForOne) {
-  Scenario scenario = flat_fleet(1, 1, 0.024, 0.02, 0);
+  Scenario scenario = flat_fleet(1, 1, 0.016, 0.02, 0);
   scenario.bundle.files = 4000;
   Trial trial(scenario);
   trial.begin();
   const RealContent::Truth& truth = trial.content.newest(RealContent::kName);
   ASSERT_TRUE(
-      std::ranges::any_of(truth.index.pages, [](const auto& page) { return page.first.bytes > 24'000 / 8 * 7; }));
-  for (int life = 0; life < 60 && !trial.checker(1).complete(truth.head.id()); ++life) {
+      std::ranges::any_of(truth.index.pages, [](const auto& page) { return page.first.bytes > 16'000 / 8 * 7; }));
+  const auto indexed = [&] { return store::read_index(trial.storage(1).disk.outside(), "/state", truth.head); };
+  for (int life = 0; life < 20 && !indexed(); ++life) {
     trial.fleet.host(1).kill(trial.fleet.now(), true);
-    trial.fleet.host(1).start_at(trial.fleet.now());
-    trial.fleet.run_for(7s);
+    trial.fleet.host(1).start_at(trial.fleet.now() + 20s);
+    trial.fleet.run_for(20s + 7s);
   }
-  EXPECT_GT(trial.fleet.host(1).status().bundles.at(0).saved_bytes, 0);
+  EXPECT_TRUE(indexed());
   EXPECT_THAT(trial.history.violations(), IsEmpty());
 }
 
