@@ -34,15 +34,17 @@ void Succession::add(std::vector<Ledger> found) {
     if (ledger.place == Place::published) published.push_back(ledger.head);
     history_.add(std::make_unique<SavedVersion>(context_.disk, context_.config.state, std::move(ledger)));
   }
-  const Ledger& winner = newest();
-  for (const bundle::SignedHead& head : published) {
-    if (winner.place == Place::published || !winner.origin.empty()) break;
-    context_.outputs.notify(Remark{fmt::format(
-        "the fleet already has a version {} of {}, which wins over the version {} that was published here. To send "
-        "those files after all, publish them again",
-        winner.head->number, head->name, head->number)});
-  }
+  for (const bundle::SignedHead& head : published) tell_if_overtaken(head);
   choose([](const Ledger& ledger) { return !ledger.waiting; });
+}
+
+void Succession::tell_if_overtaken(const bundle::SignedHead& published) const {
+  const Ledger& winner = newest();
+  if (winner.place == Place::published || !winner.origin.empty()) return;
+  context_.outputs.notify(Remark{fmt::format(
+      "the fleet already has a version {} of {}, which wins over the version {} that was published here. To send "
+      "those files after all, publish them again",
+      winner.head->number, published->name, published->number)});
 }
 
 void Succession::learn(const bundle::SignedHead& head) {
@@ -63,6 +65,7 @@ void Succession::choose(const Test& obtainable) {
   const bool opened = keeper_.ready();
   if (Keeper::Released old = keeper_.release(); old.version) {
     if (opened) lender_.inherit(*old.version, std::move(old.location));
+    if (old.version->ledger().place == Place::published) tell_if_overtaken(old.version->head());
     history_.add(std::move(old.version));
   }
   lender_.hand_over(chosen);

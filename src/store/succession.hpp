@@ -31,6 +31,7 @@ class Succession {
   using Test = std::function<bool(const Ledger&)>;
 
   void learn(const bundle::SignedHead& head);
+  void tell_if_overtaken(const bundle::SignedHead& published) const;
   void serve_from(const ServeFrom& request);
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;
   [[nodiscard]] const Ledger& newest() const;

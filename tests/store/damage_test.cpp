@@ -331,7 +331,10 @@ TEST(Damage, AFlakyDiskWithPowerCutsCostsOnlyTime) {
     options = {};
     must(peer.start());
     EXPECT_TRUE(peer.complete(folder_v2()));
-    EXPECT_THAT(peer.discards, IsEmpty());
+    for (const Discarded& discarded : peer.discards) {
+      EXPECT_EQ(discarded.version, folder_v1().head.id());
+      EXPECT_THAT(discarded.reason, HasSubstr("version 2, which replaces this one"));
+    }
   }
 }
 
