@@ -145,7 +145,7 @@ TEST(NoHolderLeft, PeersWhoseHoldingsJustSpanTheBundleFinishByRecoding) {
 TEST(NoHolderLeft, APeerThatCannotGetTheIndexSaysThatItIsStuck) {
   Trial trial(small_fleet(1, 1));
   trial.begin();
-  run_until_share(trial, 1, 0.5);
+  expect_settles(trial);  // or it would finish this version first
   trial.fleet.publish();
   const auto bundles = [&] { return trial.fleet.host(1).status().bundles; };
   for (int step = 0; step < 10'000 && bundles().at(0).head->number == 1; ++step) trial.fleet.run_for(1ms);
