@@ -57,12 +57,13 @@ const crypto::PublicKey& publisher() {
   return key;
 }
 
-Release Release::make(const Files& files, std::uint64_t number, const std::string& name) {
+Release Release::make(const Files& files, std::uint64_t number, const std::string& name, bool is_private) {
   sim::MemoryDisk disk;
   put_files(disk, "/top", files);
   bundle::Built built = must(bundle::build_version(disk, "/top", {.segment_groups = 1}));
   built.head.name = name;
   built.head.number = number;
+  built.head.is_private = is_private;
   Release release{must(bundle::SignedHead::sign(built.head, kKey)), built.index, files, list_tree(disk, "/top")};
   release.pages = built.index.pages;
   for (std::uint32_t i = 0; i < built.index.segments.size(); ++i) {
@@ -328,9 +329,9 @@ void Peer::hear(const Discarded& notice) {
 void Peer::hear(const Completed& notice) {
   Transfer& transfer = transfers_.at(notice.version);
   const bundle::SignedHead& head = transfer.release->head;
-  EXPECT_EQ(list_tree(disk, head->withdrawn ? disk::join(config.out, head->name) : notice.path),
-            transfer.release->listing)
-      << "a wrong Completed";
+  Listing found = list_tree(disk, head->withdrawn ? disk::join(config.out, head->name) : notice.path);
+  for (const std::string& path : tolerated) found.erase(path);
+  EXPECT_EQ(found, transfer.release->listing) << "a wrong Completed";
   EXPECT_EQ(records_[notice.version].progress.decoded_bytes, transfer.release->bytes());
   transfer.completed = true;
   ++completions;

@@ -29,7 +29,8 @@ struct Release {
   bundle::Pages pages;  // lists of chunks too
 
   // A folder also gets an empty file, an empty folder and a link, and its file "run" is executable, as is a lone file.
-  static Release make(const Files& files, std::uint64_t number = 1, const std::string& name = "maps");
+  static Release make(const Files& files, std::uint64_t number = 1, const std::string& name = "maps",
+                      bool is_private = false);
   static Release withdrawal(std::uint64_t number);
   void put(sim::MemoryDisk& disk, const std::string& top) const;
   [[nodiscard]] std::uint64_t bytes() const { return head->total_bytes; }
@@ -51,6 +52,7 @@ class Peer : private Outputs {
   disk::FileSystem* through = &disk;  // what the store is given
   Config config{.state = "/state", .out = "/out", .publisher = publisher(), .fresh_identity = {7}};
   std::size_t puts_left = SIZE_MAX;  // after these, segments get their packets but are not finished
+  std::set<std::string> tolerated;   // paths that a user has added to a bundle
   std::function<void()> between_steps;
 
   // What has been heard, through all restarts.

@@ -1,0 +1,130 @@
+"""Programs use the installed files while the peer updates and repairs them."""
+
+import os
+import sqlite3
+import subprocess
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from harness import kestrel, snapshot, wait_until, write_random, write_tree
+from test_outside_changes import start_unprivileged
+
+
+def make_database(path):
+    path.parent.mkdir(exist_ok=True)
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript("pragma journal_mode=wal; create table note(text);")
+
+
+def open_database(path):
+    path.chmod(0o644)
+    return closing(sqlite3.connect(path, isolation_level=None))
+
+
+def notes_in(path):
+    with closing(sqlite3.connect(path)) as database:
+        assert database.execute("pragma integrity_check").fetchall() == [("ok",)]
+        return [text for (text,) in database.execute("select text from note")]
+
+
+def test_an_open_database_is_modified_and_keeps_every_row_through_its_repair(fleet, tmp_path):
+    make_database(tmp_path / "v1/notes.db")
+    peer = fleet.machine().start(peers=[fleet.source(tmp_path / "v1")])
+    peer.wait_for("complete")
+    with open_database(peer.out / "maps/notes.db") as database:
+        database.execute("insert into note values('in the log')")
+        peer.wait_for_log("still has it open")
+        wait_until(lambda: not peer.status()[0]["complete"])
+        database.execute("pragma wal_checkpoint")
+        database.execute("insert into note values('later')")
+    wait_until(lambda: len(peer.events("complete")) == 2)
+    peer.wait_for_log("is now kept as")
+    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["in the log", "later"]]
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
+
+
+def test_a_database_that_is_open_across_two_updates_keeps_every_row(fleet, tmp_path):
+    make_database(tmp_path / "tree/notes.db")
+    write_random(tmp_path / "tree/map", 1000)
+    source = fleet.source(tmp_path / "tree")
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    with open_database(peer.out / "maps/notes.db") as database:
+        for version in (2, 3):
+            database.execute("insert into note values(?)", [f"before {version}"])
+            write_random(tmp_path / "tree/map", 1000, seed=version)
+            source.publish(tmp_path / "tree")
+            peer.wait_for("complete", version=version)
+        database.execute("insert into note values('after')")
+    wait_until(lambda: not list(peer.out.glob(".kestrel/*.0.old")))
+    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["before 2", "before 3", "after"]]
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
+
+
+def test_an_unprivileged_peer_links_unchanged_files_and_keeps_the_old_folder_whole(fleet, tmp_path):
+    tree = write_tree(tmp_path / "tree")
+    write_random(tree / "large", 6_000_000)
+    source = fleet.source(tree)
+    peer = start_unprivileged(fleet.machine(), peers=[source])
+    peer.wait_for("complete")
+    top, first = peer.out / "maps", snapshot(tree)
+    assert [path for path in top.rglob("*") if path.is_file() and path.stat().st_mode & 0o222] == []
+    (top / "maps").chmod(0o700)
+    before = {name: (top / name).stat() for name in ("large", "tool")}
+    old = os.open(top, os.O_RDONLY)
+    write_random(tree / "tool", before["tool"].st_size, seed=8)
+    source.publish(tree)
+    peer.wait_for("complete", version=2)
+    peer.stop()
+    assert (top / "large").stat().st_ino == before["large"].st_ino
+    assert (top / "large").stat().st_mtime == before["large"].st_mtime
+    assert (top / "tool").stat().st_mtime > before["tool"].st_mtime
+    assert (top / "maps").stat().st_mode & 0o777 == 0o700
+    assert snapshot(Path(os.readlink(f"/proc/self/fd/{old}"))) == first
+    os.close(old)
+
+
+def test_a_private_bundle_is_readable_by_one_group(fleet, tmp_path):
+    write_random(tmp_path / "records/patients", 1000).chmod(0o600)
+    (tmp_path / "records").chmod(0o700)
+    peer = fleet.machine().start(peers=[fleet.source(tmp_path / "records")], umask=0o022)
+    peer.wait_for("complete")
+    assert [(peer.out / name).stat().st_mode & 0o777 for name in ("maps", "maps/patients")] == [0o750, 0o440]
+
+
+def test_a_move_to_a_new_fleet_sets_aside_only_what_a_user_changed(make_fleet, tmp_path):
+    old, new = make_fleet(), make_fleet()
+    before = old.machine().start(peers=[old.source(write_tree(tmp_path / "v1"))])
+    before.wait_for("complete")
+    before.stop()
+    (before.out / "maps/notes.txt").chmod(0o644)
+    (before.out / "maps/notes.txt").write_text("mine")
+    after = new.machine()
+    after.state, after.out = before.state, before.out
+    source = new.source(write_tree(tmp_path / "v2", seed=5))
+    kestrel("run", *after.places, "--listen", "127.0.0.1:0", "--peer", source.address, "--exit-when-complete")
+    assert [path.name for path in after.out.glob("_aside/**/*") if path.is_file()] == ["notes.txt"]
+
+
+def test_a_bundle_in_the_lower_layer_of_an_overlay_is_updated(fleet, tmp_path):
+    source, peer = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
+    peer.out = tmp_path / "root"
+    peer.start(peers=[source]).wait_for("complete")
+    peer.stop()
+    write_random(peer.out / "maps/mine/diary", 100)
+    peer.out.rename(tmp_path / "lower")
+    for name in ("root", "upper", "work"):
+        (tmp_path / name).mkdir()
+    layers = f"lowerdir={tmp_path}/lower,upperdir={tmp_path}/upper,workdir={tmp_path}/work,redirect_dir=off"
+    if subprocess.run(["mount", "-t", "overlay", "none", "-o", layers, peer.out], check=False).returncode != 0:
+        pytest.skip("it needs root and overlays")
+    try:
+        source.publish(write_tree(tmp_path / "v2", seed=5))
+        peer.start(peers=[source]).wait_for("complete", version=2)
+        peer.wait_for_log("is now kept as")
+        assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
+        assert [path.name for path in peer.out.glob("_aside/**/*") if path.is_file()] == ["diary"]
+    finally:
+        peer.stop()
+        subprocess.run(["umount", "--lazy", peer.out], check=True)
