@@ -37,6 +37,7 @@ void Account::start_afresh(const std::string& reason) {
   discard(ledger_.decoded_bytes, reason);
   ledger_.place = Place::staged;
   set_held(Bitmap(ledger_.held.size()), 0, 0);
+  ledger_.switching = false;
   ledger_.repair = Repair::none;
   ledger_.modified.clear();
   ledger_.complete = false;

@@ -24,6 +24,7 @@ class Account {
   void set_modified(const std::string& modified) { ledger_.modified = modified; }
   void set_origin(const std::string& origin) { ledger_.origin = origin; }
   void set_waiting(bool waiting) { ledger_.waiting = waiting; }
+  void set_switching(bool switching) { ledger_.switching = switching; }
   void set_repair(Repair repair) { ledger_.repair = repair; }
   void count_restored(std::uint32_t entry) { ++ledger_.restored[entry]; }
   void set_held(const Bitmap& held, std::uint64_t held_bytes, std::uint64_t packet_bytes);

@@ -182,11 +182,12 @@ Status Download::finish_staged() {
   KESTREL_TRY(files.prepare());
   KESTREL_TRY(files.survey_run());
   if (!stager_.whole()) return {};
-  // This commit also tells a restart that an install may follow. Any later one that is still staged says otherwise.
+  // This commit also tells a restart that an install may follow. Later ones do not, unless it has been tried.
+  const bool tried = ledger_.switching;
   stager_.mark_unsaved();
-  account_.set_complete(true);
+  account_.set_switching(true);
   const Status committed = commit();
-  account_.set_complete(false);
+  account_.set_switching(tried);
   stager_.mark_unsaved();
   KESTREL_TRY(committed);
 

@@ -6,7 +6,9 @@
 namespace kestrel::store {
 namespace {
 
-bool may_foretell_switch(const Ledger& ledger) { return ledger.place == Place::staged && ledger.held.all(); }
+bool may_foretell_switch(const Ledger& ledger) {
+  return ledger.switching || (ledger.place == Place::staged && ledger.held.all());
+}
 
 }  // namespace
 

@@ -57,6 +57,7 @@ Status Installer::move_durably(bool exchange) {
   const std::string from = location_.top;
   KESTREL_TRY(move_top(account_.ledger().path, exchange));
   Status synced = context_.disk.sync_folder(context_.config.out);
+  account_.set_switching(!synced);  // a power cut may keep the move, and not its undoing
   if (!synced) std::ignore = move_top(from, exchange);
   return synced;
 }
@@ -97,15 +98,13 @@ Status Installer::install() {
   return {};
 }
 
-// The ledger goes first. It foretells the switch, so that a restart looks for itself where the files are.
+// The ledger goes first. It still foretells the switch, so that a restart looks for itself where the files are.
 Status Installer::undo() {
   const Ledger& ledger = account_.ledger();
   const std::string staged = paths::staged(context_.config.out, ledger.head);
   const bool exchanged = KESTREL_TRY(exists(context_.disk, staged));
   account_.set_place(Place::staged, ledger.path);
-  account_.set_complete(true);
   Status undone = account_.save();
-  account_.set_complete(false);
   if (undone) undone = move_top(staged, exchanged);
   if (location_.top == ledger.path) account_.set_place(Place::installed, ledger.path);
   return undone ? settle_switch(context_, ledger) : undone;

@@ -1,5 +1,7 @@
 #include "store/ledger.hpp"
 
+#include <utility>
+
 #include "base/tagged.hpp"
 #include "store/paths.hpp"
 #include "store/switch_check.hpp"
@@ -92,7 +94,7 @@ Bytes Ledger::encode() const {
   out.raw(publisher);
   out.sized(head.bytes());
   out.u8(static_cast<std::uint8_t>(place));
-  out.u8(complete ? 1 : 0);
+  out.u8(switching || complete ? 1 : 0);
   out.u8(indexed ? 1 : 0);
   out.sized(as_bytes(path));
   out.sized(as_bytes(problem.substr(0, kTextBytesMax)));
@@ -111,7 +113,8 @@ Result<Ledger> Ledger::parse(ByteView body) {
   const auto key = in.array<sizeof(crypto::PublicKey)>();
   Ledger ledger = empty(key, KESTREL_TRY(bundle::SignedHead::parse(in.sized(), key)));
   ledger.place = static_cast<Place>(in.varint(static_cast<std::uint8_t>(Place::seed)));
-  ledger.complete = in.varint(1) != 0;
+  const bool to_install = ledger.place == Place::staged && !ledger.head->withdrawn;
+  (to_install ? ledger.switching : ledger.complete) = in.varint(1) != 0;
   ledger.indexed = in.varint(1) != 0;
   ledger.path = as_text(in.sized(kTextBytesMax));
   ledger.problem = as_text(in.sized(kTextBytesMax));
@@ -139,13 +142,12 @@ Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, con
   const Bytes body = KESTREL_TRY(Records(Records::Kind::ledger, *id).read_last(disk, path, unreadable));
   Ledger ledger = KESTREL_TRY(Ledger::parse(body));
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
-  if (ledger.head->withdrawn) return ledger;  // it installs nothing
-  if (ledger.place == Place::staged && ledger.complete && KESTREL_TRY(has_switched(disk, state, ledger))) {
+  if (ledger.switching && KESTREL_TRY(has_switched(disk, state, ledger))) {
     std::ignore = disk.sync_folder(disk::parent_of(ledger.path));  // or a power cut could take back what this tells
     ledger.place = Place::installed;
+    ledger.complete = std::exchange(ledger.switching, false);
     ledger.problem.clear();
   }
-  if (ledger.place == Place::staged) ledger.complete = false;  // the install that it foretold has not happened
   return ledger;
 }
 
