@@ -1,4 +1,4 @@
-// Reads that the medium answers, and not the system's cache. See "Reading back" in docs/storage.md.
+// Reads that the medium answers, and not the system's cache. See "Reading back" in docs/disks.md.
 #pragma once
 
 #include <string>
