@@ -18,7 +18,7 @@ namespace {
 using bundle::Entry;
 using Place = store::VersionStatus::Place;
 
-constexpr std::uint32_t kSegmentsPerBatch = 256;
+constexpr std::uint32_t kRunsPerBatch = 64;
 constexpr Duration kPause = 100ms;
 constexpr Duration kLeasePatience = 60s;  // the kernel takes a lease away after 45 s
 constexpr int kAttemptsMax = 20;          // for a bundle that is replaced while it is read
@@ -60,28 +60,16 @@ class Comparison {
   }
 
   // Thread-safe.
-  void check_content(std::uint32_t segment, const Pause& pause) {
-    auto check = store::read_back(disk_, top_, index_, segment);
-    const auto leased = [&] { return !check && check.error().kind == Error::Kind::busy; };
+  void check_content(std::uint32_t first, std::uint32_t end, const Pause& pause) {
+    auto checks = store::read_back(disk_, top_, index_, first, end);
+    const auto leased = [&] { return !checks && checks.error().kind == Error::Kind::busy; };
     for (Duration waited{}; pause && leased() && waited < kLeasePatience; waited += kPause) {
       pause(kPause);
-      check = store::read_back(disk_, top_, index_, segment);
+      checks = store::read_back(disk_, top_, index_, first, end);
     }
     const std::scoped_lock lock(mutex_);
-    if (!check) {
-      unchecked_.try_emplace(index_.slices(segment).front().entry, check.error().message);
-      return;
-    }
-    for (const store::Flaw& flaw : check->flaws) {
-      note(flaw.entry, Difference::Kind::differs,
-           flaw.detail.empty() ? "its content is not what was signed" : flaw.detail);
-    }
-    for (const std::uint32_t entry : check->cached) {
-      unchecked_.try_emplace(
-          entry,
-          fmt::format("a program has {} mapped, and this file system then reads only its cache. Close that program",
-                      bundle::shown(path_of(entry))));
-    }
+    if (!checks) unchecked_.try_emplace(index_.slices(first).front().entry, checks.error().message);
+    for (const store::SegmentCheck& check : checks.value_or(std::vector<store::SegmentCheck>{})) note(check);
   }
 
   std::vector<Difference> take() {
@@ -91,6 +79,19 @@ class Comparison {
   }
 
  private:
+  void note(const store::SegmentCheck& check) {
+    for (const store::Flaw& flaw : check.flaws) {
+      note(flaw.entry, Difference::Kind::differs,
+           flaw.detail.empty() ? "its content is not what was signed" : flaw.detail);
+    }
+    for (const std::uint32_t entry : check.cached) {
+      unchecked_.try_emplace(
+          entry,
+          fmt::format("a program has {} mapped, and this file system then reads only its cache. Close that program",
+                      bundle::shown(path_of(entry))));
+    }
+  }
+
   [[nodiscard]] std::string path_of(std::uint32_t entry) const { return disk::join(top_, index_.tree.path(entry)); }
 
   void note(std::uint32_t entry, Difference::Kind kind, std::string detail) {
@@ -238,13 +239,15 @@ std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, 
   Comparison comparison(disk, top, index);
   comparison.check_names();
   const auto segments = static_cast<std::uint32_t>(index.segments.size());
-  for (std::uint32_t first = 0; first < segments; first += kSegmentsPerBatch) {
-    const std::uint32_t count = std::min(kSegmentsPerBatch, segments - first);
-    std::ignore = bundle::for_each(parallel, count, [&](std::size_t i) {
-      comparison.check_content(first + static_cast<std::uint32_t>(i), pause);
+  for (std::vector<std::uint32_t> bounds{0}; bounds.back() < segments; bounds = {bounds.back()}) {
+    while (bounds.size() <= kRunsPerBatch && bounds.back() < segments) {
+      bounds.push_back(store::end_of_run(index, bounds.back(), segments));
+    }
+    std::ignore = bundle::for_each(parallel, bounds.size() - 1, [&](std::size_t i) {
+      comparison.check_content(bounds[i], bounds[i + 1], pause);
       return Status{};
     });
-    if (progress) progress(index.segments[first + count - 1].end(), index.tree.total_bytes());
+    if (progress) progress(index.segments[bounds.back() - 1].end(), index.tree.total_bytes());
   }
   return comparison.take();
 }

@@ -17,7 +17,8 @@ Proof::Proof(const bundle::Index& index)
     : index_(index),
       digests_(index.tree.entries().size()),
       proven_(static_cast<std::uint32_t>(index.segments.size())),
-      suspects_(proven_) {
+      suspects_(proven_),
+      passed_(proven_) {
   for (std::uint32_t segment = 0; segment < suspects_.size(); ++segment) suspects_.set(segment);
 }
 
@@ -58,16 +59,34 @@ void Proof::changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool a
   if (alone) return;
   const auto [first, end] = index_.segments_of(entry);
   for (auto at = proven_.find(true, first); at < end; at = proven_.find(true, at)) proven_.set(at, false);
+  for (auto at = passed_.find(true, first); at < end; at = passed_.find(true, at)) passed_.set(at, false);
 }
 
 void Proof::settle(std::uint32_t segment, bool proven) {
   proven_.set(segment, proven);
   suspects_.set(segment, false);
+  passed_.set(segment, false);
 }
 
 void Proof::suspect(std::uint32_t segment) {
-  proven_.set(segment, false);
+  settle(segment, false);
   suspects_.set(segment);
+}
+
+std::uint32_t Proof::end_of_suspects(std::uint32_t first) const {
+  const std::uint32_t longest = last_run_passed_ ? end_of_run(index_, first, suspects_.size()) : first + 1;
+  std::uint32_t end = first + 1;
+  while (end < longest && suspects_.test(end) && !passed_.test(end)) ++end;
+  return end;
+}
+
+void Proof::note_run(std::uint32_t first, const std::vector<SegmentCheck>& checks) {
+  last_run_passed_ = true;
+  for (std::uint32_t i = 0; i < checks.size(); ++i) {
+    const bool passed = checks[i].flaws.empty() && checks[i].cached.empty() && steady();
+    passed_.set(first + i, passed);
+    last_run_passed_ = last_run_passed_ && passed;
+  }
 }
 
 std::optional<std::uint32_t> Proof::next_suspect() {
@@ -81,7 +100,12 @@ std::optional<std::uint32_t> Proof::next_suspect() {
 Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                    std::uint32_t segment, Proof& proof) {
   const auto observe = [&](std::uint32_t entry, const disk::Stat& stat) { proof.observe(entry, stat); };
-  SegmentCheck check = KESTREL_TRY(read_back(disk, top, index, segment, observe));
+  SegmentCheck check;
+  if (!proof.has_passed(segment)) {
+    const auto checks = KESTREL_TRY(read_back(disk, top, index, segment, proof.end_of_suspects(segment), observe));
+    proof.note_run(segment, checks);
+    check = checks.front();
+  }
   proof.settle(segment, check.flaws.empty());
   if (check.flaws.empty() && !proof.steady()) proof.suspect(segment);
   return check;

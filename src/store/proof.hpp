@@ -45,6 +45,11 @@ class Proof {
   void settle(std::uint32_t segment, bool proven);
   void suspect(std::uint32_t segment);
 
+  // One read may cover several suspects. Those after the first stay suspects, and pass at their turn with no other.
+  [[nodiscard]] std::uint32_t end_of_suspects(std::uint32_t first) const;
+  void note_run(std::uint32_t first, const std::vector<SegmentCheck>& checks);
+  [[nodiscard]] bool has_passed(std::uint32_t segment) const { return passed_.test(segment); }
+
   // Suspects should be read soon. Segments that are merely not proven need reading only before a Completed.
   // They take turns, so a file that keeps changing holds up no other.
   [[nodiscard]] std::optional<std::uint32_t> next_suspect();
@@ -56,7 +61,8 @@ class Proof {
 
   const bundle::Index& index_;
   std::vector<std::uint64_t> digests_;  // by entry, and 0 before the first observation
-  Bitmap proven_, suspects_;
+  Bitmap proven_, suspects_, passed_;
+  bool last_run_passed_ = true;  // while not, reading ahead would mostly be reading twice
   std::uint32_t turn_ = 0;
   std::optional<std::int64_t> stamp_ns_;
   Duration unsteady_for_{};

@@ -8,6 +8,7 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::size_t kFilesNamedMax = 8;
+constexpr std::uint64_t kRunBytesMax = 1900 << 10;  // which, in whole blocks, fits a buffer of 2 MiB
 
 Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
                    std::span<const bundle::Slice> slices, const OnOpen& on_open, ByteSpan plain, SegmentCheck& check) {
@@ -43,22 +44,41 @@ Status read_slices(disk::FileSystem& disk, const std::string& top, const bundle:
 
 }  // namespace
 
-Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                               std::uint32_t segment, const OnOpen& on_open) {
-  const bundle::BlobRef& wanted = index.segments[segment].plain;
-  const std::vector<bundle::Slice> slices = index.slices(segment);
-  Bytes plain(wanted.bytes);
-  SegmentCheck check;
+std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::uint32_t limit) {
+  std::uint32_t end = first + 1;
+  while (end < limit && index.segments[end].end() - index.segments[first].offset <= kRunBytesMax) ++end;
+  return end;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): one level deep
+Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                            std::uint32_t first, std::uint32_t end, const OnOpen& on_open) {
+  const std::uint64_t start = index.segments[first].offset;
+  Bytes run(index.segments[end - 1].end() - start);
+  const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());
+  SegmentCheck of_run;
   for (std::size_t at = 0; at < slices.size(); at += disk::kRangesMax) {
     const auto batch = std::span(slices).subspan(at, std::min(disk::kRangesMax, slices.size() - at));
-    KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, plain, check));
+    KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, run, of_run));
   }
-  if (!wanted.matches(plain)) {
-    for (const std::uint32_t entry : bundle::damaged_entries(index, segment, plain)) {
-      if (std::ranges::count(check.flaws, entry, &Flaw::entry) == 0) check.flaws.push_back({entry, Flaw::Kind::wrong});
+  // A part that could not be read must cost only its own segment.
+  const bool one_by_one = end - first > 1 && !(of_run.flaws.empty() && of_run.cached.empty());
+  std::vector<SegmentCheck> checks;
+  for (std::uint32_t segment = first; segment < end; ++segment) {
+    if (one_by_one) {
+      checks.push_back(KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open)).front());
+      continue;
+    }
+    std::vector<Flaw>& flaws = checks.emplace_back(of_run).flaws;
+    const bundle::BlobRef& wanted = index.segments[segment].plain;
+    const ByteView plain = ByteView(run).subspan(index.segments[segment].offset - start, wanted.bytes);
+    if (!wanted.matches(plain)) {
+      for (const std::uint32_t entry : bundle::damaged_entries(index, segment, plain)) {
+        if (std::ranges::count(flaws, entry, &Flaw::entry) == 0) flaws.push_back({entry, Flaw::Kind::wrong});
+      }
     }
   }
-  return check;
+  return checks;
 }
 
 std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,

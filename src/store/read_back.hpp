@@ -1,5 +1,5 @@
-// Reads one segment of a copy from the medium and holds it against its signed hash. Every check of a copy's content is
-// this one: before `complete`, in the daily round, and by `verify`.
+// Reads segments of a copy from the medium and holds them against their signed hashes. Every check of a copy's content
+// is this one: before `complete`, in the daily round, and by `verify`.
 #pragma once
 
 #include <functional>
@@ -29,10 +29,14 @@ struct SegmentCheck {
 // Told of each file just before it is read.
 using OnOpen = std::function<void(std::uint32_t entry, const disk::Stat& stat)>;
 
-// Thread-safe. A failure says nothing about the copy. It is `busy` while another program has a lease on a file, which
-// the kernel now asks it to give up.
-Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                               std::uint32_t segment, const OnOpen& on_open = {});
+// Where the run of segments from `first` ends that is best read at one go: a slow disk takes as long to begin a read as
+// to give half a megabyte. It is past `first`, and at most `limit`.
+std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::uint32_t limit);
+
+// Gives one check for each segment from `first` up to `end`. Thread-safe. A failure says nothing about the copy. It is
+// `busy` while another program has a lease on a file, which the kernel now asks it to give up.
+Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                            std::uint32_t first, std::uint32_t end, const OnOpen& on_open = {});
 
 // Names the files, and says what is wrong with each.
 std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
