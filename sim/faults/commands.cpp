@@ -30,7 +30,8 @@ std::string check_knowledge(const Report& report, const Expected& expected) {
 }
 
 std::string check_lasts(const Report& before, const Report& after) {
-  for (const auto& [shown, installed] : before.bundles) {
+  for (const BundleStatus& bundle : before.bundles) {
+    const store::VersionStatus& shown = bundle.newest;
     const BundleStatus* later = find(after, shown.head->name);
     const bool same = later != nullptr && later->newest.head.id() == shown.head.id();
     if (same && later->newest.saved_bytes >= shown.saved_bytes && later->newest.decoded_bytes >= shown.decoded_bytes &&

@@ -5,6 +5,7 @@
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
 #include "host/posix_file_system.hpp"
+#include "store/aside.hpp"
 #include "store/publications.hpp"
 #include "store/report.hpp"
 
@@ -51,43 +52,65 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   return unfinished ? "its --on-complete command has not succeeded yet" : "";
 }
 
-void show(Screen& screen, const store::BundleStatus& bundle, const std::string& obstacle, const Peer& peer) {
+JsonValue number_or_null(const std::optional<store::VersionStatus>& version) {
+  return version ? JsonValue{version->head->number} : JsonValue{};
+}
+
+std::string state_text(const store::VersionStatus& version) {
+  const bundle::Head& head = *version.head;
+  if (head.withdrawn) return version.complete ? "withdrawn" : "withdrawn, and its files are still to be removed";
+  if (version.complete) return "complete, " + size_text(head.total_bytes);
+  if (!version.modified.empty()) return "modified on this machine";
+  return "incomplete " + progress_text(version.saved_bytes, head.total_bytes, 0, 20);
+}
+
+void show(Screen& screen, const store::BundleStatus& bundle, const std::string& obstacle,
+          const std::vector<std::string>& aside, const Peer& peer) {
   const store::VersionStatus& newest = bundle.newest;
   const bundle::Head& head = *newest.head;
+  const std::string path = head.withdrawn ? "" : newest.path;
+  const std::string& problem = newest.problem.empty() && bundle.fetching ? bundle.fetching->problem : newest.problem;
+  const std::string& modified = bundle.installed ? bundle.installed->modified : newest.modified;
   const JsonFields fields{{"content_hash", content_hash(head)},
                           {"complete", newest.complete},
                           {"saved_bytes", newest.saved_bytes},
                           {"decoded_bytes", newest.decoded_bytes},
                           {"total_bytes", head.total_bytes},
                           {"place", place_text(newest.place)},
-                          {"path", or_null(newest.path)},
-                          {"problem", or_null(newest.problem)},
-                          {"older_version", bundle.installed ? JsonValue{bundle.installed->head->number} : JsonValue{}},
+                          {"path", or_null(path)},
+                          {"problem", or_null(problem)},
+                          {"older_version", number_or_null(bundle.installed)},
+                          {"fetching_version", number_or_null(bundle.fetching)},
+                          {"withdrawn", head.withdrawn},
+                          {"modified", or_null(modified)},
+                          {"aside", or_null(aside.empty() ? "" : aside.back())},
+                          {"aside_folders", std::uint64_t{aside.size()}},
                           {"obstacle", or_null(obstacle)}};
-  const std::string progress = newest.complete
-                                   ? "complete, " + size_text(head.total_bytes)
-                                   : "incomplete " + progress_text(newest.saved_bytes, head.total_bytes, 0, 20);
-  screen.result(version_event("status", head, peer.after(fields)), fmt::format("{}: {}", version_text(head), progress));
-  if (!newest.path.empty()) screen.say(fmt::format("  {}: {}", place_text(newest.place), newest.path));
-  if (!newest.problem.empty()) screen.say(fmt::format("  problem: {}", newest.problem));
+  screen.result(version_event("status", head, peer.after(fields)),
+                fmt::format("{}: {}", version_text(head), state_text(newest)));
+  if (!path.empty()) screen.say(fmt::format("  {}: {}", place_text(newest.place), path));
+  if (!problem.empty()) screen.say(fmt::format("  problem: {}", problem));
+  if (!modified.empty()) screen.say(fmt::format("  modified: {}", modified));
   if (!obstacle.empty()) screen.say(fmt::format("  no go: {}", obstacle));
-  if (const auto& older = bundle.installed) {
+  if (const auto& first = bundle.fetching) {
+    screen.say(fmt::format("  v{} is fetched first: {}", first->head->number, state_text(*first)));
+  }
+  if (const auto& older = bundle.installed; older && !head.withdrawn) {
     screen.say(fmt::format("  v{} stays installed until then: {}", older->head->number, older->path));
   }
+  for (const std::string& folder : aside) screen.say(fmt::format("  set aside: {}", folder));
 }
 
 void show(Screen& screen, const store::DamagedRecord& record, const Peer& peer) {
   const bundle::Head head{.name = record.name, .number = record.number};
-  const JsonFields fields{{"content_hash", nullptr},
-                          {"complete", false},
-                          {"saved_bytes", std::uint64_t{0}},
-                          {"decoded_bytes", std::uint64_t{0}},
-                          {"total_bytes", std::uint64_t{0}},
-                          {"place", nullptr},
-                          {"path", nullptr},
-                          {"problem", record.problem},
-                          {"older_version", nullptr},
-                          {"obstacle", nullptr}};
+  JsonFields fields{{"complete", false}, {"problem", record.problem}, {"withdrawn", false}};
+  for (const char* count : {"saved_bytes", "decoded_bytes", "total_bytes", "aside_folders"}) {
+    fields.emplace_back(count, std::uint64_t{0});
+  }
+  for (const char* unknown :
+       {"content_hash", "place", "path", "older_version", "fetching_version", "modified", "aside", "obstacle"}) {
+    fields.emplace_back(unknown, nullptr);
+  }
   screen.result(version_event("status", head, peer.after(fields)),
                 fmt::format("{}: {}", record.name.empty() ? "A bundle" : version_text(head), record.problem));
 }
@@ -113,7 +136,10 @@ class ShowStatus final : public Command {
     const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_)};
     Screen screen(json_);
     for (const store::BundleStatus& bundle : report.bundles) {
-      show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, bundle.newest.head) : "", peer);
+      const bundle::SignedHead& head = bundle.newest.head;
+      const auto aside =
+          bundle.out.empty() ? std::vector<std::string>{} : store::list_aside(disk, bundle.out, head->name);
+      show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, head) : "", aside, peer);
     }
     for (const store::DamagedRecord& record : report.damaged) show(screen, record, peer);
     const bool none = report.bundles.empty() && report.damaged.empty();

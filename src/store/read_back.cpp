@@ -81,6 +81,11 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
   return checks;
 }
 
+Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                               std::uint32_t segment) {
+  return KESTREL_TRY(read_back(disk, top, index, segment, segment + 1)).front();
+}
+
 std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
                      const std::vector<Flaw>& flaws) {
   std::string text;

@@ -37,6 +37,8 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 // `busy` while another program has a lease on a file, which the kernel now asks it to give up.
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                             std::uint32_t first, std::uint32_t end, const OnOpen& on_open = {});
+Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                               std::uint32_t segment);
 
 // Names the files, and says what is wrong with each.
 std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,

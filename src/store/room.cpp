@@ -6,6 +6,8 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::uint64_t kRecordInodes = 16;
+// Added to what the user is asked to free, since the records grow a little before the next attempt.
+constexpr Need kSlack{.disk_bytes = 64 << 10, .inodes = 8};
 
 // For the ledgers, which are replaced by way of a second copy, and for the packet log. A small version needs little,
 // and may be the urgent one.
@@ -53,7 +55,7 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
                    "the disk has too few inodes for {} version {}: it needs {} more files and folders in {}, and has "
                    "inodes for {}{}. Remove at least {} files, and it will carry on by itself",
                    head->name, head->number, need.inodes, bundle::shown(out), free.inodes, kept_text(kept.inodes),
-                   need.inodes + kept.inodes - free.inodes);
+                   need.inodes + kept.inodes - free.inodes + kSlack.inodes);
   }
   if (need.disk_bytes > 0 && need.disk_bytes + kept.disk_bytes > free.bytes) {
     ++room_.shortages_;
@@ -61,7 +63,7 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
                    "the disk is too full for {} version {}: it needs {} more bytes in {}, which take {} in whole "
                    "blocks. {} are free{}. Free at least {} bytes, and it will carry on by itself",
                    head->name, head->number, need.content_bytes, bundle::shown(out), need.disk_bytes, free.bytes,
-                   kept_text(kept.disk_bytes), need.disk_bytes + kept.disk_bytes - free.bytes);
+                   kept_text(kept.disk_bytes), need.disk_bytes + kept.disk_bytes - free.bytes + kSlack.disk_bytes);
   }
   room_.reserved_[this] = need;
   return {};

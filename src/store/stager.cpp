@@ -260,6 +260,9 @@ Result<Time> Stager::check_suspect(Time now) {
     proof.settle(*next, false);
   if (!next && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
   if (!next) return kNever;
+  if (const auto gap = held_.find(false, *next); ledger_.place == Place::staged && gap < held_.size()) {
+    proof.settle(gap, false);  // where the read must stop
+  }
   const std::vector<Flaw> flaws = KESTREL_TRY(check(*next));
   if (flaws.empty()) {
     strikes_.erase(*next);

@@ -30,6 +30,8 @@ struct VersionStatus {
 struct BundleStatus {
   VersionStatus newest;
   std::optional<VersionStatus> installed;  // an older version that is still the one in the output folder
+  std::optional<VersionStatus> fetching;   // an older version that is fetched while the newest is waiting
+  std::string out;                         // the output folder, if any version was meant for one
 };
 
 // In order of name. A missing folder is not_found. With `publisher`, leaves out what others have signed.

@@ -26,13 +26,18 @@ std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
   std::vector<BundleStatus> bundles;
   for (Ledger& version : ledgers) {
     if (version.in_out()) version.place = Place::installed;  // a repair leaves the damaged tree there until its end
-    if (version.place == Place::staged) version.path.clear();
-    const auto known = std::ranges::find(bundles, version.head->name, [](auto& b) { return b.newest.head->name; });
+    const bool staged = version.place == Place::staged, installed = version.place == Place::installed;
+    const std::string out = (staged || installed) && !version.path.empty() ? disk::parent_of(version.path) : "";
+    if (staged) version.path.clear();
+    auto known = std::ranges::find(bundles, version.head->name, [](auto& b) { return b.newest.head->name; });
     if (known == bundles.end()) {
-      bundles.push_back({.newest = std::move(version)});
-    } else if (version.place == Place::installed && known->newest.place != Place::installed && !known->installed) {
-      known->installed = std::move(version);
+      known = bundles.insert(known, {.newest = version});
+    } else if (installed && known->newest.place != Place::installed && !known->installed) {
+      known->installed = version;
+    } else if (staged && !version.waiting && known->newest.waiting && !known->installed && !known->fetching) {
+      known->fetching = version;
     }
+    if (known->out.empty()) known->out = out;
   }
   std::ranges::sort(bundles, {}, [](const BundleStatus& status) { return status.newest.head->name; });
   return bundles;

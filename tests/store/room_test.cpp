@@ -64,8 +64,8 @@ TEST_F(Rooms, SmallFilesCountInWholeBlocksAndWhatIsAskedForIsEnough) {
   EXPECT_EQ(peer.puts, 0);
   EXPECT_GT(space().bytes, 400'000);
   EXPECT_GT(asked_for() + space().bytes, 300 * 4096);
-  EXPECT_LT(asked_for() + space().bytes, 300 * 4096 * 4 / 3);
-  leave_free(space().bytes + asked_for() + 16'384);  // the word that it is stuck has taken a little since
+  EXPECT_LT(asked_for() + space().bytes, 300 * 4096 * 3 / 2);
+  leave_free(space().bytes + asked_for());
   EXPECT_TRUE(peer.complete(tiny_files()));
 }
 
@@ -76,7 +76,7 @@ TEST_F(Rooms, TooFewInodesAreNamedBeforeAnyIsTaken) {
   ASSERT_TRUE(peer.blocked);
   EXPECT_THAT(peer.blocked->message, HasSubstr("too few inodes"));
   EXPECT_GT(space().inodes, 180);
-  peer.disk.options().inodes_max += asked_for() + 4;
+  peer.disk.options().inodes_max += asked_for();
   EXPECT_TRUE(peer.complete(tiny_files()));
 }
 
