@@ -108,6 +108,40 @@ TEST_F(Medium, AFileMovesOffASectorThatCannotBeRead) {
   expect_right_after_power_cut(folder_v1());
 }
 
+TEST_F(Medium, ASectorThatGoesBadInAnInstalledFileCostsOneSegment) {
+  install(folder_v1());
+  peer.puts = 0;
+  peer.disk.spoil("/out/maps/a/big", 99'000);
+  peer.run(30s);
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  EXPECT_EQ(peer.completions, 2);
+  EXPECT_LE(peer.puts, 1);
+  EXPECT_THAT(peer.discards.at(0).reason, HasSubstr("a/big\" has a part that the disk cannot read"));
+  EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  EXPECT_EQ(peer.discards.size(), peer.discards_at_completion);
+}
+
+TEST_F(Medium, APowerCutAroundAMoveLosesNothingElse) {
+  for (std::uint64_t changes = 0; changes < 120 && !HasFailure(); ++changes) {
+    Peer cut(changes);
+    bool spoilt = false, armed = false;
+    cut.between_steps = [&] {
+      for (const std::string& path : cut.disk.files("/out/.kestrel")) {
+        if (path.ends_with("a/big") && !std::exchange(spoilt, true)) cut.disk.spoil(path, 99'000);
+      }
+      if (cut.lost == 1 && !std::exchange(armed, true)) cut.disk.cut_power_after(changes);
+    };
+    cut.offer(folder_v1());
+    must(cut.start());
+    std::ignore = cut.complete(folder_v1());
+    must(cut.start());
+    EXPECT_TRUE(cut.complete(folder_v1())) << changes;
+    for (const Discarded& discard : cut.discards) EXPECT_THAT(discard.reason, HasSubstr("cannot read")) << changes;
+  }
+}
+
 TEST_F(Medium, ADiskThatNeverKeepsASegmentIsNamedAndTriedEverMoreRarely) {
   when_staged("a/big", 1000, [&](const std::string& path) { peer.disk.spoil(path, 500); });
   peer.offer(folder_v1());

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import KESTREL, PATIENCE_S, events_in, snapshot, wait_until, write_random
@@ -157,6 +158,22 @@ def test_a_full_disk_does_not_hide_an_update_from_status_or_verify(make_volume, 
     [shown] = laptop.status()
     assert (shown["version"], shown["complete"], shown["older_version"]) == (2, False, 1)
     assert "version 2 is incomplete" in laptop.verify(code=1).stdout
+
+
+def test_status_shows_what_is_modified_and_then_where_it_was_set_aside(fleet, tmp_path):
+    laptop = fleet.machine().start(peers=[fleet.source(write_tiles(tmp_path / "tiles", 3))])
+    laptop.wait_for("complete")
+    tile = laptop.out / "maps/0001"
+    tile.chmod(0o644)
+    with tile.open("r+b", buffering=0) as editor:
+        editor.write(b"mine")
+        wait_until(lambda: "0001" in (laptop.status()[0]["modified"] or ""))
+        assert not laptop.status()[0]["complete"]
+    wait_until(lambda: laptop.status()[0]["complete"] and laptop.status()[0]["aside"])
+    [shown] = laptop.status()
+    assert (shown["modified"], shown["aside_folders"]) == (None, 1)
+    wait_until(lambda: Path(shown["aside"], "0001").exists())
+    assert Path(shown["aside"], "0001").read_bytes().startswith(b"mine")
 
 
 def test_damaged_records_are_named(fleet, tmp_path):
