@@ -44,6 +44,16 @@ def test_no_go_while_a_running_laptop_lacks_the_bundle_and_every_form_says_why(f
     assert "not counted: 1 " in table
 
 
+def test_no_go_while_a_program_keeps_a_copy_modified(fleet, office):
+    laptop = join(fleet, office, "laptop")
+    page_once(office, 2, lambda view: view["verdict"] == "go")
+    (laptop.out / "maps").chmod(0o644)
+    with (laptop.out / "maps").open("r+b", buffering=0) as writer:
+        writer.write(b"edit")
+        view = page_once(office, 1, lambda view: state_of("laptop")(view) == "modified")
+    assert (view["verdict"], view["reasons"]) == ("no_go", ["peer_not_ready"])
+
+
 def test_a_hook_blocks_a_go_while_it_runs_and_until_a_repeat_succeeds(fleet, office, tmp_path):
     begin, mended = tmp_path / "begin", tmp_path / "mended"
     hook = f"until [ -e {begin} ] || ! kill -0 $PPID; do sleep 0.05; done; test -e {mended}"
