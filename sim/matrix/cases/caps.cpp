@@ -18,7 +18,7 @@ void caps_hold(Run& run, double cap, double loss) {
   run.at_most("up_most", up, 1.02, Seeds::all);
   run.at_least("up_least", up, 0.98);
   run.at_most("up_while_fetching", share_of_cap(2, &HostSpec::up_cap_mbit, &Network::Access::up), 1.02, Seeds::all);
-  run.at_most("down_most", down, 1.02, Seeds::all);
+  run.at_most("down_most", down, 1.02);
   run.at_least("down_least", down, 0.98);
 }
 

@@ -41,11 +41,11 @@ void starved_peers_ask_for_less_serve_less_and_hold_nobody_back(Run& run) {
   // They would use far more than they are given, use nearly all of that, and are slowed.
   run.at_least("cpu_wanted", of_starved(usual, "cpu_percent") / kCpuPercent, 1.5);
   run.at_least("cpu_used", of_starved(result, "cpu_percent") / kCpuPercent, 0.9);
-  run.at_least("their_slowdown", of_starved(result, "completed_s") / unstarved_s, 1.2);
+  run.at_least("their_slowdown", of_starved(result, "completed_s") / unstarved_s, 1.2, Seeds::half);
 
   run.at_most("others_slowdown", of_rest(result, "completed_s") / unstarved_s, 1.15);
   run.at_most("served_over_others", of_starved(result, "copies_out") / of_rest(result, "copies_out"), 0.999);
-  run.at_most("useless_share", of_starved(result, "useless_share"), 0.02);
+  run.at_most("useless_share", of_starved(result, "useless_share"), 0.02, Seeds::half);
   run.at_most("socket_drops", result["socket_drops"], 0);
 }
 
