@@ -3,7 +3,9 @@
 #include "bundle/names.hpp"
 #include "host/clock.hpp"
 #include "host/control_socket.hpp"
+#include "host/posix_file_system.hpp"
 #include "host/waiter.hpp"
+#include "store/ledger.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -15,6 +17,14 @@ constexpr Duration kDiskPatience = 1min;  // for one batch of files
 constexpr Duration kConfirmPatience = 5s, kConfirmEvery = 10ms;
 constexpr std::size_t kItemsPerBatch = 1000;
 static_assert(kItemsPerBatch * (bundle::kPathBytesMax + 32) < control::kRequestBytesMax);
+
+bool soon(const std::function<bool()>& done) {
+  host::Waiter waiter;
+  for (const Time deadline = host::now() + kConfirmPatience; !done(); waiter.wait(host::now() + kConfirmEvery)) {
+    if (host::now() >= deadline) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -39,8 +49,16 @@ std::vector<bundle::SignedHead> LocalPeer::heads(const std::string& name) {
   return heads;
 }
 
-Status LocalPeer::serve_from(const bundle::SignedHead& /*head*/, const std::string& /*top*/) {
-  return failure(Error::Kind::busy, "the peer cannot move a version that it knows");
+// It counts once the peer's own record says so.
+Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& top) {
+  if (answers_) KESTREL_TRY(control::ask(state_, control::ServeFrom{to_bytes(head.bytes()), top}, kAnswerPatience));
+  host::PosixFileSystem disk;
+  const auto recorded = [&] {
+    const auto ledger = store::read_ledger(disk, state_, to_hex(head.id()));
+    return ledger && ledger->place == store::Place::published && ledger->path == top;
+  };
+  if (answers_ && soon(recorded)) return {};
+  return failure(Error::Kind::busy, "the peer has not taken up {}", bundle::shown(top));
 }
 
 Status LocalPeer::check_can_read(const release::Input& input) {
@@ -62,10 +80,9 @@ Status LocalPeer::check_can_read(const release::Input& input) {
 
 LocalPeer::Confirmation LocalPeer::confirm(const bundle::SignedHead& head) {
   Confirmation found;
-  host::Waiter waiter;
-  for (const Time deadline = host::now() + kConfirmPatience; host::now() < deadline;) {
+  soon([&] {
     const std::optional<control::PeerStatus> peer = status(head->name);
-    if (!peer) break;
+    if (!peer) return true;
     found.alone = peer->neighbours == 0;
     for (const control::PeerStatus::Version& version : peer->versions) {
       const auto known = bundle::SignedHead::parse(version.head, publisher_);
@@ -74,9 +91,8 @@ LocalPeer::Confirmation LocalPeer::confirm(const bundle::SignedHead& head) {
       const bool offered = version.phase == node::Phase::checking && version.decoded_bytes == head->total_bytes;
       found.serving |= known && known->id() == head.id() && (offered || version.phase == node::Phase::complete);
     }
-    if (found.serving || found.winner) break;
-    waiter.wait(host::now() + kConfirmEvery);
-  }
+    return found.serving || found.winner;
+  });
   return found;
 }
 

@@ -54,6 +54,10 @@ Bytes encode_request(const Request& request) {
   Bytes bytes{kFormat, static_cast<std::uint8_t>(request.index())};
   Writer out(bytes);
   std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); },
+                        [&](const ServeFrom& move) {
+                          out.sized(move.head);
+                          out.sized(as_bytes(move.top));
+                        },
                         [&](const CheckReadable& check) {
                           out.sized(as_bytes(check.top));
                           out.varint(check.items.size());
@@ -76,6 +80,9 @@ Result<Request> parse_request(ByteView bytes) {
       break;
     case kPlace<CheckReadable, Request>:
       request = read_check(in);
+      break;
+    case kPlace<ServeFrom, Request>:
+      request = ServeFrom{to_bytes(in.sized()), read_text(in)};
       break;
     default:
       return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");

@@ -29,7 +29,13 @@ struct CheckReadable {
   std::vector<Item> items;
   bool operator==(const CheckReadable&) const = default;
 };
-using Request = std::variant<AskStatus, CheckReadable>;
+// The files of a version that the peer knows are now at `top`. Answered by Done, before the store has acted on it.
+struct ServeFrom {
+  Bytes head;  // as signed
+  std::string top;
+  bool operator==(const ServeFrom&) const = default;
+};
+using Request = std::variant<AskStatus, CheckReadable, ServeFrom>;
 
 // Any user may ask for the status. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) { return std::holds_alternative<AskStatus>(request); }

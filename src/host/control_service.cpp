@@ -30,6 +30,14 @@ Answer status_of(const std::string& name, node::Node& node, Time now) {
   return answer;
 }
 
+Answer serve_from(const ServeFrom& move, const std::function<void(store::Request)>& submit, node::Node& node,
+                  Time now) {
+  for (const node::BundleStatus& bundle : node.status(now).bundles) {
+    if (std::ranges::equal(bundle.head.bytes(), move.head)) submit(store::ServeFrom{bundle.head, move.top});
+  }
+  return Done{};
+}
+
 Result<Answer> check_readable(const CheckReadable& check) {
   PosixFileSystem disk;
   for (const CheckReadable::Item& item : check.items) {
@@ -46,10 +54,11 @@ Result<Answer> check_readable(const CheckReadable& check) {
 
 }  // namespace
 
-Server::Handler make_handler(PostToLoop post) {
-  return [loop = std::move(post)](const Request& request) {
+Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit) {
+  return [loop = std::move(post), to_store = std::move(submit)](const Request& request) {
     return std::visit(
         Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
+                   [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
                    [](const CheckReadable& check) { return check_readable(check); }},
         request);
   };

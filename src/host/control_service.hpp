@@ -9,6 +9,7 @@ namespace kestrel::host::control {
 // Has a task run on the loop's thread, or drops it if the loop has ended. It may be called after that.
 using PostToLoop = std::function<void(std::function<void(node::Node&, Time)>)>;
 
-Server::Handler make_handler(PostToLoop post);
+// `submit` passes a request to the store, and is called only on the loop's thread.
+Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit);
 
 }  // namespace kestrel::host::control

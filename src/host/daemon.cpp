@@ -53,7 +53,7 @@ void Daemon::open_lan(const crypto::Secret& fleet_secret) {
 }
 
 void Daemon::open_control() {
-  auto server = control::Server::open(state_, control::make_handler(poster()));
+  auto server = control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this)));
   if (server) {
     control_ = std::move(*server);
   } else {

@@ -76,7 +76,7 @@ TEST_F(Control, AnotherUserGetsTheStatusAndNothingElse) {
 
 TEST_F(Control, ThePeerNamesWhatItCannotFindAsItWasDescribed) {
   std::ofstream(folder + "/route") << "north";
-  const auto server = Server::open(folder, make_handler({})).value();
+  const auto server = Server::open(folder, make_handler({}, {})).value();
   const auto check = [&](const CheckReadable::Item& item) {
     return ask(folder, CheckReadable{folder, {{"", disk::Kind::folder}, item}}, kPatience);
   };

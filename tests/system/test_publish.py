@@ -147,3 +147,12 @@ def test_a_withdrawal_frees_the_space_on_every_machine(fleet, tmp_path):
     wait_until(lambda: not (peer.out / "maps/tool").exists(), "the removal")
     assert (tmp_path / "tree/tool").exists()
     assert "no bundle named mops" in kestrel("withdraw", "mops", *source.places[:6], code=2).stderr
+
+
+def test_a_running_peer_serves_the_same_version_from_where_its_files_have_moved(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "tree"))
+    moved = (tmp_path / "tree").rename(tmp_path / "moved")
+    assert {"version": 1, "unchanged": True}.items() <= source.publish(moved).items()
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete", version=1)
+    assert snapshot(peer.out / "maps") == snapshot(moved)
