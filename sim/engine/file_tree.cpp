@@ -140,12 +140,15 @@ void change_tree(FileTree& tree, std::uint64_t new_bytes, Random& random) {
 void write_tree(MemoryDisk& disk, const std::string& top, const FileTree& tree) {
   const std::uint64_t capacity = std::exchange(disk.options().capacity_bytes, UINT64_MAX);
   must(disk::remove_tree(disk.outside(), top));
+  std::ignore = disk.outside().make_folder(disk::parent_of(top));
   for (const auto& [rest, item] : tree) {
     const std::string path = top + rest;
-    if (item.kind == Kind::folder) must(disk::make_folders(disk.outside(), path));
-    if (item.kind == Kind::file) disk.put(path, item.bytes, item.executable ? 0755 : 0644);
+    if (item.kind == Kind::folder) must(disk.outside().make_folder(path));
     if (item.kind == Kind::link) must(disk.outside().make_link(path, std::string(as_text(item.bytes))));
-    must(disk.outside().sync_folder(disk::parent_of(path)));
+    if (item.kind != Kind::file) continue;
+    const auto file = must(disk.outside().open(path, disk::Access::create_new));
+    must(file->write(0, item.bytes));
+    must(file->set_mode(item.executable ? 0755 : 0644));
   }
   disk.options().capacity_bytes = capacity;
 }

@@ -23,7 +23,7 @@ FileTree make_tree(const BundleSpec& spec, Random& random);
 // the time before.
 void change_tree(FileTree& tree, std::uint64_t new_bytes, Random& random);
 
-// Durably, as another program, and even on a full disk. What `top` held is removed first.
+// As cp would, with nothing synced, but even on a full disk. What `top` held is removed first.
 void write_tree(MemoryDisk& disk, const std::string& top, const FileTree& tree);
 // Empty if `top` is missing.
 FileTree read_tree(MemoryDisk& disk, const std::string& top);

@@ -21,6 +21,7 @@ std::unique_ptr<Storage> RealContent::make_storage(const HostSpec& host, std::ui
   // The first source is the publisher.
   if (host.role == Role::source && sources_++ > 0) {
     write_tree(storage->disk, kSeedPath, first_);
+    must(storage->disk.outside().sync_all("/"));
     storage->config.seed_from = {kSeedPath};
   }
   return storage;
@@ -47,9 +48,9 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
                                         .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
                                         .allow_shrink = true};
   write_tree(on.disk, request.path, tree);
-  const bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? release::withdraw(on.disk.outside(), request)
-                                                            : release::publish(on.disk.outside(), request))
-                                       .signed_head;
+  bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? release::withdraw(on.disk.outside(), request)
+                                                      : release::publish(on.disk.outside(), request))
+                                 .signed_head;
   Truth truth{head, std::move(tree), request.path,
               KESTREL_TRY(store::read_index(on.disk.outside(), request.state, head))};
   for (std::uint32_t i = 0; i < head->segment_count; ++i) {

@@ -40,6 +40,7 @@ std::span<const Faults::Kind> Faults::kinds() {
       {"quick_versions", true, &Faults::quick_versions},
       {"orphan_head", true, &Faults::orphan_head},
       {"withdraw", true, &Faults::withdraw},
+      {"publisher_power_cut", true, &Faults::publisher_power_cut},
       {"twin_heads", true, &Faults::twin_heads},
       {"publisher_amnesia", true, &Faults::publisher_amnesia},
       {"other_name", true, &Faults::other_name},
@@ -294,11 +295,12 @@ void Faults::stranger(Host& host) {
 
 // ---- Versions ----
 
-void Faults::publish_changed(std::uint32_t host, const std::string& name, std::optional<std::uint64_t> number) {
+std::optional<bundle::SignedHead> Faults::publish_changed(std::uint32_t host, const std::string& name,
+                                                          std::optional<std::uint64_t> number) {
   FileTree tree = trial_.content.newest(name).tree;
   if (tree.empty()) tree = trial_.content.first();  // it has been withdrawn
   change_tree(tree, 1 + random_.below(fleet_.scenario().bundle.bytes / (random_.chance(0.5) ? 3 : 30) + 1), random_);
-  trial_.publish(host, name, std::move(tree), number);
+  return trial_.publish(host, name, std::move(tree), number);
 }
 
 void Faults::publish(Host& /*host*/) { publish_changed(sources_.front(), RealContent::kName, {}); }
@@ -321,6 +323,17 @@ void Faults::orphan_head(Host& host) {
 }
 
 void Faults::withdraw(Host& /*host*/) { trial_.publish(sources_.front(), RealContent::kName, {}); }
+
+// No other machine has a byte of the new version yet.
+void Faults::publisher_power_cut(Host& /*host*/) {
+  Host& publisher = fleet_.host(sources_.front());
+  const std::optional<bundle::SignedHead> head = publish_changed(publisher.index(), RealContent::kName, {});
+  restart(publisher, draw_time(), true);
+  if (!head) return;
+  const RealContent::Truth& truth = trial_.content.truths().at(head->id());
+  const std::string loss = first_difference(truth.tree, read_tree(disk(publisher), truth.path));
+  if (!loss.empty()) trial_.history.violation(now(), publisher, "a power cut undid what it published: {}", loss);
+}
 
 void Faults::twin_heads(Host& /*host*/) {
   const std::uint64_t number = trial_.content.newest(RealContent::kName).head->number + 1;

@@ -57,6 +57,7 @@ class Faults {
   void quick_versions(Host& host);
   void orphan_head(Host& host);
   void withdraw(Host& host);
+  void publisher_power_cut(Host& host);
   void twin_heads(Host& host);
   void publisher_amnesia(Host& host);
   void other_name(Host& host);
@@ -71,7 +72,8 @@ class Faults {
   void for_a_while(std::function<void()> undo);
   std::optional<std::string> draw_file(Host& host, std::initializer_list<const char*> folders);
   void note_harm(Host& host, const std::string& path);
-  void publish_changed(std::uint32_t host, const std::string& name, std::optional<std::uint64_t> number);
+  std::optional<bundle::SignedHead> publish_changed(std::uint32_t host, const std::string& name,
+                                                    std::optional<std::uint64_t> number);
   MemoryDisk& disk(Host& host) { return trial_.storage(host.index()).disk; }
 
   Trial& trial_;
