@@ -1,14 +1,17 @@
 """What `publish` refuses to sign, and what it says about what it signs."""
 
 import ctypes
+import fcntl
 import mmap
 import os
 import shutil
 import signal
+import socket
 import sqlite3
 import subprocess
 import tempfile
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -156,3 +159,29 @@ def test_a_running_peer_serves_the_same_version_from_where_its_files_have_moved(
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete", version=1)
     assert snapshot(peer.out / "maps") == snapshot(moved)
+
+
+def test_a_publication_that_loses_to_one_heard_a_moment_later_is_no_success(fleet, tmp_path, monkeypatch):
+    """A stand-in for the peer, which hears of the rival's version just as this one is recorded."""
+    rival, machine = fleet.machine(), fleet.machine()
+    rival.publish(write_random(tmp_path / "rival", 1000), "maps", "--number", "5")
+    rival.start().wait_for("complete")
+    monkeypatch.chdir(fleet.folder)  # a socket's path must be short
+    with socket.socket(socket.AF_UNIX) as line:
+        line.connect(f"{rival.folder.name}/state/control")
+        line.sendall(bytes([1, 0, 0]))
+        line.shutdown(socket.SHUT_WR)
+        rivals_status = line.makefile("rb").read()
+
+    machine.state.mkdir()
+    with (machine.state / "running").open("w") as lock, socket.socket(socket.AF_UNIX) as listener:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        listener.bind(f"{machine.folder.name}/state/control")
+        listener.listen()
+        listener.settimeout(0.05)
+        command = ThreadPoolExecutor().submit(publish, machine, write_random(tmp_path / "ours", 1000), code=1)
+        while not command.done():
+            with suppress(TimeoutError), listener.accept()[0] as line:
+                status = rivals_status if any(machine.state.glob("versions/*/ledger")) else bytes([1, 1, 0, 0])
+                line.sendall(status if line.makefile("rb").read()[1] == 0 else bytes([1, 0]))
+    assert "the fleet will ignore this, since it has another maps v5" in command.result().stderr
