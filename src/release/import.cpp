@@ -3,6 +3,7 @@
 #include "base/overloaded.hpp"
 #include "base/time.hpp"
 #include "bundle/names.hpp"
+#include "bundle/target.hpp"
 #include "disk/files.hpp"
 #include "release/parcel.hpp"
 #include "release/stick.hpp"
@@ -83,7 +84,11 @@ class Importer {
                                .fresh_identity = request_.fresh_identity,
                                .only_name = parcel_.head()->name};
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
-    store_->submit(store::Adopt{parcel_.head()});
+    if (known_ && known_->head.supersedes(parcel_.head())) {
+      store_->submit(store::FallBack{parcel_.head()});
+    } else {
+      store_->submit(store::Adopt{parcel_.head()});
+    }
     const Status fed = feed();
     store_->flush(now_);
     KESTREL_TRY(fed);
@@ -210,6 +215,34 @@ Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, Pa
   return Importer(disk, request, parcel, contents, known).run();
 }
 
+// `parcels` are of one bundle, newest first. A damaged one leaves its head on record, which must not outdate the next.
+Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request, std::span<Parcel> parcels,
+                           Outcome& outcome) {
+  const std::string& name = parcels.front().head()->name;
+  Known known = KESTREL_TRY(find_known(disk, request, name));
+  std::optional<bundle::SignedHead> newest = known ? std::optional(known->head) : std::nullopt;
+  bool installed = false;
+  for (Parcel& parcel : parcels) {
+    if (known && known->head.supersedes(parcel.head()) && !bundle::may_precede(parcel.head(), known->head))
+      newest = known->head;
+    if (newest && newest->supersedes(parcel.head())) {
+      outcome.outdated.push_back(outdated(parcel, **newest));
+      continue;
+    }
+    if (installed) continue;  // a second copy
+    Result<Carried> carried = install(disk, request, parcel, known);
+    installed = carried.has_value();
+    if (installed) {
+      newest = parcel.head();
+      outcome.carried.push_back(std::move(*carried));
+    } else {
+      outcome.failed.push_back(carried.error());
+      known = KESTREL_TRY(find_known(disk, request, name));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
@@ -229,16 +262,10 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& requ
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
   });
-  for (Parcel& parcel : parcels) {
-    if (!outcome.carried.empty() && outcome.carried.back().head.id() == parcel.head().id()) continue;  // a second copy
-    const Known known = KESTREL_TRY(find_known(disk, request, parcel.head()->name));
-    if (known && known->head.supersedes(parcel.head())) {
-      outcome.outdated.push_back(outdated(parcel, *known->head));
-    } else if (Result<Carried> installed = install(disk, request, parcel, known)) {
-      outcome.carried.push_back(std::move(*installed));
-    } else {
-      outcome.failed.push_back(installed.error());
-    }
+  for (auto next = parcels.begin(); next != parcels.end();) {
+    const auto end =
+        std::ranges::find_if(next, parcels.end(), [&](auto& it) { return it.head()->name != next->head()->name; });
+    KESTREL_TRY(import_newest_sound(disk, request, {std::exchange(next, end), end}, outcome));
   }
   return outcome;
 }

@@ -116,12 +116,22 @@ TEST_F(SealedStick, EachBadExportIsNamedAndTheRestAreInstalled) {
   EXPECT_THAT(outcome.outdated, ElementsAre(Says("kit-v1")));
 }
 
-TEST_F(SealedStick, AnOlderExportIsInstalledIfTheNewerCannotBeOpened) {
+TEST_F(SealedStick, AnOlderExportIsInstalledIfTheNewerIsDamaged) {
   must(to_stick());
-  publish_second();
+  disk.put("/in/news", noise(300'000, 4));
+  must(publish(disk, request()));
   must(to_stick());
-  disk.flip("/stick/kit-v2.kestrel/index", 20);
-  EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 1"));
+  const sim::DiskImage sound = disk.snapshot();
+  for (const char* path : {"/stick/kit-v2.kestrel/index", "/stick/kit-v2.kestrel/data0000"}) {
+    disk.restore(sound);
+    disk.flip(path, 20);
+    const Outcome outcome = must(import_all());
+    EXPECT_THAT(carried(outcome), ElementsAre("kit 1")) << path;
+    EXPECT_THAT(outcome.failed, ElementsAre(Says(path)));
+    EXPECT_THAT(lines(compare(disk, "/out/kit", index())), IsEmpty());
+    must(to_stick());
+    EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 2"));
+  }
 }
 
 TEST_F(SealedStick, TwoDamagedCopiesOfOneVersionMakeAWholeOne) {
