@@ -22,8 +22,10 @@ void Targets::on_newest(Time now, const bundle::SignedHead& head) {
 void Targets::on_target_opened(Time now, const bundle::SignedHead& head) {
   Pursuit& pursuit = pursuits_[head->name];
   if (pursuit.opened && head.supersedes(*pursuit.opened)) ++pursuit.given_up;
+  // A higher aim is usually on its way to the store. But one that the store has opened and left again is not.
+  const bool fell_back = pursuit.opened && pursuit.opened->supersedes(head);
+  if (fell_back || !pursuit.aim || !pursuit.aim->supersedes(head)) pursuit.aim = head;
   pursuit.opened = head;
-  if (!pursuit.aim || !pursuit.aim->supersedes(head)) pursuit.aim = head;
   pursuit.saved_bytes = 0;
   pursuit.quiet_since = now;
 }

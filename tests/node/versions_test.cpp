@@ -59,6 +59,15 @@ TEST(Versions, APeerFallsBackOnAnOlderOneOnlyOnceTheNewestHasRunDry) {
   EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
 }
 
+TEST(Versions, TheNewestIsAdoptedAgainIfItOpenedOnlyAfterAFallBackWasRequested) {
+  Rig rig;
+  rig.subject.notify(store::Opened{kNew.head});
+  rig.subject.notify(store::Lent{kNew.head.id(), false});
+  rig.subject.open(kOld, kOld.plan());
+  rig.subject.notify(store::Completed{kOld.head.id(), "/out/maps"});
+  EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
+}
+
 TEST(Versions, AnOlderOneIsKeptAndServedWhileANeighbourFetchesIt) {
   Rig rig;
   store::Planned plan = kOld.plan();
