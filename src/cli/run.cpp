@@ -1,3 +1,4 @@
+#include "bundle/names.hpp"
 #include "cli/commands.hpp"
 #include "cli/completion_hook.hpp"
 #include "cli/finish_line.hpp"
@@ -8,9 +9,11 @@
 #include "cli/places.hpp"
 #include "cli/publication_watch.hpp"
 #include "host/clock.hpp"
+#include "host/patience.hpp"
 #include "host/waiter.hpp"
 #include "release/sealed_seeds.hpp"
 #include "store/claim.hpp"
+#include "store/originals.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::cli {
@@ -161,7 +164,16 @@ class Run final : public Command, private host::Observer {
     host::PosixFileSystem disk;
     std::vector<std::string> present;
     for (const std::string& seed : config_.store.seed_from) {
-      const auto found = disk.resolve(seed);
+      const auto answer = host::within(store::kDiskPatience, [seed] {
+        host::PosixFileSystem own;
+        store::probe(own, seed);
+        return own.resolve(seed);
+      });
+      if (!answer) {
+        screen_->warn(fmt::format("--seed-from: {} does not answer. Carrying on without it", bundle::shown(seed)));
+        continue;
+      }
+      const Result<std::string>& found = *answer;
       if (found) {
         present.push_back(seed);
       } else if (store::peer_has_run(disk, config_.store.state)) {

@@ -9,8 +9,8 @@ namespace {
 // Background work, which includes commits, gets a turn after this many requests in a row.
 constexpr int kRequestsInARowMax = 8;
 
-// A step that takes this long has hung. One sync of a slow disk can take seconds, and one read cannot.
-constexpr Duration kReadPatience = 5s, kWorkPatience = 15s;
+// A read that takes this long has hung.
+constexpr Duration kReadPatience = 5s;
 
 bool is_read(const Request& request) {
   return std::holds_alternative<ReadSegment>(request) || std::holds_alternative<ReadPage>(request);
@@ -20,7 +20,7 @@ bool is_read(const Request& request) {
 
 Lanes::Lanes(Outputs& outputs)
     : serve(kReadPatience, [&outputs] { outputs.wake(Lane::serve); }),
-      work(kWorkPatience, [&outputs] { outputs.wake(Lane::work); }) {}
+      work(kDiskPatience, [&outputs] { outputs.wake(Lane::work); }) {}
 
 void decline(Outputs& outputs, const Request& request) {
   const auto no_blob = [&](const auto& read) { outputs.notify(BlobRead{read.version, read.blob, nullptr}); };

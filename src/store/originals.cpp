@@ -6,14 +6,17 @@
 
 namespace kestrel::store {
 
+void probe(disk::FileSystem& disk, const std::string& path) {
+  if (!disk.list(path)) std::ignore = disk.open(path, disk::Access::read);
+}
+
 Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work)
     : disk_(disk), work_(work) {
   for (const std::string& path : config.seed_from) {
     Seed& seed = seeds_.emplace_back();
     seed.path = path;
-    const auto probe = [&disk, &seed](Time now) {
-      // Opening it asks a share's server, where a look at its name may be answered from a cache.
-      if (!disk.list(seed.path)) std::ignore = disk.open(seed.path, disk::Access::read);
+    const auto ask = [&disk, &seed](Time now) {
+      probe(disk, seed.path);
       seed.answered_at = now;
       return kNever;
     };
@@ -25,7 +28,7 @@ Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outp
                              "drive or share",
                              bundle::shown(seed.path))});
     };
-    seed.probe = work.add({probe, on_hang});
+    seed.probe = work.add({ask, on_hang});
   }
 }
 

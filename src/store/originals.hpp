@@ -9,6 +9,12 @@
 
 namespace kestrel::store {
 
+// A call to the disk that takes this long has hung. One sync of a slow disk, or its spinning up, can take seconds.
+constexpr Duration kDiskPatience = 15s;
+
+// Opens a path, which asks a share's server, where a look at its name may be answered from a cache.
+void probe(disk::FileSystem& disk, const std::string& path);
+
 class Originals {
  public:
   Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work);

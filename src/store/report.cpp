@@ -30,6 +30,18 @@ void add_stuck(std::vector<Ledger>& ledgers, const StuckList::Content& stuck) {
   }
 }
 
+// A peer copies a version that is served in place to the output folder, if that has an older one. Until a peer has
+// run, it is as good as staged.
+void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle) {
+  VersionStatus& newest = bundle.newest;
+  if (!bundle.installed || newest.place == Place::staged || !disk.stat(bundle.installed->path)) return;
+  if (paths::within(newest.path, bundle.installed->path) || paths::within(bundle.installed->path, newest.path)) return;
+  newest.place = Place::staged;
+  newest.path.clear();
+  newest.complete = false;
+  newest.problem = "the output folder has an older version until the peer runs";
+}
+
 // Nothing for a folder that has never had a ledger, as while a publication is under way.
 std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string& folder, const Error& error) {
   DamagedRecord record;
@@ -61,6 +73,10 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   if (!publisher || stuck.publisher == *publisher) add_stuck(versions.ledgers, stuck);
 
   Report report{group_by_name(std::move(versions.ledgers))};
+  const bool running = peer_is_running(disk, state);
+  for (BundleStatus& bundle : report.bundles) {
+    if (!running) mark_if_uncopied(disk, bundle);
+  }
   const auto name_of = [](const BundleStatus& status) { return status.newest.head->name; };
   for (const auto& [folder, error] : versions.without_ledger) {
     const std::optional<DamagedRecord> record = damage_in(disk, disk::join(paths::versions(state), folder), error);

@@ -41,11 +41,15 @@ def test_the_hung_bundle_carries_on_once_its_share_answers(fleet, share):
     assert snapshot(peer.out / "maps") == snapshot(share / "maps")
 
 
-def test_a_hung_seed_is_named_and_done_without(fleet, tmp_path, share):
-    source = fleet.source(write_tree(tmp_path / "maps"))
+@pytest.mark.parametrize("at_start", [True, False])
+def test_a_hung_seed_is_named_and_done_without(fleet, tmp_path, share, at_start):
     write_tree(share / "old", seed=5)
+    if at_start:
+        share.with_suffix(".away").touch()
+    peer = fleet.machine().start("--seed-from", share / "old", env=with_share(share))
     share.with_suffix(".away").touch()
-    peer = fleet.machine().start("--seed-from", share / "old", peers=[source], env=with_share(share))
+    fleet.source(write_tree(tmp_path / "maps"), peers=[peer])
     peer.wait_for("complete")
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "maps")
-    assert f'the seed "{share}/old" does not answer' in peer.log()
+    assert f'"{share}/old" does not answer' in peer.log()
+    assert peer.stop() == 0

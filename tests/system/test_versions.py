@@ -20,6 +20,17 @@ def test_a_second_publisher_is_complete_only_once_its_output_folder_is_current(f
     first.wait_for("complete", version=2)
 
 
+def test_what_is_published_beside_a_stopped_peer_is_not_complete_until_that_has_run(fleet, tmp_path):
+    second = fleet.machine().start(peers=[fleet.source(write_tree(tmp_path / "v1"))])
+    second.wait_for("complete")
+    second.stop()
+    second.publish(write_tree(tmp_path / "v2", seed=2))
+    assert not second.status()[0]["complete"]
+    second.verify(code=1)
+    second.start().wait_for("complete", version=2)
+    second.verify()
+
+
 def test_a_seed_of_the_next_version_updates_the_output_folder(fleet, tmp_path):
     source = fleet.source(write_tree(tmp_path / "v1"))
     peer = fleet.machine().start(peers=[source])
