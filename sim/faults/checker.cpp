@@ -64,12 +64,12 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
   std::visit(Overloaded{
                  [&](const node::ProgressEvent& progress) { check_progress(now, progress.status); },
                  [&](const node::DiscardedEvent& discarded) {
-                   if (is_replaced(discarded)) {
+                   if (is_replaced(discarded, "replaces this one")) {
                      reported_[discarded.head.id()].replaced_bytes += discarded.bytes;
                      return;
                    }
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
-                   if (harmed_ || polluted()) return;
+                   if (harmed_ || polluted() || is_replaced(discarded, "room is needed")) return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -250,9 +250,9 @@ void Checker::check_accusation(Time now, const node::CulpritEvent& culprit) {
   history_.violation(now, host_, "it accuses honest {}: {}", culprit.address.text(), culprit.reason);
 }
 
-// Only the packets of a version that has a successor may go for this reason.
-bool Checker::is_replaced(const node::DiscardedEvent& discarded) const {
-  return discarded.reason.find("replaces this one") != std::string::npos &&
+// Only a version that has a successor may lose sound data.
+bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const {
+  return discarded.reason.find(cause) != std::string::npos &&
          record_.content.newest(discarded.head->name).head.supersedes(discarded.head);
 }
 

@@ -193,6 +193,7 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
   for (const Ledger* ledger : std::span(unfinished).subspan(kept)) {
     if (spare_useful && use[ledger] > 0) continue;
     const auto found = std::ranges::find(versions_, ledger, [](const auto& it) { return &it->ledger(); });
+    on_drop_(**found);
     KESTREL_TRY(drop(found - versions_.begin()));
   }
   return {};

@@ -14,7 +14,10 @@ namespace kestrel::store {
 
 class History {
  public:
-  explicit History(const Context& context) : context_(context) {}
+  // Called just before drop_unfinished removes a version.
+  using OnDrop = std::function<void(const SavedVersion&)>;
+
+  History(const Context& context, OnDrop on_drop) : context_(context), on_drop_(std::move(on_drop)) {}
 
   void add(std::unique_ptr<SavedVersion> version);
   // Requires that it is here.
@@ -64,6 +67,7 @@ class History {
   Status drop(std::size_t at);
 
   const Context& context_;
+  OnDrop on_drop_;
   std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
   std::set<VersionId> kept_;
   const Ledger* newest_ = nullptr;  // during a call that prunes

@@ -158,8 +158,6 @@ Status Keeper::open() {
   index_fetch_.emplace(context_, *version_);
   KESTREL_TRY(index_fetch_->start(history_.ids()));
   stage_ = Stage::indexing;
-  // Its totals are reported once it is known that it stays where it is.
-  if (version_->ledger().place == Place::published && index_fetch_->done()) return {};
   // A peer whose disk is full can still serve, so only a download waits for this to succeed.
   const Status saved = save_first();
   return saved || index_fetch_->done() ? Status{} : saved;
@@ -167,8 +165,9 @@ Status Keeper::open() {
 
 // What an earlier process wrote may not be durable yet, so even a ledger that was found is saved before it is reported.
 Status Keeper::save_first() {
-  if (saved_) return {};
   const Ledger& ledger = version_->ledger();
+  // A publication's totals are reported only once it is known that it stays where it is.
+  if (saved_ || (ledger.place == Place::published && !head()->withdrawn && !out_checked_)) return {};
   if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
   account_->set_problem("");
   KESTREL_TRY(account_->save());

@@ -142,6 +142,14 @@ Status Succession::record_others() {
   return keeper_.drop_unfinished();
 }
 
+// The peer may yet fall back on that version, and its progress must not then have fallen unannounced.
+void Succession::announce_drop(const SavedVersion& version) {
+  const Ledger& ledger = version.ledger();
+  if (ledger.saved_bytes == 0 || !bundle::may_precede(ledger.head, newest().head)) return;
+  lender_.lend(version, *keeper_.ledger());
+  context_.outputs.notify(Discarded{ledger.head.id(), ledger.saved_bytes, "its room is needed for another version"});
+}
+
 void Succession::lend_others() {
   const bundle::SignedHead& last = newest().head;
   const std::vector<std::string>& seeds = context_.config.seed_from;

@@ -9,7 +9,10 @@ namespace kestrel::store {
 class Succession {
  public:
   explicit Succession(const Context& context)
-      : context_(context), history_(context), keeper_(context, history_), lender_(context, history_) {}
+      : context_(context),
+        history_(context, [this](const SavedVersion& version) { announce_drop(version); }),
+        keeper_(context, history_),
+        lender_(context, history_) {}
 
   // Versions that have been found on the disk.
   void add(std::vector<Ledger> found);
@@ -39,6 +42,7 @@ class Succession {
   void choose(const Test& obtainable);
   // Brings the records of the other versions into line with the target.
   Status record_others();
+  void announce_drop(const SavedVersion& version);
   void lend_others();
 
   const Context& context_;

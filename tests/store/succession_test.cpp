@@ -132,6 +132,18 @@ TEST(Succession, AReplacedVersionAnnouncesItsPacketsAndGivesItsSegmentsThoughAno
   EXPECT_EQ(peer.puts, fixed.blobs.size() - 4);
 }
 
+TEST(Succession, AnUnfinishedVersionThatMustMakeRoomIsAnnounced) {
+  const Release first = unrelated(1), second = unrelated(2);
+  Peer peer;
+  must(peer.start());
+  begin(peer, first, 10);
+  const std::uint64_t decoded = peer.progress(first).decoded_bytes;
+  peer.disk.options().capacity_bytes = peer.disk.snapshot().used_bytes() + second.bytes() / 2;
+  peer.send(second, Adopt{second.head});
+  peer.run(5s);
+  EXPECT_THAT(peer.discards, testing::Contains(testing::Field(&Discarded::bytes, decoded)));
+}
+
 TEST(Succession, WhatIsPublishedHereIsServedAtOnceButCompleteOnlyInTheOutputFolder) {
   const Release next = unrelated(2);
   Peer peer;
