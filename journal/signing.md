@@ -68,3 +68,10 @@ only file gets both a new name and new content cannot be told from a wrong folde
 The files are served in place, so what is left out is still in the folder. Recording the patterns with the version would let
 the peer and `verify` tell those from later strangers. Ignoring every extra file in a published folder is simpler, removed
 the special case for outside links, and loses nothing that the fleet gets.
+
+## In the fault suite
+
+The suite had written published files durably itself, which hid the missing sync. It now leaves them unsynced, and has a fault
+that cuts the power just after `publish`. With the sync removed, 40 of 40 seeds of that fault failed. Adding it shifted every
+seed, and one of the 300 then found an unrelated stall: the notice that the newest version had opened arrived after a
+fall-back had been requested, so the node waited for good for a version that the store had left.

@@ -173,6 +173,7 @@ class Fleet:
     def publish(self, machine: Machine, name: str, path: Path, *options: str) -> Record:
         snapshot = trees.snapshot(path)
         key = self.folder / "keys/publisher.key"
+        options += ("--allow-shrink",)  # a storm may rename and rewrite the largest file at once
         events = self.command(machine, "publish", path, "--name", name, "--key", key, *self.places(machine), *options)
         if not events:
             raise RuntimeError(f"publish failed: {self.records[-1]}")
