@@ -58,7 +58,8 @@ std::string check_verdict(const release::Verdict& verdict, const Report& report,
 
   const FileTree& wanted = content.truths().at((of_newest ? newest : *status->installed).head.id()).tree;
   const FileTree found = read_tree(medium, verdict.path);
-  if (verdict.ok() && found != wanted) return "verify passes " + verdict.path + ", which is wrong";
+  if (verdict.ok() && !first_difference(wanted, found).empty())
+    return "verify passes " + verdict.path + ", which is wrong";
   for (const release::Difference& difference : verdict.differences) {
     const std::string relative = difference.path.substr(verdict.path.size());
     if (!wanted.contains(relative) || !found.contains(relative) || wanted.at(relative) != found.at(relative)) continue;

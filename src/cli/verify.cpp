@@ -25,21 +25,21 @@ void show(Screen& screen, const release::Verdict& verdict) {
   std::string outcome = verdict.problem;
   if (verdict.ok())
     outcome = head.withdrawn ? "it has been withdrawn" : fmt::format("every byte of {} matches", verdict.path);
-  if (!verdict.differences.empty()) {
-    outcome = fmt::format("{} in {}{}{}", counted(verdict.differences.size(), "difference"), verdict.path,
+  if (verdict.faults() > 0) {
+    outcome = fmt::format("{} in {}{}{}", counted(verdict.faults(), "difference"), verdict.path,
                           outcome.empty() ? "" : ", and ", outcome);
   }
   screen.result(version_event("verdict", head,
                               {{"ok", verdict.ok()},
                                {"content_hash", head.root.bytes > 0 ? JsonValue{content_hash(head)} : JsonValue{}},
                                {"path", verdict.path},
-                               {"differences", std::uint64_t{verdict.differences.size()}},
+                               {"differences", std::uint64_t{verdict.faults()}},
                                {"problem", verdict.problem}}),
                 fmt::format("{} {}: {}", head.name.empty() ? "A bundle" : version_text(head),
                             verdict.ok() ? "is good" : "FAILED", outcome));
-  if (!verdict.differences.empty()) {
+  if (verdict.faults() > 0) {
     screen.say(
-        "A peer repairs its installed copy when it starts, and leaves extra files for you to move. Published and seed "
+        "A peer repairs its installed copy when it starts. Published and seed "
         "files it never changes: put those right, or publish again.");
   }
 }

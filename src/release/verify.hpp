@@ -46,7 +46,13 @@ struct Verdict {
   std::string path;
   std::string problem;                  // what else is wrong, such as that the newest version is not all here
   std::vector<Difference> differences;  // none is `unchecked`: that is a problem
-  [[nodiscard]] bool ok() const { return problem.empty() && differences.empty(); }
+
+  // An extra file is no fault: programs leave caches beside what they read.
+  [[nodiscard]] std::size_t faults() const {
+    return differences.size() -
+           static_cast<std::size_t>(std::ranges::count(differences, Difference::Kind::extra, &Difference::kind));
+  }
+  [[nodiscard]] bool ok() const { return problem.empty() && faults() == 0; }
 };
 
 // One verdict for each bundle. Fails with not_found if there is none.

@@ -31,7 +31,9 @@ TEST_F(VerifyTruth, ALogWithContentIsAChangeToItsDatabase) {
   deliver();
   disk.put("/out/kit/stock.csv-wal", {});
   EXPECT_THAT(lines(verdict("/laptop").differences), ElementsAre("extra /out/kit/stock.csv-wal"));
+  EXPECT_TRUE(verdict("/laptop").ok());
   disk.put("/out/kit/stock.csv-wal", as_bytes("500"));
+  EXPECT_FALSE(verdict("/laptop").ok());
   disk.put("/out/kit/maps/north-journal", as_bytes("undo"));
   EXPECT_THAT(lines(verdict("/laptop").differences),
               ElementsAre("differs /out/kit/maps/north", "extra /out/kit/maps/north-journal",
