@@ -61,15 +61,19 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
     const auto batch = std::span(slices).subspan(at, std::min(disk::kRangesMax, slices.size() - at));
     KESTREL_TRY(read_slices(disk, top, index.tree, batch, on_open, run, of_run));
   }
-  // A part that could not be read must cost only its own segment.
-  const bool one_by_one = end - first > 1 && !(of_run.flaws.empty() && of_run.cached.empty());
+  const auto troubled = [&](const bundle::Slice& slice) {
+    return std::ranges::count(of_run.flaws, slice.entry, &Flaw::entry) +
+               std::ranges::count(of_run.cached, slice.entry) >
+           0;
+  };
   std::vector<SegmentCheck> checks;
   for (std::uint32_t segment = first; segment < end; ++segment) {
-    if (one_by_one) {
+    // A part of a file that could not be read must cost only its own segment.
+    if (end - first > 1 && std::ranges::any_of(index.slices(segment), troubled)) {
       checks.push_back(KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open)).front());
       continue;
     }
-    std::vector<Flaw>& flaws = checks.emplace_back(of_run).flaws;
+    std::vector<Flaw>& flaws = checks.emplace_back(end - first > 1 ? SegmentCheck{} : of_run).flaws;
     const bundle::BlobRef& wanted = index.segments[segment].plain;
     const ByteView plain = ByteView(run).subspan(index.segments[segment].offset - start, wanted.bytes);
     if (!wanted.matches(plain)) {

@@ -19,6 +19,7 @@ void make_durable(disk::FileSystem& disk, const std::string& state, const std::v
     std::ignore = disk.sync_folder(folder);
   }
   std::ignore = disk.sync_folder(paths::versions(state));
+  if (const auto file = disk.open(paths::stuck(state), disk::Access::read)) std::ignore = (*file)->sync();
 }
 
 void add_stuck(std::vector<Ledger>& ledgers, const StuckList::Content& stuck) {

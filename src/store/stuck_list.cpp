@@ -53,7 +53,7 @@ StuckList::Content StuckList::read(disk::FileSystem& disk, const std::string& st
   const auto file = disk.open(paths::stuck(state), disk::Access::read);
   Bytes copy(kCopyBytes);
   for (std::size_t at = 0; file && at < kCopies; ++at) {
-    if (!disk::read_patiently(**file, at * kCopyBytes, copy)) continue;
+    if (!disk::read_back(disk, **file, at * kCopyBytes, copy)) continue;
     if (const auto body = Records(Records::Kind::stuck).parse(copy)) return Content::parse(*body);
   }
   return {};

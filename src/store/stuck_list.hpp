@@ -28,7 +28,7 @@ class StuckList {
     static Content parse(ByteView body);
   };
 
-  // Empty if the file is missing or damaged.
+  // From the medium. Empty if the file is missing or damaged.
   static Content read(disk::FileSystem& disk, const std::string& state);
 
   // For the peer that has claimed the state folder.

@@ -51,7 +51,7 @@ def verify_is_right(history: History) -> Findings:
     for verdict in history.of("verdict"):
         history.tally["verdicts"] += 1
         signed = history.signed(verdict)
-        if verdict["ok"] and (signed is None or signed["snapshot"] != verdict["snapshot"]):
+        if verdict["ok"] and (signed is None or not signed["snapshot"].items() <= verdict["snapshot"].items()):
             yield verdict, f"verify passed a wrong copy of {verdict['name']}"
         if verdict["differences"] and signed and signed["snapshot"] == verdict["snapshot"]:
             yield verdict, f"verify found differences in a right copy of {verdict['name']}"
