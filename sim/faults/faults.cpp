@@ -23,6 +23,7 @@ std::span<const Faults::Kind> Faults::kinds() {
       {"wipe", true, &Faults::wipe},
       {"rot", true, &Faults::rot},
       {"live_edit", true, &Faults::live_edit},
+      {"program_writes", true, &Faults::program_writes},
       {"source_edit", true, &Faults::source_edit},
       {"pause", false, &Faults::pause},
       {"long_sleep", false, &Faults::long_sleep},
@@ -49,7 +50,11 @@ std::span<const Faults::Kind> Faults::kinds() {
 }
 
 Faults::Faults(Trial& trial, std::uint64_t seed)
-    : trial_(trial), fleet_(trial.fleet), random_(seed), sources_(fleet_.scenario().hosts_with(Role::source)) {}
+    : trial_(trial),
+      fleet_(trial.fleet),
+      random_(seed),
+      programs_(trial, Random::mix(seed)),
+      sources_(fleet_.scenario().hosts_with(Role::source)) {}
 
 void Faults::strike(const Kind& kind) {
   Host& host = fleet_.host(trial_.honest()[random_.below(trial_.honest().size())]);
@@ -61,6 +66,7 @@ void Faults::strike(const Kind& kind) {
 void Faults::calm() {
   trial_.history.record(now(), fleet_.host(0), "calm");
   calm_ = true;
+  programs_.calm();
   for (std::function<void()>& undo : undos_) {
     if (undo) std::exchange(undo, {})();
   }
@@ -146,6 +152,7 @@ void Faults::rollback(Host& host) {
   for_a_while([this, &host, image = disk(host).snapshot()] {
     restart(host, draw_time(2s));
     disk(host).restore(image);
+    programs_.excuse(host.index());
     note_harm(host, "/state");
     trial_.history.record(now(), host, "restored");
   });
@@ -183,6 +190,15 @@ void Faults::live_edit(Host& host) {
   disk(host).edit(*path, random_.below(size + 1), as_bytes("edited"), random_.chance(0.3));
 }
 
+// The host that was drawn may have installed nothing yet.
+void Faults::program_writes(Host& /*host*/) {
+  for (const std::uint32_t each : trial_.honest()) {
+    if (!random_.chance(0.4) || !programs_.start(each)) continue;
+    trial_.checker(each).excuse_discards();
+    to_restart_.insert(each);
+  }
+}
+
 void Faults::source_edit(Host& /*host*/) {
   Host& source = fleet_.host(sources_[random_.below(sources_.size())]);
   const std::optional<std::string> path = draw_file(source, {"/source", RealContent::kSeedPath});
@@ -204,6 +220,7 @@ void Faults::note_harm(Host& host, const std::string& path) {
   trial_.history.record(now(), host, "harm", {{"path", path}});
   Checker& checker = trial_.checker(host.index());
   path.starts_with("/state") ? checker.forget_reports() : checker.excuse_discards();
+  if (path.starts_with("/out")) programs_.excuse(host.index());
   publisher_harmed_ = publisher_harmed_ || host.spec().role == Role::source;
 }
 

@@ -1,7 +1,7 @@
 // Each kind of fault, and the return to calm.
 #pragma once
 
-#include "sim/faults/trial.hpp"
+#include "sim/faults/programs.hpp"
 
 namespace kestrel::sim {
 
@@ -23,6 +23,8 @@ class Faults {
   void strike(const Kind& kind);
   // Ends every fault. Does what an operator would, too: publishes again if the newest version may be lost for good.
   void calm();
+  // Once the fleet has settled: that all which programs wrote is still there.
+  void check_writes() { programs_.check(); }
 
  private:
   void kill(Host& host);
@@ -38,6 +40,7 @@ class Faults {
   void wipe(Host& host);
   void rot(Host& host);
   void live_edit(Host& host);
+  void program_writes(Host& host);
   void source_edit(Host& host);
 
   void pause(Host& host);
@@ -79,6 +82,7 @@ class Faults {
   Trial& trial_;
   Simulation& fleet_;
   Random random_;
+  Programs programs_;
   std::vector<std::uint32_t> sources_;
   std::deque<std::function<void()>> undos_;
   std::set<std::uint32_t> to_restart_;  // whose installed files were changed behind them

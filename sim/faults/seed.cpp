@@ -88,6 +88,7 @@ void vary_disks(Trial& trial, Dice& dice) {
   for (const std::uint32_t host : trial.honest()) {
     MemoryDisk::Options& options = trial.storage(host).disk.options();
     options.reflinks = dice.chance(0.5);
+    options.hard_links = Random::mix(trial.fleet.scenario().seed + host) % 4 != 0;
     options.exchanges = dice.chance(0.8);
     options.leases = dice.chance(0.7);
     options.clock_tick = dice.one_of<Duration>({1ms, 4ms, 2s});
@@ -140,6 +141,7 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
     trial.settle(kCalmTimeMax);
   }
   outcome.calm_s = to_seconds(trial.fleet.now() - end);
+  if (trial.history.violations().empty()) faults.check_writes();
   outcome.violations = trial.history.violations();
 }
 

@@ -1,0 +1,52 @@
+// Programs that write to installed files, and the check that no peer ever loses what they wrote.
+#pragma once
+
+#include <list>
+
+#include "sim/faults/trial.hpp"
+
+namespace kestrel::sim {
+
+class Programs {
+ public:
+  Programs(Trial& trial, std::uint64_t seed) : trial_(trial), random_(seed) {}
+  Programs(const Programs&) = delete;
+  Programs& operator=(const Programs&) = delete;
+  ~Programs() = default;
+
+  // Opens an installed file, and perhaps a database's log beside it. Writes now, and a few more times before it closes
+  // them. Returns whether the host had such a file.
+  bool start(std::uint32_t host);
+  // Another fault may have destroyed what has been written on this host so far.
+  void excuse(std::uint32_t host);
+  // Ends them all. From now on an operator moves away each file that `status` says is no longer restored.
+  void calm();
+  // Has every replaced tree pruned, and then looks for every write.
+  void check();
+
+ private:
+  struct Program {
+    std::uint32_t host;
+    std::unique_ptr<disk::File> file, log;
+    std::vector<std::string> in_file, in_log;  // what it has written and synced
+
+    void close() {
+      file.reset();
+      log.reset();
+    }
+  };
+
+  void carry_on(Program& program, std::uint64_t writes_left);
+  // Returns the mark, unless the disk refused it.
+  std::optional<std::string> write_mark(disk::File& file, bool append);
+  void follow_advice();
+  [[nodiscard]] std::string find_loss(const Program& program);
+  MemoryDisk& disk(std::uint32_t host) { return trial_.storage(host).disk; }
+
+  Trial& trial_;
+  Random random_;
+  std::list<Program> programs_;
+  std::uint64_t marks_ = 0, moves_ = 0;
+};
+
+}  // namespace kestrel::sim
