@@ -99,6 +99,7 @@ void Assembler::on_held(wire::Slot slot, const store::Held& held) {
 
 void Assembler::on_lost(wire::Slot slot, const store::Lost& lost) {
   Assembly& assembly = assemblies_.at(slot);
+  if (!assembly.blobs) return;  // the answer to a segment that was put before the version started over
   for (const std::uint32_t segment : lost.segments) {
     if (lost.fetch && assembly.segments.has_piece(segment)) continue;
     // The packets that it was decoded from may still be on the disk.

@@ -16,6 +16,7 @@ constexpr std::uint32_t kRestoresMax = 3;
 constexpr std::size_t kFilesCountedMax = 1000;  // in the ledger. All others share the count of entry 0
 constexpr std::size_t kFilesNamedMax = 4;
 constexpr std::uint64_t kWaitingBytesMax = 64 << 20;
+constexpr Duration kSurveyDelayMax = 5s;
 constexpr Duration kTendSoon = 100ms;
 constexpr Duration kModifiedCheckPause = 50ms;  // a database in use would otherwise be read without end
 
@@ -60,6 +61,7 @@ Status Download::put(const PutSegment& request) {
       if (waiting_.empty()) tend_at_ = kLongAgo;
       waiting_.push_back(request);
       waiting_bytes_ += request.bytes->size();
+      if (waiting_bytes_ > kWaitingBytesMax) context_.outputs.notify(Lost{request.version, missing(), false});
     }
   }
   context_.outputs.notify(Stored{request.version, request.segment});
@@ -157,8 +159,9 @@ Status Download::recover() {
 }
 
 Result<Time> Download::survey(Time now) {
-  // More findings would only put the suspects' checks off.
-  if (scrubber_.surveyed_once() && scrubber_.proof().has_suspects()) return kNever;
+  // More findings would only put the suspects' checks off. But a copy that counts as complete cannot wait long.
+  const bool overdue = completed() && now - kSurveyDelayMax > scrubber_.survey_at();
+  if (scrubber_.surveyed_once() && scrubber_.proof().has_suspects() && !overdue) return kNever;
   if (now < scrubber_.survey_at()) return scrubber_.survey_at();
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
   scrubber_.end_survey(now + watcher_.pause());
@@ -356,7 +359,7 @@ Status Download::relink_step() {
   account_.set_stamp(0);
   for (const std::uint32_t entry : restoring_) account_.count_restored(counted_as(ledger_, entry));
   phase_ = Phase::preparing;
-  // Those that came while too many were waiting are asked for again.
+  // The fetch was stopped when too many were waiting.
   if (std::exchange(waiting_bytes_, 0) > kWaitingBytesMax) {
     std::vector<std::uint32_t> again = missing();
     std::erase_if(again, [&](auto at) { return std::ranges::count(waiting_, at, &PutSegment::segment) > 0; });

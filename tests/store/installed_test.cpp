@@ -344,6 +344,34 @@ TEST(Linking, AFileThatIsWrongOnlyOnTheMediumIsNotPassedOnToTheNextVersion) {
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), second.listing);
 }
 
+TEST(Repairs, OfMoreThanCanWaitInMemoryStopTheFetchAndResumeIt) {
+  const Release release = Release::make({{"large", noise(70 << 20, 1)}});
+  Peer peer;
+  release.put(peer.disk, "/out/maps");
+  peer.offer(release);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(release));
+  peer.puts_left = 0;
+  must(peer.disk.outside().remove("/out/maps/large"));
+  peer.run(5s);
+  const auto put = [&](std::uint32_t i) { peer.store().submit(PutSegment{release.head.id(), i, release.blobs[i]}); };
+  peer.disk.options().sync_failure = 1;  // so the repair cannot begin
+  for (std::uint32_t i = 0; i < release.blobs.size(); ++i) put(i);
+  peer.run(1s);
+  EXPECT_GE(peer.given_up, release.blobs.size());
+  peer.disk.options().sync_failure = 0;
+  const std::size_t lost = peer.lost;
+  peer.run(20s);
+  EXPECT_THAT(peer.progress(release).decoded_bytes, testing::AllOf(testing::Ge(64 << 20), testing::Lt(65 << 20)));
+  std::size_t asked_again = 0;
+  for (auto i = release.index.segment_at(peer.progress(release).decoded_bytes); i < release.blobs.size(); ++i) {
+    put(i);
+    ++asked_again;
+  }
+  EXPECT_EQ(peer.lost - lost, asked_again);
+  EXPECT_TRUE(peer.complete(release));
+}
+
 // The power goes at each disk call of a repair, or the call fails and the power goes a little later.
 TEST(Repairs, SurviveAFaultAtEveryOperation) {
   for (const auto& [release, plain_disk] :

@@ -1,0 +1,86 @@
+# Installing and repairing without losing a write
+
+## Problem
+
+Release 0.1.0 repaired an installed file in place, after copying it to `_aside`. Tried with real programs, that left 720
+committed rows of an open SQLite database in no sound copy, destroyed a write that came while the file was being copied,
+and left a whole copy behind for every edit. An update deleted files that programs still had open. The code could not
+take more cases: one class wrote, proved, installed, repaired and watched, its state was six flags, and seven classes
+changed the ledger.
+
+The class was split first, with no change of behaviour, and one phase and one writer of the ledger were put in.
+
+## One rule: a repair is an update
+
+An earlier review had tried moving or linking one open file, and both lost rows. Exchanging whole trees lost none. So the
+installed tree is now only read, and a repair stages a new tree for the same version. That deleted the code that told
+the store's own writes to an installed file from a user's.
+
+Three ways to hold a repair's segments were weighed. Only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| Keep fetched segments as patch files, and build the tree at the end | A second way to store and serve a segment, and twice the room for a large loss |
+| Stage from nothing, with the damaged tree as a source | Reported progress would fall to zero for one flipped byte |
+| Link or copy all that the installed tree has, sync, and only then let the ledger speak of the staged tree | The same stager carries on, and only the damaged segments are ever discarded |
+
+The repair begins only when the first lost segment has arrived. Offline, the peer therefore goes on reading the installed
+tree, and a file that comes back makes it complete with no repair at all.
+
+## Linking
+
+A segment spans files, so a write could go through a link into the live version. Linking only after a file's last segment
+had been proven would leave the staged tree without bytes that it is said to hold, and serving and proving would both need
+to look in two trees. So a file is linked at the start, when its bytes match: by the old index where the same segment lies
+at the same place in an untouched file, and otherwise by reading that part. At the ends of a file that is only a 16-bit
+check, so nothing rests on it. The writer compares before it writes, and puts a copy in the link's place if a byte differs.
+
+An update of three bytes in one of 10,000 files of 50 kB, in 500 folders, on an ext4 image of its own and over loopback.
+One run each, on a shared machine at a load of 40 to 50.
+
+| | Written | Room taken | Read from the device | From `publish` to `complete` | `verify` |
+|---|---|---|---|---|---|
+| 0.1.0 | 547 MB | 534.5 MB | 1 MB, since it believed the cache | 3.27 s | 0.73 s |
+| Linking | 12.6 MB | 2.1 MB | 534 MB | 2.28 s | 0.78 s |
+
+The writes are 2.5% of the bundle, against an aim of 2%. The time is 2.9 times that of `verify`, against an aim of 1.2.
+It was not profiled. The read-back runs on one thread, and the tree is walked several times.
+
+## Whose work is this file?
+
+Decay must not fill `_aside`, and an edit with a forged date must not be deleted. 0.1.0 told them apart by the latest time
+of change that it had given a version's files. A new link moves that time too. A record for each file would be 800 kB for
+100,000 files, at each update. It proved enough to keep one number: the latest time of change when the whole tree was last
+proven. A later one proves nothing, and only means that the file must be read. Known damaged files are copied and not
+linked, so their times stay as they were.
+
+A file that also has a name in a newer tree or in `_aside` needs no judgement at all, because removing this name loses
+nothing. That is most files, so pruning reads almost nothing.
+
+## Has the switch happened?
+
+0.1.0 compared an inode's number, which FAT and FUSE make up at each mount. A marker file would show inside the installed
+tree. So after a crash between the ledger's word of a switch and its next record, the peer compares the staged tree with
+the index. If it matches whole, it is safe to treat as staged, whichever tree it really is. If not, it is treated as
+replaced, and so is examined before anything is deleted.
+
+The first build lost data here, and the test that fails each disk call of a repair found it. After a failed sync the
+exchange was undone, and the ledger dropped its word of the switch. A power cut then kept the exchange and lost its
+undoing, so the user's file was taken for the staged one and overwritten. The inode had covered that case silently. The
+word now stays until a switch is durable.
+
+## Wrong guesses
+
+- The watcher first excused wrong modes only on file systems of a kind that may lack them. A driver that accepts `fchmod`
+  and ignores it then had an untouched file repaired three times and called modified. It now looks at the peer's own lock
+  file, which nobody has made executable.
+- The previous version was to be given up only when its own bundle lacked room. That would block a second bundle for good,
+  and make `import` fail where 0.1.0 succeeded. Any shortage now counts, and an update makes room before it reports one.
+
+## What is left
+
+- Pruning an old tree moves the time of change of every shared file, so the installed tree is read once more in the background.
+- The names and times are still polled. Nothing uses inotify.
+- SQLite opens its log by path. A program that opens a database before an update and first uses it afterwards puts its log
+  in the new tree. That counts as a modification, and the log is kept, but beside the new database. This was reasoned, and
+  not tried.
