@@ -159,7 +159,8 @@ class Importer {
     } else if (known_ && known_->place == store::VersionStatus::Place::published) {
       blocked_ = {Error::Kind::exists, "this machine serves that version in place, from files that have changed"};
     } else {
-      std::erase_if(wanted_, [&](std::uint32_t segment) { return std::ranges::binary_search(notice.segments, segment); });
+      std::erase_if(wanted_,
+                    [&](std::uint32_t segment) { return std::ranges::binary_search(notice.segments, segment); });
     }
   }
   void take(const store::Stored& /*notice*/) { storing_ = false; }

@@ -24,6 +24,7 @@ std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& o
     if (error == std::errc{} && end == digits.end()) numbered[number] = disk::join(paths::aside(out), entry.name);
   }
   std::vector<std::string> folders;
+  folders.reserve(numbered.size());
   for (auto& [number, folder] : numbered) folders.push_back(std::move(folder));
   return folders;
 }
