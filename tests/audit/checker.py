@@ -90,9 +90,15 @@ def progress_never_falls(history: History) -> Findings:
                 floor[key] = record[total]
 
 
+def _replaced(history: History, loss: Record) -> bool:
+    """Whether it says that another version has taken over, and there is one that could."""
+    rivals = [v for v in history.published(loss["name"]) if v["version"] >= loss["version"]]
+    return len(rivals) > 1 and any(cause in loss["reason"] for cause in ("replaces this one", "room is needed"))
+
+
 def losses_have_a_cause(history: History) -> Findings:
     for loss in _reports(history):
-        if loss["kind"] == "discarded" and not history.before(loss, "damage", "reset"):
+        if loss["kind"] == "discarded" and not history.before(loss, "damage", "reset") and not _replaced(history, loss):
             yield loss, f"discarded {loss['bytes']} bytes from a sound disk: {loss['reason']}"
 
 
@@ -147,7 +153,8 @@ def versions_never_go_back(history: History) -> Findings:
             continue
         if record["version"] < numbers.get(record["name"], 0):
             yield record, f"{record['name']} went from version {numbers[record['name']]} to {record['version']}"
-        numbers[record["name"]] = record["version"]
+        if record["kind"] == "complete":  # a peer may leave an unfinished version for an older one
+            numbers[record["name"]] = record["version"]
 
 
 def everyone_finishes(history: History) -> Findings:

@@ -181,6 +181,11 @@ CASES = [
         [progress(9), record("pause"), record("resume"), progress(9)],
         [progress(9), record("pause"), record("resume"), progress(0)],
     ),
+    (
+        "losses_have_a_cause",
+        [{**discarded(3, "version 2, which replaces this one"), "version": 1}],
+        [discarded(3, "version 3, which replaces this one")],
+    ),
     ("losses_have_a_cause", [damage(), discarded(3)], [discarded(3), damage()]),
     (
         "saved_packets_count",
@@ -192,7 +197,8 @@ CASES = [
     ("decodings_are_clean", [], [record("culprit", reason="wrong mixes")]),
     ("installed_is_one_version", [look(ONE), look(TWO)], [look(ONE), look(MIXED)]),
     ("installed_is_one_version", [look({}), complete(TWO)], [complete(TWO), look({})]),
-    ("versions_never_go_back", [complete(ONE, 1), progress(1)], [progress(1), complete(ONE, 1)]),
+    ("versions_never_go_back", [complete(ONE, 1), progress(1)], [complete(TWO), progress(1, number=1)]),
+    ("versions_never_go_back", [progress(1), complete(ONE, 1)], [complete(TWO), complete(ONE, 1)]),
     ("everyone_finishes", settled(peer=TWO), settled(peer=ONE)),
     ("everyone_finishes", settled(peer=TWO), settled()),
     (

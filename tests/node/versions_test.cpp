@@ -87,6 +87,15 @@ TEST(Versions, AnOlderOneIsKeptAndServedWhileANeighbourFetchesIt) {
   EXPECT_EQ(count_heard<wire::CloseNote>(rig.a), 1);
 }
 
+TEST(Versions, ALossThatComesBeforeThePlanFetchesNothing) {
+  Rig rig;
+  rig.subject.notify(store::Opened{kOld.head});
+  rig.subject.notify(store::Lost{kOld.head.id(), {3}});
+  rig.a.offer(kOld);
+  EXPECT_THAT(rig.subject.take<store::Recall>(), IsEmpty());
+  EXPECT_THAT(rig.a.requests, IsEmpty());
+}
+
 TEST(Versions, ABundleThatHasHungOffersNothingUntilItAnswers) {
   Rig rig;
   store::Planned plan = kOld.plan();
