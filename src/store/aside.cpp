@@ -79,8 +79,11 @@ Status Aside::move(std::vector<std::string> paths) {
   for (const std::string& path : paths) {
     const std::string place = disk::join(batch_, name_for(path));
     KESTREL_TRY(move_tree(disk, path, place));
+    if (Status synced = disk.sync_folder(disk::parent_of(place)); !synced) {
+      std::ignore = move_tree(disk, place, path);  // only moving it again can make that durable now
+      return synced;
+    }
     announce(path, place);
-    KESTREL_TRY(disk.sync_folder(disk::parent_of(place)));
   }
   return {};
 }

@@ -274,6 +274,8 @@ Status History::sweep(const Ledger& newest) {
     const auto owns = [&](const std::string& top) { return path.starts_with(top); };
     if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
     if (!path.ends_with(paths::kLeavingSuffix)) {
+      // The last move that such a memo was for may not be durable yet.
+      if (path.ends_with(paths::kAsideMemoSuffix)) KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));
       KESTREL_TRY(disk::remove_tree(context_.disk, path));
       continue;
     }

@@ -182,8 +182,8 @@ Status Pruner::remove(std::uint32_t entry) {
       if (trouble_ && in_use_.empty()) wait_for(path);  // it has been added to since the survey
       return {};
     }
-    // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
-    if (!disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
+    // A move aside that has missed its sync must be durable before the folder that it left is removed.
+    if (!trouble_ || !disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
   }
   return disk_.remove(path);
 }

@@ -376,7 +376,7 @@ TEST(Repairs, OfMoreThanCanWaitInMemoryStopTheFetchAndResumeIt) {
 TEST(Repairs, SurviveAFaultAtEveryOperation) {
   for (const auto& [release, plain_disk] :
        {std::pair{&folder_v1(), false}, std::pair{&folder_v1(), true}, std::pair{&file_v1(), false}}) {
-    for (const std::string_view fault : {"power cut", "kill", "failure"}) {
+    for (const std::string_view fault : {"power cut", "kill", "failure", "two failures"}) {
       const std::string name = release == &file_v1() ? "maps" : "a/big";
       const std::string path = release == &file_v1() ? "/out/maps" : "/out/maps/a/big";
       std::uint64_t operation = 0;
@@ -395,7 +395,7 @@ TEST(Repairs, SurviveAFaultAtEveryOperation) {
         const std::uint64_t at = peer.disk.counts().changes + operation;
         if (fault == "power cut") peer.disk.cut_power_after(operation);
         if (fault == "kill") peer.disk.kill_after(operation);
-        if (fault == "failure") peer.disk.fail_after(operation);
+        if (fault.find("failure") != std::string::npos) peer.disk.fail_after(operation, fault == "failure" ? 1 : 2);
         for (int tick = 0; tick < 24 && peer.disk.counts().changes <= at; ++tick) peer.run(250ms);
         if (peer.disk.counts().changes <= at) break;
         if (fault == "kill") must(peer.start());
@@ -412,10 +412,10 @@ TEST(Repairs, SurviveAFaultAtEveryOperation) {
         EXPECT_EQ(kept[0] + "-wal", kept[1]);
         EXPECT_TRUE(peer.disk.get(kept[0]) == edited);
         EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
-        // Only the damaged segment is ever given up, and once more at most, if its sync fails.
+        // Only the damaged segment is ever given up, and again for each time that its sync fails.
         std::uint64_t discarded = 0;
         for (const Discarded& discard : peer.discards) discarded += discard.bytes;
-        EXPECT_LE(discarded, 2 * release->index.segments[0].plain.bytes);
+        EXPECT_LE(discarded, 3 * release->index.segments[0].plain.bytes);
       }
       EXPECT_GT(operation, 25);
     }

@@ -7,7 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random, write_tree
+from harness import KESTREL, kestrel, snapshot, wait_until, write_random, write_tree
 from test_outside_changes import start_unprivileged
 
 
@@ -91,6 +91,34 @@ def test_a_private_bundle_is_readable_by_one_group(fleet, tmp_path):
     peer = fleet.machine().start(peers=[fleet.source(tmp_path / "records")], umask=0o022)
     peer.wait_for("complete")
     assert [(peer.out / name).stat().st_mode & 0o777 for name in ("maps", "maps/patients")] == [0o750, 0o440]
+
+
+def on_exfat():
+    shim = Path(KESTREL).with_name("libexfat_shim.so")
+    return {**os.environ, "LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+
+def test_a_private_bundle_is_refused_where_there_are_no_modes(fleet, tmp_path):
+    write_random(tmp_path / "records/patients", 1000).chmod(0o600)
+    peer = fleet.machine().start(peers=[fleet.source(tmp_path / "records")], env=on_exfat())
+    peer.wait_for_log("has no modes to keep other users out")
+    peer.stop()
+    assert not list(peer.out.rglob("patients"))
+
+
+def test_only_a_changed_file_is_set_aside_where_modes_dates_and_inodes_are_not_kept(fleet, tmp_path):
+    source, peer = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
+    run = ["run", *peer.places, "--listen", "127.0.0.1:0", "--peer", source.address, "--exit-when-complete"]
+    for _ in range(2):
+        kestrel(*run, env=on_exfat())
+    assert [path.name for path in peer.out.glob(".kestrel/maps*")] == []
+    (peer.out / "maps/notes.txt").write_text("mine")
+    kestrel(*run, env=on_exfat())
+    source.publish(write_tree(tmp_path / "v2", seed=5))
+    source.wait_for("complete", version=2)
+    kestrel(*run, env=on_exfat())
+    assert (peer.out / "maps/tool").read_bytes() == (tmp_path / "v2/tool").read_bytes()
+    assert [path.name for path in peer.out.glob("_aside/**/*") if path.is_file()] == ["notes.txt"]
 
 
 def test_a_move_to_a_new_fleet_sets_aside_only_what_a_user_changed(make_fleet, tmp_path):
