@@ -50,8 +50,8 @@ It was not profiled. The read-back runs on one thread, and the tree is walked se
 
 Decay must not fill `_aside`, and an edit with a forged date must not be deleted. 0.1.0 told them apart by the latest time
 of change that it had given a version's files. A new link moves that time too. A record for each file would be 800 kB for
-100,000 files, at each update. It proved enough to keep one number: the latest time of change when the whole tree was last
-proven. A later one proves nothing, and only means that the file must be read. Known damaged files are copied and not
+100,000 files, at each update. The ledger keeps only the dates that the store gave, and the latest time of change when the
+whole tree was last proven. A later one proves nothing, and only means that the file must be read. Known damaged files are copied and not
 linked, so their times stay as they were.
 
 A file that also has a name in a newer tree or in `_aside` needs no judgement at all, because removing this name loses
@@ -76,6 +76,12 @@ word now stays until a switch is durable.
   file, which nobody has made executable.
 - The previous version was to be given up only when its own bundle lacked room. That would block a second bundle for good,
   and make `import` fail where 0.1.0 succeeded. Any shortage now counts, and an update makes room before it reports one.
+- Any date of a whole even second was first taken for the store's own, since linked files keep older stamps. An audit moved
+  in a folder from a zip archive, whose files keep their old times of change, and one with a signed name and size was deleted
+  as decay. The ledger now lists the exact stamps.
+- A file that was no longer restored was at first still replaced when another file needed repair, so that one bad file
+  would stop only itself. The audit showed that a program which edits one file and deletes another then fills `_aside`
+  without limit. Now such a file stops all repairs of its bundle, and is named.
 
 ## What is left
 

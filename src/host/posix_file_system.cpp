@@ -120,7 +120,8 @@ class PosixFile final : public disk::File {
   Status set_modified(std::int64_t modified_ns) override {
     const std::chrono::nanoseconds time(modified_ns);
     const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-    const std::array<timespec, 2> accessed_and_modified{{{0, UTIME_OMIT}, {seconds.count(), (time - seconds).count()}}};
+    const timespec date{seconds.count(), (time - seconds).count()};
+    const std::array accessed_and_modified{date, date};  // exfat-fuse ignores a call that omits either
     return check(::futimens(fd_.get(), accessed_and_modified.data()), "set the time of", path_);
   }
 

@@ -29,6 +29,16 @@ void Account::set_held(const Bitmap& held, std::uint64_t held_bytes, std::uint64
   ledger_.saved_bytes = held_bytes + packet_bytes;
 }
 
+void Account::set_stamp(std::int64_t stamp_ns) {
+  ledger_.stamp_ns = stamp_ns;
+  if (stamp_ns != 0) ledger_.stamps.insert(stamp_ns);
+}
+
+void Account::inherit_stamp(std::int64_t stamp_ns) {
+  constexpr std::size_t kStampsMax = 256;  // a file with any other date is only read where it need not have been
+  if (ledger_.stamps.size() < kStampsMax) ledger_.stamps.insert(stamp_ns);
+}
+
 void Account::forget_packets(std::uint64_t bytes) {
   ledger_.saved_bytes -= std::min(bytes, ledger_.saved_bytes - ledger_.decoded_bytes);
 }

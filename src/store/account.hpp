@@ -32,7 +32,9 @@ class Account {
   void forget_packets(std::uint64_t bytes);
   // The version is to be staged from nothing.
   void start_afresh(const std::string& reason);
-  void set_stamp(std::int64_t stamp_ns) { ledger_.stamp_ns = stamp_ns; }
+  void set_stamp(std::int64_t stamp_ns);
+  // A file of this version keeps this date from an earlier one.
+  void inherit_stamp(std::int64_t stamp_ns);
   // Returns whether that is news.
   bool note_proven(std::int64_t changed_ns) { return std::exchange(ledger_.proven_ns, changed_ns) != changed_ns; }
   // Makes the index's pages durable, unless they are.

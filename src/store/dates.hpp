@@ -1,6 +1,8 @@
 // What the times of a file can tell about who wrote it.
 #pragma once
 
+#include <set>
+
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
@@ -18,11 +20,15 @@ inline std::int64_t next_stamp(std::int64_t now_ns, std::int64_t earlier_stamp_n
 // Whether a file bears a date that the store may have given it.
 inline bool is_stamped(const disk::Stat& file) { return file.modified_ns % kStampGrainNs == 0; }
 
-// Whether a file's times show that no program has touched it since `proven_ns`, when it had its signed bytes. Decay
-// moves neither time, and no program can put back the time of change. A new name moves it too, so false proves nothing.
-inline bool untouched(const disk::Stat& file, std::int64_t proven_ns) {
+// The dates that the files of one version were given: by that version, or by earlier ones that it shares files with.
+using Stamps = std::set<std::int64_t>;
+
+// Whether a file's times show that it is the store's own, and that no program has touched it since `proven_ns`, when
+// it had its signed bytes. Decay moves neither time, and no program can put back the time of change. A new name moves
+// it too, so false proves nothing.
+inline bool untouched(const disk::Stat& file, const Stamps& stamps, std::int64_t proven_ns) {
   const bool finely_dated = file.changed_ns % 1'000'000'000 != 0;
-  return proven_ns != 0 && is_stamped(file) && finely_dated && file.changed_ns <= proven_ns;
+  return proven_ns != 0 && stamps.contains(file.modified_ns) && finely_dated && file.changed_ns <= proven_ns;
 }
 
 }  // namespace kestrel::store

@@ -267,7 +267,7 @@ Download::Damage Download::assess() const {
     const auto found = context_.disk.stat(path);
     if (!found) continue;
     if (in_use(context_.disk, path)) open.push_back(path);
-    if (untouched(*found, ledger_.proven_ns) && !watcher_.faults().contains(entry)) continue;
+    if (untouched(*found, ledger_.stamps, ledger_.proven_ns) && !watcher_.faults().contains(entry)) continue;
     damage.changed.push_back(entry);
     const auto restored = ledger_.restored.find(counted_as(ledger_, entry));
     if (restored != ledger_.restored.end() && restored->second >= kRestoresMax) given_up.push_back(path);
@@ -276,7 +276,7 @@ Download::Damage Download::assess() const {
     damage.left =
         name_files(open, "has been changed, and a program still has it open. It is restored once it is closed",
                    "have been changed, and a program still has them open. They are restored once they are closed");
-  } else if (!given_up.empty() && given_up.size() == damage.entries.size()) {
+  } else if (!given_up.empty()) {
     damage.left = name_files(
         given_up, "keeps being changed, so it is no longer restored. Move it away to get the signed file back",
         "keep being changed, so they are no longer restored. Move them away to get the signed files back");

@@ -89,7 +89,7 @@ Status Installer::install() {
   const std::string staged = paths::staged(context_.config.out, ledger.head);
   const auto replaced = context_.disk.open(staged, disk::Access::read);
   const auto after = replaced ? (*replaced)->stat() : tl::unexpected(replaced.error());
-  if (ledger.repair == Repair::staging && after && untouched(*before, ledger.proven_ns) &&
+  if (ledger.repair == Repair::staging && after && untouched(*before, ledger.stamps, ledger.proven_ns) &&
       after->modified_ns == before->modified_ns && (*replaced)->writers() == disk::Writers::none &&
       !(*replaced)->hides_mapped_writes() && !context_.disk.may_lack_modes(staged) &&
       !disk::unfolded_log(context_.disk, ledger.path).value_or("")) {

@@ -14,7 +14,7 @@ constexpr std::size_t kSaveBytesGoal = 32 << 10;  // a long ledger is written in
 constexpr std::size_t kTextBytesMax = 16 << 10;
 
 // Format 1 is the same without these fields.
-enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored };
+enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps };
 
 void write_text_field(Writer& out, Tag tag, const std::string& text) {
   if (!text.empty()) write_field(out, tag, as_bytes(text.substr(0, kTextBytesMax)));
@@ -31,6 +31,11 @@ void write_fields(Writer& out, const Ledger& ledger) {
     Writer(restored).varint(times);
   }
   if (!restored.empty()) write_field(out, Tag::restored, restored);
+  Bytes stamps;
+  for (const std::int64_t stamp : ledger.stamps) {
+    if (stamp != ledger.stamp_ns) Writer(stamps).fixed(static_cast<std::uint64_t>(stamp));
+  }
+  if (!stamps.empty()) write_field(out, Tag::stamps, stamps);
 }
 
 void read_field(Ledger& ledger, Tag tag, Reader& value) {
@@ -38,6 +43,8 @@ void read_field(Ledger& ledger, Tag tag, Reader& value) {
   if (tag == Tag::origin) ledger.origin = as_text(value.rest());
   if (tag == Tag::modified) ledger.modified = as_text(value.rest());
   if (tag == Tag::repair) ledger.repair = static_cast<Repair>(value.varint(static_cast<std::uint8_t>(Repair::staging)));
+  while (tag == Tag::stamps && value.left() > 0)
+    ledger.stamps.insert(static_cast<std::int64_t>(value.fixed<std::uint64_t>()));
   while (tag == Tag::restored && value.left() > 0) {
     const std::uint32_t entry = value.varint32();
     ledger.restored[entry] = value.varint32();
@@ -123,6 +130,7 @@ Result<Ledger> Ledger::parse(ByteView body) {
   in.varint();
   ledger.stamp_ns = static_cast<std::int64_t>(in.fixed<std::uint64_t>());
   ledger.proven_ns = static_cast<std::int64_t>(in.fixed<std::uint64_t>());
+  if (ledger.stamp_ns != 0) ledger.stamps.insert(ledger.stamp_ns);
   read_runs(in, ledger.held);
   read_fields<Tag>(in, [&](Tag tag, Reader& value) { read_field(ledger, tag, value); });
   if (!in.done()) return failure(Error::Kind::damaged, "the ledger of {} is malformed", ledger.head->name);

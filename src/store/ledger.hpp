@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bitmap.hpp"
+#include "store/dates.hpp"
 #include "store/records.hpp"
 #include "store/state_folder.hpp"
 
@@ -23,6 +24,7 @@ struct Ledger : VersionStatus {
   bool indexed = false;        // all its pages have been durable
   std::int64_t stamp_ns = 0;   // the time of modification that the store gives the files that it writes, or 0
   std::int64_t proven_ns = 0;  // the latest time of change of any installed file, when they all had their signed bytes
+  Stamps stamps;               // stamp_ns is one of them
   bool switching = false;      // while staged: the switch may have happened, so only the trees can tell
   Repair repair = Repair::none;
   std::map<std::uint32_t, std::uint32_t> restored;  // by entry: how often a repair has undone a program's change

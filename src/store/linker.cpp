@@ -80,7 +80,7 @@ Result<bool> Linker::pick(const Earlier& from) {
 }
 
 bool Linker::known_to_match(const Earlier& from, const bundle::Segment& segment) const {
-  if (!from.index || !untouched(candidate_->stat, from.proven_ns)) return false;
+  if (!from.index || !untouched(candidate_->stat, from.stamps, from.proven_ns)) return false;
   const auto twin = from.index->tree.find(tree_.path(entry_));
   if (!twin) return false;
   // Where the same segment would start in the earlier stream. It wraps if that would be before the start.

@@ -89,7 +89,7 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
     if (!file || (*file)->hides_mapped_writes()) tree_.proven_ns = 0;
     knows_file_system_ = true;
   }
-  if (untouched(stat, tree_.proven_ns)) return {};
+  if (untouched(stat, tree_.stamps, tree_.proven_ns)) return {};
   findings_[entry] = Finding::doubtful;
   const auto [first, end] = index_.segments_of(entry);
   for (std::uint32_t segment = first; segment < end; ++segment) to_check_.set(segment);
@@ -126,7 +126,7 @@ Status Pruner::check(std::uint32_t segment) {
     // The checks that place the blame are short, so only a file that still has the store's date gets the benefit of
     // them.
     const auto found = disk_.stat(disk::join(tree_.top, index_.tree.path(slice.entry)));
-    const bool dated = found && tree_.stamp_ns != 0 && is_stamped(*found) && found->modified_ns <= tree_.stamp_ns;
+    const bool dated = found && tree_.stamps.contains(found->modified_ns);
     if (!dated || std::ranges::count(flaws, slice.entry, &Flaw::entry) > 0) KESTREL_TRY(on_wrong(slice.entry));
   }
   return {};

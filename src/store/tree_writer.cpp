@@ -62,11 +62,13 @@ void TreeWriter::note_touch(std::uint32_t entry, const disk::Stat& before, const
 void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   linked_.set(entry);
   to_reshape_.erase(entry);
+  if (is_stamped(before)) account_.inherit_stamp(before.modified_ns);
   note_touch(entry, before, after);
 }
 
 void TreeWriter::keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns) {
   twins_[entry] = {&*twin_tops_.insert(top).first, modified_ns};
+  account_.inherit_stamp(modified_ns);
 }
 
 void TreeWriter::distrust(std::uint32_t entry) {

@@ -99,6 +99,40 @@ TEST_P(Installed, AFileThatKeepsBeingChangedIsRestoredThreeTimesAndThenOnlyOnceI
   EXPECT_TRUE(peer.complete(folder_v1()));
 }
 
+TEST_P(Installed, NothingPilesUpWhenAProgramEditsOneFileAndRemovesAnother) {
+  install(folder_v1());
+  for (int run = 0; run < 8; ++run) {
+    peer.disk.edit("/out/maps/a/big", 1000 + run, as_bytes("x"));
+    std::ignore = outside.remove("/out/maps/run");
+    peer.run(10s);
+  }
+  EXPECT_THAT(aside(), SizeIs(3));
+}
+
+TEST_P(Installed, AnOldFileInAFolderThatIsMovedInIsNotTakenForDecay) {
+  peer.disk.put("/home/b/small", noise(300, 99));
+  must(open("/home/b/small")->set_modified(-4'000'000'000));  // as from an archive
+  install(folder_v1());
+  must(disk::remove_tree(outside, "/out/maps/a/b"));
+  must(outside.rename("/home/b", "/out/maps/a/b"));
+  peer.run(10s);
+  run_short_of_room();
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
+  EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/b/small"));
+}
+
+TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteSetsNothingAside) {
+  install(folder_v1());
+  install(second);
+  install(third);
+  peer.run(10s);
+  peer.disk.flip("/out/maps/a/big", 1000);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(third));
+  run_short_of_room();
+  EXPECT_THAT(aside(), IsEmpty());
+}
+
 TEST_P(Installed, ALogWithContentIsAModificationAndLeavesWithItsDatabase) {
   for (const Release* release : {&folder_v1(), &file_v1()}) {
     Peer own;

@@ -1,4 +1,4 @@
-// Preloaded into a peer to stand for a FUSE driver of exFAT. Everything shows mode 0777, a change of mode or date is
+// Preloaded into a peer to stand for a FUSE driver of exFAT. Everything shows mode 0777, a change of mode is
 // accepted and ignored, there are no hard links or exchanges, and each process sees other inode numbers.
 #include <dlfcn.h>
 #include <sys/stat.h>
@@ -28,13 +28,11 @@ int refuse(int error) {
 int shim_lstat(const char* path, struct stat* found) __asm__("lstat");
 int shim_fstat(int fd, struct stat* found) __asm__("fstat");
 int shim_fchmod() __asm__("fchmod");
-int shim_futimens() __asm__("futimens");
 int shim_linkat() __asm__("linkat");
 int shim_renameat2() __asm__("renameat2");
 
 int shim_lstat(const char* path, struct stat* found) { return look("lstat", path, found); }
 int shim_fstat(int fd, struct stat* found) { return look("fstat", fd, found); }
 int shim_fchmod() { return 0; }
-int shim_futimens() { return 0; }
 int shim_linkat() { return refuse(EPERM); }
 int shim_renameat2() { return refuse(EINVAL); }

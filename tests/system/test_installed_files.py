@@ -106,7 +106,7 @@ def test_a_private_bundle_is_refused_where_there_are_no_modes(fleet, tmp_path):
     assert not list(peer.out.rglob("patients"))
 
 
-def test_only_a_changed_file_is_set_aside_where_modes_dates_and_inodes_are_not_kept(fleet, tmp_path):
+def test_only_a_changed_file_is_set_aside_where_modes_and_inodes_are_not_kept(fleet, tmp_path):
     source, peer = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
     run = ["run", *peer.places, "--listen", "127.0.0.1:0", "--peer", source.address, "--exit-when-complete"]
     for _ in range(2):
