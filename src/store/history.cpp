@@ -10,6 +10,25 @@ bool may_foretell_switch(const Ledger& ledger) {
   return ledger.switching || (ledger.place == Place::staged && ledger.held.all());
 }
 
+// Whether a tree without a record can only be a staged one: each file with content is read-only and has a stamp.
+bool only_staged(disk::FileSystem& disk, const std::string& top) {
+  const bool has_modes = !disk.may_lack_modes(top);
+  for (std::vector todo{top}; !todo.empty();) {
+    const std::string path = std::move(todo.back());
+    todo.pop_back();
+    const auto found = disk.stat(path);
+    if (!found) return false;
+    if (found->kind == disk::Kind::folder) {
+      const auto entries = disk.list(path);
+      if (!entries) return false;
+      for (const disk::Entry& entry : *entries) todo.push_back(disk::join(path, entry.name));
+    } else if (found->kind == disk::Kind::file && found->size > 0) {
+      if (!is_stamped(*found) || (has_modes && (found->mode & 0222) != 0)) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 void History::add(std::unique_ptr<SavedVersion> version) {
@@ -273,7 +292,9 @@ Status History::sweep(const Ledger& newest) {
     const std::string path = disk::join(paths::workshop(out), entry.name);
     const auto owns = [&](const std::string& top) { return path.starts_with(top); };
     if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
-    if (!path.ends_with(paths::kLeavingSuffix)) {
+    // For a moment after an exchange, the replaced tree has the staged one's name.
+    const bool has_staged_name = entry.name.find('.', name.size()) == std::string::npos;
+    if (has_staged_name ? only_staged(context_.disk, path) : !path.ends_with(paths::kLeavingSuffix)) {
       // The last move that such a memo was for may not be durable yet.
       if (path.ends_with(paths::kAsideMemoSuffix)) KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));
       KESTREL_TRY(disk::remove_tree(context_.disk, path));

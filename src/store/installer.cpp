@@ -24,11 +24,20 @@ Status move_companions(disk::FileSystem& disk, const std::string& from, const st
   return {};
 }
 
+// A replaced tree shares files with the installed one, which may be closed to others later. A program or a container
+// that has the old folder open needs no way through the workshop.
+void close_workshop(const Context& context) {
+  const std::string workshop = paths::workshop(context.config.out);
+  const auto found = context.disk.stat(workshop);
+  if (found && (found->mode & 0077) != 0) std::ignore = context.disk.set_folder_mode(workshop, found->mode & ~0077U);
+}
+
 // `damaged_ns` is set if the tree at `from` is a damaged copy of `successor` itself.
 Status retire(const Context& context, const std::string& from, const bundle::SignedHead& successor,
               std::optional<std::int64_t> damaged_ns) {
   const auto found = context.disk.stat(from);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  close_workshop(context);
   const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged_ns));
   if (found->kind == disk::Kind::file) {
     KESTREL_TRY(move_companions(context.disk, paths::installed(context.config.out, successor), to));

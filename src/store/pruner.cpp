@@ -15,7 +15,7 @@ constexpr std::size_t kWatchedMax = 64;
 
 }  // namespace
 
-Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<std::string> newer,
+Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
                Signed signed_files)
     : disk_(context.disk),
       tree_(std::move(tree)),
@@ -79,7 +79,8 @@ void Pruner::wait_for(const std::string& path) {
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   const std::string relative = index_.tree.path(entry);
   digests_[entry] = Proof::digest(stat);
-  if (std::ranges::any_of(newer_, [&](const auto& top) { return same_file(disk_, stat, disk::join(top, relative)); })) {
+  if (std::ranges::any_of(newer_,
+                          [&](const auto& it) { return same_file(disk_, stat, disk::join(it.top, relative)); })) {
     findings_[entry] = Finding::shared;
     return {};
   }
@@ -140,7 +141,7 @@ bool Pruner::equals_installed(const bundle::Slice& slice) const {
     return whole ? std::optional(std::move(bytes)) : std::nullopt;
   };
   const std::optional<Bytes> own = read(tree_.top);
-  return own && own == read(newer_.front());
+  return own && own == read(newer_.front().top);
 }
 
 // ---- Acting on it ----
@@ -160,6 +161,20 @@ Status Pruner::set_aside(const std::string& path) {
   return aside_.move(together);
 }
 
+// Removing a name moves the file's time of change. In a tree that a repair replaced, its decay would then look like a
+// program's work, so it goes from there too.
+Status Pruner::remove_decayed_twin(const std::string& relative, const disk::Stat& stat) {
+  const auto twin = std::ranges::find_if(
+      newer_, [&](const auto& it) { return same_file(disk_, stat, disk::join(it.top, relative)); });
+  if (twin == newer_.end() || tree_.proven_ns == 0 || !untouched(stat, tree_.stamps, twin->damaged_ns.value_or(0)))
+    return {};
+  const std::string path = disk::join(twin->top, relative);
+  const auto file = KESTREL_TRY(disk_.open(path, disk::Access::read));
+  if (file->hides_mapped_writes() || store::in_use(disk_, path) || KESTREL_TRY(disk::unfolded_log(disk_, path)))
+    return {};
+  return disk_.remove(path);
+}
+
 Status Pruner::remove(std::uint32_t entry) {
   const Finding finding = findings_[entry];
   if (finding == Finding::absent || finding == Finding::changed) return {};
@@ -177,6 +192,7 @@ Status Pruner::remove(std::uint32_t entry) {
     if (!goes || (left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
   }
   if (signed_files_ == Signed::keep) return {};
+  if (finding == Finding::shared) KESTREL_TRY(remove_decayed_twin(index_.tree.path(entry), *found));
   if (found->kind == disk::Kind::folder) {
     if (!KESTREL_TRY(disk_.list(path)).empty()) {
       if (trouble_ && in_use_.empty()) wait_for(path);  // it has been added to since the survey

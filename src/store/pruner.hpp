@@ -5,6 +5,7 @@
 
 #include "store/aside.hpp"
 #include "store/earlier.hpp"
+#include "store/replaced.hpp"
 #include "store/survey.hpp"
 
 namespace kestrel::store {
@@ -15,7 +16,7 @@ class Pruner : private Survey::Visitor {
 
   // The tree's index need only be a guess at what it holds. `newer` are the tops that may have other names for its
   // files, and of those the first is OUT/NAME.
-  Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<std::string> newer,
+  Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
          Signed signed_files);
 
   // Does a little, and returns whether the pass is over.
@@ -45,13 +46,14 @@ class Pruner : private Survey::Visitor {
   [[nodiscard]] bool equals_installed(const bundle::Slice& slice) const;
   Status set_aside(const std::string& path);
   Status remove(std::uint32_t entry);
+  Status remove_decayed_twin(const std::string& relative, const disk::Stat& stat);
   void wait_for(const std::string& path);
   void note(Status status);
 
   disk::FileSystem& disk_;
   Earlier tree_;
   const bundle::Index& index_;
-  std::vector<std::string> newer_;
+  std::vector<Replaced> newer_;
   Signed signed_files_;
   Survey survey_;
   Aside aside_;

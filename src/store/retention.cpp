@@ -84,9 +84,9 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
   // Where this sync promises nothing, the Pruner syncs each folder.
   if (KESTREL_TRY(exists(context_.disk, paths::aside(out)))) KESTREL_TRY(context_.whole_sync.sync(out));
-  std::vector<std::string> newer{disk::join(out, name_)};
-  for (const Replaced& tree : std::span(next + 1, trees.end())) newer.push_back(tree.top);
-  std::ranges::copy(list_aside(context_.disk, out, name_), std::back_inserter(newer));
+  std::vector<Replaced> newer{{.top = disk::join(out, name_)}};
+  newer.insert(newer.end(), next + 1, trees.end());
+  for (std::string& folder : list_aside(context_.disk, out, name_)) newer.push_back({.top = std::move(folder)});
 
   giving_up_ = giving_up_ || running_low(context_);
   Earlier tree = describe_(*next);

@@ -12,7 +12,10 @@ Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, Proof& proof,
     : disk_(disk), tree_(tree), proof_(proof), top_(std::move(top)), survey_(disk, tree, *this) {}
 
 Result<bool> Watcher::step() {
-  if (!survey_.under_way()) changed_ns_ = 0;
+  if (!survey_.under_way()) {
+    changed_ns_ = 0;
+    top_is_wrong_ = false;
+  }
   if (!KESTREL_TRY(survey_.step(top_))) return false;
   faults_ = std::exchange(found_, {});
   return true;
@@ -49,8 +52,15 @@ Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
 }
 
 Status Watcher::on_missing(std::uint32_t entry) {
-  proof_.observe(entry, {});
+  // Reads follow a link in the top's place, so there they would see a change at every pass.
+  if (!top_is_wrong_) proof_.observe(entry, {});
   return fault(entry);
+}
+
+Status Watcher::on_wrong(std::uint32_t entry) {
+  KESTREL_TRY(on_missing(entry));
+  top_is_wrong_ = top_is_wrong_ || entry == 0;
+  return {};
 }
 
 Status Watcher::on_stranger(const std::string& relative) {

@@ -30,7 +30,7 @@ class Watcher : private Survey::Visitor {
  private:
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_missing(std::uint32_t entry) override;
-  Status on_wrong(std::uint32_t entry) override { return on_missing(entry); }
+  Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
   Status fault(std::uint32_t entry);
 
@@ -41,6 +41,7 @@ class Watcher : private Survey::Visitor {
   Survey survey_;
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0;
+  bool top_is_wrong_ = false;
 };
 
 }  // namespace kestrel::store

@@ -133,6 +133,31 @@ TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteSetsNothingAside) {
   EXPECT_THAT(aside(), IsEmpty());
 }
 
+TEST_P(Installed, ALinkInTheBundlesPlaceIsSetAsideAndWhatItLeadsToStays) {
+  install(folder_v1());
+  must(outside.rename("/out/maps", "/elsewhere"));
+  must(outside.make_link("/out/maps", "/elsewhere"));
+  peer.run(15s);
+  EXPECT_EQ(peer.completions, 2);
+  EXPECT_EQ(must(outside.read_link("/out/_aside/maps-1/maps")), "/elsewhere");
+  EXPECT_EQ(list_tree(peer.disk, "/elsewhere"), folder_v1().listing);
+}
+
+TEST_P(Installed, AReplacedTreeThatStillHasTheStagedNameIsExaminedWhenTheRecordsAreLost) {
+  install(folder_v1());
+  peer.stop();
+  peer.disk.put("/out/maps/notes", as_bytes("mine"));
+  must(outside.rename("/out/maps", "/out/.kestrel/maps@" + to_hex(ByteView(second.head.id()).first(8))));
+  second.put(peer.disk, "/out/maps");
+  must(disk::remove_tree(outside, "/state"));
+  peer.forget_history();
+  peer.offer(third);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(third));
+  run_short_of_room();
+  EXPECT_THAT(aside(), Contains(testing::EndsWith("/notes")));
+}
+
 TEST_P(Installed, ALogWithContentIsAModificationAndLeavesWithItsDatabase) {
   for (const Release* release : {&folder_v1(), &file_v1()}) {
     Peer own;
@@ -321,6 +346,7 @@ TEST_P(Installed, APrivateVersionIsClosedToOthersAtEveryStepAndAPublicOneOpensAg
   };
   install(closed);
   peer.between_steps = {};
+  EXPECT_EQ(stat("/out/.kestrel").mode, 0700) << "the public version is still there";
   EXPECT_EQ(stat("/out/maps").mode, 0750);
   EXPECT_EQ(stat("/out/maps/a/big").mode, 0440);
   install(third);
