@@ -190,13 +190,14 @@ void Faults::live_edit(Host& host) {
   disk(host).edit(*path, random_.below(size + 1), as_bytes("edited"), random_.chance(0.3));
 }
 
-// The host that was drawn may have installed nothing yet.
-void Faults::program_writes(Host& /*host*/) {
+// On several hosts, since some may have installed nothing yet, and often just before an update.
+void Faults::program_writes(Host& host) {
   for (const std::uint32_t each : trial_.honest()) {
     if (!random_.chance(0.4) || !programs_.start(each)) continue;
     trial_.checker(each).excuse_discards();
     to_restart_.insert(each);
   }
+  if (random_.chance(0.5)) publish(host);
 }
 
 void Faults::source_edit(Host& /*host*/) {

@@ -22,6 +22,11 @@ std::vector<std::string> installed_files(MemoryDisk& disk) {
   return paths;
 }
 
+void tighten(MemoryDisk& disk) {
+  std::uint64_t& capacity = disk.options().capacity_bytes;
+  capacity = std::min(capacity, disk.snapshot().used_bytes() + (48 << 20));
+}
+
 bool has_all(const std::optional<Bytes>& bytes, const std::vector<std::string>& marks) {
   return std::ranges::all_of(
       marks, [&](const auto& mark) { return bytes && as_text(*bytes).find(mark) != std::string::npos; });
@@ -41,8 +46,15 @@ bool Programs::start(std::uint32_t host) {
       program.log = std::move(*log);
     if (log && !program.log && must((*log)->stat()).size == 0) must(outside.remove(path + "-wal"));
   }
-  // Without leases nothing tells a peer that a file is open.
-  carry_on(program, disk(host).options().leases && random_.chance(0.6) ? 2 + random_.below(6) : 1);
+  // With so little room, a replaced tree is pruned at once.
+  if (random_.chance(0.5)) tighten(disk(host));
+  if (!disk(host).options().leases || random_.chance(0.4)) {  // without leases nothing tells a peer that a file is open
+    carry_on(program, 1);
+  } else if (random_.chance(0.5)) {
+    carry_on(program, 2 + random_.below(6));
+  } else {
+    trial_.fleet.at(trial_.fleet.now() + 30s, [this, &program] { carry_on(program, 1); });
+  }
   return true;
 }
 
@@ -81,7 +93,7 @@ void Programs::excuse(std::uint32_t host) {
 }
 
 void Programs::calm() {
-  for (Program& program : programs_) program.close();
+  for (Program& program : programs_) carry_on(program, 1);
   follow_advice();
 }
 
@@ -114,9 +126,7 @@ std::string Programs::find_loss(const Program& program) {
 
 void Programs::check() {
   if (programs_.empty()) return;
-  for (const Program& program : programs_) {
-    disk(program.host).options().capacity_bytes = disk(program.host).snapshot().used_bytes() + (32 << 20);
-  }
+  for (const Program& program : programs_) tighten(disk(program.host));
   trial_.fleet.run_until(trial_.fleet.now() + 20s, [] { return false; });
   for (const Program& program : programs_) {
     if (const std::string lost = find_loss(program); !lost.empty()) {

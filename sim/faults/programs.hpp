@@ -14,12 +14,12 @@ class Programs {
   Programs& operator=(const Programs&) = delete;
   ~Programs() = default;
 
-  // Opens an installed file, and perhaps a database's log beside it. Writes now, and a few more times before it closes
-  // them. Returns whether the host had such a file.
+  // Opens an installed file, and perhaps a database's log beside it. Writes now or later, once or a few times, and
+  // closes them. Returns whether the host had such a file.
   bool start(std::uint32_t host);
   // Another fault may have destroyed what has been written on this host so far.
   void excuse(std::uint32_t host);
-  // Ends them all. From now on an operator moves away each file that `status` says is no longer restored.
+  // Each writes a last time, and ends. From now on an operator moves away each file that `status` says is no longer restored.
   void calm();
   // Has every replaced tree pruned, and then looks for every write.
   void check();
