@@ -41,10 +41,11 @@ bool Programs::start(std::uint32_t host) {
   disk::FileSystem& outside = disk(host).outside();
   Program& program = programs_.emplace_back(Program{host, must(outside.open(path, disk::Access::write))});
   if (random_.chance(0.4)) {
+    // An empty log would be a mere added file, which the checks of a complete copy do not allow for.
     auto log = outside.open(path + "-wal", disk::Access::create);
-    if (log && (*log)->write(0, kLogHeader) && outside.sync_folder(disk::parent_of(path)))
-      program.log = std::move(*log);
+    if (log && (*log)->write(0, kLogHeader) && (*log)->sync()) program.log = std::move(*log);
     if (log && !program.log && must((*log)->stat()).size == 0) must(outside.remove(path + "-wal"));
+    must(outside.sync_folder(disk::parent_of(path)));
   }
   // With so little room, a replaced tree is pruned at once.
   if (random_.chance(0.5)) tighten(disk(host));

@@ -19,7 +19,8 @@ class Programs {
   bool start(std::uint32_t host);
   // Another fault may have destroyed what has been written on this host so far.
   void excuse(std::uint32_t host);
-  // Each writes a last time, and ends. From now on an operator moves away each file that `status` says is no longer restored.
+  // Each writes a last time, and ends. From now on an operator moves away each file that `status` says is no longer
+  // restored.
   void calm();
   // Has every replaced tree pruned, and then looks for every write.
   void check();

@@ -244,6 +244,8 @@ Status TreeWriter::sync() {
   for (std::uint32_t at = 0; !synced_once_ && at < entries.size(); ++at) {
     if (entries[at].kind == Entry::Kind::folder) mark_folder(at);
   }
+  // Another bundle's sync of the file system may have met the failure of one of these writes.
+  too_many_ = too_many_ || (can_sync_all_ && context_.whole_sync.failures() != failures_seen_);
   Status synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
   dirty_files_.clear();
   if (!synced) to_reshape_.merge(shaped_);
