@@ -147,6 +147,8 @@ void Host::take_turn() {
     storage_->step(now_, notices_);
     for (store::Notice& notice : notices_) {
       if (!std::ranges::all_of(taps, [&](Tap* tap) { return tap->on_notice(now_, *this, notice); })) continue;
+      const auto* opened = std::get_if<store::Opened>(&notice);
+      if (opened != nullptr && opened->head.id() == expected_) reached.heard = std::min(reached.heard, now_);
       node_->notify(clock(), notice);
       stirred = true;
     }
@@ -165,7 +167,7 @@ void Host::take_turn() {
   if (datagrams_to_milestone_ <= 0 && reached.last_percent == kNever) note_milestones();
 }
 
-void Host::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
+void Host::send(const link::Address& to, ByteView datagram) {
   const std::uint32_t zeros = scenario_.payloads ? 0 : scenario_.bundle.geometry.symbol_bytes;
   DatagramPtr outgoing = make_datagram(datagram, datagram.size() + netem::kHeaderBytes, zeros);
   owed_us_ += slowness_ * scenario_.datagram_cpu_us;
@@ -185,6 +187,15 @@ void Host::emit(node::Event event) {
 }
 
 node::NodeStatus Host::status() const { return node_ ? node_->status(clock()) : node::NodeStatus{}; }
+
+void Host::watch(Time now) {
+  if (!node_) return;
+  now_ = now;
+  node_->census().watch(clock());
+  poll_at_ = now_;
+}
+
+census::View Host::view() const { return node_ ? node_->census().view(clock()) : census::View{}; }
 
 Tally Host::tally() const {
   Tally sum = tally_;

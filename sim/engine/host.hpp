@@ -1,6 +1,7 @@
 // One machine: the real Node, its storage, its socket and its CPU.
 #pragma once
 
+#include "census/census.hpp"
 #include "node/node.hpp"
 #include "sim/engine/clock.hpp"
 #include "sim/engine/flow.hpp"
@@ -62,12 +63,16 @@ class Host final : private node::Ports {
   [[nodiscard]] Storage& storage() { return *storage_; }
   // Empty while the peer is down.
   [[nodiscard]] node::NodeStatus status() const;
+  // Opens the fleet's view, or keeps it open, for census::kWatchLease.
+  void watch(Time now);
+  // Empty while the peer is down.
+  [[nodiscard]] census::View view() const;
   [[nodiscard]] Tally tally() const;
   // The share of the expected version's fresh bytes that useful packets have brought.
   [[nodiscard]] double share() const;
 
   struct Milestones {
-    Time first_percent = kNever, last_percent = kNever, completed = kNever;
+    Time heard = kNever, first_percent = kNever, last_percent = kNever, completed = kNever;
   } reached;
   node::Config config;        // for each start. The keys and the seed are filled in then
   Duration reboot_time = 1s;  // after a power cut that the disk chose, or a start that failed
@@ -75,7 +80,7 @@ class Host final : private node::Ports {
   std::vector<Flow> flows;  // that it sends
 
  private:
-  void send(const link::Address& to, ByteView datagram, std::uint32_t omitted_bytes) override;
+  void send(const link::Address& to, ByteView datagram) override;
   void submit(store::Request request) override;
   void emit(node::Event event) override;
 

@@ -142,6 +142,7 @@ struct Scenario {
   bool recode = true;
   Chain chain = Chain::none;
   Multicast multicast = Multicast::none;
+  bool watch = false;     // the first source has the fleet's view open
   double idle_hours = 0;  // between the version before and the timed one
   BundleSpec bundle;
   std::vector<SiteSpec> sites{1};

@@ -87,6 +87,7 @@ class Expander {
     top.choose("chain", kChains, Chain::hosts, out_.chain);
     top.read("labelled", labelled_);
     top.choose("multicast", kMulticasts, Multicast::routed, out_.multicast);
+    top.read("watch", out_.watch);
     top.read("idle_hours", out_.idle_hours);
     random_ = Random(out_.seed);
     out_.sites.clear();

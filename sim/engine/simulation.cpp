@@ -77,6 +77,11 @@ std::vector<link::Address> Simulation::contacts_of(std::uint32_t host) const {
   return contacts;
 }
 
+void Simulation::keep_watching() {
+  hosts_[sources_.front()].watch(now_);
+  at(now_ + census::kWatchLease / 2, [this] { keep_watching(); });
+}
+
 bool Simulation::prime() {
   const std::vector<std::uint32_t> peers = scenario_.hosts_with(Role::peer);
   const bool update = scenario_.bundle.changed_percent.has_value();
@@ -93,6 +98,7 @@ bool Simulation::prime() {
   zero_ = now_;
   network_.start_clock(zero_);
   for (const Host& host : hosts_) tallies_at_zero_[host.index()] = host.tally();
+  if (scenario_.watch) keep_watching();
   cargoes_.front().holders = sources_;
   if (update) {
     cargoes_.clear();

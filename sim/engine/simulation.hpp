@@ -61,6 +61,7 @@ class Simulation {
   [[nodiscard]] std::vector<link::Address> contacts_of(std::uint32_t host) const;
   void set_all_links(bool lossy);
   void schedule_scenario();
+  void keep_watching();
   void strike(const EventSpec& event, Host& host);
   void change_link(const EventSpec& event, std::uint32_t index, bool site);
   void undo_later(const EventSpec& event, std::function<void()> undo);

@@ -129,6 +129,18 @@ void add_traffic_figures(Simulation& fleet, Json& out) {
   }
 }
 
+void add_source_figures(Simulation& fleet, Json& out) {
+  const std::vector<std::uint32_t> sources = fleet.scenario().hosts_with(Role::source);
+  double bytes = 0;
+  for (const std::uint32_t host : sources) bytes += fleet.network().access(host).up.traffic.bytes;
+  out["source_copies_out"] = share_of(bytes, fleet.cargoes().back().bytes);
+  if (!fleet.scenario().watch) return;
+  out["counted"] = std::ranges::count_if(fleet.host(sources.front()).view().rows, [](const census::Row& row) {
+    const auto& holdings = row.status.holdings;
+    return !row.silent() && !holdings.empty() && std::ranges::all_of(holdings, &census::Holding::verified);
+  });
+}
+
 void add_link_figures(const Access& access, double seconds, Time now, Json& out) {
   for (const auto& [name, queue] : {std::pair{"up", &access.up}, std::pair{"down", &access.down}}) {
     const Traffic& traffic = queue->traffic;
@@ -162,6 +174,7 @@ Json summarise(Simulation& fleet) {
   const auto first = [&](std::uint32_t host) {
     return fleet.seconds(fleet.host(host).reached.first_percent) - scenario.hosts[host].start_s;
   };
+  const auto heard = [&](std::uint32_t host) { return fleet.seconds(fleet.host(host).reached.heard); };
   const auto incomplete = std::ranges::count_if(peers, [&](std::uint32_t host) { return std::isinf(time(host)); });
   double delivered = 0;
   for (const std::uint32_t host : peers) delivered += fleet.host(host).share();
@@ -180,12 +193,14 @@ Json summarise(Simulation& fleet) {
            {"p50_over_own", rounded(quantile(peers, 0.5, over_own), 3)},
            {"worst_over_own", rounded(quantile(peers, 1, over_own), 3)},
            {"delivered_share", share_of(delivered, peers.size())},
+           {"heard_last_s", rounded(quantile(peers, 1, heard))},
            {"first_percent_p50_s", rounded(quantile(peers, 0.5, first))},
            {"first_percent_last_s", rounded(quantile(peers, 1, first))},
            {"tail_share_p50", rounded(quantile(peers, 0.5, tail), 4)},
            {"tail_share_p99", rounded(quantile(peers, 0.99, tail), 4)}};
   std::vector<std::uint32_t> members = scenario.hosts_with(Role::source);
   std::ranges::copy(scenario.hosts_with(Role::peer), std::back_inserter(members));
+  add_source_figures(fleet, out);
   add_packet_figures(fleet, members, out);
   add_traffic_figures(fleet, out);
   out["classes"] = describe_classes(fleet, bounds);

@@ -22,6 +22,7 @@ constexpr std::uint32_t kHopCost = 2, kSiteCost = 5, kDelayCostMax = 6;
 constexpr Duration kDelayPerCost = 300ms;
 constexpr std::uint32_t kSwitchGain = 4;  // a new parent means sending every card again
 
+constexpr std::size_t kChildrenCountedEachTime = 64;  // a first contact can have thousands, and counts once a tick
 constexpr unsigned kOffersPerNeighbour = 4, kTicksPerLateOffer = 8, kSeeksPerTick = 6;
 
 }  // namespace
@@ -111,6 +112,7 @@ Time Tree::poll(Time now) {
 
 void Tree::tick(Time now) {
   ++ticks_;
+  count_entries();
   for (auto next = children_.begin(); next != children_.end();) {
     auto& [child, inbox] = *next++;
     if (now - inbox.heard_at() > kEdgeTimeout) {
@@ -178,11 +180,15 @@ void Tree::spread_offers(Time now) {
   std::erase_if(offers_left_, [](const auto& pair) { return pair.second == 0; });
 }
 
+void Tree::count_entries() {
+  children_entries_ = 0;
+  for (const auto& [connection, inbox] : children_) children_entries_ += inbox.entries() + 1;
+}
+
 // Each child gets enough for its heartbeats, and a share of the rest by the number of peers that it speaks for.
 void Tree::answer(Time now, link::ConnectionId child, Inbox& inbox) {
-  double entries = 0;
-  for (const auto& [connection, other] : children_) entries += other.entries() + 1;
-  const double share = (inbox.entries() + 1) / entries;
+  if (children_.size() <= kChildrenCountedEachTime) count_entries();
+  const double share = std::min(1.0, (inbox.entries() + 1) / std::max<double>(children_entries_, children_.size()));
   const double spare =
       std::max(kIntake.steady - static_cast<double>(children_.size() * kHeartbeatBytes), kIntake.steady / 2.0);
   const Grant grant{.steady = kSteadyMin + static_cast<std::uint32_t>(spare * share),

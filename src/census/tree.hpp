@@ -53,6 +53,7 @@ class Tree {
   void attach(Time now, link::ConnectionId parent);
   void advance(Time now, Route route);
   void spread_offers(Time now);
+  void count_entries();
   void answer(Time now, link::ConnectionId child, Inbox& inbox);
   void drop_child(Time now, link::ConnectionId child);
   Inbox::Put put(Time now);
@@ -69,6 +70,7 @@ class Tree {
   std::optional<Slot> own_slot_;
   std::optional<Uplink> uplink_;
   std::map<link::ConnectionId, Inbox> children_;
+  double children_entries_ = 0;                         // with one more for each child
   std::optional<Candidate> candidate_;                  // the best offer since the last tick
   std::map<link::ConnectionId, unsigned> offers_left_;  // to neighbours who may not know of this watcher
   Route route_;

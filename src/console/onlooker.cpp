@@ -20,12 +20,12 @@ Onlooker::Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret,
       network_(std::move(socket), {}, seeds_.next(), warn),
       resolver_(contacts, mailbox_, warn),
       endpoint_(config_, *this, *this),
-      membership_(endpoint_, "", seeds_.next()),
+      membership_(endpoint_, *this, "", seeds_.next()),
       census_(endpoint_, config_, nullptr, seeds_.next()),
       now_(host::now()) {}
 
 Onlooker::~Onlooker() {
-  for (const link::ConnectionId connection : neighbours_) endpoint_.close(now_, connection);
+  membership_.leave(now_);
   endpoint_.poll(now_);
   network_.flush(now_);
 }
@@ -33,10 +33,7 @@ Onlooker::~Onlooker() {
 bool Onlooker::run_until(Time until, host::StopSignals& signals) {
   now_ = host::now();
   census_.watch(now_);
-  resolver_.poll(now_, neighbours_.empty());
-  for (const link::ConnectionId connection : neighbours_) {
-    membership_.set_standing(connection, {.trading = census_.uses(connection)});
-  }
+  resolver_.poll(now_, membership_.contacts() == 0);
 
   host::Waiter waiter;
   waiter.add(network_.socket().fd.get());
@@ -59,14 +56,14 @@ Time Onlooker::take_turn() {
   return std::min({membership_.poll(now_), census_.poll(now_), endpoint_.due(), network_.flush(now_)});
 }
 
-void Onlooker::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
-  network_.send(now_, to, datagram);
+void Onlooker::send(const link::Address& to, ByteView datagram) { network_.send(now_, to, datagram); }
+
+void Onlooker::on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) {
+  membership_.on_deferred(now, address, wait, advice);
 }
 
 void Onlooker::on_connected(Time now, link::ConnectionId connection, ByteView /*greeting*/) {
-  if (!membership_.on_connected(now, connection)) return;
-  neighbours_.insert(connection);
-  census_.on_connected(now, connection);
+  if (membership_.on_connected(now, connection)) census_.on_connected(now, connection);
 }
 
 void Onlooker::on_message(Time now, link::ConnectionId connection, ByteView message) {
@@ -76,7 +73,6 @@ void Onlooker::on_message(Time now, link::ConnectionId connection, ByteView mess
 }
 
 void Onlooker::on_closed(Time now, link::ConnectionId connection) {
-  neighbours_.erase(connection);
   census_.on_closed(now, connection);
   membership_.on_closed(now, connection);
 }

@@ -9,7 +9,7 @@
 
 namespace kestrel::console {
 
-class Onlooker final : private link::Wire, private link::Listener {
+class Onlooker final : private link::Wire, private link::Listener, private membership::Surroundings {
  public:
   Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret, const std::vector<host::HostPort>& contacts,
            const host::Warn& warn);
@@ -22,11 +22,14 @@ class Onlooker final : private link::Wire, private link::Listener {
 
  private:
   Time take_turn();
-  void send(const link::Address& to, ByteView datagram, std::uint32_t omitted_bytes) override;
+  void send(const link::Address& to, ByteView datagram) override;
   Bytes greeting() override { return {}; }
+  void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) override;
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override;
   void on_message(Time now, link::ConnectionId connection, ByteView message) override;
   void on_closed(Time now, link::ConnectionId connection) override;
+  void on_staying(Time now, link::ConnectionId connection) override { census_.on_connected(now, connection); }
+  [[nodiscard]] bool carries_status(link::ConnectionId connection) const override { return census_.uses(connection); }
 
   link::EndpointConfig config_;
   Random seeds_;
@@ -36,7 +39,6 @@ class Onlooker final : private link::Wire, private link::Listener {
   link::Endpoint endpoint_;
   membership::Membership membership_;
   census::Census census_;
-  std::set<link::ConnectionId> neighbours_;
   Time now_;
 };
 

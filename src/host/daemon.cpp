@@ -149,7 +149,8 @@ void Daemon::report() {
   }
   if (now < tick_at_) return;
   tick_at_ = now + kTickEvery;
-  resolver_.poll(now, status.neighbours == 0);
+  const auto is_stuck = [](const node::BundleStatus& bundle) { return bundle.phase == node::Phase::no_holder; };
+  resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
   if (status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
   observer_.on_tick(now, {std::move(status), network_.take_refusal()});
 }
@@ -176,9 +177,7 @@ control::PostToLoop Daemon::poster() {
   };
 }
 
-void Daemon::send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) {
-  send_from({}, to, datagram);
-}
+void Daemon::send(const link::Address& to, ByteView datagram) { send_from({}, to, datagram); }
 
 void Daemon::send_from(const link::Local& from, const link::Address& to, ByteView datagram) {
   ++sent_;

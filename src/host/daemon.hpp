@@ -55,7 +55,7 @@ class Daemon final : private node::Ports {
   void post(std::function<void(node::Node&, Time)> task);
 
  private:
-  void send(const link::Address& to, ByteView datagram, std::uint32_t omitted_bytes) override;
+  void send(const link::Address& to, ByteView datagram) override;
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
   void emit(node::Event event) override { events_.push_back(std::move(event)); }

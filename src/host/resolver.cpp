@@ -12,10 +12,10 @@ Resolver::Resolver(const std::vector<HostPort>& contacts, std::shared_ptr<Mailbo
   }
 }
 
-void Resolver::poll(Time now, bool alone) {
+void Resolver::poll(Time now, bool cut_off) {
   for (auto& [place, contact] : contacts_) {
     if (contact.literal || contact.asking ||
-        now < contact.asked_at + (alone || contact.failing ? kRetryEvery : kRefreshEvery))
+        now < contact.asked_at + (cut_off || contact.failing ? kRetryEvery : kRefreshEvery))
       continue;
     contact.asking = true;
     contact.asked_at = now;

@@ -17,8 +17,8 @@ class Resolver {
   // Answers come through `mailbox`, which must not be run once the Resolver is gone.
   Resolver(const std::vector<HostPort>& contacts, std::shared_ptr<Mailbox> mailbox, Warn warn, LookUp look = look_up);
 
-  // Starts the look-ups that are due. A peer that is `alone` looks often, as its contacts may have moved.
-  void poll(Time now, bool alone);
+  // Starts the look-ups that are due. A peer that is `cut_off` looks often, as its contacts may have moved.
+  void poll(Time now, bool cut_off);
   // Whether addresses() has changed since the last call.
   bool take_change() { return std::exchange(changed_, false); }
   // A name that stops resolving keeps its last addresses.

@@ -35,13 +35,14 @@ Connection::Connection(Time now, const Agreement& agreement, Sender& sender, Han
       id_(agreement.id),
       remote_id_(agreement.hello.connection),
       run_(agreement.hello.run),
+      first_salt_(remote_.salt),
       signal_at_(remote_.dialled ? now : kNever),
       ends_at_(now + kConfirmTime),
       state_(remote_.dialled ? State::open : State::unconfirmed) {}
 
-void Connection::transmit(const Local& from, const Address& to, ByteView message, std::uint32_t omitted_bytes) {
+void Connection::transmit(const Local& from, const Address& to, ByteView message) {
   std::array<std::uint8_t, kDatagramBytesMax> buffer;  // NOLINT(*-member-init): sealing writes all that is sent
-  sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]), omitted_bytes);
+  sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]));
 }
 
 Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
@@ -63,10 +64,10 @@ void Connection::signal_both_ways(Signal kind) {
   if (local_ != Local{}) transmit({}, remote_.address, compose(kind));
 }
 
-void Connection::send(Time now, ByteView message, std::uint32_t omitted_bytes) {
+void Connection::send(Time now, ByteView message) {
   if (state_ != State::open) return;
   if (session_.worn_out()) return close(now);
-  transmit(local_, remote_.address, message, omitted_bytes);
+  transmit(local_, remote_.address, message);
   size_check_.on_sent(now, message.size() + kOverheadBytes);
   if (!passive_) signal_at_ = std::min(signal_at_, now + kOwedTime);
 }
@@ -164,6 +165,11 @@ void Connection::set_passive(Time now, bool passive) {
   if (state_ != State::open || std::exchange(passive_, passive) == passive || challenged_) return;
   signal_at_ = passive ? kNever : std::max(now, remote_.heard_at + kDiallerIdleTime);
   if (passive) remote_.unanswered_since = kNever;
+}
+
+void Connection::start_afresh(std::uint32_t round) {
+  session_.drop_earlier();
+  remote_.salt = Random::mix(first_salt_ + round);
 }
 
 Time Connection::due() const {

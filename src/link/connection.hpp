@@ -22,7 +22,7 @@ class Connection {
 
   Connection(Time now, const Agreement& agreement, Sender& sender, Handshaker& handshaker);
 
-  void send(Time now, ByteView message, std::uint32_t omitted_bytes);
+  void send(Time now, ByteView message);
   // Empty if the datagram is not authentic and new.
   std::optional<Arrival> receive(Time now, const Address& from, const Local& at, ByteSpan datagram);
   void close(Time now);
@@ -33,7 +33,7 @@ class Connection {
   // Shows the other end that this one is alive.
   void reassure();
   void set_passive(Time now, bool passive);
-  void drop_earlier() { session_.drop_earlier(); }
+  void start_afresh(std::uint32_t round);
 
   [[nodiscard]] Time due() const;
   // Does what is due. Returns true if the other end may have forgotten the connection, and should be dialled.
@@ -48,7 +48,7 @@ class Connection {
   // Of two connections between the same two runs, both ends keep the one of higher rank. Ids only grow, so a
   // connection that began after another was made outranks it.
   [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> rank() const {
-    return {static_cast<std::uint64_t>(id_) + static_cast<std::uint64_t>(remote_id_), remote_.salt};
+    return {static_cast<std::uint64_t>(id_) + static_cast<std::uint64_t>(remote_id_), first_salt_};
   }
   // Whether the endpoint needs a new timer to wake at due(). If so, it is taken to have made one.
   bool arm();
@@ -63,7 +63,7 @@ class Connection {
     Time asked_at = kLongAgo;
   };
 
-  void transmit(const Local& from, const Address& to, ByteView message, std::uint32_t omitted_bytes = 0);
+  void transmit(const Local& from, const Address& to, ByteView message);
   Bytes compose(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
   void signal(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
   // Also signals by the system's own choice of address and port. If that gets through, the other end moves there.
@@ -83,7 +83,7 @@ class Connection {
   // A dialler leaves its address to the system's routes, and so follows them when they change.
   Local local_;
   ConnectionId id_, remote_id_;
-  std::uint64_t run_;
+  std::uint64_t run_, first_salt_;
   Time signal_at_;          // the next ping or goodbye
   Time ends_at_;            // unless something is heard
   Time doubt_at_ = kNever;  // the next dial that asks whether the other end still knows this connection

@@ -17,12 +17,12 @@ class Sender {
  public:
   explicit Sender(Wire& wire) : wire_(wire) {}
 
-  void send(const Local& from, const Address& to, ByteView datagram, Channel channel = Channel::link,
-            std::uint32_t omitted_bytes = 0) {
-    const std::size_t bytes = ip_bytes(to, datagram) + omitted_bytes;
+  void send(const Local& from, const Address& to, ByteView datagram, Channel channel = Channel::link) {
+    const std::size_t bytes = ip_bytes(to, datagram);
     (channel == Channel::data ? counters_.data_bytes_sent : counters_.control_bytes_sent) += bytes;
+    if (channel == Channel::data) ++counters_.data_packets_sent;
     if (channel == Channel::census) counters_.census_bytes_sent += bytes;
-    if (from == Local{} || omitted_bytes > 0) return wire_.send(to, datagram, omitted_bytes);
+    if (from == Local{}) return wire_.send(to, datagram);
     wire_.send_from(from, to, datagram);
   }
   Counters& counters() { return counters_; }

@@ -68,10 +68,10 @@ void Endpoint::dial(Time now, const Address& address, const DialOptions& options
   handshaker_->dial(now, address, fresh_id(), options);
 }
 
-void Endpoint::send(Time now, ConnectionId connection, ByteView message, std::uint32_t omitted_bytes) {
+void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
   if (message.empty() || message.size() > kMessageBytesMax) throw std::length_error("a message must fit a datagram");
   if (Connection* found = find(connection)) {
-    found->send(now, message, omitted_bytes);
+    found->send(now, message);
     schedule(*found);
   }
 }
@@ -90,8 +90,8 @@ void Endpoint::set_passive(Time now, ConnectionId connection, bool passive) {
   }
 }
 
-void Endpoint::drop_earlier(ConnectionId connection) {
-  if (Connection* found = find(connection)) found->drop_earlier();
+void Endpoint::start_afresh(ConnectionId connection, std::uint32_t round) {
+  if (Connection* found = find(connection)) found->start_afresh(round);
 }
 
 Time Endpoint::due() const { return std::min(handshaker_->due(), timers_.empty() ? kNever : timers_.top().first); }
@@ -158,7 +158,7 @@ bool Endpoint::receive_initiation(Time now, const Address& from, const Local& at
     return true;
   }
   const Reception reception = listener_.screen(now, knock->hello.describe(now, from));
-  if (reception.kind == Reception::Kind::ignore || handshaker_->repeat_answer(*knock)) return true;
+  if (reception.kind == Reception::Kind::ignore || handshaker_->repeat_answer(now, *knock)) return true;
   if (reception.kind == Reception::Kind::defer) {
     handshaker_->defer(*knock, reception.wait, reception.advice);
     return true;
@@ -198,7 +198,9 @@ bool Endpoint::receive_sealed(Time now, const Address& from, const Local& at, By
   if (!arrival) return false;
   if (!was_open && is_open(connection)) admit(now, connection, {});
   if (arrival->trouble) listener_.on_trouble(now, *arrival->trouble, connection.remote());
-  if (is_open(connection) && !arrival->message.empty()) listener_.on_message(now, connection.id(), arrival->message);
+  if (!is_open(connection) || arrival->message.empty()) return true;
+  if (channel_of(arrival->message[0]) == Channel::data) ++sender_->counters().data_packets_received;
+  listener_.on_message(now, connection.id(), arrival->message);
   return true;
 }
 

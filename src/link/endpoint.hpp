@@ -44,10 +44,9 @@ constexpr std::uint8_t first_byte(Channel channel, std::uint8_t low_bits = 0) {
 class Wire {
  public:
   virtual ~Wire() = default;
-  // `omitted_bytes` is payload that a simulation left out but that still takes airtime. Otherwise it is zero.
-  virtual void send(const Address& to, ByteView datagram, std::uint32_t omitted_bytes) = 0;
+  virtual void send(const Address& to, ByteView datagram) = 0;
   // For a wire with more than one address or port. It is not called with the default Local.
-  virtual void send_from(const Local& /*from*/, const Address& to, ByteView datagram) { send(to, datagram, 0); }
+  virtual void send_from(const Local& /*from*/, const Address& to, ByteView datagram) { send(to, datagram); }
 };
 
 struct Remote {
@@ -62,7 +61,7 @@ struct Remote {
   std::uint8_t note = 0;           // from its DialOptions, if it dialled
   Release release{};
   Capabilities capabilities = 0;
-  std::optional<Address> seen_as;  // where this end's dial came from, as the other end saw it
+  std::optional<Address> seen_as;  // this peer's own port, as the end that it dialled saw it
 };
 
 // A dial sends spaced copies of one datagram, each gap about twice the last.
@@ -86,6 +85,7 @@ struct Counters {
   std::uint64_t control_bytes_sent = 0;  // all else, handshakes included
   std::uint64_t census_bytes_sent = 0;   // those of them on Channel::census
   std::uint64_t bytes_received = 0;
+  std::uint64_t data_packets_sent = 0, data_packets_received = 0;
   std::uint64_t datagrams_dropped = 0;    // not authentic, malformed, replayed or for no connection
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret
 };
@@ -163,13 +163,14 @@ class Endpoint {
   [[nodiscard]] Time due() const;
 
   // Sends one message, which may be lost. Does nothing on a closed connection.
-  void send(Time now, ConnectionId connection, ByteView message, std::uint32_t omitted_bytes = 0);
+  void send(Time now, ConnectionId connection, ByteView message);
   // on_closed follows in the next poll.
   void close(Time now, ConnectionId connection);
   // A passive end answers pings but sends none, so the connection lasts only as long as the other end cares for it.
   void set_passive(Time now, ConnectionId connection, bool passive);
-  // From within on_message: whatever the other end sent before this message, and has yet to arrive, is dropped.
-  void drop_earlier(ConnectionId connection);
+  // From within on_message, to use the connection as if it were new. Whatever the other end sent before this message,
+  // and has yet to arrive, is dropped. The salt becomes that of `round`, which both ends must give and never repeat.
+  void start_afresh(ConnectionId connection, std::uint32_t round);
 
   [[nodiscard]] const PeerId& id() const;
   // Valid from on_connected until on_closed returns.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kReplyHeaderBytes = 1 + sizeof(Hello::ticket);
 constexpr std::size_t kDeferralHeaderBytes = kReplyHeaderBytes + sizeof(std::uint64_t);
+constexpr Duration kRepeatGapMin = 1ms;  // copies that waited in the socket together get one reply
 constexpr Duration kDeferralMax = 10min;
 constexpr std::size_t kOwnAddressesMax = 32;
 
@@ -90,6 +91,7 @@ std::optional<Agreement> Handshaker::read_reply(Time now, ByteView datagram) {
   if (!hello || !ended.exchange->is_certified(hello->id, hello->certificate)) return std::nullopt;
   Agreement agreement = agree(now, ended.id, ended.to, std::move(*hello), *ended.exchange);
   agreement.local = ended.from;
+  if (ended.from.spare_port) agreement.remote.seen_as.reset();
   agreement.remote.dialled = true;
   agreement.remote.rtt = now - ended.started_at;
   agreement.doubted = ended.doubted;
@@ -156,11 +158,14 @@ bool Handshaker::is_spent(const Knock& knock) {
   return tickets_.contains(ticket) && !answers_.contains(ticket);
 }
 
-bool Handshaker::repeat_answer(const Knock& knock) {
+bool Handshaker::repeat_answer(Time now, const Knock& knock) {
   const auto answer = answers_.find(knock.hello.ticket);
   if (answer == answers_.end()) return false;
   // A confirmation proves an address only because the reply went nowhere else.
-  if (answer->second.to == knock.from) sender_.send(knock.at, knock.from, answer->second.datagram);
+  Answer& sent = answer->second;
+  if (sent.to != knock.from || now < sent.sent_at + kRepeatGapMin) return true;
+  sent.sent_at = now;
+  sender_.send(knock.at, knock.from, sent.datagram);
   return true;
 }
 
@@ -179,7 +184,7 @@ std::optional<Agreement> Handshaker::answer(Time now, Knock knock, ConnectionId 
   Writer(datagram).fixed(ticket);
   if (!knock.exchange->write(suite_->fresh(), hello.encode(), datagram)) return std::nullopt;
   sender_.send(knock.at, knock.from, datagram);
-  answers_.emplace(ticket, Answer{knock.from, std::move(datagram)});
+  answers_.emplace(ticket, Answer{knock.from, std::move(datagram), now});
   answer_tickets_.emplace(id, ticket);
   Agreement agreement = agree(now, id, knock.from, std::move(knock.hello), *knock.exchange);
   agreement.local = knock.at;

@@ -69,7 +69,7 @@ class Handshaker {
   // Whether it is this peer's own, or of a handshake that has ended.
   bool is_spent(const Knock& knock);
   // Returns whether it is a copy of one that has been answered.
-  bool repeat_answer(const Knock& knock);
+  bool repeat_answer(Time now, const Knock& knock);
   // Replies with no key agreement, and keeps nothing.
   void defer(const Knock& knock, Duration wait, ByteView advice);
   // Replies, and goes on replying to copies until end_answer. Empty if too many await confirmation.
@@ -99,6 +99,7 @@ class Handshaker {
   struct Answer {
     Address to;
     Bytes datagram;
+    Time sent_at;
   };
 
   [[nodiscard]] Agreement agree(Time now, ConnectionId id, const Address& address, Hello hello,

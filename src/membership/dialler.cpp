@@ -1,126 +1,245 @@
 #include "membership/dialler.hpp"
 
-#include <utility>
-
 namespace kestrel::membership {
 namespace {
 
-// Everything waits for the first contact, so its copies never grow far apart.
+// Everything waits for the first contact, so at first its copies never grow far apart.
 constexpr link::DialOptions kEagerDial{.gap_max = 250ms, .note = kFirstContact};
 constexpr link::DialOptions kContactDial{.note = kFirstContact};
-constexpr link::DialOptions kPatientContactDial{.gap_first = 1s, .note = kFirstContact};
+// A first contact that stays silent may be drowning in dials.
+constexpr link::DialOptions kPatientContactDial{.gap_first = 2s, .gap_max = 2s, .note = kFirstContact};
 constexpr link::DialOptions kQuietDial{.gap_first = 1s, .gap_max = 2s};
-constexpr std::size_t kContactsAtOnce = 4;
-constexpr std::size_t kNewContactsMax = 40;
+constexpr std::size_t kContactsAtOnce = 4, kNewContactsMax = 40;
+constexpr unsigned kSparePortEvery = 3;  // dials of a silent first contact
 
 constexpr Duration kHopeTime = 400ms;  // and two round trips
 constexpr Duration kNatTime = 2min;
 constexpr Duration kAllowanceGap = 2s;
 constexpr int kAllowanceBurst = 160;
+constexpr unsigned kFailuresMax = 24;
 
-constexpr Duration kAloneGap = 1s, kLongAloneGap = 5s, kLongAloneTime = 2min;
+// An ask and its introduction both arrive about half of the time at 30% loss.
+constexpr unsigned kAsksMax = 4;
+constexpr Duration kAskGapMin = 50ms;
+
+constexpr Duration kAloneGap = 1s, kLongAloneTime = 2min;
 constexpr Duration kStarvedRetryGap = 4s, kRetryGap = 60s;
-constexpr Duration kStarvedRevisitGap = 40s, kRevisitGap = 15min;
+constexpr Duration kStarvedReconnectGap = 10s, kStarvedRevisitGap = 20s, kIdleGap = 10min;
+constexpr int kAgeForGap = 10;
 constexpr std::size_t kMissingAtOnce = 8;  // when one has come back, others probably have too
-constexpr double kGiveUpChance = 1.0 / 16;
 
 }  // namespace
 
-bool Dialler::is_contact(const link::Address& address) const { return std::ranges::count(contacts_, address) != 0; }
+Dialler::FirstContact* Dialler::find_first_contact(const link::Address& address) {
+  const auto found = std::ranges::find(first_contacts_, address, &FirstContact::address);
+  return found == first_contacts_.end() ? nullptr : &*found;
+}
 
-void Dialler::set_contacts(Time now, std::vector<link::Address> contacts) {
-  std::size_t dialled = 0;
-  for (const link::Address& address : contacts) {
-    if (is_contact(address) || dialled == kNewContactsMax) continue;
-    if (dial(now, address, dialled < kContactsAtOnce ? kEagerDial : kContactDial)) {
-      ++dialled;
-      add_missing(now, address);
+bool Dialler::is_first_contact(const link::Address& address) const {
+  return std::ranges::count(first_contacts_, address, &FirstContact::address) != 0;
+}
+
+std::vector<link::Address> Dialler::first_contacts(std::size_t count_max) {
+  std::vector<link::Address> chosen;
+  std::ranges::transform(first_contacts_, std::back_inserter(chosen), &FirstContact::address);
+  keep_random(chosen, count_max, random_);
+  return chosen;
+}
+
+void Dialler::set_first_contacts(Time now, const std::vector<link::Address>& addresses) {
+  std::vector<FirstContact> updated;
+  std::vector<link::Address> added;
+  for (const link::Address& address : addresses) {
+    const FirstContact* known = find_first_contact(address);
+    updated.push_back(known != nullptr ? *known : FirstContact{address});
+    if (known == nullptr && added.size() < kNewContactsMax) added.push_back(address);
+  }
+  first_contacts_ = std::move(updated);
+  for (std::size_t i = 0; i < added.size(); ++i) dial(now, added[i], i < kContactsAtOnce ? kEagerDial : kContactDial);
+  if (added.empty()) return;
+  reconnect_.restart(now);
+  missed_at_ = now;
+}
+
+void Dialler::add_spare(const Record& record, bool near, link::ConnectionId teller) {
+  (near ? near_spares_ : far_spares_).add({record, teller}, random_);
+}
+
+void Dialler::add_missing(Time now, const link::Address& address, bool near) {
+  if (FirstContact* first = find_first_contact(address)) {
+    first->unanswered = std::max(first->unanswered, 1U);
+    reconnect_.restart(now);
+  }
+  (near ? near_missing_ : far_missing_).add({address}, random_);
+  retry_.restart(now);
+  missed_at_ = now;
+}
+
+std::vector<link::Address> Dialler::missing() const {
+  std::vector<link::Address> addresses;
+  for (const auto* pool : {&far_missing_, &near_missing_}) {
+    for (const Missing& each : pool->all()) {
+      if (!is_first_contact(each.address)) addresses.push_back(each.address);
     }
   }
-  contacts_ = std::move(contacts);
-}
-
-void Dialler::add_spare(const link::Address& address, bool near) {
-  if (!neighbours_.has(address)) (near ? near_spares_ : far_spares_).add(address, random_);
-}
-
-void Dialler::add_missing(Time now, const link::Address& address) {
-  missing_.add(address, random_);
-  retry_.restart(now);
+  return addresses;
 }
 
 Dialler::Origin Dialler::on_connected(Time now, const link::Remote& remote) {
-  Origin origin{.missing = missing_.remove(remote.address)};
+  const bool was_near = near_missing_.remove(remote.address), was_far = far_missing_.remove(remote.address);
+  Origin origin{.missing = was_near || was_far};
+  if (FirstContact* first = find_first_contact(remote.address)) {
+    origin.missing = origin.missing || first->unanswered > 0;
+    *first = {remote.address};
+  }
   for (Attempt& attempt : attempts_) {
     if (attempt.address != remote.address) continue;
     attempt.answered = true;
     origin.said_near = attempt.near;
     origin.dialled_lately = true;
   }
+  failures_ = 0;
   if (remote.dialled) rtt_ = rtt_ == Duration{} ? remote.rtt : (3 * rtt_ + remote.rtt) / 4;
-  if (origin.missing) dial_missing(now, kMissingAtOnce, {}, true);
+  if (origin.missing) dial_missing(now, kMissingAtOnce, {});
   return origin;
+}
+
+bool Dialler::on_deferred(Time now, const link::Address& address, Duration wait) {
+  if (FirstContact* first = find_first_contact(address)) {
+    *first = {.address = address, .come_back_at = now + from_seconds(to_seconds(wait) * (1 + random_.uniform()))};
+  }
+  bool as_first_contact = false;
+  for (Attempt& attempt : attempts_) {
+    if (attempt.address == address && !std::exchange(attempt.answered, true))
+      as_first_contact = attempt.as_first_contact;
+  }
+  return as_first_contact;
 }
 
 bool Dialler::dial(Time now, const link::Address& address, const link::DialOptions& options, bool near) {
   const auto is_under_way = [&](const Attempt& attempt) { return attempt.is_fresh(now, address) && !attempt.answered; };
-  if (neighbours_.has(address) || std::ranges::any_of(attempts_, is_under_way)) {
-    return false;
+  if (std::ranges::any_of(attempts_, is_under_way) || contacts_.find(now, address) != nullptr) return false;
+  link::DialOptions chosen = options;
+  if (FirstContact* first = find_first_contact(address)) {
+    if (first->come_back_at != kNever && now < first->come_back_at) return false;
+    first->come_back_at = kNever;
+    chosen.spare_port = ++first->unanswered % kSparePortEvery == 0;
   }
-  endpoint_.dial(now, address, options);
-  attempts_.push_back({address, now, now + std::min(kHopeTime + 2 * rtt_, link::kDialTime), near});
+  endpoint_.dial(now, address, chosen);
+  attempts_.push_back({.address = address,
+                       .at = now,
+                       .hopeful_until = now + std::min(kHopeTime + 2 * rtt_, link::kDialTime),
+                       .near = near,
+                       .as_first_contact = (options.note & kFirstContact) != 0});
   return true;
 }
 
-bool Dialler::dial_spare(Time now, bool near, std::uint8_t note) {
-  AddressPool& spares = near ? near_spares_ : far_spares_;
+// About three copies leave before the first reply can arrive, however long the path.
+link::DialOptions Dialler::quick_dial(std::uint8_t note) const {
+  return {.gap_first = std::max(link::DialOptions{}.gap_first, rtt_ / 6), .note = note};
+}
+
+bool Dialler::dial_on_hearsay(Time now, const link::Address& address, const link::DialOptions& options, bool near) {
   allowance_at_ = std::max(allowance_at_, now - kAllowanceGap * kAllowanceBurst);
-  // About three copies leave before the first reply can arrive, however long the path.
-  const link::DialOptions options{.gap_first = std::max(link::DialOptions{}.gap_first, rtt_ / 6), .note = note};
-  while (!spares.empty() && allowance_at_ + kAllowanceGap <= now) {
-    const link::Address address = spares.take(random_);
-    const bool just_tried = std::ranges::any_of(attempts_, [&](const Attempt& a) { return a.is_fresh(now, address); });
-    if (just_tried || !dial(now, address, options, near)) continue;
-    allowance_at_ += kAllowanceGap;
+  const bool just_tried = std::ranges::any_of(attempts_, [&](const Attempt& a) { return a.is_fresh(now, address); });
+  if (allowance_at_ + kAllowanceGap > now || just_tried || !dial(now, address, options, near)) return false;
+  allowance_at_ += kAllowanceGap;
+  attempts_.back().counts_if_failed = true;
+  return true;
+}
+
+bool Dialler::is_discouraged(Time now) {
+  if (failures_ >= kFailuresMax) return !long_shot_.fire(now, kIdleGap, random_);
+  long_shot_ = Backoff(kAllowanceGap);
+  long_shot_.restart(now);
+  return false;
+}
+
+bool Dialler::dial_introduced(Time now, const link::Address& address) {
+  return !is_discouraged(now) && dial_on_hearsay(now, address, quick_dial(0), false);
+}
+
+bool Dialler::dial_advised(Time now, const link::Address& address) {
+  return !is_discouraged(now) && dial_on_hearsay(now, address, quick_dial(kFirstContact), false);
+}
+
+bool Dialler::dial_spare(Time now, bool near, std::uint8_t note) {
+  Pool<Spare>& spares = near ? near_spares_ : far_spares_;
+  const bool closed = access_ == Access::closed;
+  const auto is_sure = [&](const Spare& spare) {
+    return spare.access == Access::open || (near && spare.address.scope() != link::Address::Scope::world);
+  };
+  const auto has_chance = [&](const Spare& spare) { return !closed || spare.access != Access::filtered; };
+  while (!spares.all().empty() && allowance_at_ + kAllowanceGap <= now) {
+    std::optional<Spare> spare = closed || failures_ >= kFailuresMax ? spares.take(random_, is_sure) : std::nullopt;
+    if (!spare && !is_discouraged(now)) spare = spares.take(random_, has_chance);
+    if (!spare) return false;
+    if (!dial_on_hearsay(now, spare->address, quick_dial(note), near)) continue;
+    if (closed || spare->access == Access::open) return true;
+    // Most peers of unknown access answer by themselves, and an introduction would double the handshake.
+    Attempt& attempt = attempts_.back();
+    attempt.id = spare->id;
+    attempt.teller = spare->teller;
+    attempt.ask_at = spare->access == Access::filtered ? now : now + kAskGapMin + 2 * rtt_;
     return true;
   }
   return false;
 }
 
-void Dialler::dial_contacts(Time now, std::size_t count, const link::DialOptions& options) {
-  std::vector<link::Address> chosen = contacts_;
+void Dialler::follow_up(Time now, Attempt& attempt) {
+  if (attempt.answered) return;
+  if (now >= attempt.hopeful_until && std::exchange(attempt.counts_if_failed, false)) ++failures_;
+  if (now < attempt.ask_at) return;
+  endpoint_.send(now, attempt.teller, Gossip{.kind = Gossip::Kind::introduce, .subject = {attempt.id}}.encode());
+  attempt.ask_at = ++attempt.asks == kAsksMax ? kNever : now + attempt.asks * std::max(kAskGapMin, rtt_);
+}
+
+void Dialler::dial_first_contacts(Time now, std::size_t count, const link::DialOptions& options, bool only_silent) {
+  for (const link::Address& address : first_contacts(first_contacts_.size())) {
+    const bool fits = !only_silent || (find_first_contact(address)->unanswered > 0 && !endpoint_.is_own(address));
+    if (count > 0 && fits && dial(now, address, options)) --count;
+  }
+}
+
+void Dialler::dial_missing(Time now, std::size_t count, const link::DialOptions& options) {
+  std::vector<link::Address> chosen = missing();
   keep_random(chosen, count, random_);
   for (const link::Address& address : chosen) {
-    if (dial(now, address, options)) missing_.add(address, random_);
+    dial(now, address, options);
+    if (contacts_.find(now, address) == nullptr && !endpoint_.is_own(address)) continue;
+    near_missing_.remove(address);
+    far_missing_.remove(address);
   }
 }
 
-void Dialler::insist_on_contacts(Time now) {
-  dial_contacts(now, kContactsAtOnce, {.gap_max = kEagerDial.gap_max, .note = kInsists});
-}
-
-void Dialler::dial_missing(Time now, std::size_t count, const link::DialOptions& options, bool may_give_up) {
-  for (const link::Address& address : missing_.sample(count, random_)) {
-    const bool tired = dial(now, address, options) && may_give_up && random_.chance(kGiveUpChance);
-    if ((tired && !is_contact(address)) || neighbours_.has(address) || endpoint_.is_own(address)) {
-      missing_.remove(address);
-    }
-  }
-}
-
-void Dialler::retry(Time now, bool alone, bool starved) {
+void Dialler::retry(Time now, Situation situation) {
   std::erase_if(attempts_, [&](const Attempt& attempt) { return now >= attempt.at + kNatTime; });
-  if (!alone || company_at_ == kNever) company_at_ = now;
-  if (!alone) {
-    if (retry_.fire(now, starved ? kStarvedRetryGap : kRetryGap, random_)) dial_missing(now, 1, kQuietDial, !starved);
-    // Parts of a fleet that have never met have nobody to miss, but they share their contacts.
-    if (revisit_.fire(now, starved ? kStarvedRevisitGap : kRevisitGap, random_)) dial_contacts(now, 1, kContactDial);
+  for (Attempt& attempt : attempts_) follow_up(now, attempt);
+  for (FirstContact& first : first_contacts_) {
+    if (now < first.come_back_at) continue;
+    first.come_back_at = kNever;
+    if (situation.lonely) dial(now, first.address, quick_dial(kFirstContact));
+  }
+  if (!situation.alone || company_at_ == kNever) company_at_ = now;
+  if (situation.alone) {
+    if (!retry_.fire(now, kAloneGap, random_)) return;
+    dial_first_contacts(now, kContactsAtOnce, now - company_at_ < link::kDialTime ? kContactDial : kPatientContactDial,
+                        false);
+    if (hopeful(now).total() <= kContactsAtOnce)
+      dial_missing(now, 1, now - company_at_ < kLongAloneTime ? link::DialOptions{} : kQuietDial);
     return;
   }
-  const bool patient = now - company_at_ >= kLongAloneTime;
-  if (!retry_.fire(now, patient ? kLongAloneGap : kAloneGap, random_) || hopeful(now).total() > 0) return;
-  dial_contacts(now, kContactsAtOnce, patient ? kPatientContactDial : kContactDial);
-  dial_missing(now, 2, patient ? kQuietDial : link::DialOptions{}, false);
+  // What has been gone for long is unlikely to be back in the next minute.
+  const Duration idle_gap = std::clamp((now - missed_at_) / kAgeForGap, kRetryGap, kIdleGap);
+  if (retry_.fire(now, situation.starved ? kStarvedRetryGap : idle_gap, random_)) dial_missing(now, 1, kQuietDial);
+  if (reconnect_.fire(now, situation.starved ? kStarvedReconnectGap : idle_gap, random_)) {
+    dial_first_contacts(now, kContactsAtOnce, kPatientContactDial, true);
+  }
+  // Parts of a fleet that have never met have nobody to miss, but they share their first contacts.
+  if (revisit_.fire(now, kIdleGap, random_)) dial_first_contacts(now, 1, kContactDial, false);
+  if (!situation.starved) complain_ = Backoff(kStarvedRevisitGap);
+  if (situation.starved && complain_.due() == kNever) complain_.restart(now);
+  if (situation.starved && complain_.fire(now, kIdleGap, random_)) dial_first_contacts(now, 1, kContactDial, false);
 }
 
 Tally Dialler::hopeful(Time now) const {
@@ -134,8 +253,10 @@ Tally Dialler::hopeful(Time now) const {
 Time Dialler::due(Time now) const {
   Time due = retry_.due();
   for (const Attempt& attempt : attempts_) {
-    if (!attempt.answered && now < attempt.hopeful_until) due = std::min(due, attempt.hopeful_until);
+    if (attempt.answered) continue;
+    due = std::min({due, attempt.ask_at, now < attempt.hopeful_until ? attempt.hopeful_until : kNever});
   }
+  for (const FirstContact& first : first_contacts_) due = std::min(due, first.come_back_at);
   return due;
 }
 

@@ -32,55 +32,99 @@ class Backoff {
 
 class Dialler {
  public:
-  Dialler(link::Endpoint& endpoint, const Neighbours& neighbours, std::uint64_t seed)
-      : endpoint_(endpoint), neighbours_(neighbours), random_(seed) {}
+  Dialler(link::Endpoint& endpoint, const Contacts& contacts, std::uint64_t seed)
+      : endpoint_(endpoint), contacts_(contacts), random_(seed) {}
 
-  void set_contacts(Time now, std::vector<link::Address> contacts);
-  void add_spare(const link::Address& address, bool near);
-  // It is tried now and then, until it answers or has often failed.
-  void add_missing(Time now, const link::Address& address);
+  void set_first_contacts(Time now, const std::vector<link::Address>& addresses);
+  [[nodiscard]] bool is_first_contact(const link::Address& address) const;
+  [[nodiscard]] std::vector<link::Address> first_contacts(std::size_t count_max);
+  // `teller` is the contact that knows the peer, and can introduce it.
+  void add_spare(const Record& record, bool near, link::ConnectionId teller = {});
+  // It is tried now and then, until it answers or others take its place.
+  void add_missing(Time now, const link::Address& address, bool near);
+  // Those that are not first contacts.
+  [[nodiscard]] std::vector<link::Address> missing() const;
+  void set_access(Access access) { access_ = access; }
+
   struct Origin {
     bool missing = false, said_near = false, dialled_lately = false;
   };
   Origin on_connected(Time now, const link::Remote& remote);
+  // Returns whether it had dialled that address as a first contact, or in place of one.
+  bool on_deferred(Time now, const link::Address& address, Duration wait);
 
-  // Does nothing for a neighbour, or for an address that is being dialled. Returns whether it dialled.
+  // Does nothing for a contact, or for an address that is being dialled. Returns whether it dialled.
   bool dial(Time now, const link::Address& address, const link::DialOptions& options = {}, bool near = false);
-  // Dials a spare, if there is one and the allowance of dials is not used up.
+  // These three dial on another peer's word, so they stop when the allowance of such dials is used up.
   bool dial_spare(Time now, bool near, std::uint8_t note);
-  void insist_on_contacts(Time now);
-  // Dials contacts and missing peers as is due: often when alone or starved, and otherwise seldom.
-  void retry(Time now, bool alone, bool starved);
+  bool dial_introduced(Time now, const link::Address& address);
+  bool dial_advised(Time now, const link::Address& address);
+
+  struct Situation {
+    bool alone = false;    // it has no live contact
+    bool lonely = false;   // it has too few neighbours
+    bool starved = false;  // and may fetch from outside its site
+  };
+  // Asks for introductions, and dials first contacts and missing peers as is due: often when alone or starved, and
+  // otherwise seldom.
+  void retry(Time now, Situation situation);
 
   // The dials that may well still succeed.
   [[nodiscard]] Tally hopeful(Time now) const;
   [[nodiscard]] Time due(Time now) const;
 
  private:
+  struct FirstContact {
+    link::Address address;
+    unsigned unanswered = 0;     // dials in a row
+    Time come_back_at = kNever;  // as it has said
+  };
+  struct Spare : Record {
+    link::ConnectionId teller;
+  };
+  struct Missing {
+    link::Address address;
+  };
   struct Attempt {
     link::Address address;
     Time at, hopeful_until;
-    bool near = false, answered = false;
+    bool near = false, answered = false, as_first_contact = false;
+    bool counts_if_failed = false;
+    // For asking the teller to introduce this peer:
+    ShortId id{};
+    link::ConnectionId teller{};
+    Time ask_at = kNever;
+    unsigned asks = 0;
 
     [[nodiscard]] bool is_fresh(Time now, const link::Address& to) const {
       return now < at + link::kDialTime && address == to;
     }
   };
 
-  [[nodiscard]] bool is_contact(const link::Address& address) const;
-  void dial_contacts(Time now, std::size_t count, const link::DialOptions& options);
-  void dial_missing(Time now, std::size_t count, const link::DialOptions& options, bool may_give_up);
+  FirstContact* find_first_contact(const link::Address& address);
+  [[nodiscard]] link::DialOptions quick_dial(std::uint8_t note) const;
+  bool dial_on_hearsay(Time now, const link::Address& address, const link::DialOptions& options, bool near);
+  // Whether so many dials have failed in a row that it should try no more long shots for now.
+  bool is_discouraged(Time now);
+  void dial_first_contacts(Time now, std::size_t count, const link::DialOptions& options, bool only_silent);
+  void dial_missing(Time now, std::size_t count, const link::DialOptions& options);
+  void follow_up(Time now, Attempt& attempt);
 
   link::Endpoint& endpoint_;
-  const Neighbours& neighbours_;
+  const Contacts& contacts_;
   Random random_;
-  std::vector<link::Address> contacts_;
-  AddressPool near_spares_, far_spares_, missing_;
+  Access access_ = Access::unknown;
+  std::vector<FirstContact> first_contacts_;
+  Pool<Spare> near_spares_{64}, far_spares_{64};
+  // Apart, so that a site's own comings and goings cannot push out its ways to the rest of the fleet.
+  Pool<Missing> near_missing_{32}, far_missing_{128};
   std::vector<Attempt> attempts_;  // for as long as a NAT may remember them
-  Time allowance_at_ = kLongAgo;   // each dial of a spare moves it on, and it may not pass the present
+  Time allowance_at_ = kLongAgo;   // each dial on hearsay moves it on, and it may not pass the present
+  unsigned failures_ = 0;          // of those, since the latest connection
   Duration rtt_{};                 // smoothed over handshakes
-  Backoff retry_{200ms}, revisit_{15min};
-  Time company_at_ = kNever;  // when it last had a neighbour, or started
+  Backoff retry_{200ms}, reconnect_{1s}, revisit_{10min}, complain_{20s}, long_shot_{2s};
+  Time missed_at_ = kLongAgo;  // the latest peer to go missing
+  Time company_at_ = kNever;   // when it last had a contact, or started
 };
 
 }  // namespace kestrel::membership

@@ -1,70 +1,162 @@
+// What Membership does about one contact: its arrival, its messages, and its becoming a neighbour.
 #include "membership/membership.hpp"
 
-#include <utility>
+#include <cassert>
+
+#include "membership/limits.hpp"
 
 namespace kestrel::membership {
 namespace {
 
-constexpr Tally kShares = Tally::shares_of(Membership::kTarget);
 // Even when full. It is more than the share inside, or the last members of a busy site would find no room there.
 constexpr Tally kAlwaysTaken{.near = 27, .far = kShares.far};
-constexpr std::size_t kFirstTarget = 20;  // each of these connections counts at both its ends
-constexpr std::size_t kPlenty = 36;       // above this it offers to part, which keeps room for newcomers everywhere
-constexpr std::size_t kTooFew = 12;       // below this, after kRefusalsMax, it insists
-constexpr std::size_t kFarMin = 4, kFarMax = 36, kFarOfGateway = 14, kFarOfSheltered = 1;
-constexpr std::size_t kNearOfGatewayMax = 28;  // or a large site would leave it no room for outsiders
-constexpr unsigned kRefusalsMax = 8;
-constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near and have not proved so
-constexpr std::size_t kExploreDials = 2, kBridgeDials = 4;
+constexpr std::size_t kFarMax = 36;
+constexpr std::size_t kBridgeDials = 4, kAdvisedDials = 4;
+constexpr std::size_t kSavedMax = 128;
 
-constexpr Duration kSettleTime = 500ms;    // and three round trips
-constexpr Duration kTrialTime = 3s;        // a new neighbour's time to show that it is of use
-constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour
-constexpr Duration kReviewGap = 3s;
-constexpr Duration kIntroductionGap = 25ms;
-constexpr Duration kReferralGapFirst = 50ms, kReferralGapLast = 400ms;
-constexpr Duration kQuietGap = 60s;  // between asks, or offers to part, that change nothing
-constexpr Duration kExploreGap = 15s;
-constexpr Duration kAsleepTime = 60s;  // a connection so long unheard did not end by choice
-constexpr std::uint8_t kAnnouncements = 3;
+constexpr Duration kSettleTime = 500ms;  // and three round trips
+constexpr Duration kPeersGap = 25ms;
+constexpr Duration kWaitMin = 150ms, kWaitMax = 60s;  // that a deferral asks for
 
-bool can_spare(Time now, const Neighbours::Entry& neighbour, Tally tally) {
-  return !neighbour.standing.trading && now >= neighbour.since + kTrialTime &&
-         tally.side(neighbour.near()) > kShares.side(neighbour.near());
+// A member cannot have this peer dial a group, or a port on this machine that is not its own to name.
+bool is_dialable(const link::Address& address, const link::Address& teller) {
+  return address.is_unicast() && (!address.is_loopback() || teller.is_loopback());
 }
 
 }  // namespace
 
-Membership::Membership(link::Endpoint& endpoint, std::string site, std::uint64_t seed)
-    : endpoint_(endpoint), site_(std::move(site)), random_(seed), dialler_(endpoint, neighbours_, random_.next()) {
+Membership::Membership(link::Endpoint& endpoint, Surroundings& surroundings, std::string site, std::uint64_t seed)
+    : endpoint_(endpoint),
+      surroundings_(surroundings),
+      site_(std::move(site)),
+      random_(seed),
+      dialler_(endpoint, contacts_, random_.next()),
+      directory_(neighbours_, random_.next()) {
   site_.resize(std::min(site_.size(), link::kSiteBytesMax));
 }
 
-void Membership::set_contacts(Time now, std::vector<link::Address> contacts) {
-  dialler_.set_contacts(now, std::move(contacts));
+// ---- What the rest of the peer says ----
+
+void Membership::set_contacts(Time now, const std::vector<link::Address>& contacts) {
+  dialler_.set_first_contacts(now, contacts);
   review_at_ = now;
 }
 
+// The missing are saved too, or an outage would erase the only ways to the rest of the fleet.
 std::vector<link::Address> Membership::worth_saving() const {
   std::vector<link::Address> addresses;
-  for (const Neighbour& neighbour : neighbours_.all()) addresses.push_back(neighbour.remote->address);
+  for (const Neighbour& neighbour : neighbours_.all()) {
+    const bool can_dial = neighbour.standing.near || neighbour.contact->theirs.access != Access::closed;
+    if (can_dial && addresses.size() < kLimit) addresses.push_back(neighbour.remote().address);
+  }
+  std::ranges::copy(dialler_.missing(), std::back_inserter(addresses));
+  addresses.resize(std::min(addresses.size(), kSavedMax));
   std::ranges::sort(addresses);
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
   return addresses;
 }
 
 void Membership::add_saved(Time now, const std::vector<link::Address>& addresses) {
-  for (const link::Address& address : std::span(addresses).first(std::min(addresses.size(), kLimit))) {
-    if (dialler_.dial(now, address)) dialler_.add_missing(now, address);
+  std::vector<link::Address> chosen = addresses;
+  keep_random(chosen, kSavedMax, random_);
+  for (std::size_t i = 0; i < chosen.size(); ++i) {
+    if (i < kLimit) dialler_.dial(now, chosen[i]);
+    dialler_.add_missing(now, chosen[i], false);
   }
   review_at_ = now;
 }
 
 void Membership::add_nearby(const link::Address& address) {
-  dialler_.add_spare(address, true);
+  dialler_.add_spare({.access = Access::open, .address = address}, true);
   review_at_ = kLongAgo;
 }
 
+void Membership::set_standing(Time now, link::ConnectionId connection, Standing standing) {
+  Neighbour* neighbour = neighbours_.find(connection);
+  if (neighbour == nullptr) return;
+  if (standing.near != neighbour->standing.near) review_at_ = kLongAgo;
+  if (standing.trading) neighbour->traded_at = now;
+  neighbour->standing = standing;
+}
+
+void Membership::set_post(Time now, Post post) {
+  if (std::exchange(post_, post) == post) return;
+  if (post == Post::gateway) {
+    insist_on_first_contacts(now);
+    insist_.restart(now);
+    ask_.restart(now);
+  }
+  review_at_ = now;
+  tend_soon();
+}
+
+void Membership::set_need(Need need) {
+  if (std::exchange(need_, need) != need) tend_soon();
+}
+
+void Membership::set_upload(Time now, const Upload& upload) {
+  upload_ = upload;
+  allowance_.set_upload(now, upload);
+}
+
+void Membership::seek(Time now, const link::PeerId& peer, const link::Address& address) {
+  if (Contact* contact = contacts_.find(short_id(peer))) {
+    propose(now, *contact);
+  } else {
+    dialler_.dial(now, address, {.note = kInsists});
+  }
+  if (post_ != Post::alone) return;
+  // Among sites, most of its neighbours serve no outsiders and the rest do so through thin links. So it needs its
+  // first contacts as much as a gateway does.
+  if (insist_.due() == kNever) insist_.restart(now);
+  if (insist_.fire(now, kQuietGap, random_)) insist_on_first_contacts(now);
+}
+
+void Membership::shun(Time now, const link::PeerId& peer, Time until) {
+  shunned_[peer] = until;
+  for (Contact* contact : contacts_.all()) {
+    if (contact->remote->id == peer) close(now, *contact);
+  }
+}
+
+void Membership::leave(Time now) {
+  for (const Contact* contact : contacts_.all()) endpoint_.close(now, contact->id);
+}
+
+Time Membership::poll(Time now) {
+  if (now >= tend_at_) tend(now);
+  if (now >= review_at_) review(now);
+  const Time contacts_due = contacts_.poll(now);
+  return std::min({review_at_, tend_at_, contacts_due, endpoint_.due()});
+}
+
+// ---- Arrivals and departures ----
+
 bool Membership::has_own_label(const link::Remote& remote) const { return !site_.empty() && remote.site == site_; }
+
+bool Membership::seems_inside(Time now, const link::Remote& remote) const {
+  return has_own_label(remote) && neighbours_.tally_by_distance(now).near > 0;
+}
+
+link::Reception Membership::screen(Time now, const link::Remote& caller) {
+  const bool has_room = contacts_.size() < Contacts::kSizeMax;
+  if (has_room && (allowance_.has_credit(now) || seems_inside(now, caller))) return {};
+  crowded_at_ = now;
+  if (!allowance_.may_borrow(now)) return {.kind = link::Reception::Kind::ignore};
+  // A crowd that has lasted long is likely to last as long again.
+  return {.kind = link::Reception::Kind::defer,
+          .wait = has_room ? std::clamp(allowance_.short_for(now) / 2, kWaitMin, kWaitMax) : kWaitMax,
+          .advice = encode_advice(directory_.advice_for(now, caller))};
+}
+
+void Membership::on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) {
+  review_at_ = now;
+  if (!dialler_.on_deferred(now, address, wait)) return;
+  for (const link::Address& other : parse_advice(advice)) {
+    const bool wanted = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < kAdvisedDials + kFarMin;
+    if (wanted && is_dialable(other, address)) dialler_.dial_advised(now, other);
+  }
+}
 
 bool Membership::on_connected(Time now, link::ConnectionId connection) {
   const link::Remote& remote = endpoint_.remote(connection);
@@ -73,285 +165,236 @@ bool Membership::on_connected(Time now, link::ConnectionId connection) {
     endpoint_.close(now, connection);
     return false;
   }
-  if (!make_room(now, remote, has_own_label(remote))) {
-    visitors_.insert(connection);
-    refer(now, {connection, kReferralGapFirst});
-    guests_.add(now, remote.address, locality_of(remote));
+  const bool pressing =
+      origin.dialled_lately || remote.dialled || ((remote.note & kInsists) != 0 && others_.waiting == 0);
+  const bool stays = make_room(now, remote, pressing);
+  Contact& contact = contacts_.add(now, connection);
+  contact.called = !remote.dialled && !origin.dialled_lately;
+  if (!has_own_label(remote)) reachability_.on_connected(now, remote, contact.called);
+  if (!stays || (remote.note & kFirstContact) != 0) directory_.add_guest(now, contact);
+  tend_soon();
+  if (!stays) {
+    contacts_.turn_away(now, contact, {.round = 1, .access = access_for(contact)});
     return false;
   }
+  contact.lasting = true;
   settled_at_ = std::min(settled_at_, now + kSettleTime + 3 * remote.rtt);
-  Neighbour& neighbour = neighbours_.add({.id = connection,
-                                          .remote = &remote,
-                                          .locality = locality_of(remote),
-                                          .since = now,
-                                          .same_label = has_own_label(remote),
-                                          .said_near = origin.said_near,
-                                          .reachable = remote.dialled,
-                                          .invited = !remote.dialled && origin.dialled_lately,
-                                          .bridge = origin.missing && now > settled_at_});
-  if (!remote.dialled) introduce(now, neighbour);
-  if ((remote.note & kFirstContact) != 0) guests_.add(now, remote.address, neighbour.locality);
-  ask_.restart(now);
-  thin_.restart(now);
-  review_at_ = now;
+  Neighbour& neighbour = add_neighbour(now, contact);
+  neighbour.said_near = origin.said_near;
+  neighbour.bridge = origin.missing && now > settled_at_;
+  if (!remote.dialled) send_peers(now, contact);
   return true;
 }
 
-bool Membership::make_room(Time now, const link::Remote& remote, bool near) {
+bool Membership::make_room(Time now, const link::Remote& remote, bool pressing) {
   const Tally tally = neighbours_.tally(now);
-  const bool pressing = remote.dialled || (remote.note & kInsists) != 0 || tally.side(near) < kAlwaysTaken.side(near);
+  const bool near = has_own_label(remote);
   const bool crowds_out_site = !site_.empty() && !near && tally.far >= kFarMax;
   const bool crowds_gateway = post_ == Post::gateway && near && tally.near >= kNearOfGatewayMax;
-  if ((tally.total() >= kFull || crowds_out_site || crowds_gateway) && !pressing) return false;
+  const bool full = tally.total() >= kFull || crowds_out_site || crowds_gateway;
+  const bool inside = seems_inside(now, remote);
+  if (!pressing && !inside && others_.waiting > 0) return false;  // it would jump the queue
+  if (!inside && !remote.dialled && tally.total() >= allowance_.neighbours_affordable() && !allowance_.has_credit(now))
+    return false;
+  if (!pressing && full && tally.side(near) >= kAlwaysTaken.side(near)) return false;
   if (neighbours_.all().size() < kLimit) return true;
-  const Neighbour* least = neighbours_.pick(random_, [&](const Neighbour& n) { return is_silent(now, *n.remote); });
+  const Neighbour* least = neighbours_.pick(random_, [&](const Neighbour& n) { return is_silent(now, n.remote()); });
   if (least == nullptr) least = neighbours_.pick(random_, [&](const Neighbour& n) { return can_spare(now, n, tally); });
-  if (least != nullptr) drop(now, least->id);
+  if (least != nullptr) part(now, *least->contact);
   return least != nullptr;
 }
 
-// Sends one of several copies of a referral. The visitor closes the connection when one arrives.
-void Membership::refer(Time now, Farewell farewell) {
-  if (!visitors_.contains(farewell.visitor)) return;
-  if (farewell.gap > kReferralGapLast) return endpoint_.close(now, farewell.visitor);
-  const link::Remote& remote = endpoint_.remote(farewell.visitor);
-  Gossip gossip = neighbours_.introductions(now, remote, has_own_label(remote), guests_, random_);
-  gossip.kind = Gossip::Kind::referral;
-  endpoint_.send(now, farewell.visitor, gossip.encode());
-  farewells_.emplace(now + farewell.gap, Farewell{farewell.visitor, 2 * farewell.gap});
-}
-
-void Membership::introduce(Time now, Neighbour& neighbour) {
-  if (now < neighbour.told_at + kIntroductionGap) return;
-  neighbour.told_at = now;
-  const Gossip gossip = neighbours_.introductions(now, *neighbour.remote, neighbour.near(), guests_, random_);
-  endpoint_.send(now, neighbour.id, gossip.encode());
-}
-
-void Membership::tell(Time now, const Neighbour& neighbour, Gossip::Kind kind) {
-  endpoint_.send(now, neighbour.id, Gossip{.kind = kind}.encode());
-}
-
-void Membership::on_message(Time now, link::ConnectionId connection, ByteView message) {
-  const auto gossip = Gossip::parse(message);
-  Neighbour* neighbour = neighbours_.find(connection);
-  if (!gossip || neighbour == nullptr) return;
-  switch (gossip->kind) {
-    case Gossip::Kind::ask:
-      return introduce(now, *neighbour);
-    case Gossip::Kind::addresses:
-      return learn(now, *neighbour, *gossip);
-    case Gossip::Kind::referral:
-      ++refusals_;
-      learn(now, *neighbour, *gossip);
-      return drop(now, connection);
-    case Gossip::Kind::part:
-      if (const Tally tally = neighbours_.tally(now); tally.total() > kTarget && can_spare(now, *neighbour, tally)) {
-        drop(now, connection);
-      }
-      return;
-    case Gossip::Kind::reachable:
-    case Gossip::Kind::invited:
-      neighbour->reachable = gossip->kind == Gossip::Kind::reachable;
-      return;
-  }
-}
-
-void Membership::learn(Time now, Neighbour& teller, const Gossip& gossip) {
-  // Through a bridge it dials a few even with enough neighbours, so that the two parts of a split fleet knit together.
-  std::size_t extra_dials = std::exchange(teller.bridge, false) ? kBridgeDials : 0;
-  for (const auto* list : {&gossip.near, &gossip.far}) {
-    for (const link::Address& address : *list) {
-      if (!address.is_unicast() || (address.is_loopback() && !teller.remote->address.is_loopback())) continue;
-      if (extra_dials > 0 && dialler_.dial(now, address)) --extra_dials;
-      dialler_.add_spare(address, list == &gossip.near);
-    }
-  }
-  review_at_ = now;
-}
-
-// The neighbour stops counting at once, though on_closed comes later.
-void Membership::drop(Time now, link::ConnectionId connection) {
-  endpoint_.close(now, connection);
-  on_closed(now, connection);
-}
-
 void Membership::on_closed(Time now, link::ConnectionId connection) {
-  visitors_.erase(connection);
-  if (!neighbours_.remove(connection)) return;
-  const link::Remote& remote = endpoint_.remote(connection);
-  if (is_silent(now, remote) || now > remote.heard_at + kAsleepTime) dialler_.add_missing(now, remote.address);
+  Contact* contact = contacts_.find(connection);
+  if (contact == nullptr) return;
+  const link::Remote& remote = *contact->remote;
+  const Neighbour* neighbour = neighbours_.find(connection);
+  const bool near = neighbour != nullptr && neighbour->standing.near;
+  const bool needed = neighbour != nullptr || contact->own.keeps;
+  const bool can_dial = near || contact->theirs.access != Access::closed;
+  if (needed && can_dial && (is_silent(now, remote) || contact->own.keeps))
+    dialler_.add_missing(now, remote.address, near);
+  if (contact->neighbour) remove_neighbour(now, *contact);
+  directory_.on_closed(*contact);
+  contacts_.remove(connection);
+  tend_soon();
+}
+
+// The contact stops counting at once, though the link's on_closed comes later.
+void Membership::close(Time now, Contact& contact) {
+  contact.own.keeps = false;
+  endpoint_.close(now, contact.id);
+  on_closed(now, contact.id);
+}
+
+// ---- Rounds ----
+
+Membership::Neighbour& Membership::add_neighbour(Time now, Contact& contact) {
+  assert(!contact.neighbour && contact.own.round % 2 == 0 && contact.own.round == contact.theirs.round);
+  contact.neighbour = true;
+  ask_.restart(now);
+  thin_.restart(now);
+  review_at_ = now;
+  return neighbours_.add({.contact = &contact,
+                          .locality = locality_of(*contact.remote),
+                          .since = now,
+                          .same_label = has_own_label(*contact.remote)});
+}
+
+void Membership::remove_neighbour(Time now, Contact& contact) {
+  contact.neighbour = false;
+  neighbours_.remove(contact);
   ask_.restart(now);
   thin_.restart(now);
   review_at_ = now;
 }
 
-void Membership::set_standing(link::ConnectionId connection, Standing standing) {
-  Neighbour* neighbour = neighbours_.find(connection);
-  if (neighbour == nullptr) return;
-  if (standing.near != neighbour->standing.near) review_at_ = kLongAgo;
-  neighbour->standing = standing;
+void Membership::set_round(Time now, Contact& contact, std::uint32_t round) {
+  if (contact.neighbour) {
+    remove_neighbour(now, contact);
+    surroundings_.on_neighbour(now, contact.id, false);
+  }
+  Terms terms = contact.own;
+  terms.round = round;
+  contacts_.say(now, contact, terms);
+  contact.waiting_since = now;
+  tend_soon();
 }
 
-void Membership::set_post(Time now, Post post) {
-  if (std::exchange(post_, post) == post) return;
-  if (post == Post::gateway) {
-    dialler_.insist_on_contacts(now);
-    insist_.restart(now);
-    ask_.restart(now);
+void Membership::propose(Time now, Contact& contact) {
+  if (contact.own.round % 2 == 1) set_round(now, contact, contact.own.round + 1);
+}
+
+void Membership::part(Time now, Contact& contact) {
+  assert(contact.neighbour);
+  if (is_silent(now, *contact.remote)) return close(now, contact);
+  set_round(now, contact, contact.own.round + 1);
+}
+
+void Membership::insist(Time now, const link::Address& address, const link::DialOptions& options) {
+  if (const Contact* contact = contacts_.find(now, address)) return propose(now, *contacts_.find(contact->id));
+  dialler_.dial(now, address, options);
+}
+
+void Membership::make_lasting(Time now, Contact& contact) {
+  if (!std::exchange(contact.lasting, true)) surroundings_.on_staying(now, contact.id);
+}
+
+void Membership::on_terms(Time now, Contact& contact, const Gossip& gossip) {
+  const Terms before = contact.theirs;
+  if (!contacts_.hear(now, contact, gossip)) return learn(now, contact, gossip);
+  if (contact.theirs.access != before.access) directory_.on_access(now, contact);
+  if (before.need == Need::none) contact.waiting_since = now;
+  if (contact.theirs.keeps) make_lasting(now, contact);
+  on_round(now, contact);
+  learn(now, contact, gossip);
+  // Whoever is first with a version probably holds it, and may have no other way into the fleet.
+  if (!gossip.news.empty() && surroundings_.on_news(now, contact.id, gossip.news) && contact.theirs.keeps) {
+    propose(now, contact);
+  }
+  contacts_.offer_news(contact);
+  tend_soon();
+}
+
+void Membership::on_round(Time now, Contact& contact) {
+  const std::uint32_t round = contact.theirs.round;
+  if (round > contact.own.round) {
+    if (round == 1 && contact.remote->dialled) ++refusals_;
+    const Time waiting_since = contact.neighbour ? now : contact.waiting_since;
+    const bool agrees = round % 2 == 1 || contact.neighbour || contact.own.need != Need::none ||
+                        make_room(now, *contact.remote, others_.waiting == 0);
+    set_round(now, contact, agrees ? round : round + 1);
+    contact.waiting_since = std::min(waiting_since, now);
+  }
+  if (round != contact.own.round || !contact.proposed()) return;
+  // The other end began this round afresh before it sent these terms.
+  endpoint_.start_afresh(contact.id, round);
+  endpoint_.set_passive(now, contact.id, false);
+  make_lasting(now, contact);
+  add_neighbour(now, contact);
+  surroundings_.on_neighbour(now, contact.id, true);
+}
+
+// ---- Gossip ----
+
+void Membership::on_message(Time now, link::ConnectionId connection, ByteView message) {
+  const auto gossip = Gossip::parse(message);
+  Contact* contact = contacts_.find(connection);
+  if (!gossip || contact == nullptr) return;
+  switch (gossip->kind) {
+    case Gossip::Kind::ask:
+      // Children that do not know each other would each draw a copy.
+      if (contact->neighbour || allowance_.has_credit(now)) send_peers(now, *contact);
+      return;
+    case Gossip::Kind::peers:
+      return learn(now, *contact, *gossip);
+    case Gossip::Kind::terms:
+      return on_terms(now, *contact, *gossip);
+    case Gossip::Kind::receipt:
+      return contacts_.on_receipt(*contact, gossip->serial);
+    case Gossip::Kind::part: {
+      const Tally tally = neighbours_.tally(now);
+      const Neighbour* neighbour = neighbours_.find(connection);
+      if (neighbour != nullptr && tally.total() > kTarget && can_spare(now, *neighbour, tally)) part(now, *contact);
+      return;
+    }
+    case Gossip::Kind::introduce:
+      if (const Contact* other = contacts_.find(gossip->subject.id);
+          other != nullptr && (contact->neighbour || allowance_.may_borrow(now))) {
+        endpoint_.send(now, other->id, Gossip{.kind = Gossip::Kind::meet, .subject = contact->record()}.encode());
+      }
+      return;
+    case Gossip::Kind::meet:
+      return meet(now, *contact, gossip->subject);
+  }
+}
+
+Access Membership::access_for(const Contact& contact) const {
+  const Access access = reachability_.access();
+  if (access == Access::unknown) return contact.called ? Access::open : access;
+  // Others dial an unknown peer anyway, so only those who advise many need to be told.
+  const bool advises_many = !contact.neighbour || dialler_.is_first_contact(contact.remote->address);
+  return access == Access::open && contact.own.access == Access::unknown && !advises_many ? Access::unknown : access;
+}
+
+Gossip Membership::peers_for(Time now, const Contact& contact) {
+  const Neighbour* neighbour = neighbours_.find(contact.id);
+  return directory_.peers_for(now, contact, neighbour != nullptr ? neighbour->near() : has_own_label(*contact.remote));
+}
+
+void Membership::send_peers(Time now, Contact& contact) {
+  if (now < contact.told_at + kPeersGap) return;
+  contact.told_at = now;
+  endpoint_.send(now, contact.id, peers_for(now, contact).encode());
+}
+
+void Membership::tell(Time now, const Contact& contact, Gossip::Kind kind) {
+  endpoint_.send(now, contact.id, Gossip{.kind = kind}.encode());
+}
+
+void Membership::learn(Time now, const Contact& teller, const Gossip& gossip) {
+  if (gossip.near.empty() && gossip.far.empty()) return;
+  // Through a bridge it dials a few even with enough neighbours, so that the two parts of a split fleet knit together.
+  Neighbour* neighbour = neighbours_.find(teller.id);
+  std::size_t extra_dials = neighbour != nullptr && std::exchange(neighbour->bridge, false) ? kBridgeDials : 0;
+  for (const auto* list : {&gossip.near, &gossip.far}) {
+    for (const Record& record : *list) {
+      if (!is_dialable(record.address, teller.remote->address) || contacts_.find(record.id) != nullptr) continue;
+      if (extra_dials > 0 && dialler_.dial(now, record.address)) --extra_dials;
+      dialler_.add_spare(record, list == &gossip.near, teller.id);
+    }
   }
   review_at_ = now;
 }
 
-void Membership::set_starved(bool starved) { starved_ = starved; }
-
-void Membership::seek(Time now, const link::PeerId& peer, const link::Address& address) {
-  const auto is_it = [&](const Neighbour& neighbour) { return neighbour.remote->id == peer; };
-  if (std::ranges::none_of(neighbours_.all(), is_it)) dialler_.dial(now, address, {.note = kInsists});
-  if (post_ != Post::alone) return;
-  // Among sites, most of its neighbours serve no outsiders and the rest do so through thin links. So it needs its
-  // contacts as much as a gateway does.
-  if (insist_.due() == kNever) insist_.restart(now);
-  if (insist_.fire(now, kQuietGap, random_)) dialler_.insist_on_contacts(now);
-}
-
-void Membership::shun(Time now, const link::PeerId& peer, Time until) {
-  shunned_[peer] = until;
-  while (const Neighbour* neighbour =
-             neighbours_.pick(random_, [&](const Neighbour& n) { return n.remote->id == peer; })) {
-    drop(now, neighbour->id);
-  }
-}
-
-Time Membership::poll(Time now) {
-  while (!farewells_.empty() && farewells_.begin()->first <= now) {
-    refer(now, farewells_.extract(farewells_.begin()).mapped());
-  }
-  if (now >= review_at_) review(now);
-  return std::min({review_at_, farewells_.empty() ? kNever : farewells_.begin()->first, endpoint_.due()});
-}
-
-// Each step brings review_at_ forward to when it next has something to do.
-void Membership::review(Time now) {
-  if (post_ == Post::gateway) keep_gate(now);
-  const Tally tally = neighbours_.tally(now);
-  if (tally.total() >= kTarget && tally.far >= kShares.far) refusals_ = 0;
-  std::erase_if(shunned_, [&](const auto& entry) { return now >= entry.second; });
-  guests_.forget_old(now);
-  review_at_ = std::min(now + kReviewGap, now < settled_at_ ? settled_at_ : kNever);
-  if (post_ == Post::gateway) review_at_ = std::min(review_at_, insist_.due());
-  explore(now, tally);
-  fill(now, tally);
-  thin(now, tally);
-  announce_reachable(now);
-  dialler_.retry(now, tally.total() == 0, starved_ && post_ != Post::sheltered);
-  review_at_ = std::min(review_at_, dialler_.due(now));
-}
-
-void Membership::keep_gate(Time now) {
-  // The contacts are often the sources, and may have passed this peer on while it was one of a crowd.
-  if (insist_.fire(now, kQuietGap, random_)) dialler_.insist_on_contacts(now);
-  const auto is_idle = [&](const Neighbour& n) {
-    return n.near() && !n.standing.trading && now >= n.since + kStandingTime;
-  };
-  while (neighbours_.tally(now).near > kNearOfGatewayMax) {
-    const Neighbour* idle = neighbours_.pick(random_, is_idle);
-    if (idle == nullptr) return;
-    drop(now, idle->id);
-  }
-}
-
-Membership::Aim Membership::aim(Time now) const {
-  const bool settled = now >= settled_at_, refused = refusals_ >= kRefusalsMax;
-  const std::size_t target = settled ? kTarget : kFirstTarget;
-  const std::size_t near = Tally::shares_of(target).near;
-  if (post_ == Post::sheltered) return {.sides = {near, settled ? kFarOfSheltered : 0}, .total = 0};
-  // A site that holds most of the fleet would swamp the peers outside it, and learns so from their refusals.
-  if (refused) return {.sides = {near, kFarMin}, .total = target};
-  return {.sides = {near, post_ == Post::gateway ? kFarOfGateway : target - near}, .total = target};
-}
-
-// Dials spares while either side of the site's edge is short, and asks for more when they run out.
-void Membership::fill(Time now, Tally tally) {
-  const Aim wanted = aim(now);
-  const Tally expected = dial_spares(now, tally, wanted);
-  const bool too_few = expected.total() < wanted.total || expected.far < wanted.sides.far;
-  const bool too_few_near = tally.near > 0 && expected.near < wanted.sides.near;
-  if (!too_few && !too_few_near) return;
-  if (ask_.fire(now, kQuietGap, random_)) {
-    const Neighbour* asked = neighbours_.pick(
-        random_, [&](const Neighbour& n) { return !is_silent(now, *n.remote) && (too_few || n.near()); });
-    if (asked != nullptr) tell(now, *asked, Gossip::Kind::ask);
-  }
-  review_at_ = std::min(review_at_, ask_.due());
-}
-
-Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
-  const bool insists = (tally.total() < kTooFew || tally.far < kFarMin) && refusals_ >= kRefusalsMax;
-  const Tally hopeful = dialler_.hopeful(now);
-  Tally expected{tally.near + hopeful.near, tally.far + hopeful.far};
-  std::size_t unproven =
-      std::ranges::count_if(neighbours_.all(), [](const Neighbour& n) { return n.said_near && !n.near(); });
-  if (site_.empty()) unproven += hopeful.near;
-  const auto dial = [&](bool near) {
-    const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
-    if (expected.total() >= limit || !dialler_.dial_spare(now, near, insists ? kInsists : 0)) return false;
-    expected.add(near);
-    if (near && site_.empty()) ++unproven;
-    return true;
-  };
-  for (;;) {
-    const bool short_in_all = expected.total() < wanted.total;
-    if (expected.near < wanted.sides.near && unproven < kUnprovenMax && dial(true)) continue;
-    if ((expected.far < wanted.sides.far || short_in_all) && dial(false)) continue;
-    if (post_ == Post::alone && short_in_all && dial(true)) continue;
-    return expected;
-  }
-}
-
-void Membership::thin(Time now, Tally tally) {
-  if (tally.total() <= kPlenty) return;
-  if (thin_.fire(now, kQuietGap, random_)) {
-    const Neighbour* spare = neighbours_.pick(random_, [&](const Neighbour& n) { return can_spare(now, n, tally); });
-    if (spare != nullptr) tell(now, *spare, Gossip::Kind::part);
-  }
-  review_at_ = std::min(review_at_, thin_.due());
-}
-
-// While starved, trades idle neighbours for new ones.
-void Membership::explore(Time now, Tally tally) {
-  if (!starved_) {
-    explore_ = Backoff(kExploreGapFirst);
-    return;
-  }
-  if (explore_.due() == kNever) explore_.restart(now);
-  if (explore_.fire(now, kExploreGap, random_)) {
-    const Neighbour* idle = neighbours_.pick(random_, [&](const Neighbour& n) { return can_spare(now, n, tally); });
-    if (idle != nullptr && tally.total() > kPlenty) drop(now, idle->id);
-    for (std::size_t i = 0; i < kExploreDials && tally.total() < kFull; ++i) {
-      if (post_ == Post::sheltered || !dialler_.dial_spare(now, false, 0)) dialler_.dial_spare(now, true, 0);
-    }
-    if (const Neighbour* asked = neighbours_.pick(random_, [](const Neighbour&) { return true; })) {
-      tell(now, *asked, Gossip::Kind::ask);
-    }
-  }
-  review_at_ = std::min(review_at_, explore_.due());
-}
-
-// A neighbour takes this peer to be reachable if it dialled it, and to be behind a NAT if not. This corrects it.
-void Membership::announce_reachable(Time now) {
-  if (now < announce_at_ || now - kTrialTime < settled_at_) return;
-  announce_at_ = now + kReviewGap;
-  const auto called_from_outside = [&](const Neighbour& n) {
-    return !n.remote->dialled && !n.invited && !n.near() && now >= n.since + kTrialTime;
-  };
-  const bool reachable = std::ranges::count_if(neighbours_.all(), called_from_outside) >= 2;
-  for (Neighbour& neighbour : neighbours_.all()) {
-    if (!(reachable ? neighbour.remote->dialled : neighbour.invited) || neighbour.announcements == kAnnouncements)
-      continue;
-    ++neighbour.announcements;
-    tell(now, neighbour, reachable ? Gossip::Kind::reachable : Gossip::Kind::invited);
-  }
+// The caller's copies have opened its own NAT, so this dial gets through, and opens this peer's.
+void Membership::meet(Time now, const Contact& teller, const Record& caller) {
+  if (!is_dialable(caller.address, teller.remote->address) || contacts_.find(caller.id) != nullptr) return;
+  const bool has_room = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < kFull;
+  const bool has_chance = access() != Access::closed || caller.access == Access::open;
+  if (!has_room || !has_chance || !allowance_.has_credit(now) || !dialler_.dial_introduced(now, caller.address)) return;
+  reachability_.on_introduced();
+  tend_soon();
 }
 
 }  // namespace kestrel::membership

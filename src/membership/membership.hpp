@@ -1,10 +1,9 @@
-// Who this peer is connected to: first contacts, gossip of addresses, and turnover.
+// Who this peer is in touch with, and which of those are its neighbours.
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "membership/dialler.hpp"
+#include "membership/directory.hpp"
+#include "membership/reachability.hpp"
 
 namespace kestrel::membership {
 
@@ -15,86 +14,147 @@ enum class Post {
   sheltered,  // it needs only enough to hear of new versions, and to keep the fleet in one piece
 };
 
-// Give it every on_connected and on_closed, and its channel's messages from every connection, neighbour or not.
-class Membership {
+// What Membership needs from the peer around it. Calls come only from on_connected, on_message and poll.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+  // A contact has become a neighbour after it connected, or has stopped being one and stays connected. Whatever the two
+  // had traded or agreed as neighbours before must be forgotten, and no message from that time is delivered again.
+  virtual void on_neighbour(Time /*now*/, link::ConnectionId /*connection*/, bool /*is_neighbour*/) {}
+  // A contact that was turned away at first is staying in touch.
+  virtual void on_staying(Time now, link::ConnectionId connection) = 0;
+  // Whether the connection should stay open though it is no neighbour's. This never changes who is served.
+  [[nodiscard]] virtual bool carries_status(link::ConnectionId connection) const = 0;
+  virtual Enclosures::News news(std::uint64_t /*first*/, std::size_t /*bytes_max*/) { return {}; }
+  // Returns whether any of it was new to this peer.
+  virtual bool on_news(Time /*now*/, link::ConnectionId /*connection*/, ByteView /*news*/) { return false; }
+};
+
+// Give it the link's screen, on_deferred, on_connected and on_closed, and its channel's messages from every connection.
+class Membership final : Enclosures {
  public:
   static constexpr std::size_t kTarget = 32;  // neighbours that it dials for
-  static constexpr std::size_t kFull = 48;    // from here on, it passes most newcomers on
-  static constexpr std::size_t kLimit = 64;
+  static constexpr std::size_t kFull = 48;    // from here on, most newcomers are only contacts
+  static constexpr std::size_t kLimit = 64;   // but for turns
 
-  Membership(link::Endpoint& endpoint, std::string site, std::uint64_t seed);
+  Membership(link::Endpoint& endpoint, Surroundings& surroundings, std::string site, std::uint64_t seed);
 
   // First contacts. Replaces the earlier list.
-  void set_contacts(Time now, std::vector<link::Address> contacts);
+  void set_contacts(Time now, const std::vector<link::Address>& contacts);
   // Addresses to keep for the next start, when add_saved dials them: the peer then needs no first contact.
   [[nodiscard]] std::vector<link::Address> worth_saving() const;
   void add_saved(Time now, const std::vector<link::Address>& addresses);
   // A peer that LAN discovery has found.
   void add_nearby(const link::Address& address);
 
-  // Returns whether it stays as a neighbour. If not, it is told of other peers and then closed.
+  link::Reception screen(Time now, const link::Remote& caller);
+  void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice);
+  // Returns whether it starts as a neighbour. If not, it is told of other peers, and may stay in touch.
   bool on_connected(Time now, link::ConnectionId connection);
   void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::membership
   void on_closed(Time now, link::ConnectionId connection);
   // Does what is due, and returns when to call again. Cheap when nothing is due. Call it after the endpoint's poll.
   Time poll(Time now);
+  // Closes every connection.
+  void leave(Time now);
 
-  void set_standing(link::ConnectionId connection, Standing standing);
+  void set_standing(Time now, link::ConnectionId connection, Standing standing);
   void set_post(Time now, Post post);
-  // While true, no neighbour has what this peer needs, so it looks for other neighbours.
-  void set_starved(bool starved);
-  // Connects to this member of a site even if there are enough neighbours. A peer that is alone does so when it is
-  // short of neighbours that will serve it, and then insists on its contacts too.
+  // While it is starved, it looks for other neighbours.
+  void set_need(Need need);
+  void set_upload(Time now, const Upload& upload);
+  // One past the number of the latest thing that Surroundings::news has to tell.
+  void set_news_end(std::uint64_t end) { contacts_.set_news_end(end); }
+  // Becomes a neighbour of this member of a site even if there are enough. A peer that is alone does so when it is
+  // short of neighbours that will serve it, and then insists on its first contacts too.
   void seek(Time now, const link::PeerId& peer, const link::Address& address);
   // Drops the peer and refuses it until then.
   void shun(Time now, const link::PeerId& peer, Time until);
 
+  // Neighbours included.
+  [[nodiscard]] std::size_t contacts() const { return contacts_.size(); }
+  // Whether it is in some contact's queue for a turn.
+  [[nodiscard]] bool awaits_turn() const { return others_.asking > 0; }
+  [[nodiscard]] Access access() const { return reachability_.access(); }
+
  private:
   static constexpr Duration kExploreGapFirst = 1s;
   using Neighbour = Neighbours::Entry;
-  struct Farewell {
-    link::ConnectionId visitor;
-    Duration gap;
-  };
   // How many neighbours to dial for: on each side of the site's edge, and in all.
   struct Aim {
     Tally sides;
     std::size_t total;
   };
+  // Of the live contacts that are not neighbours, as of the last time that they were tended.
+  struct Counts {
+    std::size_t live = 0, kept = 0, asking = 0, waiting = 0;
+  };
 
-  bool make_room(Time now, const link::Remote& remote, bool near);
-  void refer(Time now, Farewell farewell);
-  void introduce(Time now, Neighbour& neighbour);
-  void learn(Time now, Neighbour& teller, const Gossip& gossip);
-  void tell(Time now, const Neighbour& neighbour, Gossip::Kind kind);
-  void drop(Time now, link::ConnectionId connection);
+  News news(std::uint64_t first, std::size_t bytes_max) override { return surroundings_.news(first, bytes_max); }
+  Gossip peers_for(Time now, const Contact& contact) override;
+
+  // Single contacts, in membership.cpp.
   [[nodiscard]] bool has_own_label(const link::Remote& remote) const;
+  // Whether it is probably on this side of the uplink.
+  [[nodiscard]] bool seems_inside(Time now, const link::Remote& remote) const;
+  [[nodiscard]] Access access_for(const Contact& contact) const;
+  bool make_room(Time now, const link::Remote& remote, bool pressing);
+  Neighbour& add_neighbour(Time now, Contact& contact);
+  void remove_neighbour(Time now, Contact& contact);
+  void set_round(Time now, Contact& contact, std::uint32_t round);
+  void propose(Time now, Contact& contact);
+  void part(Time now, Contact& contact);
+  void close(Time now, Contact& contact);
+  void make_lasting(Time now, Contact& contact);
+  void insist(Time now, const link::Address& address, const link::DialOptions& options);
+  void on_terms(Time now, Contact& contact, const Gossip& gossip);
+  void on_round(Time now, Contact& contact);
+  void send_peers(Time now, Contact& contact);
+  void learn(Time now, const Contact& teller, const Gossip& gossip);
+  void meet(Time now, const Contact& teller, const Record& caller);
+  void tell(Time now, const Contact& contact, Gossip::Kind kind);
 
+  // The choice of neighbours, in choosing.cpp.
+  [[nodiscard]] static bool can_spare(Time now, const Neighbour& neighbour, Tally tally);
   void review(Time now);
   void keep_gate(Time now);
+  void insist_on_first_contacts(Time now);
   [[nodiscard]] Aim aim(Time now) const;
   void fill(Time now, Tally tally);
   // Returns the neighbours that it will have if its dials succeed.
   Tally dial_spares(Time now, Tally tally, Aim wanted);
+  void ask_for_peers(Time now, bool only_near);
   void thin(Time now, Tally tally);
   void explore(Time now, Tally tally);
-  void announce_reachable(Time now);
+
+  // The other contacts, in tending.cpp.
+  [[nodiscard]] bool is_lonely(Time now) const;
+  void tend_soon();
+  void tend(Time now);
+  void state_terms(Time now, Tally tally);
+  void close_unneeded(Time now);
+  void give_turns(Time now);
 
   link::Endpoint& endpoint_;
+  Surroundings& surroundings_;
   std::string site_;
   Random random_;
+  Allowance allowance_{endpoint_.counters()};
+  Contacts contacts_{endpoint_, allowance_, *this};
   Neighbours neighbours_;
   Dialler dialler_;
-  Guestbook guests_;
-  std::set<link::ConnectionId> visitors_;  // being passed on
-  std::multimap<Time, Farewell> farewells_;
+  Directory directory_;
+  Reachability reachability_;
   std::map<link::PeerId, Time> shunned_;
   Backoff ask_{40ms}, thin_{500ms}, insist_{250ms}, explore_{kExploreGapFirst};
-  Time review_at_ = kLongAgo, announce_at_ = kLongAgo;
-  Time settled_at_ = kNever;  // until then it leaves room for peers that started with it to dial it
-  unsigned refusals_ = 0;     // since it last had enough neighbours
+  Time review_at_ = kLongAgo, tend_at_ = kNever, tended_at_ = kLongAgo;
+  Time crowded_at_ = kLongAgo;  // the latest dial that it could not afford to answer
+  Time settled_at_ = kNever;    // until then it leaves room for peers that started with it to dial it
+  unsigned refusals_ = 0;       // since it last had enough neighbours
+  Counts others_;
   Post post_ = Post::alone;
-  bool starved_ = false;
+  Need need_ = Need::none;
+  Upload upload_;
 };
 
 }  // namespace kestrel::membership

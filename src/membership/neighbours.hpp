@@ -1,8 +1,8 @@
-// The connections that Membership keeps, and what it tells other peers about them.
+// The contacts with which this peer trades data.
 #pragma once
 
 #include "membership/addresses.hpp"
-#include "membership/gossip.hpp"
+#include "membership/contacts.hpp"
 
 namespace kestrel::membership {
 
@@ -27,37 +27,32 @@ struct Tally {
   static constexpr Tally shares_of(std::size_t total) { return {total * 2 / 3, total - total * 2 / 3}; }
 };
 
-// Whether it has ignored pings for so long that it should be replaced.
-bool is_silent(Time now, const link::Remote& remote);
-
 class Neighbours {
  public:
   struct Entry {
-    link::ConnectionId id{};
-    const link::Remote* remote = nullptr;
+    Contact* contact = nullptr;
     Locality locality = 0;
-    Time since, told_at = kLongAgo;
+    Time since, traded_at = kLongAgo;
     Standing standing;
     bool same_label = false;
-    bool said_near = false;          // by whoever gave its address
-    bool reachable = false;          // by peers that it has not dialled
-    bool invited = false;            // it dialled this peer after this peer had dialled it
-    bool bridge = false;             // it may belong to another part of a split fleet
-    std::uint8_t mentions = 0;       // of its address while not known to be reachable
-    std::uint8_t announcements = 0;  // to it, of whether this peer is reachable
+    bool said_near = false;  // by whoever gave its address
+    bool bridge = false;     // it may belong to another part of a split fleet
 
+    [[nodiscard]] const link::Remote& remote() const { return *contact->remote; }
     [[nodiscard]] bool near() const { return same_label || standing.near; }
+    // Whether it has had time to show that it is of use, and is not.
+    [[nodiscard]] bool is_idle(Time now) const;
   };
 
   Entry& add(const Entry& entry) { return entries_.emplace_back(entry); }
-  // Returns whether it was a neighbour.
-  bool remove(link::ConnectionId id);
+  void remove(const Contact& contact);
   Entry* find(link::ConnectionId id);
-  [[nodiscard]] bool has(const link::Address& address) const;
   [[nodiscard]] std::span<Entry> all() { return entries_; }
   [[nodiscard]] std::span<const Entry> all() const { return entries_; }
   // Of those that are not silent.
   [[nodiscard]] Tally tally(Time now) const;
+  // The same, but a label alone does not make one near.
+  [[nodiscard]] Tally tally_by_distance(Time now) const;
 
   // A random one of those that `fits` accepts, or null.
   template <class Predicate>
@@ -70,15 +65,7 @@ class Neighbours {
     return chosen;
   }
 
-  // Addresses for `asker` to dial. All are first-hand, so gossip about a peer ends soon after its connections do.
-  Gossip introductions(Time now, const link::Remote& asker, bool asker_is_near, const Guestbook& guests,
-                       Random& random);
-
  private:
-  [[nodiscard]] std::size_t far_count_for(Time now, const link::Remote& asker, const Guestbook& guests) const;
-  std::vector<link::Address> near_to(Time now, const link::Remote& asker, bool asker_is_near, const Guestbook& guests,
-                                     Random& random) const;
-
   std::vector<Entry> entries_;
 };
 

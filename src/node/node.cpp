@@ -5,6 +5,7 @@
 #include "census/census.hpp"
 #include "membership/membership.hpp"
 #include "node/holdings.hpp"
+#include "node/news.hpp"
 #include "node/progress.hpp"
 
 namespace kestrel::node {
@@ -28,12 +29,12 @@ membership::Post post_of(const site::Site& site, Time now) {
 
 }  // namespace
 
-class Node::Parts final : link::Listener, Swarm::Surroundings {
+class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surroundings {
  public:
   Parts(const Config& config, Ports& ports)
       : ports_(ports),
         endpoint_(config.link, ports, *this),
-        membership_(endpoint_, config.link.site, Random::mix(config.seed + 2)),
+        membership_(endpoint_, *this, config.link.site, Random::mix(config.seed + 2)),
         swarm_(settings_of(config), endpoint_, timers_, *this),
         progress_(swarm_, ports),
         holdings_(config.has_hook),
@@ -53,6 +54,12 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
   friend class Node;
 
   Bytes greeting() override { return swarm_.greeting(); }
+
+  link::Reception screen(Time now, const link::Remote& caller) override { return membership_.screen(now, caller); }
+
+  void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) override {
+    membership_.on_deferred(now, address, wait, advice);
+  }
 
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {
     const bool stays = membership_.on_connected(now, connection);
@@ -76,7 +83,7 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
   }
 
   void on_closed(Time now, link::ConnectionId connection) override {
-    if (swarm_.neighbours().contains(connection)) census_.on_closed(now, connection);
+    census_.on_closed(now, connection);
     swarm_.on_closed(connection);
     membership_.on_closed(now, connection);
   }
@@ -93,6 +100,24 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
         "{} seems to speak version {} of Kestrel's wire, and this program speaks {}, so they cannot "
         "connect: upgrade {}",
         address.text(), version, link::kWireVersion, version < link::kWireVersion ? "that machine" : "this one"));
+  }
+
+  void on_neighbour(Time now, link::ConnectionId connection, bool is_neighbour) override {
+    is_neighbour ? swarm_.on_connected(now, connection, {}, true) : swarm_.on_closed(connection);
+  }
+
+  void on_staying(Time now, link::ConnectionId connection) override { census_.on_connected(now, connection); }
+
+  [[nodiscard]] bool carries_status(link::ConnectionId connection) const override { return census_.uses(connection); }
+
+  membership::Enclosures::News news(std::uint64_t first, std::size_t bytes_max) override {
+    return news_.from(first, bytes_max);
+  }
+
+  bool on_news(Time now, link::ConnectionId connection, ByteView news) override {
+    bool any_new = false;
+    for (const ByteView head : News::parse(news)) any_new |= swarm_.on_news(now, endpoint_.remote(connection), head);
+    return any_new;
   }
 
   void submit(store::Request request) override { ports_.submit(std::move(request)); }
@@ -115,6 +140,7 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
       if (bundle.phase == Phase::complete) bundle.obstacle = holdings_.obstacle(bundle.head);
+      if (bundle.phase == Phase::no_peers && membership_.awaits_turn()) bundle.phase = Phase::waiting;
     }
     return all;
   }
@@ -134,13 +160,34 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
       const link::ConnectionId connection = neighbour->connection();
       const Time traded_at =
           std::max(swarm_.fetcher().parents().at(connection).delivered_at, swarm_.uploader().sent_at(connection));
-      const bool trading = now - traded_at < kTradingLasts || census_.uses(connection) ||
+      const bool trading = now - traded_at < kTradingLasts + 2 * neighbour->remote().rtt ||
                            swarm_.site().is_candidate(neighbour->remote().id);
-      membership_.set_standing(connection, {.near = swarm_.site().is_near(connection), .trading = trading});
+      membership_.set_standing(now, connection, {.near = swarm_.site().is_near(connection), .trading = trading});
     }
     fed_at_ = std::max(fed_at_, swarm_.assembler().gained_at());
     if (!swarm_.assembler().wanting() || fed_at_ == kLongAgo) fed_at_ = now;
-    membership_.set_starved(now - fed_at_ > kStarvedAfter);
+    using membership::Need;
+    membership_.set_need(!swarm_.assembler().wanting()   ? Need::none
+                         : now - fed_at_ > kStarvedAfter ? Need::starved
+                                                         : Need::more);
+    membership_.set_upload(now, upload());
+    for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
+    membership_.set_news_end(news_.end());
+  }
+
+  [[nodiscard]] membership::Upload upload() const {
+    const serve::Admission& admission = swarm_.uploader().admission();
+    membership::Upload upload{
+        .serving = admission.children() > 0, .full = admission.busy(false), .delivered = swarm_.uploader().delivered()};
+    for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
+      upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
+      const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);
+      const bool is_latest = &swarm_.catalogue().latest_of(version) == &version;
+      if (!is_latest || assembly.lacking() || assembly.useful_packets > 0) continue;
+      upload.source_bytes += assembly.head->total_bytes;
+      upload.source_edition = assembly.slot + 1;
+    }
+    return upload;
   }
 
   Ports& ports_;
@@ -150,6 +197,7 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
   Swarm swarm_;
   Progress progress_;
   Holdings holdings_;
+  News news_;
   census::Census census_;
   Time fed_at_ = kLongAgo;
   std::uint64_t shunned_ = 0;
@@ -158,9 +206,9 @@ class Node::Parts final : link::Listener, Swarm::Surroundings {
 Node::Node(const Config& config, Ports& ports) : parts_(std::make_unique<Parts>(config, ports)) {}
 Node::~Node() = default;
 
-void Node::set_contacts(Time now, std::vector<link::Address> contacts) {
+void Node::set_contacts(Time now, const std::vector<link::Address>& contacts) {
   parts_->census_.witnesses().set_contacts(contacts);
-  parts_->membership_.set_contacts(now, std::move(contacts));
+  parts_->membership_.set_contacts(now, contacts);
 }
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }
 void Node::add_saved(Time now, const std::vector<link::Address>& addresses) {
@@ -186,7 +234,9 @@ void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const
 void Node::notify(Time now, const store::Notice& notice) {
   if (std::holds_alternative<store::Opened>(notice)) parts_->note_taken();  // before the earlier version is forgotten
   parts_->swarm_.notify(now, notice);
-  if (parts_->progress_.notify(now, notice)) parts_->census_.status_changed();
+  if (!parts_->progress_.notify(now, notice)) return;
+  parts_->census_.status_changed();
+  parts_->timers_.set(Timer::standing, now);
 }
 
 Time Node::poll(Time now) {
@@ -205,7 +255,7 @@ Time Node::poll(Time now) {
 
 void Node::leave(Time now) {
   parts_->note_taken();
-  for (const auto& neighbour : parts_->swarm_.neighbours()) neighbour->close(now);
+  parts_->membership_.leave(now);
 }
 
 NodeStatus Node::status(Time now) const {
@@ -214,7 +264,7 @@ NodeStatus Node::status(Time now) const {
   const link::Counters& counters = parts_->endpoint_.counters();
   return {.id = parts_->endpoint_.id(),
           .bundles = parts_->bundles(now),
-          .neighbours = static_cast<std::uint32_t>(swarm.neighbours().size()),
+          .neighbours = static_cast<std::uint32_t>(parts_->membership_.contacts()),
           .parents = swarm.fetcher().active_parents(),
           .children = swarm.uploader().admission().children(),
           .heard_at = parts_->census_.heard_at(),

@@ -146,10 +146,23 @@ void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::Head
     if (catalogue_.hear(verified->head)) targets_.on_newest(now, verified->head);
     return;
   }
+  reject_head(neighbour.remote(), note.head);
+}
+
+bool Swarm::on_news(Time now, const link::Remote& from, ByteView head) {
+  const auto verified = catalogue_.verify(head);
+  if (!verified) reject_head(from, head);
+  if (!verified || !catalogue_.hear(verified->head)) return false;
+  targets_.on_newest(now, verified->head);
+  stirred_ = true;
+  return true;
+}
+
+void Swarm::reject_head(const link::Remote& from, ByteView head) {
   ++malformed_;
-  if (!bundle::SignedHead::has_later_format(note.head) || std::exchange(warned_of_later_head_, true)) return;
+  if (!bundle::SignedHead::has_later_format(head) || std::exchange(warned_of_later_head_, true)) return;
   surroundings_.warn(fmt::format("{} offers a version in a later format, which this program cannot read: upgrade it",
-                                 neighbour.remote().address.text()));
+                                 from.address.text()));
 }
 
 // ---- Versions ----

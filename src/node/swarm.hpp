@@ -32,6 +32,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A greeting's heads count even if its sender does not stay as a neighbour.
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
   void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::data, report and site
+  // A head from a contact that need not be a neighbour. Returns whether it is the newest of its name yet.
+  bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
   void notify(Time now, const store::Notice& notice);
   // Does what is due, and sets Timer::upload and Timer::upkeep. Cheap when nothing is due.
@@ -62,6 +64,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_report(Time now, wire::Neighbour& neighbour, ByteView message);
   void on_note(Time now, const wire::Neighbour& neighbour, const wire::Note& note, bool greeted = false);
   void on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted);
+  void reject_head(const link::Remote& from, ByteView head);
   void open_version(Time now, const store::Opened& opened);
   void on_hung(const store::Hung& hung);
   void close_version(wire::Slot slot);

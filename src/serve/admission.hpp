@@ -35,6 +35,10 @@ class Admission {
   [[nodiscard]] double child_rate(bool near) const;
   [[nodiscard]] std::uint32_t children() const { return sides_.far.load.children + sides_.near.load.children; }
   [[nodiscard]] double through() const { return sides_.far.load.flows.through + sides_.near.load.flows.through; }
+  // Less what is lost on the way.
+  [[nodiscard]] double delivered() const {
+    return through() - sides_.far.load.flows.loss_times_through - sides_.near.load.flows.loss_times_through;
+  }
 
  private:
   struct Side {

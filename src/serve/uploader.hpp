@@ -48,6 +48,7 @@ class Uploader {
   [[nodiscard]] Time requested_at(wire::Slot slot) const { return served_.at(slot).requested_at; }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] double through() const { return serving_ ? admission_.through() : 0; }
+  [[nodiscard]] double delivered() const { return serving_ ? admission_.delivered() : 0; }
 
  private:
   // Of one version.

@@ -50,9 +50,7 @@ class Fleet {
     Bytes last_message;
 
    private:
-    void send(const link::Address& to, ByteView datagram, std::uint32_t /*omitted_bytes*/) override {
-      fleet_.carry(index_, to, datagram);
-    }
+    void send(const link::Address& to, ByteView datagram) override { fleet_.carry(index_, to, datagram); }
     Bytes greeting() override { return {}; }
     void on_connected(Time now, link::ConnectionId connection, ByteView /*greeting*/) override {
       connections.push_back(connection);

@@ -1,6 +1,7 @@
 // Gossip from a neighbour: parsed, written back, and acted on. Each message has a length byte before it.
 #include <cstdlib>
 
+#include "node/news.hpp"
 #include "tests/membership/fleet.hpp"
 
 using namespace kestrel;
@@ -14,9 +15,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const ByteView message = in.raw(in.u8());
     if (const auto gossip = membership::Gossip::parse(message)) {
       const auto again = membership::Gossip::parse(gossip->encode());
-      if (!again || again->kind != gossip->kind || again->near != gossip->near || again->far != gossip->far)
-        std::abort();
+      if (again != gossip) std::abort();
     }
+    std::ignore = membership::parse_advice(message);
+    std::ignore = node::News::parse(message);
     member.on_message(fleet.net.now, member.neighbours.begin()->first, message);
     member.attend();
     fleet.net.run(30ms);

@@ -33,10 +33,10 @@ struct Connected : ::testing::Test {
 TEST_F(Connected, CountsBytesWithTheirHeaders) {
   const Counters before = a.endpoint.counters();
   const std::uint64_t received = b->endpoint.counters().bytes_received;
-  a.endpoint.send(net.now, *a.open.begin(), message_of(100), 1000);
+  a.endpoint.send(net.now, *a.open.begin(), message_of(100));
   a.say({first_byte(Channel::report)});
   net.run(60ms);
-  EXPECT_EQ(a.endpoint.counters().data_bytes_sent, 1100 + kOverheadBytes + 28);
+  EXPECT_EQ(a.endpoint.counters().data_bytes_sent, 100 + kOverheadBytes + 28);
   EXPECT_EQ(a.endpoint.counters().control_bytes_sent - before.control_bytes_sent, 1 + kOverheadBytes + 28);
   EXPECT_EQ(b->endpoint.counters().bytes_received - received, 101 + 2 * (kOverheadBytes + 28));
 }

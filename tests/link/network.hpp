@@ -86,7 +86,7 @@ class Station : public Wire, public Listener {
       if (due != kNever) net.wake_at(due, address_);
     }
   }
-  void send(const Address& to, ByteView bytes, std::uint32_t /*omitted_bytes*/) override {
+  void send(const Address& to, ByteView bytes) override {
     if (opened_) opened_->insert(to);
     Datagram datagram{address_, to, to_bytes(bytes)};
     if (net.filter && !net.filter(datagram)) return;

@@ -28,7 +28,7 @@ class Doorman : public Recorder {
   }
   void send_from(const Local& from, const Address& to, ByteView datagram) override {
     locals.push_back(from);
-    if (!only_default_works) send(to, datagram, 0);
+    if (!only_default_works) send(to, datagram);
   }
 
   Reception reception;
@@ -187,7 +187,7 @@ TEST_F(Wire2, APassiveEndAnswersPingsAndSendsNothingToTheDead) {
   EXPECT_THAT(b.open, IsEmpty());
 }
 
-TEST_F(Wire2, DropEarlierRefusesOnlyWhatWasOvertaken) {
+TEST_F(Wire2, StartingAfreshRefusesWhatWasOvertakenAndChangesTheSalt) {
   a.dial(b);
   net.run(1s);
   std::vector<Datagram> held;
@@ -195,7 +195,10 @@ TEST_F(Wire2, DropEarlierRefusesOnlyWhatWasOvertaken) {
   for (const std::size_t size : {1, 2, 3}) a.say(message_of(size));
   const auto deliver = [&](std::size_t i) { net.deliver_at(net.now, held.at(i)), net.run(1ms); };
   deliver(1);
-  b.endpoint.drop_earlier(*b.open.begin());
+  b.endpoint.start_afresh(*b.open.begin(), 2);
+  EXPECT_NE(a.remote().salt, b.remote().salt);
+  a.endpoint.start_afresh(*a.open.begin(), 2);
+  EXPECT_EQ(a.remote().salt, b.remote().salt);
   deliver(0), deliver(2);
   EXPECT_THAT(b.messages, ElementsAre(message_of(2), message_of(3)));
 }

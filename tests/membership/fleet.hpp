@@ -18,18 +18,28 @@ constexpr netem::LinkConfig kFieldLink{.bits_per_second = 40e6, .delay = {.fixed
 
 inline std::uint32_t number_of(const link::Address& address) { return address.ip[13] * 256U + address.ip[14]; }
 
-class Member : public link::testing::Station {
+class Member : public link::testing::Station, public Surroundings {
  public:
   Member(link::testing::Network& network, std::uint32_t number, const link::EndpointConfig& config)
-      : Station(network, address_of(number), config), membership(endpoint, config.site, network.random.next()) {}
+      : Station(network, address_of(number), config), membership(endpoint, *this, config.site, network.random.next()) {}
 
   // About as long as a signed head.
   Bytes greeting() override { return Bytes(150); }
   void on_connected(Time now, link::ConnectionId connection, ByteView /*greeting*/) override {
-    if (!membership.on_connected(now, connection)) return;
+    if (membership.on_connected(now, connection)) on_neighbour(now, connection, true);
+  }
+  link::Reception screen(Time now, const link::Remote& caller) override { return membership.screen(now, caller); }
+  void on_deferred(Time now, const link::Address& from, Duration wait, ByteView advice) override {
+    membership.on_deferred(now, from, wait, advice);
+  }
+  void on_staying(Time /*now*/, link::ConnectionId /*connection*/) override {}
+  [[nodiscard]] bool carries_status(link::ConnectionId /*connection*/) const override { return false; }
+  void on_neighbour(Time now, link::ConnectionId connection, bool is_neighbour) override {
+    if (neighbours.erase(connection) == (is_neighbour ? 1U : 0U)) std::abort();
+    if (!is_neighbour) return;
     const std::uint32_t other = neighbours[connection] = number_of(endpoint.remote(connection).address);
     ++connects;
-    if (is_near) membership.set_standing(connection, {.near = is_near(other)});
+    if (is_near) membership.set_standing(now, connection, {.near = is_near(other)});
   }
   void on_message(Time now, link::ConnectionId connection, ByteView message) override {
     membership.on_message(now, connection, message);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "link/datagram.hpp"
 #include "tests/membership/fleet.hpp"
 
 namespace kestrel::membership::testing {
@@ -151,7 +152,7 @@ TEST(Membership, AFullGatewayKeepsAMemberThatSeeksItUntilItsStandingIsKnown) {
   Member& gateway = fleet.members.at(0);
   ASSERT_EQ(gateway.neighbours.size(), 28);
   for (const auto& [connection, other] : gateway.neighbours)
-    gateway.membership.set_standing(connection, {.near = true, .trading = true});
+    gateway.membership.set_standing(fleet.net.now, connection, {.near = true, .trading = true});
   gateway.membership.set_post(fleet.net.now, Post::gateway);
 
   fleet.contacts.clear();
@@ -180,7 +181,7 @@ TEST(Membership, NearNeighboursPassOnTheirNearNeighbours) {
   for (std::uint32_t number = 5; number < 400; number += 40) EXPECT_EQ(fleet.members.at(number).count(in_site), 9U);
 }
 
-TEST(Membership, PeersBehindNatGetTheirShareAndAreSoonNoLongerDialled) {
+TEST(Membership, PeersBehindNatGetTheirShareAndFewDialsOfThemAreInVain) {
   Fleet fleet;
   fleet.start_all(200);
   const auto hidden = [](std::uint32_t number) { return number >= 3 && number < 200 && number % 2 == 0; };
@@ -190,19 +191,22 @@ TEST(Membership, PeersBehindNatGetTheirShareAndAreSoonNoLongerDialled) {
   fleet.net.run(1min);
   expect_sound(fleet);
 
-  std::set<std::pair<link::Address, link::Address>> dials;
+  std::set<std::pair<link::Address, link::Address>> dials, connections;
   for (std::uint32_t number = 200; number < 300; ++number) {
     if (number == 280) {
       fleet.net.filter = [&](const Datagram& d) {
-        if (testing::number_of(d.from) >= 280 && d.bytes[0] == 0x21) dials.emplace(d.from, d.to);
+        const auto kind = static_cast<link::Kind>(d.bytes[0]);
+        if (testing::number_of(d.from) < 280) return true;
+        if (kind == link::Kind::initiation) dials.emplace(d.from, d.to);
+        if (kind == link::Kind::sealed) connections.emplace(d.from, d.to);
         return true;
       };
     }
     fleet.start(number);
     fleet.net.run(2s);
   }
-  const auto wasted =
-      std::ranges::count_if(dials, [&](const auto& dial) { return hidden(testing::number_of(dial.second)); });
+  const auto wasted = std::ranges::count_if(
+      dials, [&](const auto& dial) { return hidden(testing::number_of(dial.second)) && !connections.contains(dial); });
   EXPECT_LT(wasted * 10, std::ssize(dials));
 }
 
@@ -212,7 +216,7 @@ TEST(Membership, AStarvedPeerTriesOtherNeighbours) {
   fleet.net.run(1min);
   Member& starved = fleet.members.at(100);
   const std::size_t before = starved.connects;
-  starved.membership.set_starved(true);
+  starved.membership.set_need(Need::starved);
   fleet.net.run(2min);
   EXPECT_GE(starved.connects, before + 16);
   EXPECT_LE(starved.neighbours.size(), Membership::kFull);
@@ -245,11 +249,15 @@ TEST(Membership, SeekGetsIntoAFullPeerAndShunKeepsOneOut) {
 TEST(Guestbook, IsBoundedAndForgets) {
   Guestbook book;
   const Time start{1h};
-  book.add(start, address_of(0), 77);
-  for (std::uint32_t i = 1; i < Guestbook::kGuestsMax; ++i) book.add(start + 1min, address_of(i), i % 50);
-  EXPECT_EQ(book.in_locality(77, 9), std::vector{address_of(0)});
+  const auto add = [&](Time at, std::uint32_t number, Locality locality) {
+    book.add(at, {.address = address_of(number)}, locality);
+  };
+  add(start, 0, 77);
+  for (std::uint32_t i = 1; i < Guestbook::kGuestsMax; ++i) add(start + 1min, i, i % 50);
+  ASSERT_EQ(book.in_locality(77, 9).size(), 1U);
+  EXPECT_EQ(book.in_locality(77, 9)[0]->record.address, address_of(0));
   EXPECT_EQ(book.count_since(start + 1min), Guestbook::kGuestsMax - 1);
-  book.add(start + 1min, address_of(1), 78);
+  add(start + 1min, 1, 78);
   EXPECT_TRUE(book.in_locality(77, 9).empty());
   EXPECT_EQ(book.in_locality(3, 9).size(), 9U);
   book.forget_old(start + 1h);

@@ -1,0 +1,98 @@
+#include "membership/allowance.hpp"
+
+#include <cmath>
+#include <limits>
+#include <utility>
+
+namespace kestrel::membership {
+namespace {
+
+// A first copy earns a ninth of its size, so that control traffic is a tenth of all. A quarter of that is advanced,
+// which on a fast link admits a large crowd before any limit is felt.
+constexpr double kAdvanceShare = 1.0 / 36, kFirstCopyShare = 1.0 / 12, kLaterShare = 0.5;
+// A small bundle's share would keep a crowd waiting longer than the copy takes, so a second of the link is advanced
+// too.
+constexpr double kAdvanceSeconds = 1;
+constexpr double kDeliveredForCopy = 1.25;  // with headers, and packets that add nothing
+constexpr double kAdvanceBytesMin = 6e3, kAdvanceBytesMax = 4e6, kLaterAdvanceBytes = 256e3;
+constexpr double kReceivedShare = 1.0 / 16;              // for the reports that a fast download needs
+constexpr double kRateMin = 100;                         // bytes a second, so that a debt ends even if data has stalled
+constexpr double kIdleGrowth = 4, kIdleSecondsMax = 10;  // of that, in each second that no child asks
+constexpr double kDebtShare = 1.0 / 4;                   // of the advance
+constexpr double kNeighbourBytes = 2e3;                  // for its handshake and its first reports
+constexpr double kLinkRateGain = 1.0 / 8, kUnlimited = std::numeric_limits<double>::infinity();
+constexpr Duration kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 5min;
+
+}  // namespace
+
+void Allowance::set_upload(Time now, const Upload& upload) {
+  settle(now);
+  const bool is_new_copy = upload.source_edition > upload_.source_edition;
+  upload_ = upload;
+  if (is_new_copy) {
+    first_copy_left_ = kDeliveredForCopy * static_cast<double>(upload.source_bytes);
+    delivered_peak_ = 0;
+    credit_ = advance();
+  }
+  const double advance_before = advance();
+  delivered_peak_ = std::max(delivered_peak_, upload.delivered);
+  credit_ += advance() - advance_before;
+  if (now - full_at_ > kLinkMemory) link_rate_.reset();
+  if (!upload.full) return;
+  full_at_ = now;
+  link_rate_ = std::lerp(link_rate_.value_or(upload.delivered), upload.delivered, kLinkRateGain);
+}
+
+double Allowance::advance() const {
+  if (first_copy_left_ > 0) {
+    const double of_copy = kAdvanceShare * static_cast<double>(upload_.source_bytes);
+    return std::clamp(std::max(of_copy, kAdvanceSeconds * delivered_peak_), kAdvanceBytesMin, kAdvanceBytesMax);
+  }
+  return std::clamp(link_rate_.value_or(kLaterAdvanceBytes), kAdvanceBytesMin, kLaterAdvanceBytes);
+}
+
+std::size_t Allowance::neighbours_affordable() const { return static_cast<std::size_t>(advance() / kNeighbourBytes); }
+
+// In bytes a second.
+double Allowance::rate(Time now) const {
+  const bool first_copy = first_copy_left_ > 0;
+  const double link_share = link_rate_ ? kLaterShare * *link_rate_ : kUnlimited;
+  if (!first_copy) return link_share;
+  if (now - served_at_ <= kServingLasts) return kFirstCopyShare * upload_.delivered;
+  if (short_since_ == kNever) return std::min(link_share, advance() / to_seconds(kRefillTime));
+  // A crowd that has only just come has had no time to ask.
+  const double idle_seconds = to_seconds(now - std::max(served_at_, short_since_) - kServingLasts);
+  return std::min(link_share, kRateMin * std::pow(kIdleGrowth, std::min(idle_seconds, kIdleSecondsMax)));
+}
+
+void Allowance::settle(Time now) {
+  const link::Counters before = std::exchange(settled_, counters_);
+  const auto since = [&](auto counter) { return static_cast<double>(counters_.*counter - before.*counter); };
+  const double seconds = to_seconds(now - std::exchange(settled_at_, now));
+  if (upload_.serving || since(&link::Counters::data_packets_sent) > 0) served_at_ = now;
+  const double received = link::kDatagramBytesMax * since(&link::Counters::data_packets_received);
+  // The census is left out, or watching the fleet would change who is served.
+  const double spent = since(&link::Counters::control_bytes_sent) - since(&link::Counters::census_bytes_sent);
+  const double per_second = std::max(kRateMin, rate(now));
+  const double earned = per_second == kUnlimited ? kUnlimited : per_second * seconds + kReceivedShare * received;
+  credit_ = std::clamp(credit_ + earned - spent, -2 * kDebtShare * advance(), advance());
+  first_copy_left_ -= upload_.delivered * std::min(seconds, to_seconds(kServingLasts));
+  if (credit_ <= 0) {
+    short_since_ = std::min(short_since_, now);
+    short_at_ = now;
+  } else if (now - short_at_ > kShortBreak) {
+    short_since_ = kNever;
+  }
+}
+
+bool Allowance::has_credit(Time now) {
+  settle(now);
+  return credit_ > 0;
+}
+
+bool Allowance::may_borrow(Time now) {
+  settle(now);
+  return credit_ > -kDebtShare * advance();
+}
+
+}  // namespace kestrel::membership

@@ -1,0 +1,15 @@
+// The numbers that several of Membership's files share.
+#pragma once
+
+#include "membership/membership.hpp"
+
+namespace kestrel::membership {
+
+constexpr Tally kShares = Tally::shares_of(Membership::kTarget);
+constexpr std::size_t kTooFew = 12, kFarMin = 4;  // with fewer, a peer is lonely
+constexpr std::size_t kKeptMax = 8;               // contacts that a lonely peer keeps, besides its neighbours
+constexpr std::size_t kNearOfGatewayMax = 28;     // or a large site would leave it no room for outsiders
+constexpr Duration kReviewGap = 3s;
+constexpr Duration kQuietGap = 60s;  // between asks, or offers to part, that change nothing
+
+}  // namespace kestrel::membership

@@ -1,0 +1,28 @@
+// The newest head of each name, numbered in the order in which this peer learnt of them. Contacts that are not
+// neighbours are told of these and nothing else, so all that is kept for each contact is one number.
+#pragma once
+
+#include <map>
+
+#include "bundle/head.hpp"
+#include "membership/contacts.hpp"
+
+namespace kestrel::node {
+
+class News {
+ public:
+  // Does nothing unless it supersedes what was known of its name.
+  void add(const bundle::SignedHead& head);
+  [[nodiscard]] std::uint64_t end() const { return end_; }
+  // Those from this number on that fit, each after its length.
+  [[nodiscard]] membership::Enclosures::News from(std::uint64_t first, std::size_t bytes_max) const;
+  // The heads in what another peer sent, unchecked.
+  static std::vector<ByteView> parse(ByteView bytes);
+
+ private:
+  std::map<std::uint64_t, bundle::SignedHead> heads_;
+  std::map<std::string, std::uint64_t> numbers_;  // by name
+  std::uint64_t end_ = 0;
+};
+
+}  // namespace kestrel::node
