@@ -68,8 +68,8 @@ One run of a whole fetch at 400 Mbit/s on loopback, and the median of three runs
 | 4 files, a segment at a time | 1,308 | 2.8 | 1,312 | 0.43 |
 | 4 files, in runs | 1,151 | 3.0 | 957 | 0.38 |
 
-A segment at a time, the small files took 2,282 reads on XFS and 21,634 on Btrfs. A source with 1 GB took 1.3 to 1.6 s
-from a cold start to `complete`, against 1.3 to 1.5 s before. With a warm cache it took 1.4 to 1.8 s, against 0.9 to 1.0 s.
+A segment at a time, the small files took 2,282 reads on XFS and 21,634 on Btrfs. With that build, a source with
+1 GB took 1.3 to 1.6 s from a cold start to `complete`, against 1.3 to 1.5 s before. With a warm cache it took 1.4 to 1.8 s, against 0.9 to 1.0 s.
 
 ## What went wrong
 

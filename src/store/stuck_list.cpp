@@ -72,7 +72,7 @@ StuckList::StuckList(disk::FileSystem& disk, const std::string& state, const cry
 std::vector<bundle::SignedHead> StuckList::heads() const {
   const std::scoped_lock lock(mutex_);
   std::vector<bundle::SignedHead> heads;
-  for (const Entry& entry : content_.entries) heads.push_back(entry.head);
+  std::ranges::transform(content_.entries, std::back_inserter(heads), &Entry::head);
   return heads;
 }
 

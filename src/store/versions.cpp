@@ -24,8 +24,9 @@ Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
 std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
   std::ranges::sort(ledgers, [](const auto& a, const auto& b) { return a.head.supersedes(b.head); });
   std::vector<BundleStatus> bundles;
-  for (Ledger& version : ledgers) {
-    if (version.in_out()) version.place = Place::installed;  // a repair leaves the damaged tree there until its end
+  for (Ledger& ledger : ledgers) {
+    VersionStatus& version = ledger;
+    if (ledger.in_out()) version.place = Place::installed;  // a repair leaves the damaged tree there until its end
     const bool staged = version.place == Place::staged, installed = version.place == Place::installed;
     const std::string out = (staged || installed) && !version.path.empty() ? disk::parent_of(version.path) : "";
     if (staged) version.path.clear();

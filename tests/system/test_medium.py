@@ -41,7 +41,9 @@ class Volume:
 
     def fill(self):
         for name in ("ballast", "more ballast"):
-            subprocess.run(["dd", "if=/dev/zero", f"of={self.folder / name}", "bs=4k"], capture_output=True, check=False)
+            subprocess.run(
+                ["dd", "if=/dev/zero", f"of={self.folder / name}", "bs=4k"], capture_output=True, check=False
+            )
             subprocess.run(["sync", "--file-system", self.folder], check=True)
 
     @staticmethod
@@ -186,7 +188,9 @@ def test_damaged_records_are_named(fleet, tmp_path):
     assert [(shown["name"], shown["complete"]) for shown in laptop.status()] == [("maps", False)]
 
 
-@pytest.mark.parametrize(("inodes", "count", "words"), [(10_000, 5000, "in whole blocks"), (500, 600, "too few inodes")])
+@pytest.mark.parametrize(
+    ("inodes", "count", "words"), [(10_000, 5000, "in whole blocks"), (500, 600, "too few inodes")]
+)
 def test_small_files_that_do_not_fit_are_not_fetched(make_volume, fleet, tmp_path, inodes, count, words):
     volume = make_volume(size=16 << 20, inodes=inodes)
     laptop = laptop_on(volume, fleet)
