@@ -87,6 +87,8 @@ word now stays until a switch is durable.
 
 - Pruning an old tree moves the time of change of every shared file, so the installed tree is read once more in the background.
 - The names and times are still polled. Nothing uses inotify.
-- SQLite opens its log by path. A program that opens a database before an update and first uses it afterwards puts its log
-  in the new tree. That counts as a modification, and the log is kept, but beside the new database. This was reasoned, and
-  not tried.
+- SQLite opens its log by path. A program that opened a database before an update and first used it afterwards put its log
+  in the new tree. Tried, that pair was "malformed" in `_aside`, and the row came back once the log lay beside the old file.
+  A log that has a writer, beside a file that has none, now moves to the replaced file that has one. That works only if the
+  program still has it open at the next look. Holding back the switch would close the gap, but an idle connection could then
+  stall every update.

@@ -292,7 +292,11 @@ Result<Time> Download::tend(Time now) {
   tend_at_ = now + (settled || phase_ == Phase::modified ? watcher_.pause() : kTendSoon);
   // A repair needs bytes that only a neighbour can give, unless every segment is still here.
   const bool can_begin = settled && (held().all() || !waiting_.empty());
-  if (can_begin && phase_ != Phase::modified) KESTREL_TRY(watcher_.run());
+  bool tidied = false;
+  for (const std::uint32_t entry : watcher_.faults()) {
+    tidied |= KESTREL_TRY(return_stray_log(context_, ledger_.head, location_->index->tree.path(entry)));
+  }
+  if (tidied || (can_begin && phase_ != Phase::modified)) KESTREL_TRY(watcher_.run());
   Damage damage = assess();
   if (!damage.left.empty()) {
     leave_modified(damage.left);

@@ -17,7 +17,7 @@ Status move_companions(disk::FileSystem& disk, const std::string& from, const st
   if (log && !disk::has_log_header(disk, *log).value_or(false)) return {};
   for (const std::string_view suffix : kCompanionSuffixes) {
     const auto found = disk.stat(from + std::string(suffix));
-    if (!found || found->kind != disk::Kind::file || (found->mode & 0222) == 0) continue;
+    if (!found || found->kind != disk::Kind::file || (is_stamped(*found) && !coarsely_dated(*found))) continue;
     KESTREL_TRY(disk.rename(from + std::string(suffix), to + std::string(suffix)));
     KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
   }
@@ -144,6 +144,22 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
     if (back || back.error().kind != Error::Kind::exists) return back;
   }
   return retire(context, leaving, ledger.head, damaged_ns);
+}
+
+Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& head, const std::string& relative) {
+  const std::string path = disk::join(paths::installed(context.config.out, head), relative);
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(context.disk, path));
+  if (!log || !has_writer(context.disk, *log) || has_writer(context.disk, path)) return false;
+  std::vector<std::string> open;
+  for (const Replaced& tree : KESTREL_TRY(list_replaced(context, head->name))) {
+    std::string twin = disk::join(tree.top, relative);
+    if (has_writer(context.disk, twin) && !KESTREL_TRY(exists(context.disk, twin + log->substr(path.size())))) {
+      open.push_back(std::move(twin));
+    }
+  }
+  if (open.size() != 1) return false;
+  KESTREL_TRY(move_companions(context.disk, path, open.front()));
+  return !KESTREL_TRY(exists(context.disk, *log));
 }
 
 Status uninstall(const Context& context, const bundle::SignedHead& successor) {

@@ -167,7 +167,7 @@ TEST_P(Installed, ALogWithContentIsAModificationAndLeavesWithItsDatabase) {
     ASSERT_TRUE(own.complete(*release));
     const std::string name = release == &file_v1() ? "maps" : "a/big";
     const std::string path = release == &file_v1() ? "/out/maps" : "/out/maps/a/big";
-    own.disk.put(path + "-wal", {});
+    own.disk.put(path + "-wal", {}, 0444);  // SQLite gives it the mode of its database
     own.disk.put(path + "-shm", noise(100, 1));
     own.run(10s);
     EXPECT_TRUE(own.complete(*release, 0s)) << "a reader makes these too";

@@ -62,6 +62,24 @@ def test_a_database_that_is_open_across_two_updates_keeps_every_row(fleet, tmp_p
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
 
 
+def test_a_log_that_is_begun_after_an_update_joins_the_database_that_it_belongs_to(fleet, tmp_path):
+    make_database(tmp_path / "v1/notes.db")
+    make_database(tmp_path / "v2/notes.db")
+    with open_database(tmp_path / "v2/notes.db") as database:
+        database.execute("create table dose(mg)")
+    source = fleet.source(tmp_path / "v1")
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    with open_database(peer.out / "maps/notes.db") as database:
+        source.publish(tmp_path / "v2")
+        peer.wait_for("complete", version=2)
+        database.execute("insert into note values('late')")
+        wait_until(lambda: list(peer.out.glob(".kestrel/*.old/notes.db-wal")))
+    wait_until(lambda: list(peer.out.glob("_aside/*/notes.db-shm")))
+    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["late"]]
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
+
+
 def test_an_unprivileged_peer_links_unchanged_files_and_keeps_the_old_folder_whole(fleet, tmp_path):
     tree = write_tree(tmp_path / "tree")
     write_random(tree / "large", 6_000_000)

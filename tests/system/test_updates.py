@@ -169,7 +169,8 @@ def test_links_that_lead_out_can_be_left_out(fleet, tmp_path):
     assert snapshot(peer.out / "maps") == without
     peer.stop()
     (peer.out / "maps/maps/out").symlink_to("../../outside")
-    peer.verify(code=1)
+    assert "extra:" in peer.verify().stdout
+    assert "extra:" not in source.verify().stdout
 
 
 def test_a_pipe_is_refused_by_name(fleet, tmp_path):
