@@ -108,6 +108,10 @@ class Comparison {
         std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {
       return failure(Error::Kind::damaged, "it is {}, and should be {}", describe(found), describe(wanted));
     }
+    // Beside a bundle of one file, a log's name may be another bundle's.
+    const auto log =
+        i == 0 && wanted.kind == Entry::Kind::file ? KESTREL_TRY(disk::unfolded_log(disk_, path)) : std::nullopt;
+    if (log && disk::has_log_header(disk_, *log).value_or(false)) note_log(i, *log);
     if (wanted.kind != Entry::Kind::folder) return {};
     const std::string relative = i == 0 ? "" : index_.tree.path(i) + '/';
     for (const disk::Entry& child : KESTREL_TRY(disk_.list(path))) {
@@ -118,15 +122,16 @@ class Comparison {
     return {};
   }
 
+  void note_log(std::uint32_t entry, const std::string& log) {
+    note(entry, Difference::Kind::differs, fmt::format("programs read it with the changes in {}", bundle::shown(log)));
+  }
+
   // An extra file may be a log that changes what programs read in a signed one.
   Status check_log(const std::string& extra) {
     const std::optional<std::string> logged = disk::logged_file(extra);
     const std::optional<std::uint32_t> entry = logged ? index_.tree.find(*logged) : std::nullopt;
     if (!entry || index_.tree.entries()[*entry].kind != Entry::Kind::file) return {};
-    if (const auto log = KESTREL_TRY(disk::unfolded_log(disk_, path_of(*entry)))) {
-      note(*entry, Difference::Kind::differs,
-           fmt::format("programs read it with the changes in {}", bundle::shown(*log)));
-    }
+    if (const auto log = KESTREL_TRY(disk::unfolded_log(disk_, path_of(*entry)))) note_log(*entry, *log);
     return {};
   }
 

@@ -80,6 +80,25 @@ def test_a_log_that_is_begun_after_an_update_joins_the_database_that_it_belongs_
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
 
 
+def test_the_log_of_a_bundle_that_is_one_database_fails_verify_and_leaves_with_it(fleet, tmp_path):
+    make_database(tmp_path / "notes.db")
+    peer = fleet.machine().start(peers=[fleet.source(tmp_path / "notes.db")])
+    peer.wait_for("complete")
+    with open_database(peer.out / "maps") as database:
+        database.execute("insert into note values('mine')")
+        (peer.out / "maps-wal").chmod(0o444)  # as it is when root writes to the read-only file
+        assert "maps-wal" in peer.verify(code=1).stdout
+        peer.stop()
+        left = {name: (peer.out / name).read_bytes() for name in ("maps", "maps-wal")}
+    for name, content in left.items():  # as if the program had crashed
+        (peer.out / name).write_bytes(content)
+        (peer.out / name).chmod(0o444)
+    peer.start().wait_for("complete")
+    wait_until(lambda: list(peer.out.glob("_aside/*/maps-wal")))
+    assert not (peer.out / "maps-wal").exists()
+    assert [notes_in(path) for path in peer.out.glob("_aside/*/maps")] == [["mine"]]
+
+
 def test_an_unprivileged_peer_links_unchanged_files_and_keeps_the_old_folder_whole(fleet, tmp_path):
     tree = write_tree(tmp_path / "tree")
     write_random(tree / "large", 6_000_000)
