@@ -1,13 +1,14 @@
 """Judges a history against each promise. It runs nothing, and reads nothing but the history."""
 
+import itertools
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import PurePath
 
-from . import command_checks, traffic_checks
-from .evidence import TOTALS, Findings, History
+from . import command_checks, traffic_checks, work_checks
+from .evidence import TOTALS, Findings, History, affected
 from .history import Record, Snapshot, differences, unnamed_damage
 
 SYMBOL_BYTES = 1152
@@ -30,7 +31,7 @@ def complete_is_right(history: History) -> Findings:
         history.tally["completions"] += 1
         if (signed := history.signed(claim)) is None:
             yield claim, f"complete with a number and hash that nobody published: {claim['content_hash']}"
-        elif wrong := differences(claim["snapshot"], signed["snapshot"]):
+        elif wrong := history.wrong_entries(claim, signed["snapshot"]):
             if set(wrong) <= history.just_changed(claim):
                 history.tally["changed during the report"] += 1
             elif _overtaken(history, claim):
@@ -40,9 +41,9 @@ def complete_is_right(history: History) -> Findings:
 
 
 def _overtaken(history: History, claim: Record) -> bool:
-    """The peer's next version was already in place when the recorder read the event."""
-    mine = [r for r in history.of("complete") if (r["machine"], r["name"]) == (claim["machine"], claim["name"])]
-    following = next((r for r in mine if r["at"] > claim["at"]), None)
+    """The peer's next version was already in place, or the bundle gone, when the recorder read the event."""
+    mine = [r for r in history.of("complete", "withdrawn") if all(r[key] == claim[key] for key in ("machine", "name"))]
+    following = next((later for earlier, later in itertools.pairwise(mine) if earlier is claim), None)
     signed = following and following["at"] - claim["at"] < 1 and history.signed(following)
     return bool(signed and signed["snapshot"] == claim["snapshot"])
 
@@ -51,7 +52,7 @@ def verify_is_right(history: History) -> Findings:
     for verdict in history.of("verdict"):
         history.tally["verdicts"] += 1
         signed = history.signed(verdict)
-        if verdict["ok"] and (signed is None or not signed["snapshot"].items() <= verdict["snapshot"].items()):
+        if verdict["ok"] and (signed is None or history.wrong_entries(verdict, signed["snapshot"])):
             yield verdict, f"verify passed a wrong copy of {verdict['name']}"
         if verdict["differences"] and signed and signed["snapshot"] == verdict["snapshot"]:
             yield verdict, f"verify found differences in a right copy of {verdict['name']}"
@@ -92,7 +93,8 @@ def progress_never_falls(history: History) -> Findings:
 
 def _replaced(history: History, loss: Record) -> bool:
     """Whether it says that another version has taken over, and there is one that could."""
-    rivals = [v for v in history.published(loss["name"]) if v["version"] >= loss["version"]]
+    signed = [v for v in history.of("published", "withdrawal") if v["name"] == loss["name"] and v["at"] <= loss["at"]]
+    rivals = [version for version in signed if version["version"] >= loss["version"]]
     return len(rivals) > 1 and any(cause in loss["reason"] for cause in ("replaces this one", "room is needed"))
 
 
@@ -137,15 +139,15 @@ def installed_is_one_version(history: History) -> Findings:
             installed |= {key} if PurePath(record["path"]).parent.name == "out" else set()
         elif not history.before(record, "reset") and (record["snapshot"] or key in installed):
             history.tally["looks"] += 1
-            touched = {change["entry"] for change in history.before(record, "damage")}
-            versions = history.published(record["name"])
+            touched = {entry for change in history.before(record, "damage") for entry in affected(change)}
+            versions = [v for v in history.of("published", "withdrawal") if v["name"] == record["name"]]
             if not any(set(differences(record["snapshot"], v["snapshot"])) <= touched for v in versions):
                 yield record, f"{record['name']} is not one whole version"
 
 
 def versions_never_go_back(history: History) -> Findings:
     newest: dict[str, dict[str, int]] = defaultdict(dict)
-    for record in history.of("progress", "complete", "reset"):
+    for record in history.of("progress", "complete", "withdrawn", "reset"):
         numbers = newest[record["machine"]]
         if record["kind"] == "reset":
             if record["place"] == "state":
@@ -153,7 +155,7 @@ def versions_never_go_back(history: History) -> Findings:
             continue
         if record["version"] < numbers.get(record["name"], 0):
             yield record, f"{record['name']} went from version {numbers[record['name']]} to {record['version']}"
-        if record["kind"] == "complete":  # a peer may leave an unfinished version for an older one
+        if record["kind"] != "progress":  # a peer may leave an unfinished version for an older one
             numbers[record["name"]] = record["version"]
 
 
@@ -164,8 +166,9 @@ def everyone_finishes(history: History) -> Findings:
             yield settled, "had not finished when the wait ran out"
         held = {(r["machine"], r["name"]): r for r in history.of("holds") if calm["at"] <= r["at"] <= settled["at"]}
         for name in sorted({version["name"] for version in history.of("published")}):
-            number = max(version["version"] for version in history.published(name))
-            newest = [version for version in history.published(name) if version["version"] == number]
+            versions = [version for version in history.published(name) if version["at"] <= calm["at"]]
+            number = max(version["version"] for version in versions)
+            newest = [version for version in versions if version["version"] == number]
             hashes: set[str] = set()
             for machine in sorted({start["machine"] for start in history.of("start")}):
                 snapshot = held[machine, name]["snapshot"] if (machine, name) in held else {}
@@ -182,8 +185,19 @@ def everyone_finishes(history: History) -> Findings:
 def peers_keep_running(history: History) -> Findings:
     for ended in history.of("exit"):
         asked = history.before(ended, "start", "signal")[-1].get("signal", "no signal")
-        if ended["code"] not in EXIT_CODES.get(asked, []):
+        if ended["code"] == 2 and _first_start_lacks_its_seed(history, ended):
+            history.tally["first starts without their seed"] += 1
+        elif ended["code"] not in EXIT_CODES.get(asked, []):
             yield ended, f"exited with {ended['code']} after {asked}"
+
+
+def _first_start_lacks_its_seed(history: History, ended: Record) -> bool:
+    """That is refused as a slip. A start after the state folder was wiped is a first one too."""
+    start = history.before(ended, "start")[-1]
+    lives = [r for r in history.before(start, "listening", "reset") if r.get("place") != "out"]
+    harms = [r for r in history.before(start, "damage", "mend") if r["top"].endswith("/seed")]
+    is_gone = any(harm.get("how") == "delete" and harm["entry"] == "." for harm in harms[-1:])
+    return is_gone and all(life.get("how") == "wiped" for life in lives[-1:])
 
 
 def loss_costs_little(history: History) -> Findings:
@@ -251,6 +265,12 @@ CHECKS: list[Callable[[History], Findings]] = [
     command_checks.hooks_follow_completions,
     command_checks.hooks_run_once,
     command_checks.sticks_carry_versions,
+    work_checks.no_write_is_lost,
+    work_checks.nothing_piles_up,
+    work_checks.untouched_files_stay_out_of_aside,
+    work_checks.blunders_are_refused,
+    work_checks.obstacles_prevent_a_go,
+    work_checks.a_go_follows_the_hooks,
     traffic_checks.stalls_are_real,
     traffic_checks.stalls_are_explained,
     traffic_checks.resuming_is_cheap,

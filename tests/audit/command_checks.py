@@ -43,7 +43,8 @@ def status_is_true(history: History) -> Findings:
 def _has_completed(history: History, machine: str, bundle: Record, at: float) -> bool:
     """A peer that froze or died just then may not have printed it."""
     moment = {"machine": machine, "at": at + PRINT_LAG_S}
-    claims = history.before(moment, "complete") + [c for s in history.before(moment, "stick") for c in s["claims"]]
+    claims = history.before(moment, "complete", "withdrawn")
+    claims += [c for s in history.before(moment, "stick") for c in s["claims"]]
     if any(_same(claim, bundle, "name", "version") for claim in claims):
         return True
     reports = [r for r in history.before(moment, "progress") if _same(r, bundle, "name", "version")]

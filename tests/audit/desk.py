@@ -35,11 +35,11 @@ class Desk:
             self._process = None
         return self._process is None
 
-    def look(self, *options: str, state: Path | None = None) -> None:
-        """Asks a steady fleet, and waits for the answer."""
+    def look(self, *options: str, state: Path | None = None, steady: bool = True) -> None:
+        """Asks, and waits for the answer."""
         self._fleet.wait_until(self.idle)
         self.ask(*options, state=state)
-        if not self._fleet.wait_until(lambda: self.idle(steady=True), PATIENCE_S + 10):
+        if not self._fleet.wait_until(lambda: self.idle(steady), PATIENCE_S + 10):
             raise RuntimeError("kestrel fleet never answered")
 
     def wait_for_go(self) -> None:

@@ -1,17 +1,26 @@
 """The questions that checks ask of a history."""
 
+import hashlib
 from collections import Counter
 from collections.abc import Iterator
 
-from .history import Record
+from .history import LOGS, Record, Snapshot, differences
 
 # Nobody can report on a change that comes between its last look and its report. So a change this shortly before a
 # `complete`, pauses left out, is not held against it. It must still be repaired, and such cases are counted.
 LAST_LOOK_S = 0.25
 TOTALS = ("decoded_bytes", "saved_bytes")
+EMPTY_FILE = f"file {hashlib.sha256().hexdigest()}"
 
 Finding = tuple[Record, str]
 Findings = Iterator[Finding]
+
+
+def affected(change: Record) -> set[str]:
+    """The entries of a snapshot that one `damage` can alter."""
+    entry: str = change["entry"]
+    beside = {"database": (*LOGS, "-shm"), "save": ("~",)}.get(change["how"], ())
+    return {entry, *(("" if entry == "." else entry) + suffix for suffix in beside)}
 
 
 class History:
@@ -35,7 +44,17 @@ class History:
 
     def signed(self, claim: Record) -> Record | None:
         same = ("version", "content_hash")
-        return next((v for v in self.published(claim["name"]) if all(v[key] == claim[key] for key in same)), None)
+        versions = [v for v in self.published(claim["name"]) if all(v[key] == claim.get(key) for key in same)]
+        ends = [end for end in self.of("withdrawal") if all(end[key] == claim[key] for key in ("name", "version"))]
+        return next(iter(versions + ends), None)
+
+    def wrong_entries(self, claim: Record, signed: Snapshot) -> list[str]:
+        """Where its snapshot differs. A file that a user added may stay, unless it is a log with content."""
+        found: Snapshot = claim["snapshot"]
+        changes = [change for change in self.before(claim, "damage") if change["place"] == "installed"]
+        added = {entry for change in changes for entry in affected(change)} - signed.keys() - {"."}
+        harmless = {entry for entry in added if not entry.endswith(LOGS) or found.get(entry) == EMPTY_FILE}
+        return [entry for entry in differences(found, signed) if entry not in harmless]
 
     def just_changed(self, claim: Record) -> set[str]:
         """The entries that changed too late for this `complete` to know."""
@@ -49,5 +68,5 @@ class History:
                 if mark["kind"] != "pause":
                     awake_s += max(0, min(until, said_at) - max(mark["at"], change["at"]))
             if awake_s < LAST_LOOK_S and change["at"] > started_at:
-                entries.add(change["entry"])
+                entries |= affected(change)
         return entries

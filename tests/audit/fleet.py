@@ -172,23 +172,37 @@ class Fleet:
 
     def publish(self, machine: Machine, name: str, path: Path, *options: str) -> Record:
         snapshot = trees.snapshot(path)
-        key = self.folder / "keys/publisher.key"
-        options += ("--allow-shrink",)  # a storm may rename and rewrite the largest file at once
-        events = self.command(machine, "publish", path, "--name", name, "--key", key, *self.places(machine), *options)
+        events = self.command(machine, "publish", path, "--name", name, *self.signer(machine), *options)
         if not events:
             raise RuntimeError(f"publish failed: {self.records[-1]}")
         self.note("published", machine, **events[0], path=str(path), snapshot=snapshot)
         return self.records[-1]
 
+    def withdraw(self, machine: Machine, name: str) -> None:
+        events = self.command(machine, "withdraw", name, *self.signer(machine))
+        if not events:
+            raise RuntimeError(f"withdraw failed: {self.records[-1]}")
+        self.note("withdrawal", machine, **events[0], snapshot={})
+
     def verify(self, machine: Machine) -> None:
         """Of a stopped machine, so that the snapshots show what `verify` saw."""
         for event in self.command(machine, "verify", *self.places(machine), "--out", machine.out):
             if event["event"] == "verdict":
-                self.note("verdict", machine, **event, snapshot=trees.snapshot(Path(event["path"] or "/nonexistent")))
+                path = Path(event["path"] or machine.out / event["name"])
+                self.note("verdict", machine, **event, snapshot=trees.snapshot(path))
 
     def ask_status(self, machine: Machine) -> list[Record]:
         """Of a stopped machine."""
         return self.command(machine, "status", "--config", "/dev/null", "--state", machine.state)
+
+    def glance(self, machine: Machine) -> list[Record]:
+        """The status of a machine whose peer may be running. It is not recorded."""
+        status = [KESTREL, "status", "--config", "/dev/null", "--state", str(machine.state), "--json"]
+        lines = subprocess.run(status, capture_output=True, check=False).stdout.splitlines()
+        return [json.loads(line) for line in lines]
+
+    def signer(self, machine: Machine) -> list[str]:
+        return ["--key", str(self.folder / "keys/publisher.key"), *self.places(machine)]
 
     def places(self, machine: Machine) -> list[str]:
         return ["--config", "/dev/null", "--fleet", str(self.folder / "keys/fleet.toml"), "--state", str(machine.state)]

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 FORMAT = 1
+LOGS = ("-wal", "-journal")  # SQLite reads these together with their database
 
 Record = dict[str, Any]
 # What is at a path: for each entry, "folder", "link TARGET", "file SHA256" or "program SHA256". The top is ".".

@@ -6,6 +6,7 @@ from pathlib import Path
 from . import meter, outage, race, roll_call, stall
 from .siege import Siege
 from .storm import Storm
+from .workday import Workday
 
 if __name__ == "__main__":
     folder, scenario, seed, seconds, disks, scale = sys.argv[1:]
@@ -20,4 +21,5 @@ if __name__ == "__main__":
     elif scenario == "roll-call":
         roll_call.run(Path(folder), int(seed))
     else:
-        (Siege if scenario == "siege" else Storm)(Path(folder), int(seed), float(seconds), disks, int(scale)).run()
+        kind = {"storm": Storm, "siege": Siege, "workday": Workday}[scenario]
+        kind(Path(folder), int(seed), float(seconds), disks, int(scale)).run()

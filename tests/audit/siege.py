@@ -1,8 +1,6 @@
 """A storm in which whole sites fail, while operators watch the fleet, act on completions and carry sticks."""
 
-import json
 import signal
-import subprocess
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -10,7 +8,7 @@ from random import Random
 
 from . import damage, trees
 from .desk import Desk
-from .fleet import KESTREL, Machine
+from .fleet import Machine
 from .storm import Storm
 from .volume import Volume
 
@@ -71,12 +69,11 @@ class Siege(Storm):
         fleet, was_paused = self._fleet, machine.paused
         fleet.pause(machine)
         fleet.wait(0.05)
-        status = [KESTREL, "status", "--config", "/dev/null", "--state", str(machine.state), "--json"]
         harmed = any(r["machine"] == machine.name and r["kind"] in ("damage", "reset") for r in fleet.records)
-        for line in subprocess.run(status, capture_output=True, check=False).stdout.splitlines():
-            event = json.loads(line)
+        for event in fleet.glance(machine):
             # A peer that is repairing a file may hold a lease on it.
-            snapshot = trees.snapshot(Path(event["path"])) if event["complete"] and not harmed else None
+            path = Path(event["path"] or machine.out / event["name"])
+            snapshot = trees.snapshot(path) if event["complete"] and not harmed else None
             fleet.note("glance", machine, **event, snapshot=snapshot)
         if random.random() < 0.4:
             self._crash(machine, random)
@@ -108,7 +105,17 @@ class Siege(Storm):
         fleet.ask_status(machine)
         self._crash(machine, random)
 
-    def _finish(self) -> None:
+    def _accept_the_fleets_versions(self) -> None:
+        """A publication that has lost prevents a go until the operator says so. The fleet has settled."""
+        for machine in self._publishers:
+            for name, versions in self._versions.items():
+                own = [version["content_hash"] for version in versions if version["machine"] == machine.name]
+                if own and own[-1] != machine.complete[name]["content_hash"]:
+                    (machine.state / "publications" / f"{name}.last").unlink(missing_ok=True)
+                    self._fleet.note("accepted", machine, name=name)
+
+    def _wind_down(self) -> None:
+        super()._wind_down()
         if self._fleet.records[-1]["in_time"]:
+            self._accept_the_fleets_versions()
             self._desk.wait_for_go()
-        super()._finish()

@@ -47,10 +47,13 @@ class Storm:
             fleet.wait(due - fleet.now())
             fleet.listen()
             action()
+        self._wind_down()
+        self._finish()
+
+    def _wind_down(self) -> None:
         if self._settle():
             self._spoil_everyone()
             self._settle()
-        self._finish()
 
     def _faults(self) -> Sequence[Callable[[Machine, Random], None]]:
         of_processes = [self._restart, self._restart, self._restart, self._pause, self._cut, self._look]
@@ -109,11 +112,12 @@ class Storm:
         path = self._fleet.folder / f"{name}.{len(self._versions[name])}"
         trees.make_next(self._originals[Path(self._versions[name][-1]["path"])], path, random)
         choices: list[list[str]] = [[], [], ["--no-compress"]]
-        self._publish(self._publishers[0], name, path, *random.choice(choices))
+        # The next version may have renamed and rewritten the largest file at once.
+        self._publish(self._publishers[0], name, path, "--allow-shrink", *random.choice(choices))
         if random.random() < 0.25:
             rival = path.with_name(path.name + ".rival")
             trees.make_next(self._originals[path], rival, random)
-            self._publish(self._publishers[1], name, rival)
+            self._publish(self._publishers[1], name, rival, "--allow-shrink")
 
     def _start(self, machine: Machine) -> None:
         if machine.process is None:

@@ -3,6 +3,7 @@
 import pytest
 
 from .checker import CHECKS, judge
+from .evidence import EMPTY_FILE
 
 ONE = {".": "folder", "a": "file a1", "b": "file b1"}
 TWO = {".": "folder", "a": "file a2", "b": "file b2"}
@@ -126,6 +127,18 @@ def metered(count, **caps):
     return [OFFICE, record("metered", site="camp", **caps), traffic(0, at=10), traffic(count, at=20)]
 
 
+def wrote(mark):
+    return record("wrote", work=1, how="append", top="/peer/out/maps", mark=mark)
+
+
+def stock(**fields):
+    return record("stock", **{"kept": {}, "trees_max": 2, "marks": {}, "aside": {}} | fields)
+
+
+def modified(said):
+    return record("obstacle", obstacle="modified", statuses=[{"modified": said}])
+
+
 OFFICE = record("start", "office")
 LISTENING = record("listening")
 WIPED = record("reset", place="state", how="wiped")
@@ -144,6 +157,11 @@ BILL = record("bill", None, site="camp", loss=0)
 RESTART = [record("signal", signal="SIGKILL"), record("exit", code=-9), record("start")]
 RIVAL = record("published", "spare", **version(2) | {"content_hash": "rival"}, snapshot=MIXED)
 NOTICED = record("noticed", None, since=0)
+ADDED, SQLITE = damage("c", "add"), damage("a", "database")
+LOGGED = {**TWO, "a-wal": "file rows"}
+ENDED = record("withdrawal", "office", **version(3), snapshot={})
+WITHDRAWN = record("withdrawn", name="maps", version=3)
+NO_SEED = [damage(".", "delete", "source") | {"top": "/seed"}, record("start"), record("exit", code=2)]
 
 # The check, a history that keeps its promise, and one that differs only by breaking it.
 CASES = [
@@ -290,6 +308,36 @@ CASES = [
     ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),
     ("sticks_carry_versions", [stick(sound=False)], [stick()]),
     ("sticks_carry_versions", [stick(knew=3)], [stick(TWO, knew=3)]),
+    ("complete_is_right", [ADDED, complete({**TWO, "c": "file mine"})], [ADDED, complete({**TWO, "d": "file mine"})]),
+    ("complete_is_right", [SQLITE, complete({**TWO, "a-wal": EMPTY_FILE})], [SQLITE, complete(LOGGED)]),
+    ("complete_is_right", [ENDED, complete({}), {**WITHDRAWN, "at": 4.1}], [ENDED, complete({}), LISTENING, WITHDRAWN]),
+    ("verify_is_right", [ADDED, verdict(True, {**TWO, "c": "file mine"})], [SQLITE, verdict(True, LOGGED)]),
+    ("verify_is_right", [ENDED, verdict(True, {}) | version(3)], [ENDED, verdict(True, TWO) | version(3)]),
+    ("versions_never_go_back", [ENDED, complete(TWO), WITHDRAWN], [ENDED, WITHDRAWN, complete(TWO)]),
+    ("losses_have_a_cause", [ENDED, discarded(3, "replaces this one")], [discarded(3, "replaces this one"), ENDED]),
+    ("peers_keep_running", [LISTENING, WIPED, *NO_SEED], [WIPED, LISTENING, *NO_SEED]),
+    ("peers_keep_running", NO_SEED, NO_SEED[1:]),
+    ("no_write_is_lost", [wrote("x"), stock(marks={"a": ["x"]})], [wrote("x"), stock()]),
+    (
+        "no_write_is_lost",
+        [wrote("x"), wrote("y"), stock(marks={"a": ["x"], "b": ["x", "y"]})],
+        [wrote("x"), wrote("y"), stock(marks={"a": ["x"], "b": ["y"]})],
+    ),
+    ("nothing_piles_up", [record("pestered", copies=3)], [record("pestered", copies=4)]),
+    ("nothing_piles_up", [stock(kept={"maps": ["a", "b"]})], [stock(kept={"maps": ["a", "b", "c"]})]),
+    ("untouched_files_stay_out_of_aside", [stock(aside=LOGGED | {"b": "file mine"})], [stock(aside=LOGGED)]),
+    ("blunders_are_refused", [record("blunder", code=2)], [record("blunder", code=0, mistake="unmounted")]),
+    (
+        "obstacles_prevent_a_go",
+        [complete(TWO), modified("a"), view("no_go", "modified")],
+        [complete(TWO), modified("a"), view("go", "verified")],
+    ),
+    ("obstacles_prevent_a_go", [modified("a")], [modified("")]),
+    (
+        "a_go_follows_the_hooks",
+        [HOOKED, complete(TWO), *hook("begins", "ends"), view("go", "verified")],
+        [HOOKED, complete(TWO), *hook("begins"), view("go", "verified"), *hook("ends")],
+    ),
     ("stalls_are_real", [progress(1), stalled()], [progress(TOTAL), stalled()]),
     ("stalls_are_real", [progress(1), stalled()], [progress(1), complete(TWO), stalled()]),
     (

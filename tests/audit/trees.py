@@ -7,7 +7,7 @@ import stat
 from pathlib import Path
 from random import Random
 
-from .history import Snapshot
+from .history import LOGS, Snapshot
 
 
 def entries(top: Path) -> list[Path]:
@@ -49,8 +49,16 @@ def snapshot(top: Path) -> Snapshot:
     while True:
         before = _inode(top)
         found = {str(entry.relative_to(top)): describe(entry) for entry in entries(top)}
+        found |= {log: describe(Path(f"{top}{log}")) for log in LOGS if _has_content(Path(f"{top}{log}"))}
         if _inode(top) == before:
             return found
+
+
+def _has_content(path: Path) -> bool:
+    try:
+        return path.lstat().st_size > 0
+    except FileNotFoundError:
+        return False
 
 
 def _inode(path: Path) -> int | None:
