@@ -10,18 +10,20 @@ namespace {
 // A first copy earns a ninth of its size, so that control traffic is a tenth of all. A quarter of that is advanced,
 // which on a fast link admits a large crowd before any limit is felt.
 constexpr double kAdvanceShare = 1.0 / 36, kFirstCopyShare = 1.0 / 12, kLaterShare = 0.5;
-// A small bundle's share would keep a crowd waiting longer than the copy takes, so a second of the link is advanced
+// A small bundle's share would keep a crowd waiting longer than the copy takes, so two seconds of the link are advanced
 // too.
-constexpr double kAdvanceSeconds = 1;
+constexpr double kAdvanceSeconds = 2;
+constexpr double kReplyBytes = 400, kReplyMemorySeconds = 0.1;
 constexpr double kDeliveredForCopy = 1.25;  // with headers, and packets that add nothing
-constexpr double kAdvanceBytesMin = 6e3, kAdvanceBytesMax = 4e6, kLaterAdvanceBytes = 256e3;
+constexpr double kAdvanceBytesMin = 6e3, kAdvanceBytesMax = 32e6, kLaterAdvanceBytes = 256e3;
 constexpr double kReceivedShare = 1.0 / 16;              // for the reports that a fast download needs
 constexpr double kRateMin = 100;                         // bytes a second, so that a debt ends even if data has stalled
 constexpr double kIdleGrowth = 4, kIdleSecondsMax = 10;  // of that, in each second that no child asks
 constexpr double kDebtShare = 1.0 / 4;                   // of the advance
 constexpr double kNeighbourBytes = 2e3;                  // for its handshake and its first reports
 constexpr double kLinkRateGain = 1.0 / 8, kUnlimited = std::numeric_limits<double>::infinity();
-constexpr Duration kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 5min;
+constexpr Duration kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 2min;
+constexpr Duration kRampTime = 6s;  // for which rate control may call a link full while it is still speeding up
 
 }  // namespace
 
@@ -34,13 +36,26 @@ void Allowance::set_upload(Time now, const Upload& upload) {
     delivered_peak_ = 0;
     credit_ = advance();
   }
-  const double advance_before = advance();
-  delivered_peak_ = std::max(delivered_peak_, upload.delivered);
-  credit_ += advance() - advance_before;
+  raise_peak(upload.delivered);
   if (now - full_at_ > kLinkMemory) link_rate_.reset();
+  if (link_rate_) link_rate_ = std::max(*link_rate_, kLaterShare * upload.delivered);
   if (!upload.full) return;
-  full_at_ = now;
+  if (now - std::exchange(full_at_, now) > kShortBreak) full_since_ = now;
+  if (now - full_since_ < kRampTime) return;
   link_rate_ = std::lerp(link_rate_.value_or(upload.delivered), upload.delivered, kLinkRateGain);
+}
+
+// A crowd's own handshakes show a fast link seconds before rate control has found it.
+void Allowance::on_reply_delivered(Time now) {
+  const double kept = std::exp(-to_seconds(now - std::exchange(replied_at_, now)) / kReplyMemorySeconds);
+  replies_rate_ = kept * replies_rate_ + kReplyBytes / kReplyMemorySeconds;
+  raise_peak(replies_rate_);
+}
+
+void Allowance::raise_peak(double bytes_per_second) {
+  const double before = advance();
+  delivered_peak_ = std::max(delivered_peak_, bytes_per_second);
+  credit_ += advance() - before;
 }
 
 double Allowance::advance() const {

@@ -11,10 +11,11 @@ namespace kestrel::membership {
 
 // How the rest of the peer is serving.
 struct Upload {
-  bool offers = false;   // it holds something
-  bool serving = false;  // some child is asking
-  bool full = false;     // it would refuse one more child outside its site
-  double delivered = 0;  // bytes a second that have lately reached its children, by their reports
+  bool offers = false;     // it holds something
+  bool serving = false;    // some child is asking
+  bool full = false;       // it would refuse one more child outside its site
+  bool saturated = false;  // it sends as fast as rate control allows
+  double delivered = 0;    // bytes a second that have lately reached its children, by their reports
   // Of the versions that it holds without having fetched them: their size, and a number that each new one raises.
   std::uint64_t source_bytes = 0, source_edition = 0;
 };
@@ -24,6 +25,8 @@ class Allowance {
   explicit Allowance(const link::Counters& counters) : counters_(counters) {}
 
   void set_upload(Time now, const Upload& upload);
+  // A dialler has shown that a reply reached it.
+  void on_reply_delivered(Time now);
   // For what can wait: handshakes, dials and gossip.
   bool has_credit(Time now);
   // For what is small and tells many what they need to know: deferrals and news. They may run up a debt.
@@ -37,17 +40,21 @@ class Allowance {
 
  private:
   void settle(Time now);
+  void raise_peak(double bytes_per_second);
   [[nodiscard]] double advance() const;
   [[nodiscard]] double rate(Time now) const;
 
   const link::Counters& counters_;
   link::Counters settled_;
   Upload upload_;
-  double credit_ = 1;                // bytes
-  double first_copy_left_ = 0;       // bytes to deliver
-  double delivered_peak_ = 0;        // during that
+  double credit_ = 1;           // bytes
+  double first_copy_left_ = 0;  // bytes to deliver
+  bool saturated = false;       // it sends as fast as rate control allows
+  double delivered_peak_ = 0;   // during that
+  double replies_rate_ = 0;
+  Time replied_at_ = kLongAgo;
   std::optional<double> link_rate_;  // what reached children while the uplink was last full
-  Time full_at_ = kLongAgo;
+  Time full_at_ = kLongAgo, full_since_ = kLongAgo;
   Time settled_at_ = kLongAgo, served_at_ = kLongAgo;
   Time short_since_ = kNever, short_at_ = kLongAgo;
 };

@@ -42,6 +42,11 @@ Contact* Contacts::find(link::ConnectionId id) {
   return found == entries_.end() ? nullptr : &found->second.contact;
 }
 
+bool Contacts::is_neighbour(link::ConnectionId id) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() && found->second.contact.neighbour;
+}
+
 Contact* Contacts::find(ShortId id) {
   const auto found = by_id_.find(id);
   return found == by_id_.end() ? nullptr : find(found->second);

@@ -59,6 +59,7 @@ class Contacts {
   void remove(link::ConnectionId id);
   Contact* find(link::ConnectionId id);
   Contact* find(ShortId id);
+  [[nodiscard]] bool is_neighbour(link::ConnectionId id) const;
   // A live one.
   [[nodiscard]] const Contact* find(Time now, const link::Address& address) const;
   [[nodiscard]] std::size_t size() const { return entries_.size(); }

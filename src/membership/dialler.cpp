@@ -20,6 +20,7 @@ constexpr unsigned kFailuresMax = 24;
 
 // An ask and its introduction both arrive about half of the time at 30% loss.
 constexpr unsigned kAsksMax = 4;
+constexpr int kAsksOfContactsMax = 5;  // at a time
 constexpr Duration kAskGapMin = 50ms;
 
 constexpr Duration kAloneGap = 1s, kLongAloneTime = 2min;
@@ -175,7 +176,7 @@ bool Dialler::dial_spare(Time now, bool near, std::uint8_t note) {
     if (!spare && !is_discouraged(now)) spare = spares.take(random_, has_chance);
     if (!spare) return false;
     if (!dial_on_hearsay(now, spare->address, quick_dial(note), near)) continue;
-    if (closed || spare->access == Access::open) return true;
+    if (closed || spare->access == Access::open || !may_ask(now, spare->teller)) return true;
     // Most peers of unknown access answer by themselves, and an introduction would double the handshake.
     Attempt& attempt = attempts_.back();
     attempt.id = spare->id;
@@ -184,6 +185,15 @@ bool Dialler::dial_spare(Time now, bool near, std::uint8_t note) {
     return true;
   }
   return false;
+}
+
+// A contact that has turned this peer away is probably introducing a whole crowd. A few neighbours can do the rest.
+bool Dialler::may_ask(Time now, link::ConnectionId teller) const {
+  const auto burdens_contact = [&](const Attempt& attempt) {
+    return !attempt.answered && now < attempt.hopeful_until && attempt.teller != link::ConnectionId{} &&
+           !contacts_.is_neighbour(attempt.teller);
+  };
+  return contacts_.is_neighbour(teller) || std::ranges::count_if(attempts_, burdens_contact) < kAsksOfContactsMax;
 }
 
 void Dialler::follow_up(Time now, Attempt& attempt) {

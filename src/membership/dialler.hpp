@@ -108,6 +108,7 @@ class Dialler {
   bool is_discouraged(Time now);
   void dial_first_contacts(Time now, std::size_t count, const link::DialOptions& options, bool only_silent);
   void dial_missing(Time now, std::size_t count, const link::DialOptions& options);
+  [[nodiscard]] bool may_ask(Time now, link::ConnectionId teller) const;
   void follow_up(Time now, Attempt& attempt);
 
   link::Endpoint& endpoint_;

@@ -161,6 +161,7 @@ void Membership::on_deferred(Time now, const link::Address& address, Duration wa
 bool Membership::on_connected(Time now, link::ConnectionId connection) {
   const link::Remote& remote = endpoint_.remote(connection);
   const Dialler::Origin origin = dialler_.on_connected(now, remote);
+  if (!remote.dialled) allowance_.on_reply_delivered(now);
   if (const auto shunned = shunned_.find(remote.id); shunned != shunned_.end() && now < shunned->second) {
     endpoint_.close(now, connection);
     return false;

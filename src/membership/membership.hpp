@@ -4,6 +4,7 @@
 #include "membership/dialler.hpp"
 #include "membership/directory.hpp"
 #include "membership/reachability.hpp"
+#include "membership/turns.hpp"
 
 namespace kestrel::membership {
 
@@ -145,6 +146,7 @@ class Membership final : Enclosures {
   Dialler dialler_;
   Directory directory_;
   Reachability reachability_;
+  Turns turns_;
   std::map<link::PeerId, Time> shunned_;
   Backoff ask_{40ms}, thin_{500ms}, insist_{250ms}, explore_{kExploreGapFirst};
   Time review_at_ = kLongAgo, tend_at_ = kNever, tended_at_ = kLongAgo;

@@ -2,7 +2,6 @@
 #include <bit>
 
 #include "membership/limits.hpp"
-#include "membership/turns.hpp"
 
 namespace kestrel::membership {
 namespace {
@@ -104,7 +103,8 @@ void Membership::give_turns(Time now) {
   const bool short_of_credit =
       now < crowded_at_ + kCrowdLasts && allowance_.is_first_copy() && !allowance_.has_credit(now);
   if (!waiting.empty() || short_of_credit) tend_soon();
-  const TurnChanges changes = plan_turns(now, std::move(waiting), proposed, neighbours_, upload_, need_ != Need::none);
+  const Turns::Changes changes =
+      turns_.plan(now, std::move(waiting), proposed, neighbours_, upload_, need_ != Need::none);
   for (Contact* contact : changes.end) part(now, *contact);
   for (Contact* contact : changes.begin) propose(now, *contact);
 

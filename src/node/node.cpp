@@ -177,8 +177,10 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   [[nodiscard]] membership::Upload upload() const {
     const serve::Admission& admission = swarm_.uploader().admission();
-    membership::Upload upload{
-        .serving = admission.children() > 0, .full = admission.busy(false), .delivered = swarm_.uploader().delivered()};
+    membership::Upload upload{.serving = admission.children() > 0,
+                              .full = admission.busy(false),
+                              .saturated = admission.children() > 0 && admission.saturated(false),
+                              .delivered = swarm_.uploader().delivered()};
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
       const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);

@@ -30,6 +30,7 @@ class Admission {
   rate::Outlet& outlet(bool near) { return sides_[near].outlet; }
   // Whether it would refuse one more child.
   [[nodiscard]] bool busy(bool near) const { return sides_[near].full; }
+  [[nodiscard]] bool saturated(bool near) const { return sides_[near].outlet.saturated(); }
   [[nodiscard]] double capacity(bool near) const { return sides_[near].outlet.budget().capacity(); }
   // What one more child would get.
   [[nodiscard]] double child_rate(bool near) const;
