@@ -279,6 +279,7 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
 void Assembler::finish(Time now, Assembly& assembly, Piece& piece) {
   std::optional<Bytes> decoded = coder().decode(piece.decoder_, piece.blob_);
   if (!decoded) return start_over(now, assembly, piece);
+  reputation_.credit(piece.provenance_);
   if (piece.evidence_) reputation_.judge(now, piece.blob_id(), *piece.evidence_, *decoded);
   const auto bytes = std::make_shared<const Bytes>(std::move(*decoded));
   outputs_.on_decoded(now, piece.blob_, bytes);
@@ -318,9 +319,8 @@ void Assembler::discard(Assembly& assembly, Piece& piece) {
   outputs_.submit(store::DiscardPackets{assembly.head.id(), *id.segment});
 }
 
-void Assembler::drop_tainted(Time now) {
-  if (!reputation_.shuns_anyone(now)) return;
-  const auto convicted = [&](const Origin& origin) { return reputation_.shuns(now, origin.peer); };
+void Assembler::drop_tainted(const link::PeerId& convict) {
+  const auto convicted = [&](const Origin& origin) { return origin.peer == convict; };
   for (Assembly& assembly : assemblies_) {
     std::vector<std::shared_ptr<Piece>> tainted;
     for (const auto& [segment, piece] : assembly.pieces) {

@@ -81,7 +81,7 @@ class Assembler {
   void offer(const Piece& piece);
 
   // Gives up the pieces to which a convicted peer has added, before they cost more or spread further.
-  void drop_tainted(Time now);
+  void drop_tainted(const link::PeerId& convict);
   // Hands the packets of pieces that have been open for a while to the store. If room is short, stuck pieces then
   // leave memory, to be recalled in their turn.
   void save(Time now);

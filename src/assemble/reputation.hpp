@@ -1,8 +1,12 @@
-// Finds out who sent wrong mixes, and remembers whose recoded packets not to take.
+// Finds out who sent wrong mixes, and remembers whom not to rely on.
 //
-// Wrong mixes from a complete holder convict it. Wrong recoded ones only cast doubt, since an honest relay passes on
-// what it was sent. But then its own decoding fails, and it retracts the segment before it says that it holds it. So a
-// relay that goes on to hold the segment with no retraction is convicted too.
+// A sender earns credit with each blob that passes its hash, and pays for each that it spoils. So a machine that flips
+// a bit now and then is only named, and one that spoils blob after blob is shunned: it is asked only when nobody else
+// can help. Blobs that pass end that early, and old offences are forgotten.
+//
+// Recoded packets have an account of their own, since an honest relay passes on what it was sent. But then its own
+// decoding fails, and it retracts the segment before it says that it holds it. So only a relay that goes on to hold the
+// segment with no retraction is at fault.
 #pragma once
 
 #include <functional>
@@ -16,9 +20,7 @@ namespace kestrel::assemble {
 class Accuser {
  public:
   virtual ~Accuser() = default;
-  // `until` is set if the peer is to be dropped and refused.
-  virtual void accuse(Time now, const link::PeerId& peer, const link::Address& address, std::string reason,
-                      std::optional<Time> until) = 0;
+  virtual void accuse(Time now, const link::PeerId& peer, const link::Address& address, std::string reason) = 0;
 };
 
 class Reputation {
@@ -38,32 +40,50 @@ class Reputation {
 
   explicit Reputation(Accuser& accuser) : accuser_(accuser) {}
 
+  // A blob passed its hash.
+  void credit(const Provenance& provenance);
   // A blob failed its hash. Returns false if it takes the true bytes to tell whose fault that was.
   bool judge_at_once(Time now, const BlobId& blob, const Provenance& provenance);
   // Compares each packet of the evidence with the true bytes.
   void judge(Time now, const BlobId& blob, const Evidence& evidence, ByteView truth);
   // Decides the cases of relays that have since retracted or finished their segments.
   void review(Time now, const std::function<Testimony(const Case&)>& testimony_of);
+  // Those who have been shunned since the last call.
+  std::vector<link::PeerId> take_convicts() { return std::exchange(convicts_, {}); }
 
-  // For a while after its sentence, a convict is the last resort.
-  [[nodiscard]] bool on_probation(Time now, const link::PeerId& peer) const;
-  [[nodiscard]] bool takes_recoded(Time now, const link::PeerId& peer) const;
   [[nodiscard]] bool shuns(Time now, const link::PeerId& peer) const;
-  [[nodiscard]] bool shuns_anyone(Time now) const { return now < last_sentence_ends_at_; }
+  // Until then it is not even the last resort, so that a liar cannot keep the link busy.
+  [[nodiscard]] Time rests_until(const link::PeerId& peer) const;
+  [[nodiscard]] bool takes_recoded(Time now, const link::PeerId& peer) const;
+  [[nodiscard]] std::uint64_t convictions() const { return convictions_; }
 
  private:
+  struct Account {
+    int credit = 0;  // in blobs
+    int sentences = 0;
+    Time until = kLongAgo;  // the end of the latest
+
+    void earn();
+    // Returns whether it is overdrawn.
+    bool pay();
+    // Returns false if it is still serving one.
+    bool sentence(Time now, Duration first);
+  };
   struct Record {
-    Time doubted_until = kLongAgo, shunned_until = kLongAgo;
-    int doubts = 0, convictions = 0;
+    Account whole, recoded;
+    int spoilt_in_a_row = 0;  // while it was shunned
+    Time rests_until = kLongAgo, named_at = kLongAgo;
   };
   Record& record_of(const link::PeerId& peer);
   void blame(Time now, const BlobId& blob, const Origin& origin);
-  void convict(Time now, const Origin& origin, std::string reason);
+  void convict(Time now, const link::PeerId& peer);
+  void name(Time now, const Origin& origin, std::string reason);
 
   Accuser& accuser_;
   std::map<link::PeerId, Record> records_;
   std::vector<Case> cases_;
-  Time last_sentence_ends_at_ = kLongAgo;
+  std::vector<link::PeerId> convicts_;
+  std::uint64_t convictions_ = 0;
 };
 
 }  // namespace kestrel::assemble

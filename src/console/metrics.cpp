@@ -88,7 +88,7 @@ std::string peer_metrics(const node::NodeStatus& status) {
   out.single("datagrams_dropped_total", "Datagrams that were not authentic, or malformed.", status.datagrams_dropped);
   out.single("segments_failed_total", "Segments that failed their hash and were fetched again.",
              status.segments_failed);
-  out.single("peers_shunned_total", "Peers dropped for sending wrong data or none.", status.peers_shunned);
+  out.single("peers_shunned_total", "Times that a peer was shunned for sending wrong data.", status.peers_shunned);
   return out.take();
 }
 

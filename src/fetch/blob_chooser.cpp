@@ -230,6 +230,21 @@ bool BlobChooser::sole_holder(const Parent& parent) {
   });
 }
 
+bool BlobChooser::last_resort() {
+  const auto wanted_of = [&](const Holder& holder) {
+    const auto holds = [&](const auto& entry) { return holder.marks[Mark::held].test(entry.first); };
+    const auto offers = [&](const Word& word) {
+      return (unopened().word(word.index) & holder.marks.offered(word.index)) != 0;
+    };
+    return holder.parent.active() || std::ranges::any_of(window(), offers) ||
+           std::ranges::any_of(assembly().pieces, holds);
+  };
+  return std::ranges::none_of(holders(), [&](const Holder& holder) {
+    const bool in_reach = holder.parent.near || view_.reach != Reach::inside;
+    return in_reach && holder.parent.reliability.dependable() && wanted_of(holder);
+  });
+}
+
 bool BlobChooser::awaits_site() {
   return std::ranges::any_of(window(),
                              [&](const Word& word) { return (unopened().word(word.index) & word.inside) != 0; }) ||

@@ -39,6 +39,8 @@ class BlobChooser {
   std::optional<Pick> straggler(const Parent& parent, const Offer& offer);
   // Whether no other neighbour is a parent, or offers anything in the window.
   bool sole_holder(const Parent& parent);
+  // Whether no neighbour that can be counted on has anything to add.
+  bool last_resort();
   // Whether a member of the site holds or has claimed anything that is open or in the window.
   bool awaits_site();
   // How many segments that it lacks, up to the end of the window, are held inside the site.

@@ -21,6 +21,12 @@ void Fetcher::close(wire::Slot slot) {
   transfers_.remove(slot);
 }
 
+void Fetcher::withdraw_from(const link::PeerId& peer) {
+  for (Parent& parent : parents_) {
+    if (parent.remote().id == peer) requests_.end_all(parent);
+  }
+}
+
 void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Report& report) {
   Parent& parent = parents_.at(connection);
   parent.promised_rate = report.child_rate;
@@ -105,6 +111,14 @@ Testimony Fetcher::testimony(const assemble::Reputation::Case& open) const {
   const Offer* offer = relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
   if (offer == nullptr || offer->retracted.test(open.segment)) return Testimony::retracted;
   return offer->holds(open.segment) ? Testimony::held : Testimony::pending;
+}
+
+double Fetcher::unopened_bytes() const {
+  double bytes = 0;
+  for (const assemble::Assembly& assembly : assembler_.assemblies()) {
+    if (assembly.wanting()) bytes += 1.0 * assembly.segments.unopened().count() * assembly.segment_bytes_mean();
+  }
+  return bytes;
 }
 
 bool Fetcher::is_offered(const bundle::VersionId& version) const {

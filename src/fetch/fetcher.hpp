@@ -22,6 +22,8 @@ class Fetcher {
   void set_near(link::ConnectionId connection, bool near) { parents_.at(connection).near = near; }
   void open(wire::Slot slot, const bundle::SignedHead& head) { transfers_.add(slot, {Bitmap(head->segment_count)}); }
   void close(wire::Slot slot);
+  // Ends all requests made of that peer.
+  void withdraw_from(const link::PeerId& peer);
 
   // What a neighbour sends.
   assemble::Assembler::Outcome on_data(Time now, link::ConnectionId connection, ByteView message) {
@@ -55,6 +57,9 @@ class Fetcher {
   [[nodiscard]] bool is_offered(const bundle::VersionId& version) const;
   [[nodiscard]] const Transfer& transfer(wire::Slot slot) const { return transfers_.at(slot); }
   [[nodiscard]] const Downlink& downlink() const { return downlink_; }
+  [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return receiver_.useful_packets(); }
+  // Of the segments that are wanted and have no piece yet.
+  [[nodiscard]] double unopened_bytes() const;
 
  private:
   [[nodiscard]] bool is_eager(const assemble::Piece& piece) const;

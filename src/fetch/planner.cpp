@@ -14,6 +14,8 @@ constexpr double kFollowedMax = 3;
 constexpr double kEndingRoundTrips = 2;
 // While data flows anyway, a peer that has met wrong data does without recoded packets, through which it spreads.
 constexpr Duration kFedLasts = 2s, kWaryLasts = 30s;
+// A claim is given up if it would take these seconds and so many times as long as the gateway would need.
+constexpr double kClaimSeconds = 2, kClaimSlowness = 4;
 
 // Plain bytes cost more, so they are not fetched while a holder on the same side can send all of the version packed.
 bool has_packer(const Parents& parents, bool near, const bundle::VersionId& version) {
@@ -27,11 +29,12 @@ bool has_packer(const Parents& parents, bool near, const bundle::VersionId& vers
 
 PlanOutcome Planner::plan(Time now, Parents& parents, Transfers& transfers, const site::Policy& policy) {
   Round round{now, parents, transfers, policy};
+  for (Parent& parent : parents) parent.reliability.set_shunned(reputation_.shuns(now, parent.remote().id));
   for (const catalogue::Version& version : catalogue_.versions()) prepare(round, version);
   if (round.choosers.empty()) return round.outcome;
   room_ = assembler_.room();
   plan_side(round, true);
-  if (policy.reach != site::Reach::inside) plan_side(round, false);
+  policy.reach == site::Reach::inside ? release_slow_claims(parents) : plan_side(round, false);
   if (round.helped) requests_.end_overtaken(parents);
   return round.outcome;
 }
@@ -72,6 +75,17 @@ bool Planner::is_behind_site(const Round& round, BlobChooser& chooser) const {
   // At the end the link is idle, and even one segment that only a slow member holds keeps the whole site waiting.
   const bool link_idle = round.policy.gateway && chooser.assembly().segments.unopened().count() == 0;
   return backlog > std::max(link_idle ? 0 : 2 * segment_bytes, seconds * downlink_.through());
+}
+
+// A member that no longer fetches for its site finishes what it has claimed, unless the site would wait for that.
+void Planner::release_slow_claims(Parents& parents) {
+  const double site_rate = downlink_.intake(true).through() / rate::kPacketBytes;
+  for (Parent& parent : parents) {
+    if (parent.near || !parent.active()) continue;
+    requests_.end(parent, [&](const OpenRequest& request) {
+      return (request.seconds_left - kClaimSeconds) * site_rate > kClaimSlowness * request.piece->missing();
+    });
+  }
 }
 
 void Planner::plan_side(Round& round, bool near) {
@@ -132,7 +146,8 @@ std::optional<Pick> Planner::pick_whole(BlobChooser& chooser, Parent& parent, co
 std::optional<Pick> Planner::pick(Time now, BlobChooser& chooser, Parent& parent, const Offer& offer, Work work) {
   const bool fed = now - chooser.assembly().gained_at < kFedLasts;
   if (fed && work == Work::unfinished && now - assembler_.failed_at() < kWaryLasts) return std::nullopt;
-  if (reputation_.on_probation(now, parent.remote().id) && !chooser.sole_holder(parent)) return std::nullopt;
+  if (parent.reliability.shunned() && (now < reputation_.rests_until(parent.remote().id) || !chooser.last_resort()))
+    return std::nullopt;
   switch (work) {
     case Work::whole:
       return pick_whole(chooser, parent, offer);

@@ -50,6 +50,7 @@ class Planner {
   void prepare(Round& round, const catalogue::Version& version);
   [[nodiscard]] bool is_ending(const assemble::Assembly& assembly, const Parents& parents) const;
   [[nodiscard]] bool is_behind_site(const Round& round, BlobChooser& chooser) const;
+  void release_slow_claims(Parents& parents);
   void plan_side(Round& round, bool near);
   void top_up(Round& round, Parent& parent);
   void recruit(Round& round, std::span<const link::ConnectionId> idle, std::size_t count);

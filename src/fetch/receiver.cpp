@@ -43,6 +43,7 @@ Outcome Receiver::on_data(Time now, Parent& parent, Transfers& transfers, ByteVi
     if (request != nullptr && request->mode != Mode::probe) transfer->fed_at = now;
     parent.delivered_at = now;
     parent.reliability.on_useful_packet(outcome == Outcome::finished);
+    ++useful_packets_[parent.near];
     downlink_.on_useful_packet(now, parent.near);
   } else if (outcome == Outcome::useless && request != nullptr && header.recoded) {
     // A random mix that adds nothing shows, 255 times in 256, that its sender has nothing more for that group.

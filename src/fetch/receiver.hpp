@@ -12,6 +12,7 @@ class Receiver {
   Receiver(assemble::Assembler& assembler, Downlink& downlink) : assembler_(assembler), downlink_(downlink) {}
 
   assemble::Assembler::Outcome on_data(Time now, Parent& parent, Transfers& transfers, ByteView message);
+  [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return useful_packets_; }
 
  private:
   // What follows the header. Valid until the next call. A malformed packet fits no decoder.
@@ -21,6 +22,7 @@ class Receiver {
   assemble::Assembler& assembler_;
   Downlink& downlink_;
   Bytes coefficients_;
+  site::Sides<std::uint64_t> useful_packets_;
 };
 
 }  // namespace kestrel::fetch

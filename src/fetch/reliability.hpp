@@ -21,6 +21,9 @@ class Reliability {
   // Its failures so far have an innocent explanation.
   void forgive();
 
+  // It has spoilt too many blobs.
+  void set_shunned(bool shunned) { shunned_ = shunned; }
+
   void rest_until(Time time) { rests_until_ = time; }
   // Gives it no requests for a while, four times as long for each recent failing. `broke_offer` says that it answered,
   // but did not deliver what it offers.
@@ -31,8 +34,9 @@ class Reliability {
   bool review(Time now, bool hears);
 
   [[nodiscard]] bool resting(Time now) const { return now < rests_until_; }
+  [[nodiscard]] bool shunned() const { return shunned_; }
   // Whether to count on what it offers.
-  [[nodiscard]] bool dependable() const { return stalls_ < 2 && broken_offers_ < 3; }
+  [[nodiscard]] bool dependable() const { return stalls_ < 2 && broken_offers_ < 3 && !shunned_; }
   [[nodiscard]] int failings() const { return stalls_ + broken_offers_; }
   [[nodiscard]] bool suspected() const { return failures_ > 0; }
   // One that has stalled very often is likely cut off.
@@ -42,7 +46,7 @@ class Reliability {
   Time rests_until_ = kLongAgo;
   int stalls_ = 0;         // since its latest useful packet
   int broken_offers_ = 0;  // since it last finished a blob
-  bool ever_sent_ = false;
+  bool ever_sent_ = false, shunned_ = false;
   int failures_ = 0;             // stalls and refusals since its latest packet, while it surely heard this peer
   Time failing_since_ = kNever;  // the first of those
   bool named_ = false;           // for them

@@ -50,7 +50,7 @@ void Watchdog::review(Time now, Parents& parents) {
   for (Parent& parent : parents) {
     if (parent.reliability.review(now, !parent.neighbour->notes().unconfirmed())) {
       const link::Remote& remote = parent.remote();
-      accuser_.accuse(now, remote.id, remote.address, "offers data that it does not deliver", std::nullopt);
+      accuser_.accuse(now, remote.id, remote.address, "offers data that it does not deliver");
     }
     if (parent.active()) review_requests(now, parent, parents);
   }

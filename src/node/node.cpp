@@ -122,12 +122,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   void submit(store::Request request) override { ports_.submit(std::move(request)); }
 
-  void accuse(Time now, const link::PeerId& peer, const link::Address& address, std::string reason,
-              std::optional<Time> until) override {
+  void accuse(Time /*now*/, const link::PeerId& peer, const link::Address& address, std::string reason) override {
     ports_.emit(CulpritEvent{peer, address, std::move(reason)});
-    if (!until) return;
-    membership_.shun(now, peer, *until);
-    ++shunned_;
   }
 
   void seek(Time now, const link::PeerId& peer, const link::Address& address) override {
@@ -202,7 +198,6 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   News news_;
   census::Census census_;
   Time fed_at_ = kLongAgo;
-  std::uint64_t shunned_ = 0;
 };
 
 Node::Node(const Config& config, Ports& ports) : parts_(std::make_unique<Parts>(config, ports)) {}
@@ -216,7 +211,10 @@ std::vector<link::Address> Node::worth_saving() const { return parts_->membershi
 void Node::add_saved(Time now, const std::vector<link::Address>& addresses) {
   parts_->membership_.add_saved(now, addresses);
 }
-void Node::add_nearby(const link::Address& address) { parts_->membership_.add_nearby(address); }
+void Node::add_nearby(const link::Address& address) {
+  parts_->membership_.add_nearby(address);
+  parts_->swarm_.add_nearby(address);
+}
 census::Census& Node::census() { return parts_->census_; }
 
 void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
@@ -279,7 +277,7 @@ NodeStatus Node::status(Time now) const {
           .datagrams_dropped = counters.datagrams_dropped + swarm.malformed(),
           .foreign_initiations = counters.foreign_initiations,
           .segments_failed = swarm.assembler().failures(),
-          .peers_shunned = parts_->shunned_};
+          .peers_shunned = swarm.reputation().convictions()};
 }
 
 }  // namespace kestrel::node

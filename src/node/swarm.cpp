@@ -273,9 +273,10 @@ Time Swarm::plan(Time now) {
 void Swarm::keep_house(Time now) {
   timers_.set(Timer::site, site_.poll(now, {.lacking = assembler_.lacking(),
                                             .wanting = assembler_.wanting(),
-                                            .gained_at = assembler_.gained_at(),
-                                            .through = fetcher_.downlink().through(),
-                                            .uplink = uploader_.admission().capacity(true)}));
+                                            .unopened_bytes = fetcher_.unopened_bytes(),
+                                            .useful = fetcher_.useful_packets(),
+                                            .uplink = uploader_.admission().capacity(true),
+                                            .uplink_found = uploader_.admission().has_met_limit(true)}));
   if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now);
   timers_.set(Timer::target, targets_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   timers_.set(Timer::plan, plan(now));
@@ -284,7 +285,10 @@ void Swarm::keep_house(Time now) {
       set_stage(catalogue_.versions().at(assembly.slot), wire::Stage::listed);
   }
   reputation_.review(now, [&](const assemble::Reputation::Case& open) { return fetcher_.testimony(open); });
-  assembler_.drop_tainted(now);
+  for (const link::PeerId& convict : reputation_.take_convicts()) {
+    fetcher_.withdraw_from(convict);
+    assembler_.drop_tainted(convict);
+  }
   if (timers_.repeat(Timer::save, now, kSaveEvery)) assembler_.save(now);
   stirred_ = replan_ = false;
   kept_at_ = now;

@@ -35,6 +35,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   // A head from a contact that need not be a neighbour. Returns whether it is the newest of its name yet.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
+  // LAN discovery has found a peer.
+  void add_nearby(const link::Address& address) { site_.add_nearby(address); }
   void notify(Time now, const store::Notice& notice);
   // Does what is due, and sets Timer::upload and Timer::upkeep. Cheap when nothing is due.
   void poll(Time now);
@@ -43,6 +45,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] const site::Site& site() const { return site_; }
   [[nodiscard]] const catalogue::Catalogue& catalogue() const { return catalogue_; }
   [[nodiscard]] const assemble::Assembler& assembler() const { return assembler_; }
+  [[nodiscard]] const assemble::Reputation& reputation() const { return reputation_; }
   [[nodiscard]] const fetch::Fetcher& fetcher() const { return fetcher_; }
   [[nodiscard]] const serve::Uploader& uploader() const { return uploader_; }
   // Authentic messages, and parts of them, that made no sense.

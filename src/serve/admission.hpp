@@ -32,6 +32,7 @@ class Admission {
   [[nodiscard]] bool busy(bool near) const { return sides_[near].full; }
   [[nodiscard]] bool saturated(bool near) const { return sides_[near].outlet.saturated(); }
   [[nodiscard]] double capacity(bool near) const { return sides_[near].outlet.budget().capacity(); }
+  [[nodiscard]] bool has_met_limit(bool near) const { return !sides_[near].outlet.budget().starting(); }
   // What one more child would get.
   [[nodiscard]] double child_rate(bool near) const;
   [[nodiscard]] std::uint32_t children() const { return sides_.far.load.children + sides_.near.load.children; }

@@ -9,10 +9,12 @@ using wire::Candidate;
 
 // Candidates hear each other directly, so they need less time than other members to tell that one has gone.
 constexpr Duration kTakeOverAfter = 1500ms, kForgetAfter = wire::SiteMessage::kAgeMax;
-constexpr Duration kElectionTime = 120ms;
-constexpr Duration kResignAfter = 15s, kResignFor = 60s;  // for a gateway that gets nothing
+constexpr Duration kElectionTime = 120ms, kDisplaceAfter = 1s;  // the second for a gateway that is feeding the site
 // Scores count quarters of a doubling. A member keeps its place until another is clearly faster.
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
+constexpr double kDefeatCost = 6;  // so that the next challenge is another member's
+constexpr int kDefeatsMax = 2;
+constexpr double kIntakeMin = 100;  // of a gateway that is bringing something in
 
 }  // namespace
 
@@ -35,28 +37,43 @@ void Election::consider(const Candidate& candidate) {
     best_.push_back(candidate);
   } else if (candidate.alive_at > known->alive_at) {
     const link::Address address = candidate.address.is_unicast() ? candidate.address : known->address;
-    *known = {candidate.id, address, candidate.score, candidate.alive_at};
+    *known = {candidate.id, address, candidate.score, candidate.alive_at, candidate.wins};
   }
-  std::ranges::sort(best_, std::greater{}, [](const Candidate& c) { return std::tie(c.score, c.id); });
+  std::ranges::sort(best_, std::greater{}, [](const Candidate& c) { return std::tie(c.wins, c.score, c.id); });
   best_.resize(std::min(best_.size(), wire::SiteMessage::kCandidatesMax));
   changed_ |= is_new && best_.front().id == candidate.id;
 }
 
 void Election::assume_office(Time now) {
   gateway_ = true;
-  first_since_ = now - kElectionTime;
+  first_since_ = now;
+}
+
+void Election::win() {
+  wins_ = best_.empty() ? 1 : std::min(best_.front().wins + 1, UINT8_MAX);
+  defeats_ = 0;
+  gateway_ = true;
+}
+
+void Election::lose() {
+  wins_ = 0;
+  defeats_ = std::min(defeats_ + 1, kDefeatsMax);
+}
+
+std::uint8_t Election::score(double uplink) const {
+  const double bonus = gateway_ ? kGatewayBonus : is_candidate(own_id_) ? kCandidateBonus : 0;
+  return static_cast<std::uint8_t>(
+      std::max(0.0, kScoreSteps * std::log2(1 + uplink / 1e3) + bonus - kDefeatCost * defeats_));
 }
 
 void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_neighbour) {
-  // Another member may reach what this one cannot.
-  if (gateway_ && now - std::max(standing.gained_at, first_since_) > kResignAfter) resigned_until_ = now + kResignFor;
-
+  // A way in is of no use beyond what the member can pass on.
+  if (!standing.eligible || standing.uplink < standing.intake / 2) wins_ = 0;
+  if (!standing.eligible) defeats_ = 0;
   std::erase_if(best_, [&](const Candidate& c) {
     return now - c.alive_at > kForgetAfter || (c.id == own_id_ && !standing.eligible);
   });
-  const double bonus = gateway_ ? kGatewayBonus : is_candidate(own_id_) ? kCandidateBonus : 0;
-  const double score = kScoreSteps * std::log2(1 + standing.uplink / 1e3) + bonus;
-  if (standing.eligible) consider({own_id_, {}, static_cast<std::uint8_t>(now < resigned_until_ ? 0 : score), now});
+  if (standing.eligible) consider({own_id_, {}, score(standing.uplink), now, wins_});
   candidate_since_ = is_candidate(own_id_) ? std::min(candidate_since_, now) : kNever;
 
   const auto first = std::ranges::find_if(best_, [&](const Candidate& c) {
@@ -64,19 +81,16 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   });
   const bool is_first = first != best_.end() && first->id == own_id_;
   overtaken_at_ = gateway_ && !is_first ? std::min(overtaken_at_, now) : kNever;
-  // At the start many take the job for a moment, and must give it up at once.
-  const bool established = gateway_ && standing.eligible && now - first_since_ > kTakeOverAfter;
-  if (established && !is_first && !has_successor()) return;
+  // The one that leads may have gone, or have no way in. So a gateway that is bringing data goes on until that one
+  // does.
+  if (gateway_ && !is_first && standing.eligible) {
+    const bool established = now - first_since_ > kTakeOverAfter;  // at the start, many take the job for a moment
+    if (established && standing.intake > kIntakeMin && standing.fed_inside_at < overtaken_at_) return;
+    if (first != best_.end() && first->wins > wins_) lose();
+  }
   first_since_ = is_first ? std::min(first_since_, now) : kNever;
-  gateway_ = is_first && now - first_since_ >= kElectionTime;
-}
-
-// A member whose score falls drops off its own list, so nobody hears of the fall. Its old score can lead the others'
-// lists until they forget it. So only a member that goes on standing will take over.
-bool Election::has_successor() const {
-  const auto own = std::ranges::find(best_, own_id_, &Candidate::id);
-  return std::any_of(best_.begin(), own,
-                     [&](const Candidate& c) { return c.alive_at > overtaken_at_ + kElectionTime; });
+  const bool displaces = first == best_.begin() && now - standing.fed_inside_at < kElectionTime;
+  gateway_ = is_first && (gateway_ || now - first_since_ >= (displaces ? kDisplaceAfter : kElectionTime));
 }
 
 }  // namespace kestrel::site

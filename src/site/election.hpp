@@ -1,7 +1,8 @@
 // Chooses a site's gateway.
 //
-// Members that could fetch from outside are candidates, ranked by how fast they can send. Everyone passes on the best
-// few that it has lately heard of, so all agree on them. The first is the gateway, and the others watch it.
+// Members that could fetch from outside are candidates, ranked by how fast they can send. One that has proved a better
+// way in than the gateway goes before them all. Everyone passes on the best few that it has lately heard of, so all
+// agree on them. The first is the gateway, and the others watch it.
 #pragma once
 
 #include <functional>
@@ -16,8 +17,9 @@ class Election {
   // This peer's own fitness.
   struct Standing {
     bool eligible;
-    double uplink;   // the rate at which it can send inside the site
-    Time gained_at;  // when it last got anything, or wanted nothing
+    double uplink;       // the rate at which it can send inside the site
+    double intake;       // and at which it is fetching from outside
+    Time fed_inside_at;  // its latest useful packet from a member
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 
@@ -27,6 +29,9 @@ class Election {
   bool hear(Time now, const link::PeerId& member, std::span<const wire::Candidate> list);
   // For a peer that was fetching by itself when it met its site.
   void assume_office(Time now);
+  // This peer has proved a better way in than the gateway, or has failed to.
+  void win();
+  void lose();
   // Puts this peer on the list or takes it off, and decides whether it is the gateway.
   void stand(Time now, const Standing& standing, const IsNeighbour& is_neighbour);
   // Whether a newcomer has come to lead the list since the last call.
@@ -35,16 +40,19 @@ class Election {
   [[nodiscard]] bool changed() const { return changed_; }
   [[nodiscard]] const std::vector<wire::Candidate>& candidates() const { return best_; }
   [[nodiscard]] bool is_candidate(const link::PeerId& peer) const;
+  [[nodiscard]] bool is_runner_up() const { return best_.size() > 1 && best_[1].id == own_id_; }
   [[nodiscard]] bool is_gateway() const { return gateway_; }
 
  private:
   void consider(const wire::Candidate& candidate);
-  [[nodiscard]] bool has_successor() const;
+  [[nodiscard]] std::uint8_t score(double uplink) const;
 
   link::PeerId own_id_;
   std::vector<wire::Candidate> best_;  // the best first
   bool gateway_ = false, changed_ = false;
-  Time candidate_since_ = kNever, first_since_ = kNever, resigned_until_ = kLongAgo;
+  Time candidate_since_ = kNever, first_since_ = kNever;
+  std::uint8_t wins_ = 0;
+  int defeats_ = 0;
   Time overtaken_at_ = kNever;  // as the gateway
 };
 

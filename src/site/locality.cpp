@@ -5,7 +5,8 @@
 namespace kestrel::site {
 namespace {
 
-constexpr Duration kNearRtt = 25ms;
+constexpr Duration kNearRtt = 25ms, kLanRtt = 10ms;
+constexpr std::size_t kNearbyMax = 4096;
 // With a shared label, the limit lies between these.
 constexpr Duration kLabelledRttMin = 50ms, kLabelledRttMax = 150ms;
 constexpr Duration kDoubtfulRtt = 300ms;  // queues are not taken to hide more than this
@@ -24,6 +25,15 @@ bool Locality::is_near(const std::string& label, Duration rtt_min, bool vouched_
   // A queue on either's uplink can hide how close they are, so another member's word counts too. It can add to a site
   // but not found one, or one peer's bad measurement would bind all its neighbours for good.
   return rtt_min < close || (vouched_for && member_rtt_ && *member_rtt_ < close);
+}
+
+void Locality::add_nearby(const link::Address& address) {
+  if (nearby_.size() == kNearbyMax) nearby_.clear();
+  nearby_.insert(address);
+}
+
+bool Locality::is_on_lan(const link::Address& address, Duration rtt_min) const {
+  return rtt_min < kLanRtt && nearby_.contains(address);
 }
 
 bool Locality::may_be_near(const std::string& label, Duration rtt_min) const {

@@ -1,13 +1,16 @@
 // Judges which neighbours are in this peer's site.
 //
 // A label is a hint, and machines that were cloned from one image share it wherever they are. So round trips decide. A
-// label only lets a member be further away, and only if the outsiders are much further still.
+// label only lets a member be further away, and only if the outsiders are much further still. A visitor
+// with another label is a member while it is on the same LAN, since nothing that it sends or takes crosses the link.
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.hpp"
+#include "link/address.hpp"
 
 namespace kestrel::site {
 
@@ -22,11 +25,16 @@ class Locality {
   void add_sample(const std::string& label, Duration rtt_min);
   // `vouched_for` says that the peer takes this one for a member, or that members take it for one.
   [[nodiscard]] bool is_near(const std::string& label, Duration rtt_min, bool vouched_for) const;
+  // A beacon has come from that address.
+  void add_nearby(const link::Address& address);
+  // Whether it is on this LAN, whatever its label. A bridge over a long link carries beacons too, but more slowly.
+  [[nodiscard]] bool is_on_lan(const link::Address& address, Duration rtt_min) const;
   // Whether a peer that is not near may only seem so because queues have hidden how close it is.
   [[nodiscard]] bool may_be_near(const std::string& label, Duration rtt_min) const;
 
  private:
   std::string label_;
+  std::set<link::Address> nearby_;
   std::optional<Duration> outside_rtt_;  // to the closest peer with another label that it has met
   std::optional<Duration> member_rtt_;   // and to the closest with its own
 };

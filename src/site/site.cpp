@@ -1,5 +1,7 @@
 #include "site/site.hpp"
 
+#include "rate/loss.hpp"
+
 namespace kestrel::site {
 namespace {
 
@@ -10,9 +12,18 @@ constexpr std::size_t kNewsFanOut = 8;
 constexpr Duration kPollEvery = 25ms, kGossipEvery = 250ms, kAnswerGap = 10ms, kMeasureEvery = 1s;
 constexpr Duration kMeetingTimeMin = 100ms, kMeetingTimeMax = 150ms;
 constexpr Duration kPatience = 3s;
+constexpr double kPatiencesWorthChallenge = 6;  // still to go. With fewer it would cost more than it could gain
+constexpr double kFetchingRate = 2 * rate::kPacketBytes;  // more than the first page of an index brings
+constexpr double kAmpleUplink = 8;  // times the rate of what comes in. More is no reason to change the gateway
+constexpr int kUplinkProbePackets = 4, kUplinkProbesMax = 8, kGatewayProbePackets = 16;
+constexpr double kProbedRateMax = 2e6;  // so few packets cannot tell faster uplinks apart
+constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the gateway; to the rate of what comes in
 constexpr int kEnoughOutside = 16;  // neighbours that may serve this peer
-constexpr double kRedirectsPerPoll = 0.02;
-constexpr double kTrialsPerSecond = 2, kStandInsPerSecond = 0.25;  // among a member and its neighbours inside
+constexpr Duration kRedirectGapFirst = 125ms, kRedirectGapMax = 1s;
+constexpr Duration kAppealEvery = 250ms, kAppealLasts = 10s;
+// A peer counts as behind once it has had the time to measure its rate inside the site.
+constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
+constexpr double kTrialsPerSecond = 2, kStarvedPerSecond = 0.25;  // among a member and its neighbours inside
 
 // The list without the addresses that mean something else, or nothing, to the peer at the other end.
 std::vector<Candidate> shared_with(const link::Remote& remote, std::vector<Candidate> list) {
@@ -25,7 +36,7 @@ std::vector<Candidate> shared_with(const link::Remote& remote, std::vector<Candi
 }  // namespace
 
 Reach Site::reach(Time now) const {
-  const bool fetches = shares_link() ? election_.is_gateway() || now < standing_in_until_ : now >= alone_from_;
+  const bool fetches = shares_link() ? election_.is_gateway() || challenges_.running() : now >= alone_from_;
   if (!fetches) return trials_.trying() ? Reach::copies : Reach::inside;
   return trials_.trying() ? Reach::anywhere : Reach::one_copy;
 }
@@ -33,6 +44,10 @@ Reach Site::reach(Time now) const {
 Policy Site::policy(Time now) const {
   return {
       .reach = reach(now), .has_inside = inside_ > 0, .shares_link = shares_link(), .gateway = election_.is_gateway()};
+}
+
+void Site::on_fallen_behind(Time now) {
+  if (now - std::exchange(behind_at_, now) >= kBehindLasts) behind_since_ = now;
 }
 
 void Site::on_claimed() {
@@ -44,11 +59,20 @@ void Site::on_claimed() {
 
 bool Site::seems_near(const Member& member) const {
   const wire::Neighbour& neighbour = *member.neighbour;
-  return locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for);
+  return locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for) ||
+         locality_.is_on_lan(neighbour.remote().address, neighbour.path().rtt_min());
+}
+
+wire::Neighbour* Site::find(const link::PeerId& peer) const {
+  const auto found = std::ranges::find_if(members_, [&](const Member& m) { return m.neighbour->remote().id == peer; });
+  return found == members_.end() ? nullptr : found->neighbour.get();
 }
 
 void Site::measure(const Member& member) {
-  locality_.add_sample(member.neighbour->remote().site, member.neighbour->path().rtt_min());
+  const link::Remote& remote = member.neighbour->remote();
+  const Duration rtt_min = member.neighbour->path().rtt_min();
+  if (locality_.shares_label(remote.site) || !locality_.is_on_lan(remote.address, rtt_min))
+    locality_.add_sample(remote.site, rtt_min);
 }
 
 void Site::place(Member& member) {
@@ -62,6 +86,7 @@ void Site::add(Time now, std::shared_ptr<wire::Neighbour> neighbour) {
   place(member);
   met_outside_ |= !member.near;
   decide_redirect(now, member);  // its first news leaves before the next poll
+  if (member.near && !election_.candidates().empty()) send_list(now, *neighbour);
   if (alone_from_ != kNever) return;
   const Duration meeting_time =
       std::clamp(neighbour->path().rtt() / 4, locality_.labelled() ? kMeetingTimeMin : Duration{}, kMeetingTimeMax);
@@ -70,10 +95,16 @@ void Site::add(Time now, std::shared_ptr<wire::Neighbour> neighbour) {
 
 bool Site::on_message(Time now, link::ConnectionId connection, ByteView message) {
   Member& from = members_.at(connection);
+  if (const auto probe = wire::ProbeMessage::parse(message)) {
+    probes_.on_message(now, *from.neighbour, *probe);
+    return true;
+  }
   auto parsed = SiteMessage::parse(now - from.neighbour->path().rtt() / 2, message);
   if (!parsed || parsed->candidates.empty()) return parsed.has_value();
   if (parsed->kind == SiteMessage::Kind::redirect) {
     follow_redirect(now, from, parsed->candidates.front());
+  } else if (parsed->kind == SiteMessage::Kind::appeal) {
+    from.appealed_at = now;
   } else {
     hear_list(now, from, std::move(parsed->candidates));
   }
@@ -116,39 +147,66 @@ void Site::gossip(Time now) {
   gossiped_at_ = now;
 }
 
+bool Site::needs_outsiders(Time now) const {
+  const auto open = [](const Member& member) { return !member.near && !member.redirect; };
+  return wanting_ && may_fetch_outside(now) && std::ranges::count_if(members_, open) < kEnoughOutside;
+}
+
 void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
-  from.redirects = true;
-  const auto open = [](const Member& member) { return !member.near && !member.redirects; };
-  if (!wanting_ || !may_fetch_outside(now) || std::ranges::count_if(members_, open) >= kEnoughOutside) return;
-  if (gateway.address.is_meaningful_at(from.neighbour->remote().address))
-    outputs_.seek(now, gateway.id, gateway.address);
+  const bool dialable = gateway.address.is_meaningful_at(from.neighbour->remote().address);
+  if (!from.redirect || from.redirect->gateway != gateway.id) {
+    const Duration dial_time = dialable ? kAppealEvery + 3 * from.neighbour->path().rtt() : 0s;
+    from.redirect = {gateway.id, now, now + dial_time};
+  }
+  from.redirect->heard_at = now;
+  if (dialable && needs_outsiders(now)) outputs_.seek(now, gateway.id, gateway.address);
+}
+
+// Asks one member of each site whose gateway is out of reach to serve this peer in its place.
+void Site::appeal(Time now) {
+  const auto stands = [&](const Member& member) {
+    return member.redirect && now - member.redirect->heard_at < kAppealLasts;
+  };
+  for (Member& member : members_) {
+    if (!stands(member) || now < member.redirect->appeal_at) continue;
+    member.redirect->appeal_at = now + kAppealEvery;
+    const link::PeerId& gateway = member.redirect->gateway;
+    const Member& first =
+        *std::ranges::find_if(members_, [&](const Member& m) { return stands(m) && m.redirect->gateway == gateway; });
+    if (&first == &member && find(gateway) == nullptr && needs_outsiders(now))
+      member.neighbour->send(now, SiteMessage{SiteMessage::Kind::appeal, {{gateway, {}, 0, now}}}.encode(now));
+  }
 }
 
 // Many members that each found the shared uplink's rate for themselves would keep its queue full.
 void Site::decide_redirect(Time now, Member& member) {
+  const bool redirected = !member.near && is_sheltered(now) && now - member.appealed_at > kAppealLasts;
+  if (std::exchange(member.redirected, redirected) == redirected) return;
+  outputs_.on_redirected(member.neighbour->connection(), redirected);
+  member.redirects_sent = 0;
+}
+
+bool Site::is_sheltered(Time now) const {
   const std::vector<Candidate>& best = election_.candidates();
-  const bool redirected =
-      !member.near && wanting_ && !may_fetch_outside(now) && !best.empty() && best.front().id != own_id_;
-  if (std::exchange(member.redirected, redirected) != redirected)
-    outputs_.on_redirected(member.neighbour->connection(), redirected);
+  return wanting_ && !election_.is_gateway() && !trials_.trying() && (shares_link() || now < alone_from_) &&
+         !best.empty() && best.front().id != own_id_;
 }
 
 void Site::redirect(Time now) {
+  const bool sheltered = is_sheltered(now);
   for (Member& member : members_) {
     decide_redirect(now, member);
-    const bool is_new = !std::exchange(member.was_redirected, member.redirected);
-    const bool due = is_new || random_.chance(kRedirectsPerPoll);
     wire::Neighbour& neighbour = *member.neighbour;
-    if (!member.redirected || !neighbour.wants_news() || !due) continue;
-    const Candidate& gateway = election_.candidates().front();
-    if (gateway.address.is_meaningful_at(neighbour.remote().address))
-      neighbour.send(now, SiteMessage{SiteMessage::Kind::redirect, {gateway}}.encode(now));
+    if (!sheltered || member.near || !neighbour.wants_news() || now < member.redirect_at) continue;
+    member.redirect_at = now + std::min(kRedirectGapMax, kRedirectGapFirst * ++member.redirects_sent);
+    const std::vector<Candidate> gateway = shared_with(neighbour.remote(), {election_.candidates().front()});
+    neighbour.send(now, SiteMessage{SiteMessage::Kind::redirect, gateway}.encode(now));
   }
 }
 
 void Site::survey(Time now) {
   for (const Member& member : members_) measure(member);
-  const bool was_alone = inside_ == 0 && now >= alone_from_ && wanting_;
+  const bool was_alone = inside_ == 0 && now >= alone_from_ && wanting_ && intake_.far > kFetchingRate;
   Duration closest = 1s;
   inside_ = 0;
   for (Member& member : members_) {
@@ -167,10 +225,65 @@ void Site::survey(Time now) {
   if (was_alone && inside_ > 0 && met_outside_) election_.assume_office(now);
 }
 
-void Site::take_demand(Time now, const Demand& demand) {
+void Site::take_demand(Time now, const Demand& demand, double elapsed) {
   wanting_ = demand.wanting;
-  content_at_ = std::max(content_at_, demand.gained_at);
+  for (const bool near : {false, true}) {
+    const std::uint64_t packets = demand.useful[near] - std::exchange(useful_[near], demand.useful[near]);
+    rate::smooth(intake_[near], static_cast<double>(packets) * rate::kPacketBytes / elapsed, elapsed, 1);
+    if (packets > 0) content_at_ = now;
+    if (packets > 0 && near) fed_inside_at_ = now;
+  }
+  fed_inside_since_ = now - fed_inside_at_ < kBehindAfter ? std::min(fed_inside_since_, now) : kNever;
   if (!wanting_ || content_at_ == kLongAgo) content_at_ = now;
+}
+
+void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
+  const double cap = std::min(caps_.down, caps_.exempt_site ? rate::kUnlimited : caps_.up);
+  rate::smooth(uplink_, std::min(demand.uplink, cap), elapsed, 1);
+  if (demand.uplink_found) return;
+  uplink_probed_ = std::max(uplink_probed_, std::min(probes_.result().rate, kProbedRateMax));
+  uplink_ = std::max(uplink_, std::min(uplink_probed_, cap));
+  const bool unknown = uplink_probed_ == 0 && uplink_probes_ < kUplinkProbesMax && uplink_ < cap / 2;
+  if (!unknown || !wanting_ || !shares_link() || probes_.running(now) || checking_gateway_) return;
+  ++uplink_probes_;
+  std::uint64_t skipped = random_.below(inside_);
+  for (Member& member : members_) {
+    if (member.near && skipped-- == 0) probes_.send(now, *member.neighbour, kUplinkProbePackets);
+  }
+}
+
+// `check` starts a probe. Returns true once, if that shows that the gateway loses packets or has no rate to spare.
+bool Site::suspects_gateway(Time now, bool check) {
+  if (check) {
+    wire::Neighbour* gateway = find(challenged_);
+    if (gateway == nullptr) return true;
+    probes_.send(now, *gateway, kGatewayProbePackets);
+    checking_gateway_ = true;
+  }
+  if (probes_.running(now) || !std::exchange(checking_gateway_, false)) return false;
+  return probes_.result().share < kSoundShare || probes_.result().rate < kSoundRateRatio * intake_.near;
+}
+
+// The runner-up challenges when that is due or the site gets nothing, and any member if that goes on.
+void Site::challenge(Time now, const Demand& demand, double elapsed) {
+  const Challenges::Reading reading{intake_, uplink_, patience_};
+  const Challenges::Result result = challenges_.review(now, reading);
+  if (result == Challenges::Result::won) election_.win();
+  if (result == Challenges::Result::lost && !election_.is_gateway()) election_.lose();
+
+  const link::PeerId leader = election_.candidates().empty() ? own_id_ : election_.candidates().front().id;
+  if (std::exchange(challenged_, leader) != leader || !wanting_) challenges_.restart(now);
+  runner_up_since_ = election_.is_runner_up() ? std::min(runner_up_since_, now) : kNever;
+  const bool ending = demand.unopened_bytes < kPatiencesWorthChallenge * to_seconds(patience_) * reading.total();
+  const Challenges::Due when = challenges_.due(now, reading);
+  const bool worthwhile = election_.is_runner_up() && !ending && Challenges::could_win(reading);
+  const bool due = suspects_gateway(now, worthwhile && when == Challenges::Due::if_suspect) ||
+                   (worthwhile && when == Challenges::Due::yes);
+  if (may_fetch_outside(now) || challenges_.running()) return;
+  const Duration quiet = now - content_at_;
+  const bool in_turn = (due && now - behind_at_ > patience_) || std::max(content_at_, runner_up_since_) < now - patience_ / 3;
+  if (in_turn || (quiet > patience_ && steps_forward(now, kStarvedPerSecond * elapsed)))
+    challenges_.start(now, reading);
 }
 
 // Members step forward a few at a time. All at once would swamp the link, and each with the same segments.
@@ -179,29 +292,28 @@ bool Site::steps_forward(Time now, double expected) {
 }
 
 void Site::try_outside(Time now, double elapsed) {
-  const Trials::Reading reading{.behind = now - behind_at_ < 250ms,
-                                .gateway = election_.is_gateway(),
-                                .through = through_,
-                                .patience = patience_};
+  const Trials::Reading reading{
+      .behind = now - behind_at_ < kBehindLasts && now - std::min(behind_since_, fed_inside_since_) >= kBehindAfter,
+      .gateway = election_.is_gateway(),
+      .through = intake_.far + intake_.near,
+      .patience = patience_};
   if (trials_.review(now, reading) && steps_forward(now, kTrialsPerSecond * elapsed)) trials_.start(now, reading);
 }
 
 Time Site::poll(Time now, const Demand& demand) {
   if (now - polled_at_ < kPollEvery) return polled_at_ + kPollEvery;
   const double elapsed = std::min(1.0, to_seconds(now - std::exchange(polled_at_, now)));
-  const double cap = std::min(caps_.down, caps_.exempt_site ? rate::kUnlimited : caps_.up);
-  rate::smooth(uplink_, std::min(demand.uplink, cap), elapsed, 1);
-  rate::smooth(through_, demand.through, elapsed, 1);
   survey(now);
-  take_demand(now, demand);
-  const auto is_neighbour = [&](const link::PeerId& peer) {
-    return std::ranges::any_of(members_, [&](const Member& member) { return member.neighbour->remote().id == peer; });
-  };
-  election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, uplink_, content_at_}, is_neighbour);
-  if (now - content_at_ > patience_ && !may_fetch_outside(now) && steps_forward(now, kStandInsPerSecond * elapsed))
-    standing_in_until_ = now + patience_;
+  take_demand(now, demand, elapsed);
+  measure_uplink(now, demand, elapsed);
+  challenge(now, demand, elapsed);
+  const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
+  const double useful_uplink = std::min(uplink_, ample);
+  election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_},
+                  [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, elapsed);
   redirect(now);
+  appeal(now);
 
   const bool has_candidates = !election_.candidates().empty();
   if (has_candidates && (election_.changed() || now - gossiped_at_ >= kGossipEvery)) gossip(now);

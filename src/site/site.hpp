@@ -4,9 +4,11 @@
 
 #include "base/random.hpp"
 #include "site/caps.hpp"
+#include "site/challenges.hpp"
 #include "site/election.hpp"
 #include "site/locality.hpp"
 #include "site/policy.hpp"
+#include "site/probes.hpp"
 #include "site/trials.hpp"
 #include "wire/neighbour.hpp"
 
@@ -27,11 +29,12 @@ class Site {
  public:
   // How this peer's own transfers stand.
   struct Demand {
-    bool lacking = false;       // some bundle is unfinished
-    bool wanting = false;       // and the store would take its data
-    Time gained_at = kLongAgo;  // the latest useful packet
-    double through = 0;         // the rate at which it receives
-    double uplink = 0;          // the rate at which it can send inside the site
+    bool lacking = false;              // some bundle is unfinished
+    bool wanting = false;              // and the store would take its data
+    double unopened_bytes = 0;         // of those, that it has not begun on
+    Sides<std::uint64_t> useful = {};  // packets so far
+    double uplink = 0;                 // the rate at which it can send inside the site
+    bool uplink_found = false;         // its uploads have met that limit, so it is more than a guess
   };
 
   Site(const link::PeerId& own_id, std::string label, const Caps& caps, Random& random, Outputs& outputs)
@@ -39,12 +42,14 @@ class Site {
 
   void add(Time now, std::shared_ptr<wire::Neighbour> neighbour);
   void remove(link::ConnectionId connection) { members_.remove(connection); }
+  // LAN discovery has found a peer.
+  void add_nearby(const link::Address& address) { locality_.add_nearby(address); }
   // A report has measured the round trip again.
   void on_report(link::ConnectionId connection) { place(members_.at(connection)); }
   // Returns false if the message is malformed.
   [[nodiscard]] bool on_message(Time now, link::ConnectionId connection, ByteView message);
   // The site holds much that this peer has not got round to, so the shared link is not what holds it back.
-  void on_fallen_behind(Time now) { behind_at_ = now; }
+  void on_fallen_behind(Time now);
   // This peer has claimed a segment, which the gateway must not fetch too.
   void on_claimed();
   Time poll(Time now, const Demand& demand);
@@ -58,21 +63,36 @@ class Site {
   [[nodiscard]] bool is_near(link::ConnectionId connection) const { return members_.at(connection).near; }
 
  private:
+  // From a member of another site.
+  struct Redirect {
+    link::PeerId gateway;
+    Time heard_at, appeal_at;
+  };
   // A neighbour, as a possible member of the site.
   struct Member {
     std::shared_ptr<wire::Neighbour> neighbour;
     bool near = false;
     bool vouched_for = false;
-    bool redirected = false, was_redirected = false;  // now, and at the last poll
-    bool redirects = false;                           // it has sent this peer to its own gateway
+    bool redirected = false;
+    int redirects_sent = 0;            // since it was redirected
+    Time redirect_at = kLongAgo;       // the next
+    Time appealed_at = kLongAgo;       // it cannot reach this site's gateway
+    std::optional<Redirect> redirect;  // to its own gateway
   };
 
   [[nodiscard]] Reach reach(Time now) const;
   [[nodiscard]] bool seems_near(const Member& member) const;
+  [[nodiscard]] wire::Neighbour* find(const link::PeerId& peer) const;
+  // Whether it leaves outsiders to the gateway.
+  [[nodiscard]] bool is_sheltered(Time now) const;
+  [[nodiscard]] bool needs_outsiders(Time now) const;
   void measure(const Member& member);
   void place(Member& member);
   void survey(Time now);
-  void take_demand(Time now, const Demand& demand);
+  void take_demand(Time now, const Demand& demand, double elapsed);
+  void measure_uplink(Time now, const Demand& demand, double elapsed);
+  bool suspects_gateway(Time now, bool check);
+  void challenge(Time now, const Demand& demand, double elapsed);
   bool steps_forward(Time now, double expected);
   void try_outside(Time now, double elapsed);
   void hear_list(Time now, Member& from, std::vector<wire::Candidate> list);
@@ -81,6 +101,7 @@ class Site {
   void decide_redirect(Time now, Member& member);
   void redirect(Time now);
   void follow_redirect(Time now, Member& from, const wire::Candidate& gateway);
+  void appeal(Time now);
 
   link::PeerId own_id_;
   Caps caps_;
@@ -88,17 +109,25 @@ class Site {
   Outputs& outputs_;
   Locality locality_;
   Election election_{own_id_};
+  Probes probes_;
   Trials trials_;
+  Challenges challenges_;
+  link::PeerId challenged_{};  // the gateway that their schedule is for
   wire::PerNeighbour<Member> members_;
   std::uint32_t inside_ = 0;  // neighbours that were near at the last poll
   bool met_outside_ = false, wanting_ = false;
   Duration patience_{};  // with getting nothing
-  double through_ = 0, uplink_ = 0;
+  Sides<std::uint64_t> useful_;
+  Sides<double> intake_;  // the rates of those
+  double uplink_ = 0, uplink_probed_ = 0;
+  int uplink_probes_ = 0;
+  bool checking_gateway_ = false;
+  Time fed_inside_since_ = kNever, fed_inside_at_ = kLongAgo;
   Time polled_at_ = kLongAgo, gossiped_at_ = kLongAgo, answered_at_ = kLongAgo;
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
-  Time behind_at_ = kLongAgo;
+  Time runner_up_since_ = kNever;
+  Time behind_since_ = kLongAgo, behind_at_ = kLongAgo;
   Time alone_from_ = kNever;  // until then, a newcomer waits to meet its site
-  Time standing_in_until_ = kLongAgo;
 };
 
 }  // namespace kestrel::site

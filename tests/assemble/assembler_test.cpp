@@ -112,7 +112,8 @@ TEST(Assembler, DropsWhatElseAConvictHasAddedTo) {
   bench.feed(2, 1, kHonest);
   feed_wrong(bench, 0, kLiar);
   bench.feed(0, kSymbols - 1, kLiar);
-  bench.assembler.drop_tainted(bench.now);
+  ASSERT_THAT(bench.reputation.take_convicts(), ElementsAre(kLiar.peer));
+  bench.assembler.drop_tainted(kLiar.peer);
   EXPECT_EQ(bench.state(1), SegmentState::wanted);
   EXPECT_EQ(bench.state(2), SegmentState::started);
 }

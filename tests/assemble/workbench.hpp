@@ -63,8 +63,8 @@ class Workbench : public Outputs, public Accuser {
   void on_decoded(Time /*now*/, const bundle::BlobRef& /*blob*/, const SharedBytes& /*bytes*/) override {}
   void on_spoilt(wire::Slot /*slot*/, std::uint32_t segment) override { spoilt.push_back(segment); }
   void on_paused(wire::Slot /*slot*/, std::uint32_t segment) override { paused.push_back(segment); }
-  void accuse(Time /*now*/, const link::PeerId& peer, const link::Address& /*address*/, std::string /*reason*/,
-              std::optional<Time> /*until*/) override {
+  void accuse(Time /*now*/, const link::PeerId& peer, const link::Address& /*address*/,
+              std::string /*reason*/) override {
     accused.push_back(peer);
   }
 

@@ -1,4 +1,4 @@
-// A member's list of candidates for gateway.
+// A member's list of candidates for gateway, and its probes.
 #include <cstdlib>
 
 #include "wire/site_message.hpp"
@@ -6,8 +6,10 @@
 using namespace kestrel;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  constexpr std::size_t kCandidateBytes = 52;
+  constexpr std::size_t kCandidateBytes = 53;
   const Time now{1h};
+  const auto probe = wire::ProbeMessage::parse({data, size});
+  if (probe && probe->encode().size() != size) std::abort();
   const auto message = wire::SiteMessage::parse(now, {data, size});
   if (!message) return 0;
   if (message->candidates.size() > 3 || size != 1 + kCandidateBytes * message->candidates.size()) std::abort();

@@ -68,8 +68,8 @@ class Subject : public link::testing::Station, Swarm::Surroundings {
   void on_closed(Time /*now*/, link::ConnectionId connection) override { swarm.on_closed(connection); }
   void submit(store::Request request) override { requests.push_back(std::move(request)); }
   void warn(std::string message) override { warnings.push_back(std::move(message)); }
-  void accuse(Time /*now*/, const link::PeerId& /*peer*/, const link::Address& /*address*/, std::string reason,
-              std::optional<Time> /*until*/) override {
+  void accuse(Time /*now*/, const link::PeerId& /*peer*/, const link::Address& /*address*/,
+              std::string reason) override {
     accusations.push_back(std::move(reason));
   }
   void seek(Time /*now*/, const link::PeerId& /*peer*/, const link::Address& /*address*/) override {}

@@ -12,15 +12,16 @@ constexpr link::PeerId kOwn{1}, kRival{2};
 class Electing : public testing::Test {
  protected:
   // This peer stands all the while. So does the rival, if it is given a score.
-  void run(Duration duration, std::optional<std::uint8_t> rival_score = {}, bool gaining = true) {
+  void run(Duration duration, std::optional<std::uint8_t> rival_score = {}, std::uint8_t rival_wins = 0) {
     for (const Time end = now + duration; now < end; now += 25ms) {
-      if (rival_score) election.hear(now, kRival, std::vector<wire::Candidate>{{kRival, {}, *rival_score, now}});
-      if (gaining) gained_at = now;
-      election.stand(now, {.eligible = true, .uplink = 1e6, .gained_at = gained_at}, [](auto&) { return true; });
+      if (rival_score)
+        election.hear(now, kRival, std::vector<wire::Candidate>{{kRival, {}, *rival_score, now, rival_wins}});
+      election.stand(now, standing, [](auto&) { return true; });
     }
   }
 
-  Time now{1h}, gained_at = now;
+  Time now{1h};
+  Election::Standing standing{.eligible = true, .uplink = 1e6, .intake = 0, .fed_inside_at = kLongAgo};
   Election election{kOwn};  // its uplink scores 39
 };
 
@@ -47,10 +48,31 @@ TEST_F(Electing, ReplacesAGatewayThatFallsSilent) {
   EXPECT_TRUE(election.is_gateway());
 }
 
-TEST_F(Electing, LetsASlowerMemberTryWhenTheGatewayGetsNothing) {
-  run(14s, 10, false);
+TEST_F(Electing, KeepsAGatewayThatBringsDataUntilTheNewLeaderDoes) {
+  standing.intake = 1e5;
+  run(2s);
+  run(20s, 60);
   EXPECT_TRUE(election.is_gateway());
-  run(2s, 10, false);
+  standing.fed_inside_at = now;
+  run(25ms, 60);
+  EXPECT_FALSE(election.is_gateway());
+}
+
+TEST_F(Electing, PutsABetterWayInBeforeAFasterSender) {
+  run(2s, 60);
+  election.win();
+  run(2s, 60);
+  EXPECT_TRUE(election.is_gateway());
+  run(100ms, 10, 2);
+  EXPECT_FALSE(election.is_gateway());
+}
+
+TEST_F(Electing, CountsNoWinOfAMemberThatCannotPassOnWhatItGets) {
+  run(2s, 60);
+  election.win();
+  standing.intake = 3 * standing.uplink;
+  standing.fed_inside_at = now + 1s;
+  run(100ms, 60);
   EXPECT_FALSE(election.is_gateway());
 }
 

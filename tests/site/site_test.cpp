@@ -32,7 +32,7 @@ class Camp final : public Outputs {
 
   void run(Duration duration) {
     for (const Time end = now + duration; now < end; now += 25ms)
-      site.poll(now, {.lacking = true, .wanting = true, .gained_at = now, .uplink = 1e6});
+      site.poll(now, {.lacking = true, .wanting = true, .useful = {++packets, 0}, .uplink = 1e6, .uplink_found = true});
   }
   // The neighbour names a third machine that is much faster than this peer.
   void hear_of_best(const StubNeighbour& from, const Address& address, SiteMessage::Kind kind = {}) {
@@ -41,6 +41,7 @@ class Camp final : public Outputs {
   }
 
   Time now{1h};
+  std::uint64_t packets = 0;
   Random random{1};
   std::map<link::ConnectionId, bool> near, redirected;
   std::set<Address> sought;
@@ -68,6 +69,55 @@ TEST(Site, FetchesForItsMembersUntilABetterOneStandsAndThenSendsOutsidersThere) 
   EXPECT_EQ(camp.site.policy(camp.now).reach, Reach::inside);
   EXPECT_TRUE(camp.redirected[camp.outsider.id]);
   EXPECT_EQ(first_named(camp.outsider).address, kPrivate);
+}
+
+TEST(Site, ServesAnOutsiderForAsLongAsItCannotReachTheGateway) {
+  Camp camp;
+  camp.hear_of_best(camp.member, kPrivate);
+  camp.hear_of_best(camp.outsider, {}, SiteMessage::Kind::appeal);
+  EXPECT_FALSE(camp.redirected[camp.outsider.id]);
+  for (int round = 0; round < 20; ++round) camp.hear_of_best(camp.member, kPrivate);
+  EXPECT_TRUE(camp.redirected[camp.outsider.id]);
+}
+
+TEST(Site, AppealsToOneMemberOfASiteWhoseGatewayItCannotReach) {
+  Camp camp;
+  StubNeighbour second(3, 600ms, "hq"), gateway(kBest[0], 600ms, "hq");
+  camp.site.add(camp.now, second.neighbour);
+  for (const StubNeighbour* from : {&camp.outsider, &second})
+    camp.hear_of_best(*from, kPublic, SiteMessage::Kind::redirect);
+  EXPECT_THAT(camp.outsider.sent, IsEmpty());  // it is still dialling
+  camp.run(3s);
+  EXPECT_EQ(SiteMessage::parse({}, camp.outsider.sent.at(0))->kind, SiteMessage::Kind::appeal);
+  EXPECT_THAT(second.sent, IsEmpty());
+
+  camp.site.add(camp.now, gateway.neighbour);
+  camp.outsider.sent.clear();
+  camp.run(1s);
+  EXPECT_THAT(camp.outsider.sent, IsEmpty());
+}
+
+TEST(Site, TakesInAVisitorWithAnotherLabelOnlyIfItIsOnTheLanAndClose) {
+  Camp camp;
+  StubNeighbour courier(3, 3ms, "hq"), bridged(4, 20ms, "hq"), routed(5, 3ms, "hq");
+  for (StubNeighbour* visitor : {&courier, &bridged, &routed}) camp.site.add(camp.now, visitor->neighbour);
+  for (const StubNeighbour* heard : {&courier, &bridged}) camp.site.add_nearby(heard->remote.address);
+  camp.run(50ms);
+  EXPECT_TRUE(camp.near[courier.id]);
+  EXPECT_FALSE(camp.near[bridged.id] || camp.near[routed.id]);
+}
+
+TEST(Probes, GiveTheShareOfPacketsThatCameAndTheirRate) {
+  Probes sender, receiver;
+  StubNeighbour to_receiver(1), to_sender(2);
+  const Time now{1h};
+  sender.send(now, *to_receiver.neighbour, 5);
+  for (const int at : {1, 2, 4})
+    receiver.on_message(now + at * 10ms, *to_sender.neighbour, wire::ProbeMessage::parse(to_receiver.sent[at]).value());
+  for (const Bytes& answer : to_sender.sent)
+    sender.on_message(now, *to_receiver.neighbour, wire::ProbeMessage::parse(answer).value());
+  EXPECT_NEAR(sender.result().rate, 100 * to_sender.neighbour->packet_bytes(wire::ProbeMessage::kBytes), 1);
+  EXPECT_DOUBLE_EQ(sender.result().share, 0.6);
 }
 
 TEST(Site, TakesNoListFromAnOutsider) {
@@ -109,7 +159,7 @@ TEST(Site, PassesOnACandidateButNotItsLoopbackAddressToAnotherMachine) {
   EXPECT_EQ(first_named(camp.member).address, kLoopback);
   EXPECT_EQ(first_named(other_machine).id, kBest);
   EXPECT_EQ(first_named(other_machine).address, Address{});
-  EXPECT_THAT(camp.outsider.sent, IsEmpty());
+  EXPECT_EQ(first_named(camp.outsider).address, Address{});
 
   // Hearing of it again with no address does not make this peer forget the one that it has.
   camp.hear_of_best(other_machine, {});

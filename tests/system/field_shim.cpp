@@ -1,14 +1,16 @@
 // Preloaded into a peer to give it a worse machine than the test's. The environment chooses how:
 // SHIM_SMALL_BUFFERS caps socket buffers as a stock kernel does for a user, and SHIM_WILD_DATE makes the date jump
 // by ten years, forwards and back, every second. With SHIM_DIE_IN_SYNC the process is killed before sync(2) has kept
-// anything.
+// anything. SHIM_BAD_MEMORY flips a bit in one of every 2,000 data packets, before it is sealed.
 #include <dlfcn.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <ctime>
 
 namespace {
@@ -42,5 +44,18 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
 extern "C" void sync() noexcept {
   if (std::getenv("SHIM_DIE_IN_SYNC") != nullptr) ::kill(::getpid(), SIGKILL);
   real<decltype(sync)>("sync")();
+}
+
+extern "C" int EVP_CipherUpdate(void* context, unsigned char* out, int* written, const unsigned char* in, int size) {
+  static auto* const next = real<decltype(EVP_CipherUpdate)>("EVP_CipherUpdate");
+  static auto* const is_encrypting = real<int(const void*)>("EVP_CIPHER_CTX_is_encrypting");
+  static const bool flips = std::getenv("SHIM_BAD_MEMORY") != nullptr;
+  static int packets = 0;
+  const bool is_data = flips && out != nullptr && size > 1150 && size < 1300 && is_encrypting(context) != 0;
+  if (!is_data || ++packets % 2000 != 0) return next(context, out, written, in, size);
+  std::array<unsigned char, 1300> copy{};
+  std::memcpy(copy.data(), in, size);
+  copy.at(size - 9) ^= 4;
+  return next(context, out, written, copy.data(), size);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -111,6 +111,14 @@ def test_small_buffers_get_one_notice(fleet, file):
     assert peer.log().count("net.core.rmem_max") == 1
 
 
+def test_the_only_source_is_named_for_its_bad_memory_and_still_used(fleet, tmp_path):
+    maps = write_random(tmp_path / "large", 40_000_000)
+    source = fleet.source(maps, env=on_a_worse_machine("SHIM_BAD_MEMORY"))
+    peer = fleet.machine().start(peers=[source])
+    assert snapshot(Path(peer.wait_for("complete")["path"])) == snapshot(maps)
+    assert {event["address"] for event in peer.events("culprit")} == {source.address}
+
+
 def test_a_date_that_jumps_by_years_changes_nothing(fleet, file):
     peer = fleet.machine().start(*SLOW, peers=[fleet.source(file)], env=on_a_worse_machine("SHIM_WILD_DATE"))
     peer.wait_for("complete")

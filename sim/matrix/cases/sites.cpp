@@ -68,7 +68,7 @@ void the_gateway_goes_on_if_a_better_member_stands_only_for_a_moment(Run& run) {
     fleet->run_for(3s);
     least = std::min(least, fleet->host(gateway).share() - before);
   }
-  run.at_least("gain", least, 0.13, Seeds::half);  // the link carries 0.15
+  run.at_least("gain", least, 0.13);  // the link carries 0.15
 }
 
 void a_site_that_is_cut_off_shares_what_it_has_and_later_finishes(Run& run) {
@@ -104,7 +104,52 @@ void a_member_that_can_reach_the_sources_stands_in(Run& run) {
 void a_relay_box_feeds_laptops_with_thin_uplinks(Run& run) {
   Scenario scenario = camp_fleet(8, 10, {.up_mbit = 0.5, .down_mbit = 10, .delay_ms = 1});
   scenario.hosts[kSources + 3].link = {.up_mbit = 100, .down_mbit = 100, .delay_ms = 1};
-  run.at_most("last_over_bound", run.finish(scenario)["last_over_bound"], 1.35, Seeds::half);
+  run.at_most("last_over_bound", run.finish(scenario)["last_over_bound"], 1.35);
+}
+
+// The first laptop is switched on before the rest, and sends better than they do. The link needs 27 s.
+void a_gateway_that_is_a_poor_way_in_gives_way(Run& run, const std::function<void(HostSpec&)>& weaken) {
+  Scenario scenario = camp_fleet(5, 10);
+  for (HostSpec& host : std::span(scenario.hosts).last(4)) host.start_s = 3;
+  scenario.hosts[kSources].link.up_mbit = 100;
+  weaken(scenario.hosts[kSources]);
+  const auto fleet = run.start(scenario);
+  for (std::uint32_t host = kSources + 1; host < kSources + 5; ++host) Run::wait_for_share(*fleet, host, 0.999);
+  run.at_most("seconds", fleet->seconds(fleet->now()) - 3, 40);
+}
+
+void a_gateway_that_goes_bad_gives_way(Run& run) {
+  const auto fleet = run.start(camp_fleet(5, 20));
+  fleet->run_for(20s);
+  const std::uint32_t gateway = gateway_of(*fleet);
+  fleet->apply({.action = Action::set, .hosts = {gateway}, .to = {{&LinkSpec::down_mbit, 0.5}}});
+  Run::wait_for_share(*fleet, gateway == kSources ? kSources + 1 : kSources, 0.999);
+  run.at_most("seconds", fleet->seconds(fleet->now()), 72);  // the link needs 53
+}
+
+// Each host hears only the one before it and the one after, so each camp has one way in and another way out.
+void data_flows_through_camps_whose_gateways_cannot_be_reached(Run& run) {
+  Scenario scenario = flat_fleet(1, 0, 10, 20);
+  scenario.chain = Chain::hosts;
+  for (std::uint32_t site = 1; site <= 3; ++site) {
+    scenario.sites.push_back({.name = "camp" + std::to_string(site),
+                              .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 25, .loss_percent = 30}});
+    scenario.add_hosts(2, {.group = "radio", .site = site, .link = kLaptop});
+  }
+  run.at_most("last_over_bound", run.finish(scenario)["last_over_bound"], 1.3);
+}
+
+void data_flows_through_ten_camps_as_it_arrives(Run& run) {
+  Scenario scenario = flat_fleet(3, 0, 300, 20, 0);
+  scenario.chain = Chain::sites;
+  for (std::uint32_t site = 1; site <= 10; ++site) {
+    scenario.sites.push_back({.name = "camp" + std::to_string(site),
+                              .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 24, .loss_percent = 30}});
+    scenario.add_hosts(4, {.group = "laptop", .site = site, .link = kLaptop});
+  }
+  const Json result = run.finish(scenario);
+  run.record(result);
+  run.at_most("over_bound", result["last_over_bound"], 1.3, Seeds::half);
 }
 
 // They look like a site, but share no link, and could feed each other at only a tenth of their downlinks.
@@ -197,6 +242,15 @@ void add_site_cases(Cases& cases) {
   cases.push_back({"sites/cut_off", a_site_that_is_cut_off_shares_what_it_has_and_later_finishes});
   cases.push_back({"sites/stand_in", a_member_that_can_reach_the_sources_stands_in});
   cases.push_back({"sites/relay_box", a_relay_box_feeds_laptops_with_thin_uplinks});
+  const auto add_weak = [&](const std::string& name, void (*weaken)(HostSpec&)) {
+    cases.push_back({"sites/" + name, [=](Run& run) { a_gateway_that_is_a_poor_way_in_gives_way(run, weaken); }});
+  };
+  add_weak("deaf_gateway", [](HostSpec& host) { host.link.loss_percent = 70; });
+  add_weak("lossy_gateway", [](HostSpec& host) { host.link.loss_percent = 45; });
+  add_weak("slow_gateway", [](HostSpec& host) { host.link.down_mbit = 0.5; });
+  cases.push_back({"sites/gateway_goes_bad", a_gateway_that_goes_bad_gives_way});
+  cases.push_back({"sites/two_radios", data_flows_through_camps_whose_gateways_cannot_be_reached});
+  cases.push_back({"sites/ten_camps", data_flows_through_ten_camps_as_it_arrives});
   cases.push_back({"sites/thin_uplinks", close_peers_with_thin_uplinks_fetch_from_outside_after_all});
   cases.push_back({"sites/mistaken_member", one_members_mistake_does_not_make_a_site_of_all_with_its_label});
   cases.push_back({"sites/serve_each_other", sites_serve_each_other_when_the_source_can_feed_only_one});
