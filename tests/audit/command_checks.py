@@ -1,5 +1,6 @@
 """Checks of what operators are told: by `status`, `fleet`, `import` and their `--on-complete` command."""
 
+import itertools
 import math
 
 from .evidence import TOTALS, Findings, History
@@ -7,6 +8,7 @@ from .history import Record
 
 SILENT_AFTER_S = 20
 PRINT_LAG_S = 0.5  # a peer's threads tell the fleet, the command and the standard output, in no set order
+HOOK_STARTED_S = 1  # an attempt is recorded durably before it begins
 HOOK_REPEATED_S = 5  # a command's first failure is followed by another run within this
 
 
@@ -121,12 +123,19 @@ def _interrupted(history: History, record: Record, until: float) -> bool:
 def _printed_by(history: History, claim: Record) -> float:
     """By the peer's own clock, set by its most promptly recorded event. A claim's `at` includes its snapshot."""
     began = history.before(claim, "start")[-1]["at"]
-    events = [r for r in history.before(claim, "listening", "progress", "complete") if r["at"] >= began]
+    events = [r for r in history.before(claim, "listening", "progress", "complete", "withdrawn") if r["at"] >= began]
     return float(min(event["at"] - event["uptime_s"] for event in events) + claim["uptime_s"])
 
 
+def _successors(history: History, claim: Record) -> list[Record]:
+    """What that machine completed or withdrew in its place."""
+    mine = [r for r in history.of("complete", "withdrawn") if _same(r, claim, "machine", "name")]
+    later = itertools.dropwhile(lambda record: record is not claim, mine)
+    return [r for r in later if (r["version"], r.get("content_hash")) != (claim["version"], claim["content_hash"])]
+
+
 def _replaced_while_waiting(history: History, claim: Record) -> bool:
-    """The same process completed another version of that bundle while an earlier command was still running."""
+    """The same process replaced that version at once, or before an earlier command had ended and been recorded."""
     began = history.before(claim, "start")[-1]["at"]
     until = min((ended["at"] for ended in history.after(claim, "exit")), default=math.inf)
     begins, ends = (
@@ -135,10 +144,11 @@ def _replaced_while_waiting(history: History, claim: Record) -> bool:
     )
     if any(_same(hook, claim, "name", "version", "content_hash") for hook in begins):
         return False
-    later = [c for c in history.after(claim, "complete") if c["at"] <= until and _same(c, claim, "name")]
-    moments = [_printed_by(history, c) for c in later if not _same(c, claim, "version", "content_hash")]
-    runs = list(zip(begins, ends, strict=False))
-    return any(begin["at"] <= moment <= end["at"] for moment in moments[:1] for begin, end in runs)
+    moments = [_printed_by(history, c) for c in _successors(history, claim) if c["at"] <= until][:1]
+    recorded = [r for r in history.of("hook") if _same(r, claim, "machine") and began <= r["at"] <= until]
+    runs = [*zip(begins, ends, strict=False), *zip(begins, recorded, strict=False)]
+    at_once = any(moment - _printed_by(history, claim) < HOOK_STARTED_S for moment in moments)
+    return at_once or any(begin["at"] <= moment <= end["at"] for moment in moments for begin, end in runs)
 
 
 def _no_time_to_repeat(history: History, claim: Record) -> bool:
@@ -146,8 +156,8 @@ def _no_time_to_repeat(history: History, claim: Record) -> bool:
     fails = [f for f in _hooks(history, "fails") if _same(f, claim, "machine", "name", "version", "content_hash")]
     if not fails:
         return False
-    later = [c for c in history.after(claim, "complete") if _same(c, claim, "name")]
-    until = min((c["at"] for c in later if not _same(c, claim, "content_hash")), default=history.records[-1]["at"])
+    later = [c for c in history.after(claim, "complete", "withdrawn") if _same(c, claim, "name")]
+    until = min((_printed_by(history, c) for c in _successors(history, claim)), default=history.records[-1]["at"])
     upsets = history.after(claim, "signal", "pause", "damage")
     return until - fails[0]["at"] < HOOK_REPEATED_S or (bool(later) and any(r["at"] < until for r in upsets))
 
@@ -211,7 +221,7 @@ def sticks_carry_versions(history: History) -> Findings:
         history.tally["imports that installed" if stick["claims"] else "imports that did not"] += 1
         for claim in stick["claims"]:
             signed = history.signed(claim)
-            if signed is None or signed["snapshot"] != claim["snapshot"]:
+            if signed is None or history.wrong_entries({**claim, **stick}, signed["snapshot"]):
                 yield stick, f"import calls a wrong copy of {claim['name']} {claim['version']} complete"
         if (stick["code"] == 0) != bool(stick["claims"]):
             yield stick, f"import exited with {stick['code']} after {len(stick['claims'])} completions"

@@ -283,6 +283,11 @@ CASES = [
         [HOOKED, complete(TWO), *hook("begins"), *at_once(6, RESTART[0], *hook("ends"), RESTART[1])],
     ),
     ("hooks_follow_completions", SKIPPED, SKIPPED[:-2]),
+    (
+        "hooks_follow_completions",
+        [HOOKED, ENDED, complete(TWO), {**WITHDRAWN, "at": 5.9}],
+        [HOOKED, ENDED, complete(TWO), {**WITHDRAWN, "at": 6.1}],
+    ),
     ("hooks_follow_completions", SKIPPED, [HOOKED, complete(ONE, 1), complete(TWO), *hook("begins", "ends")]),
     (
         "hooks_follow_completions",
