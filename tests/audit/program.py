@@ -8,7 +8,8 @@ import os
 import sqlite3
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import AbstractContextManager, closing, contextmanager
+from functools import partial
 
 Write = Callable[[bytes, int], None]
 
@@ -74,12 +75,14 @@ def add(path: str) -> Iterator[Write]:
 
 
 @contextmanager
-def database(path: str) -> Iterator[Write]:
+def database(path: str, reads_at_once: bool = True) -> Iterator[Write]:
+    """SQLite opens the file at once, but its log, by name, only at the first statement."""
     with closing(sqlite3.connect(f"file:{path}?mode=rw", uri=True, isolation_level=None)) as connection:
-        connection.execute("pragma synchronous = extra")
-        connection.execute("select count(*) from marks").fetchall()
+        if reads_at_once:
+            connection.execute("select count(*) from marks").fetchall()
 
         def write(mark: bytes, _: int) -> None:
+            connection.execute("pragma synchronous = extra")
             connection.execute("insert into marks values (?)", [mark.decode()])
 
         yield write
@@ -102,9 +105,18 @@ def _sync_folder() -> None:
     os.close(descriptor)
 
 
+KINDS: dict[str, Callable[[str], AbstractContextManager[Write]]] = {
+    "append": append,
+    "patch": patch,
+    "mapping": mapping,
+    "save": save,
+    "add": add,
+    "database": database,
+    "idle database": partial(database, reads_at_once=False),
+}
+
 if __name__ == "__main__":
-    kinds = {kind.__name__: kind for kind in (append, patch, mapping, save, add, database)}
-    with kinds[sys.argv[1]](sys.argv[2]) as write_mark:
+    with KINDS[sys.argv[1]](sys.argv[2]) as write_mark:
         print("open", flush=True)
         for line in sys.stdin:
             write_mark(line.split()[0].encode(), int(line.split()[1]))

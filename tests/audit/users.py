@@ -17,7 +17,7 @@ from .history import LOGS
 
 # The kinds of program.py, each with the entry that it uses in a folder. A bundle of one file is a database.
 USES = [("append", "log.txt"), ("patch", "table.bin"), ("mapping", "mapped.bin"), ("save", "form.txt")]
-USES += [("add", "."), ("add", "tiles"), ("database", "wal.db"), ("database", "wal.db"), ("database", "delete.db")]
+USES += [("add", "."), ("add", "tiles"), ("database", "wal.db"), ("idle database", "wal.db"), ("database", "delete.db")]
 MARK = re.compile(rb"mark-\d{8}-end")
 SLOT_BYTES, TABLE_BYTES = 32, 65536
 _numbers = itertools.count()
@@ -59,7 +59,8 @@ class Program:
     """It acts only when it is told to, so the history has each write in its place."""
 
     def __init__(self, fleet: Fleet, machine: Machine, top: Path, kind: str, entry: str) -> None:
-        self.machine, self._fleet, self._top, self._kind, self._entry = machine, fleet, top, kind, entry
+        self.machine, self._fleet, self._top, self._entry = machine, fleet, top, entry
+        self._kind = kind.removeprefix("idle ")
         self._number = next(_numbers)
         command = [sys.executable, "-I", "-S", str(Path(__file__).with_name("program.py")), kind, str(top / entry)]
         pipe = subprocess.PIPE

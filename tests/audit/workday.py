@@ -56,7 +56,9 @@ class Workday(Siege):
     def _use(self, machine: Machine, random: Random) -> None:
         """A program opens a file, writes now and then or never, and exits or crashes."""
         name = random.choice(list(self._versions))
-        kind, entry = ("database", ".") if name == "doses" else random.choice(users.USES)
+        kind, entry = (
+            (random.choice(["database", "idle database"]), ".") if name == "doses" else random.choice(users.USES)
+        )
         if machine.paused:  # it may hold a lease
             return
         program = self._open(machine, name, kind, entry)
