@@ -86,6 +86,7 @@ void Host::start() {
   clock_.set(now_, Time{Duration{random_.below(Duration{100h}.count())}});
   node_ = std::make_unique<node::Node>(config, static_cast<node::Ports&>(*this));
   node_->add_saved(clock(), saved_addresses_);
+  node_->set_own_addresses({network_.address(index_)});
   contacts_changed_ = true;
   poll_at_ = now_;
   for (Tap* tap : taps) tap->on_start(now_, *this);

@@ -130,9 +130,10 @@ Cadence::Turn Daemon::take_turn(Ready ready) {
     for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
   if (resolver_.take_change()) node_->set_contacts(now, resolver_.addresses());
+  const Time lan_due = lan_ ? lan_->poll(now) : kNever;
+  if (lan_ && lan_->take_change()) node_->set_own_addresses(lan_->own_addresses());
   const Time node_due = node_->poll(now);
   const Time link_due = network_.flush(now);
-  const Time lan_due = lan_ ? lan_->poll(now) : kNever;
   if (now >= tick_at_ || !events_.empty()) report();
 
   turn.sent = std::exchange(sent_, 0);

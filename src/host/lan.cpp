@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <set>
 
 namespace kestrel::host {
 namespace {
@@ -19,9 +20,6 @@ std::optional<link::Address> ip_of(const sockaddr* raw) {
   std::memcpy(&address.v6, raw, raw->sa_family == AF_INET ? sizeof address.v4 : sizeof address.v6);
   return address.address();
 }
-
-// It would need an interface's number to be dialled, which means nothing on another machine.
-bool is_v6_link_local(const link::Address& address) { return address.ip[0] == 0xfe && address.ip[1] / 64 == 2; }
 
 link::Address broadcast_of(link::Address address, const link::Address& netmask) {
   for (std::size_t i = address.ip.size() - 4; i < address.ip.size(); ++i) address.ip[i] |= ~netmask.ip[i];
@@ -53,26 +51,37 @@ std::vector<Lan::Segment> Lan::find_segments() const {
     constexpr unsigned kWanted = IFF_UP | IFF_RUNNING | IFF_BROADCAST;
     const auto own = ip_of(entry->ifa_addr);
     const auto netmask = ip_of(entry->ifa_netmask);
-    if ((entry->ifa_flags & kWanted) != kWanted || !own || !netmask || is_v6_link_local(*own)) continue;
+    if ((entry->ifa_flags & kWanted) != kWanted || !own || !netmask) continue;
     if (is_wildcard(listening_) ? family_ == AF_INET && !own->is_v4() : own->ip != listening_.ip) continue;
     const Segment segment{.own = {own->ip, listening_.port},
                           .everyone = own->is_v4() ? broadcast_of(*own, *netmask) : kAllNodes,
                           .interface = ::if_nametoindex(entry->ifa_name)};
-    // IPv4 addresses are listed first. One IPv6 address stands in where an interface has none.
-    const bool covered = !own->is_v4() && std::ranges::count(segments, segment.interface, &Segment::interface) != 0;
-    if (!covered && segment.everyone.ip != own->ip) segments.push_back(segment);
+    if (segment.everyone.ip != own->ip) segments.push_back(segment);
   }
+  // One IPv6 address stands in where an interface has no IPv4 one, and a link-local one only where it has no other.
+  std::ranges::stable_sort(segments, {},
+                           [](const Segment& s) { return std::pair(!s.own.is_v4(), s.own.is_link_local()); });
+  std::set<unsigned> covered;
+  std::erase_if(segments, [&](const Segment& s) { return !covered.insert(s.interface).second && !s.own.is_v4(); });
   return segments;
+}
+
+std::vector<link::Address> Lan::own_addresses() const {
+  std::vector<link::Address> addresses(segments_.size());
+  std::ranges::transform(segments_, addresses.begin(), &Segment::own);
+  return addresses;
 }
 
 std::vector<link::Address> Lan::receive(Time now) {
   std::vector<link::Address> found;
   std::array<std::uint8_t, 128> buffer{};
   for (int i = 0; i < kReadsMax; ++i) {
-    const ssize_t size = ::recv(fd(), buffer.data(), buffer.size(), 0);
+    SocketAddress from;
+    socklen_t from_size = sizeof from;
+    const ssize_t size = ::recvfrom(fd(), buffer.data(), buffer.size(), 0, &from.any, &from_size);
     if (size < 0) break;
     if (const auto address = beacons_.receive(now, ByteView(buffer).first(static_cast<std::size_t>(size)))) {
-      found.push_back(*address);
+      found.push_back(address->heard_from(from.address()));
     }
   }
   return found;
@@ -84,6 +93,7 @@ Time Lan::poll(Time now) {
     look_at_ = now + kLookGap;
     if (std::vector<Segment> segments = find_segments(); segments != segments_) {
       segments_ = std::move(segments);
+      changed_ = true;
       beacons_.restart(now);
     }
   }

@@ -20,6 +20,9 @@ class Lan {
   std::vector<link::Address> receive(Time now);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time poll(Time now);
+  [[nodiscard]] std::vector<link::Address> own_addresses() const;
+  // Whether those have changed since the last call.
+  bool take_change() { return std::exchange(changed_, false); }
 
  private:
   // One network, and this peer's address on it.
@@ -38,6 +41,7 @@ class Lan {
   link::Beacons beacons_;
   Fd fd_;
   std::vector<Segment> segments_;
+  bool changed_ = false;
   Time look_at_ = kLongAgo;  // for changes to the segments
 };
 

@@ -1,6 +1,7 @@
 #include "host/socket_address.hpp"
 
 #include <arpa/inet.h>
+#include <net/if.h>
 #include <netdb.h>
 
 #include <algorithm>
@@ -52,10 +53,17 @@ Result<HostPort> parse_host_port(std::string_view text, std::uint16_t default_po
 
 std::optional<link::Address> literal_address(const HostPort& place) {
   link::Address address{.port = place.port};
-  for (const std::string& text : {place.host, "::ffff:" + place.host}) {
-    if (::inet_pton(AF_INET6, text.c_str(), address.ip.data()) == 1) return address;
-  }
-  return std::nullopt;
+  const std::size_t percent = place.host.find('%');
+  const std::string ip = place.host.substr(0, percent);
+  const auto reads = [&](const std::string& text) {
+    return ::inet_pton(AF_INET6, text.c_str(), address.ip.data()) == 1;
+  };
+  if (!reads(ip) && !reads("::ffff:" + ip)) return std::nullopt;
+  if (percent == std::string::npos) return address;
+  const std::string interface = place.host.substr(percent + 1);
+  std::uint32_t zone = ::if_nametoindex(interface.c_str());
+  if (zone == 0) std::from_chars(interface.data(), interface.data() + interface.size(), zone);
+  return zone != 0 && address.is_link_local() ? std::optional(address.in_zone(zone)) : std::nullopt;
 }
 
 Result<std::vector<link::Address>> look_up(const HostPort& place) {
@@ -84,8 +92,8 @@ SocketAddress SocketAddress::of(const link::Address& address, int family) {
     raw.v4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
     std::memcpy(&raw.v4.sin_addr, &address.ip[kV4At], sizeof raw.v4.sin_addr);
   } else {
-    raw.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
-    std::memcpy(&raw.v6.sin6_addr, address.ip.data(), address.ip.size());
+    raw.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port), .sin6_scope_id = address.zone()};
+    std::memcpy(&raw.v6.sin6_addr, address.in_zone(0).ip.data(), address.ip.size());
   }
   return raw;
 }
@@ -94,7 +102,7 @@ link::Address SocketAddress::address() const {
   if (any.sa_family == AF_INET) return link::Address::v4(ntohl(v4.sin_addr.s_addr), ntohs(v4.sin_port));
   link::Address address{.port = ntohs(v6.sin6_port)};
   std::memcpy(address.ip.data(), &v6.sin6_addr, address.ip.size());
-  return address;
+  return address.in_zone(v6.sin6_scope_id);
 }
 
 }  // namespace kestrel::host

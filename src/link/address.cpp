@@ -8,7 +8,7 @@
 namespace kestrel::link {
 namespace {
 
-constexpr std::size_t kV4Offset = 12;
+constexpr std::size_t kV4Offset = 12, kZoneOffset = 4;
 constexpr std::array<std::uint8_t, kV4Offset> kV4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
 // As in RFC 5952: the first longest run of two or more zero groups becomes "::".
@@ -40,8 +40,21 @@ bool Address::is_loopback() const {
                  : ip == std::array<std::uint8_t, 16>{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
 }
 
+std::uint32_t Address::zone() const {
+  return is_link_local() ? Reader(ByteView(ip).subspan(kZoneOffset)).fixed<std::uint32_t>() : 0;
+}
+
+Address Address::in_zone(std::uint32_t zone) const {
+  Address address = *this;
+  if (!is_link_local()) return address;
+  for (std::size_t i = 0; i < sizeof zone; ++i)
+    address.ip[kZoneOffset + i] = static_cast<std::uint8_t>(zone >> (8 * i));
+  return address;
+}
+
 Address::Scope Address::scope() const {
   if (is_loopback()) return Scope::machine;
+  if (is_link_local()) return Scope::link;
   const unsigned a = ip[is_v4() ? kV4Offset : 0];
   const unsigned b = ip[is_v4() ? kV4Offset + 1 : 1];
   // RFCs 1918, 3927 and 6598 for IPv4; unique local and link-local addresses for IPv6.
@@ -58,6 +71,7 @@ bool Address::is_unicast() const {
 
 std::string Address::text() const {
   if (is_v4()) return fmt::format("{}:{}", fmt::join(ip.begin() + kV4Offset, ip.end(), "."), port);
+  if (zone() != 0) return fmt::format("[{}%{}]:{}", v6_text(in_zone(0).ip), zone(), port);
   return fmt::format("[{}]:{}", v6_text(ip), port);
 }
 

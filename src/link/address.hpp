@@ -19,9 +19,18 @@ struct Address {
   // Of IP and UDP, in each datagram to or from here.
   [[nodiscard]] std::uint32_t header_bytes() const { return is_v4() ? 28 : 48; }
   // From how far away the address means the same machine.
-  enum class Scope : std::uint8_t { machine, private_network, world };
+  enum class Scope : std::uint8_t { machine, link, private_network, world };
   [[nodiscard]] Scope scope() const;
   [[nodiscard]] bool is_loopback() const;
+  // In fe80::/64, such an address needs this machine's number for the interface, its zone. That is kept in bytes 4 to
+  // 7, which are otherwise zero. Other addresses have none, and these leave them as they are.
+  [[nodiscard]] bool is_link_local() const { return ip[0] == 0xfe && ip[1] == 0x80; }
+  [[nodiscard]] std::uint32_t zone() const;
+  [[nodiscard]] Address in_zone(std::uint32_t zone) const;
+  // An address that the peer at `teller` has named, as this machine must dial it.
+  [[nodiscard]] Address heard_from(const Address& teller) const {
+    return teller.is_link_local() ? in_zone(teller.zone()) : *this;
+  }
   // Names one port of one machine: not multicast, the all-ones broadcast, unspecified or port zero.
   [[nodiscard]] bool is_unicast() const;
   // Whether it can be passed to or taken from the peer at `other`, and still name the same port of the same machine.

@@ -25,7 +25,6 @@ void Membership::review(Time now) {
   if (post_ == Post::gateway) keep_gate(now);
   const Tally tally = neighbours_.tally(now);
   if (tally.total() >= kTarget && tally.far >= kShares.far) refusals_ = 0;
-  std::erase_if(shunned_, [&](const auto& entry) { return now >= entry.second; });
   directory_.forget_old(now);
   dialler_.set_access(access());
   const Time settled_at = now < settled_at_ ? settled_at_ : kNever;

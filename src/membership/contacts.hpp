@@ -31,7 +31,7 @@ struct Contact {
   std::uint64_t guest = 0;      // its number in the Guestbook, or 0
 
   [[nodiscard]] bool proposed() const { return !neighbour && own.round % 2 == 0; }
-  [[nodiscard]] Record record() const { return {short_id(remote->id), theirs.access, remote->address}; }
+  [[nodiscard]] Record record() const { return {short_id(remote->id), theirs.access, remote->address, theirs.inside}; }
 };
 
 // What Contacts sends besides the terms.

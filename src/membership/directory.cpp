@@ -20,6 +20,11 @@ bool can_dial(const Record& record, const link::Remote& asker, Access asker_acce
   return !hopeless && record.address != asker.address && record.address.is_meaningful_at(asker.address);
 }
 
+bool are_housemates(const Record& record, const link::Remote& asker) {
+  return record.inside && record.inside->scope() == link::Address::Scope::private_network &&
+         record.address.ip == asker.address.ip && record.address != asker.address;
+}
+
 // What a peer says of its access is about its NAT, which is not between the members of a site.
 Record record_of(const Neighbour& neighbour) {
   Record record = neighbour.contact->record();
@@ -52,6 +57,12 @@ void Directory::forget_old(Time now) {
   open_.forget_old(now);
 }
 
+bool Directory::has_housemate(const Contact& contact) const {
+  return std::ranges::any_of(
+      guests_.in_locality(locality_of(*contact.remote), kSiteSampleFrom),
+      [&](const Guestbook::Guest* guest) { return are_housemates(guest->record, *contact.remote); });
+}
+
 std::vector<Record> Directory::near_to(Time now, const Contact& asker, bool asker_is_near) {
   const link::Remote& remote = *asker.remote;
   const Locality locality = locality_of(remote);
@@ -66,7 +77,12 @@ std::vector<Record> Directory::near_to(Time now, const Contact& asker, bool aske
     const bool together = (by_locality && neighbour.locality == locality) || (asker_is_near && neighbour.near());
     if (together && !is_silent(now, neighbour.remote())) found.push_back(record_of(neighbour));
   }
-  std::erase_if(found, [&](const Record& record) { return !can_dial(record, remote, asker.theirs.access); });
+  std::erase_if(found, [&](const Record& record) {
+    return !are_housemates(record, remote) && !can_dial(record, remote, asker.theirs.access);
+  });
+  for (Record& record : found) {
+    if (are_housemates(record, remote)) record = {record.id, Access::open, *record.inside};
+  }
   if (sure) {
     std::ranges::stable_sort(found, {}, &Record::address);
     found.erase(std::ranges::unique(found, {}, &Record::address).begin(), found.end());

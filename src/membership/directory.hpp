@@ -21,6 +21,8 @@ class Directory {
   Gossip peers_for(Time now, const Contact& asker, bool asker_is_near);
   // A few that a deferred caller can use as first contacts in place of this one.
   std::vector<link::Address> advice_for(Time now, const link::Remote& caller);
+  // Whether a guest from its locality is behind the same NAT.
+  [[nodiscard]] bool has_housemate(const Contact& contact) const;
 
  private:
   std::vector<Record> near_to(Time now, const Contact& asker, bool asker_is_near);

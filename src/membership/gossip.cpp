@@ -6,7 +6,7 @@ namespace {
 using Kind = Gossip::Kind;
 
 constexpr std::uint32_t kRoundMax = UINT32_MAX / 2;  // so that the next never wraps
-constexpr std::uint8_t kKeeps = 4, kAudienceMax = 20;
+constexpr std::uint8_t kKeeps = 4, kHasInside = 32, kAudienceMax = 20;
 
 // One byte has the access and how many addresses follow. This release knows one for each peer, and uses the first.
 void write_record(Writer& out, const Record& record) {
@@ -26,8 +26,9 @@ Record read_record(Reader& in) {
 void write_terms(Writer& out, const Terms& terms) {
   out.varint(terms.round);
   out.u8(static_cast<std::uint8_t>(static_cast<unsigned>(terms.access) | (terms.keeps ? kKeeps : 0U) |
-                                   static_cast<unsigned>(terms.need) << 3));
+                                   static_cast<unsigned>(terms.need) << 3 | (terms.inside ? kHasInside : 0U)));
   out.u8(terms.audience);
+  if (terms.inside) terms.inside->write(out);
 }
 
 Terms read_terms(Reader& in) {
@@ -37,7 +38,8 @@ Terms read_terms(Reader& in) {
           .access = static_cast<Access>(flags & 3),
           .keeps = (flags & kKeeps) != 0,
           .need = std::min(static_cast<Need>(flags >> 3 & 3), Need::starved),
-          .audience = std::min(in.u8(), kAudienceMax)};
+          .audience = std::min(in.u8(), kAudienceMax),
+          .inside = (flags & kHasInside) != 0 ? std::optional(link::Address::read(in)) : std::nullopt};
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ struct Record {
   ShortId id{};
   Access access = Access::unknown;
   link::Address address;
+  std::optional<link::Address> inside;  // as in its Terms. It is not sent, but may take the place of the address
 
   bool operator==(const Record&) const = default;
 };
@@ -36,9 +37,10 @@ enum class Need : std::uint8_t {
 struct Terms {
   std::uint32_t round = 0;  // only rises. In an even one the two are neighbours, once both have said it
   Access access = Access::unknown;
-  bool keeps = false;         // the sender has too few others to do without this connection
-  Need need = Need::none;     // anything else asks for a turn as a neighbour
-  std::uint8_t audience = 0;  // the bits in the number of peers to which it can pass data on
+  bool keeps = false;                   // the sender has too few others to do without this connection
+  Need need = Need::none;               // anything else asks for a turn as a neighbour
+  std::uint8_t audience = 0;            // the bits in the number of peers to which it can pass data on
+  std::optional<link::Address> inside;  // its address behind its NAT, for others who are behind the same one
 
   bool operator==(const Terms&) const = default;
 };

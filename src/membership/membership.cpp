@@ -71,6 +71,11 @@ void Membership::add_nearby(const link::Address& address) {
   review_at_ = kLongAgo;
 }
 
+void Membership::set_own_addresses(std::vector<link::Address> addresses) {
+  own_addresses_ = std::move(addresses);
+  tend_soon();
+}
+
 void Membership::set_standing(Time now, link::ConnectionId connection, Standing standing) {
   Neighbour* neighbour = neighbours_.find(connection);
   if (neighbour == nullptr) return;
@@ -112,13 +117,6 @@ void Membership::seek(Time now, const link::PeerId& peer, const link::Address& a
   if (insist_.fire(now, kQuietGap, random_)) insist_on_first_contacts(now);
 }
 
-void Membership::shun(Time now, const link::PeerId& peer, Time until) {
-  shunned_[peer] = until;
-  for (Contact* contact : contacts_.all()) {
-    if (contact->remote->id == peer) close(now, *contact);
-  }
-}
-
 void Membership::leave(Time now) {
   for (const Contact* contact : contacts_.all()) endpoint_.close(now, contact->id);
 }
@@ -154,7 +152,7 @@ void Membership::on_deferred(Time now, const link::Address& address, Duration wa
   if (!dialler_.on_deferred(now, address, wait)) return;
   for (const link::Address& other : parse_advice(advice)) {
     const bool wanted = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < kAdvisedDials + kFarMin;
-    if (wanted && is_dialable(other, address)) dialler_.dial_advised(now, other);
+    if (wanted && is_dialable(other, address)) dialler_.dial_advised(now, other.heard_from(address));
   }
 }
 
@@ -162,10 +160,6 @@ bool Membership::on_connected(Time now, link::ConnectionId connection) {
   const link::Remote& remote = endpoint_.remote(connection);
   const Dialler::Origin origin = dialler_.on_connected(now, remote);
   if (!remote.dialled) allowance_.on_reply_delivered(now);
-  if (const auto shunned = shunned_.find(remote.id); shunned != shunned_.end() && now < shunned->second) {
-    endpoint_.close(now, connection);
-    return false;
-  }
   const bool pressing =
       origin.dialled_lately || remote.dialled || ((remote.note & kInsists) != 0 && others_.waiting == 0);
   const bool stays = make_room(now, remote, pressing);
@@ -284,7 +278,10 @@ void Membership::make_lasting(Time now, Contact& contact) {
 void Membership::on_terms(Time now, Contact& contact, const Gossip& gossip) {
   const Terms before = contact.theirs;
   if (!contacts_.hear(now, contact, gossip)) return learn(now, contact, gossip);
-  if (contact.theirs.access != before.access) directory_.on_access(now, contact);
+  const bool moved_inside = contact.theirs.inside != before.inside;
+  if (contact.theirs.access != before.access || moved_inside) directory_.on_access(now, contact);
+  if (moved_inside && directory_.has_housemate(contact) && allowance_.may_borrow(now))
+    endpoint_.send(now, contact.id, peers_for(now, contact).encode());
   if (before.need == Need::none) contact.waiting_since = now;
   if (contact.theirs.keeps) make_lasting(now, contact);
   on_round(now, contact);
@@ -358,6 +355,16 @@ Access Membership::access_for(const Contact& contact) const {
   return access == Access::open && contact.own.access == Access::unknown && !advises_many ? Access::unknown : access;
 }
 
+// Peers behind one NAT can seldom reach each other at its outside, and their Wi-Fi may drop beacons.
+std::optional<link::Address> Membership::inside_for(const Contact& contact) const {
+  const std::optional<link::Address>& seen_as = contact.remote->seen_as;
+  if (!seen_as || !dialler_.is_first_contact(contact.remote->address)) return std::nullopt;
+  if (seen_as->is_loopback() || std::ranges::count(own_addresses_, seen_as->ip, &link::Address::ip) > 0)
+    return std::nullopt;
+  const auto own = std::ranges::find(own_addresses_, link::Address::Scope::private_network, &link::Address::scope);
+  return own == own_addresses_.end() ? std::nullopt : std::optional(*own);
+}
+
 Gossip Membership::peers_for(Time now, const Contact& contact) {
   const Neighbour* neighbour = neighbours_.find(contact.id);
   return directory_.peers_for(now, contact, neighbour != nullptr ? neighbour->near() : has_own_label(*contact.remote));
@@ -379,7 +386,8 @@ void Membership::learn(Time now, const Contact& teller, const Gossip& gossip) {
   Neighbour* neighbour = neighbours_.find(teller.id);
   std::size_t extra_dials = neighbour != nullptr && std::exchange(neighbour->bridge, false) ? kBridgeDials : 0;
   for (const auto* list : {&gossip.near, &gossip.far}) {
-    for (const Record& record : *list) {
+    for (Record record : *list) {
+      record.address = record.address.heard_from(teller.remote->address);
       if (!is_dialable(record.address, teller.remote->address) || contacts_.find(record.id) != nullptr) continue;
       if (extra_dials > 0 && dialler_.dial(now, record.address)) --extra_dials;
       dialler_.add_spare(record, list == &gossip.near, teller.id);
@@ -393,7 +401,9 @@ void Membership::meet(Time now, const Contact& teller, const Record& caller) {
   if (!is_dialable(caller.address, teller.remote->address) || contacts_.find(caller.id) != nullptr) return;
   const bool has_room = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < kFull;
   const bool has_chance = access() != Access::closed || caller.access == Access::open;
-  if (!has_room || !has_chance || !allowance_.has_credit(now) || !dialler_.dial_introduced(now, caller.address)) return;
+  if (!has_room || !has_chance || !allowance_.has_credit(now) ||
+      !dialler_.dial_introduced(now, caller.address.heard_from(teller.remote->address)))
+    return;
   reachability_.on_introduced();
   tend_soon();
 }

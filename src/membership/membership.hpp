@@ -47,6 +47,8 @@ class Membership final : Enclosures {
   void add_saved(Time now, const std::vector<link::Address>& addresses);
   // A peer that LAN discovery has found.
   void add_nearby(const link::Address& address);
+  // This peer's addresses on its LANs.
+  void set_own_addresses(std::vector<link::Address> addresses);
 
   link::Reception screen(Time now, const link::Remote& caller);
   void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice);
@@ -69,8 +71,6 @@ class Membership final : Enclosures {
   // Becomes a neighbour of this member of a site even if there are enough. A peer that is alone does so when it is
   // short of neighbours that will serve it, and then insists on its first contacts too.
   void seek(Time now, const link::PeerId& peer, const link::Address& address);
-  // Drops the peer and refuses it until then.
-  void shun(Time now, const link::PeerId& peer, Time until);
 
   // Neighbours included.
   [[nodiscard]] std::size_t contacts() const { return contacts_.size(); }
@@ -99,6 +99,7 @@ class Membership final : Enclosures {
   // Whether it is probably on this side of the uplink.
   [[nodiscard]] bool seems_inside(Time now, const link::Remote& remote) const;
   [[nodiscard]] Access access_for(const Contact& contact) const;
+  [[nodiscard]] std::optional<link::Address> inside_for(const Contact& contact) const;
   bool make_room(Time now, const link::Remote& remote, bool pressing);
   Neighbour& add_neighbour(Time now, Contact& contact);
   void remove_neighbour(Time now, Contact& contact);
@@ -139,6 +140,7 @@ class Membership final : Enclosures {
   link::Endpoint& endpoint_;
   Surroundings& surroundings_;
   std::string site_;
+  std::vector<link::Address> own_addresses_;
   Random random_;
   Allowance allowance_{endpoint_.counters()};
   Contacts contacts_{endpoint_, allowance_, *this};
@@ -147,7 +149,6 @@ class Membership final : Enclosures {
   Directory directory_;
   Reachability reachability_;
   Turns turns_;
-  std::map<link::PeerId, Time> shunned_;
   Backoff ask_{40ms}, thin_{500ms}, insist_{250ms}, explore_{kExploreGapFirst};
   Time review_at_ = kLongAgo, tend_at_ = kNever, tended_at_ = kLongAgo;
   Time crowded_at_ = kLongAgo;  // the latest dial that it could not afford to answer

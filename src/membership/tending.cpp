@@ -17,7 +17,8 @@ constexpr Duration kRestateGap = 4s;  // and four round trips, for terms that ca
 
 bool is_urgent(const Terms& said, const Terms& terms) {
   const bool need_began_or_ended = (said.need == Need::none) != (terms.need == Need::none);
-  return terms.access != said.access || (terms.keeps && (!said.keeps || need_began_or_ended));
+  return terms.access != said.access || terms.inside != said.inside ||
+         (terms.keeps && (!said.keeps || need_began_or_ended));
 }
 
 }  // namespace
@@ -70,7 +71,8 @@ void Membership::state_terms(Time now, Tally tally) {
                       .access = access_for(*contact),
                       .keeps = keeps,
                       .need = asked,
-                      .audience = static_cast<std::uint8_t>(asked == Need::none ? 0 : std::bit_width(audience))};
+                      .audience = static_cast<std::uint8_t>(asked == Need::none ? 0 : std::bit_width(audience)),
+                      .inside = inside_for(*contact)};
     if (is_urgent(contact->own, terms) || now > contact->said_at + kRestateGap + 4 * remote.rtt)
       contacts_.say(now, *contact, terms);
     if (keeps) make_lasting(now, *contact);

@@ -215,6 +215,9 @@ void Node::add_nearby(const link::Address& address) {
   parts_->membership_.add_nearby(address);
   parts_->swarm_.add_nearby(address);
 }
+void Node::set_own_addresses(std::vector<link::Address> addresses) {
+  parts_->membership_.set_own_addresses(std::move(addresses));
+}
 census::Census& Node::census() { return parts_->census_; }
 
 void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {

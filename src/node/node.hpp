@@ -43,6 +43,7 @@ class Node {
   [[nodiscard]] std::vector<link::Address> worth_saving() const;
   void add_saved(Time now, const std::vector<link::Address>& addresses);
   void add_nearby(const link::Address& address);
+  void set_own_addresses(std::vector<link::Address> addresses);  // on its LANs
 
   // The outcome of the latest run of the --on-complete command for this version.
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome);

@@ -16,9 +16,9 @@ constexpr double kPatiencesWorthChallenge = 6;  // still to go. With fewer it wo
 constexpr double kFetchingRate = 2 * rate::kPacketBytes;  // more than the first page of an index brings
 constexpr double kAmpleUplink = 8;  // times the rate of what comes in. More is no reason to change the gateway
 constexpr int kUplinkProbePackets = 4, kUplinkProbesMax = 8, kGatewayProbePackets = 16;
-constexpr double kProbedRateMax = 2e6;  // so few packets cannot tell faster uplinks apart
+constexpr double kProbedRateMax = 2e6;                     // so few packets cannot tell faster uplinks apart
 constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the gateway; to the rate of what comes in
-constexpr int kEnoughOutside = 16;  // neighbours that may serve this peer
+constexpr int kEnoughOutside = 16;                         // neighbours that may serve this peer
 constexpr Duration kRedirectGapFirst = 125ms, kRedirectGapMax = 1s;
 constexpr Duration kAppealEvery = 250ms, kAppealLasts = 10s;
 // A peer counts as behind once it has had the time to measure its rate inside the site.
@@ -117,7 +117,7 @@ void Site::hear_list(Time now, Member& from, std::vector<Candidate> list) {
   const link::Remote& remote = from.neighbour->remote();
   list = shared_with(remote, std::move(list));
   for (Candidate& candidate : list) {
-    if (candidate.id == remote.id) candidate.address = remote.address;
+    candidate.address = candidate.id == remote.id ? remote.address : candidate.address.heard_from(remote.address);
   }
   // A member that overrates its own place is put right at once.
   if (election_.hear(now, remote.id, list) && now - answered_at_ > kAnswerGap) {
@@ -159,7 +159,8 @@ void Site::follow_redirect(Time now, Member& from, const Candidate& gateway) {
     from.redirect = {gateway.id, now, now + dial_time};
   }
   from.redirect->heard_at = now;
-  if (dialable && needs_outsiders(now)) outputs_.seek(now, gateway.id, gateway.address);
+  if (dialable && needs_outsiders(now))
+    outputs_.seek(now, gateway.id, gateway.address.heard_from(from.neighbour->remote().address));
 }
 
 // Asks one member of each site whose gateway is out of reach to serve this peer in its place.
@@ -281,7 +282,8 @@ void Site::challenge(Time now, const Demand& demand, double elapsed) {
                    (worthwhile && when == Challenges::Due::yes);
   if (may_fetch_outside(now) || challenges_.running()) return;
   const Duration quiet = now - content_at_;
-  const bool in_turn = (due && now - behind_at_ > patience_) || std::max(content_at_, runner_up_since_) < now - patience_ / 3;
+  const bool in_turn =
+      (due && now - behind_at_ > patience_) || std::max(content_at_, runner_up_since_) < now - patience_ / 3;
   if (in_turn || (quiet > patience_ && steps_forward(now, kStarvedPerSecond * elapsed)))
     challenges_.start(now, reading);
 }

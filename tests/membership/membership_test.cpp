@@ -222,7 +222,7 @@ TEST(Membership, AStarvedPeerTriesOtherNeighbours) {
   EXPECT_LE(starved.neighbours.size(), Membership::kFull);
 }
 
-TEST(Membership, SeekGetsIntoAFullPeerAndShunKeepsOneOut) {
+TEST(Membership, SeekGetsIntoAFullPeer) {
   Fleet fleet(1, {.delay = {.fixed = 50ms}});
   fleet.start_all(150);
   fleet.net.run(2s);
@@ -231,19 +231,10 @@ TEST(Membership, SeekGetsIntoAFullPeerAndShunKeepsOneOut) {
   Member& seeker = std::ranges::find_if(fleet.members, [](const auto& entry) {
                      return entry.first != 0 && entry.second.count([](std::uint32_t n) { return n == 0; }) == 0;
                    })->second;
-  const auto gets_in = [&] {
-    seeker.membership.seek(fleet.net.now, full.endpoint.id(), full.address());
-    seeker.attend();
-    fleet.net.run(500ms);
-    return full.count([&](std::uint32_t n) { return n == number_of(seeker); }) == 1;
-  };
-  EXPECT_TRUE(gets_in());
-  full.membership.shun(fleet.net.now, seeker.endpoint.id(), fleet.net.now + 1min);
-  full.attend();
-  fleet.net.run(1s);
-  EXPECT_FALSE(gets_in());
-  fleet.net.run(1min);
-  EXPECT_TRUE(gets_in());
+  seeker.membership.seek(fleet.net.now, full.endpoint.id(), full.address());
+  seeker.attend();
+  fleet.net.run(500ms);
+  EXPECT_EQ(full.count([&](std::uint32_t n) { return n == number_of(seeker); }), 1);
 }
 
 TEST(Guestbook, IsBoundedAndForgets) {

@@ -35,7 +35,9 @@ class Namespace:
         """Connects this namespace's eth0 to a switch in `other`."""
         pid = self._holder.pid
         other.ip(f"link add v{pid} type veth peer name eth0 netns {pid}", f"link set v{pid} master {switch} up")
-        self.ip(f"address add {address} dev eth0 {'nodad' if ':' in address else ''}", "link set eth0 up")
+        if address:
+            self.ip(f"address add {address} dev eth0 {'nodad' if ':' in address else ''}")
+        self.ip("link set eth0 up")
         if gateway:
             self.ip(f"route add default via {gateway}")
         return self

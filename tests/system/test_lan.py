@@ -40,6 +40,19 @@ def test_peers_find_each_other(fleet, plug_in, bundle, network, listen):
         assert_gets(machine, bundle)
 
 
+def test_peers_with_only_link_local_addresses_find_each_other(fleet, plug_in, bundle):
+    machines = [fleet.machine(), publisher(fleet, bundle), fleet.machine()]
+    for machine in machines:
+        plug_in(None).start(machine)
+    for machine in machines[::2]:
+        assert_gets(machine, bundle)
+
+
+def test_a_link_local_contact_is_given_with_its_interface(fleet, plug_in, bundle):
+    plug_in("fe80::1/64").start(publisher(fleet, bundle), "--no-lan")
+    assert_gets(plug_in("fe80::2/64").start(fleet.machine(), "--no-lan", peers=["[fe80::1%eth0]:7400"]), bundle)
+
+
 def test_two_peers_on_one_machine_share_the_discovery_port(fleet, plug_in, bundle):
     host = plug_in("192.168.7.1/24")
     host.start(publisher(fleet, bundle))

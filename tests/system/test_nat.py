@@ -56,6 +56,21 @@ def test_a_bundle_goes_from_behind_one_nat_to_behind_another(fleet, world, tmp_p
         assert snapshot(laptop.out / "maps") == snapshot(bundle)
 
 
+@pytest.mark.parametrize("label", [("--site", "camp"), ()])
+def test_members_meet_behind_a_nat_though_their_wifi_drops_broadcasts(fleet, world, tmp_path, label):
+    source = fleet.machine()
+    source.publish(write_random(tmp_path / "maps.bin", 20_000_000))
+    world.public_host(1).start(source, "--no-lan", "--up", "1mbit")
+    camp = world.router(20)
+    laptops = []
+    for number in range(2, 5):
+        host = world.laptop(camp, number)
+        host.nft("table inet wifi { chain in { type filter hook input priority 0; udp dport 7399 drop; }; }")
+        laptops.append(host.start(fleet.machine(), *label, peers=[CONTACT]))
+    for laptop in laptops:
+        laptop.wait_for("progress", neighbours=3)
+
+
 def test_a_transfer_goes_on_when_the_sites_public_address_changes(fleet, world, tmp_path):
     bundle = write_random(tmp_path / "maps.bin", 8_000_000)
     source = fleet.machine()

@@ -232,6 +232,14 @@ void a_site_behind_a_nat_finishes_as_fast_as_an_open_one(Run& run) {
   run.at_most("over_open", run.finish(scenario)["last_s"].get<double>() / open, 1.2);
 }
 
+// Its members cannot reach each other at the NAT's outside, and know of no other member.
+void a_site_forms_behind_a_nat_without_broadcasts(Run& run, bool labelled) {
+  Scenario scenario = camp_fleet(6, 6);
+  scenario.sites[1].labelled = labelled;
+  scenario.sites[1].nat = {.kind = NatKind::port_changing, .hairpin = false};
+  run.at_most("copies", run.finish(scenario)["site_copies_max"], 1.25);
+}
+
 }  // namespace
 
 void add_site_cases(Cases& cases) {
@@ -256,6 +264,8 @@ void add_site_cases(Cases& cases) {
   cases.push_back({"sites/serve_each_other", sites_serve_each_other_when_the_source_can_feed_only_one});
   cases.push_back({"sites/loner", a_peer_on_its_own_finds_the_sources_among_a_camps_members});
   cases.push_back({"sites/outsider", only_the_gateway_serves_an_outsider_that_has_just_connected});
+  cases.push_back({"sites/no_broadcasts", [](Run& run) { a_site_forms_behind_a_nat_without_broadcasts(run, true); }});
+  cases.push_back({"sites/nor_label", [](Run& run) { a_site_forms_behind_a_nat_without_broadcasts(run, false); }});
   cases.push_back({"sites/nat", a_site_behind_a_nat_finishes_as_fast_as_an_open_one});
 }
 
