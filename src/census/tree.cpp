@@ -22,7 +22,7 @@ constexpr std::uint32_t kHopCost = 2, kSiteCost = 5, kDelayCostMax = 6;
 constexpr Duration kDelayPerCost = 300ms;
 constexpr std::uint32_t kSwitchGain = 4;  // a new parent means sending every card again
 
-constexpr std::size_t kChildrenCountedEachTime = 64;  // a first contact can have thousands, and counts once a tick
+constexpr std::size_t kNeighboursUsual = 64;  // a first contact can have thousands
 constexpr unsigned kOffersPerNeighbour = 4, kTicksPerLateOffer = 8, kSeeksPerTick = 6;
 
 }  // namespace
@@ -169,7 +169,12 @@ Route Tree::through(link::ConnectionId connection, Route theirs) const {
 }
 
 void Tree::spread_offers(Time now) {
-  if (ticks_ % kTicksPerLateOffer == 0) {
+  if (ticks_ % kTicksPerLateOffer == 0 && neighbours_.all().size() > kNeighboursUsual) {
+    // For most of a first contact's crowd, this is the only way to hear of the watch.
+    for (const link::ConnectionId connection : neighbours_.all()) {
+      if (!uses(connection)) offers_left_.emplace(connection, 1);
+    }
+  } else if (ticks_ % kTicksPerLateOffer == 0) {
     if (const link::ConnectionId connection = neighbours_.any(); !uses(connection)) offers_left_.emplace(connection, 1);
   }
   if (ticks_ % 2 == 0 && !offers_left_.empty() && roster_ == nullptr) return;
@@ -187,7 +192,7 @@ void Tree::count_entries() {
 
 // Each child gets enough for its heartbeats, and a share of the rest by the number of peers that it speaks for.
 void Tree::answer(Time now, link::ConnectionId child, Inbox& inbox) {
-  if (children_.size() <= kChildrenCountedEachTime) count_entries();
+  if (children_.size() <= kNeighboursUsual) count_entries();  // otherwise once a tick
   const double share = std::min(1.0, (inbox.entries() + 1) / std::max<double>(children_entries_, children_.size()));
   const double spare =
       std::max(kIntake.steady - static_cast<double>(children_.size() * kHeartbeatBytes), kIntake.steady / 2.0);

@@ -51,6 +51,7 @@ Fd Detours::open_from(const Ip& source) const {
   const SocketAddress own = SocketAddress::of(socket_.address, socket_.family);
   const auto share = [&](int allowed) {
     for (const Fd* each : {&socket_.fd, &std::as_const(fd)}) set_option(*each, SOL_SOCKET, SO_REUSEADDR, allowed);
+    for (const auto& [ip, other] : sockets_) set_option(other, SOL_SOCKET, SO_REUSEADDR, allowed);
   };
   share(1);
   const bool bound = ::bind(fd.get(), &own.any, own.size()) == 0;

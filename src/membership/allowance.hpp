@@ -49,7 +49,6 @@ class Allowance {
   Upload upload_;
   double credit_ = 1;           // bytes
   double first_copy_left_ = 0;  // bytes to deliver
-  bool saturated = false;       // it sends as fast as rate control allows
   double delivered_peak_ = 0;   // during that
   double replies_rate_ = 0;
   Time replied_at_ = kLongAgo;

@@ -78,7 +78,9 @@ void Membership::fill(Time now, Tally tally) {
   const bool too_few = expected.total() < wanted.total || expected.far < wanted.sides.far;
   const bool too_few_near = tally.near > 0 && expected.near < wanted.sides.near;
   if (!too_few && !too_few_near) return;
-  if (ask_.fire(now, kQuietGap, random_)) ask_for_peers(now, !too_few);
+  // More long shots are of no use to a peer whose dials all fail.
+  const bool in_vain = dialler_.has_spares() && dialler_.fails_often() && access() != Access::closed;
+  if (ask_.fire(now, kQuietGap, random_) && !in_vain) ask_for_peers(now, !too_few);
   review_at_ = std::min(review_at_, ask_.due());
 }
 

@@ -4,7 +4,7 @@ namespace kestrel::membership {
 namespace {
 
 // Everything waits for the first contact, so at first its copies never grow far apart.
-constexpr link::DialOptions kEagerDial{.gap_max = 250ms, .note = kFirstContact};
+constexpr link::DialOptions kEagerDial{.gap_max = 200ms, .note = kFirstContact};
 constexpr link::DialOptions kContactDial{.note = kFirstContact};
 // A first contact that stays silent may be drowning in dials.
 constexpr link::DialOptions kPatientContactDial{.gap_first = 2s, .gap_max = 2s, .note = kFirstContact};
@@ -149,8 +149,10 @@ bool Dialler::dial_on_hearsay(Time now, const link::Address& address, const link
   return true;
 }
 
+bool Dialler::fails_often() const { return failures_ >= kFailuresMax; }
+
 bool Dialler::is_discouraged(Time now) {
-  if (failures_ >= kFailuresMax) return !long_shot_.fire(now, kIdleGap, random_);
+  if (fails_often()) return !long_shot_.fire(now, kIdleGap, random_);
   long_shot_ = Backoff(kAllowanceGap);
   long_shot_.restart(now);
   return false;
@@ -172,7 +174,7 @@ bool Dialler::dial_spare(Time now, bool near, std::uint8_t note) {
   };
   const auto has_chance = [&](const Spare& spare) { return !closed || spare.access != Access::filtered; };
   while (!spares.all().empty() && allowance_at_ + kAllowanceGap <= now) {
-    std::optional<Spare> spare = closed || failures_ >= kFailuresMax ? spares.take(random_, is_sure) : std::nullopt;
+    std::optional<Spare> spare = closed || fails_often() ? spares.take(random_, is_sure) : std::nullopt;
     if (!spare && !is_discouraged(now)) spare = spares.take(random_, has_chance);
     if (!spare) return false;
     if (!dial_on_hearsay(now, spare->address, quick_dial(note), near)) continue;

@@ -69,6 +69,8 @@ class Dialler {
   // otherwise seldom.
   void retry(Time now, Situation situation);
 
+  [[nodiscard]] bool has_spares() const { return !far_spares_.all().empty(); }
+  [[nodiscard]] bool fails_often() const;
   // The dials that may well still succeed.
   [[nodiscard]] Tally hopeful(Time now) const;
   [[nodiscard]] Time due(Time now) const;

@@ -15,7 +15,7 @@ constexpr std::size_t kBridgeDials = 4, kAdvisedDials = 4;
 constexpr std::size_t kSavedMax = 128;
 
 constexpr Duration kSettleTime = 500ms;  // and three round trips
-constexpr Duration kPeersGap = 25ms;
+constexpr Duration kPeersGap = 25ms, kPeersGapInDebt = 10s;
 constexpr Duration kWaitMin = 150ms, kWaitMax = 60s;  // that a deferral asks for
 
 // A member cannot have this peer dial a group, or a port on this machine that is not its own to name.
@@ -237,6 +237,8 @@ Membership::Neighbour& Membership::add_neighbour(Time now, Contact& contact) {
 }
 
 void Membership::remove_neighbour(Time now, Contact& contact) {
+  // One that never got a share of a full uplink has not had its turn.
+  if (!upload_.full || neighbours_.find(contact.id)->traded_at != kLongAgo) contact.waiting_since = now;
   contact.neighbour = false;
   neighbours_.remove(contact);
   ask_.restart(now);
@@ -252,7 +254,6 @@ void Membership::set_round(Time now, Contact& contact, std::uint32_t round) {
   Terms terms = contact.own;
   terms.round = round;
   contacts_.say(now, contact, terms);
-  contact.waiting_since = now;
   tend_soon();
 }
 
@@ -298,11 +299,9 @@ void Membership::on_round(Time now, Contact& contact) {
   const std::uint32_t round = contact.theirs.round;
   if (round > contact.own.round) {
     if (round == 1 && contact.remote->dialled) ++refusals_;
-    const Time waiting_since = contact.neighbour ? now : contact.waiting_since;
     const bool agrees = round % 2 == 1 || contact.neighbour || contact.own.need != Need::none ||
                         make_room(now, *contact.remote, others_.waiting == 0);
     set_round(now, contact, agrees ? round : round + 1);
-    contact.waiting_since = std::min(waiting_since, now);
   }
   if (round != contact.own.round || !contact.proposed()) return;
   // The other end began this round afresh before it sent these terms.
@@ -322,7 +321,8 @@ void Membership::on_message(Time now, link::ConnectionId connection, ByteView me
   switch (gossip->kind) {
     case Gossip::Kind::ask:
       // Children that do not know each other would each draw a copy.
-      if (contact->neighbour || allowance_.has_credit(now)) send_peers(now, *contact);
+      if (allowance_.has_credit(now) || (contact->neighbour && now > contact->told_at + kPeersGapInDebt))
+        send_peers(now, *contact);
       return;
     case Gossip::Kind::peers:
       return learn(now, *contact, *gossip);
@@ -338,7 +338,7 @@ void Membership::on_message(Time now, link::ConnectionId connection, ByteView me
     }
     case Gossip::Kind::introduce:
       if (const Contact* other = contacts_.find(gossip->subject.id);
-          other != nullptr && (contact->neighbour || allowance_.may_borrow(now))) {
+          other != nullptr && ((contact->neighbour && other->neighbour) || allowance_.may_borrow(now))) {
         endpoint_.send(now, other->id, Gossip{.kind = Gossip::Kind::meet, .subject = contact->record()}.encode());
       }
       return;

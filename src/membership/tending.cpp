@@ -11,7 +11,7 @@ constexpr Duration kTendGap = 100ms;
 constexpr Duration kKeepAfter = 1s;  // and two round trips
 // Meanwhile it can introduce them. The end that was dialled waits longer, so that it surely hears if it is kept.
 constexpr Duration kDiallerLingers = 3s, kResponderLingers = 10s;  // and four round trips
-constexpr std::size_t kShedDownTo = 4;
+constexpr std::size_t kShedDownTo = 6;
 constexpr Duration kCrowdLasts = 2s;
 constexpr Duration kRestateGap = 4s;  // and four round trips, for terms that can wait
 
@@ -108,7 +108,9 @@ void Membership::give_turns(Time now) {
   const Turns::Changes changes =
       turns_.plan(now, std::move(waiting), proposed, neighbours_, upload_, need_ != Need::none);
   for (Contact* contact : changes.end) part(now, *contact);
-  for (Contact* contact : changes.begin) propose(now, *contact);
+  for (Contact* contact : changes.begin) {
+    if (!short_of_credit || neighbours_.all().size() + proposed++ < kShedDownTo) propose(now, *contact);
+  }
 
   // Even an idle neighbour costs reports, which a thin uplink cannot afford.
   if (neighbours_.all().size() <= (short_of_credit ? kShedDownTo : kLimit)) return;

@@ -15,8 +15,9 @@ constexpr Duration kHeadStartForAudience = 5min, kHeadStartIfStarved = 30s;
 // Places for each that is known to be too few. Turns end at any time, and the next takes a second to start.
 constexpr double kPlacesWhenFull = 1.4, kPlacesWithRoom = 1.75, kExtraPlaces = 3;
 constexpr std::size_t kLentForEachServedMax = 4;
+constexpr double kPlaceRateMin = 4e3;  // bytes a second: with less, reports take more than data gains
 constexpr double kRise = 1.1, kDip = 0.8, kMemorySeconds = 120, kSmoothingSeconds = 0.7;
-constexpr Duration kRiseLasts = 500ms;
+constexpr Duration kRiseLasts = 500ms, kFullLasts = 3s;
 
 Time place_in_queue(const Contact* contact) {
   const Terms& terms = contact->theirs;
@@ -75,13 +76,14 @@ bool Turns::measure(Time now, std::size_t lent, const Upload& upload) {
 Turns::Changes Turns::plan(Time now, std::vector<Contact*> waiting, std::size_t proposed, const Neighbours& neighbours,
                            const Upload& upload, bool lacking) {
   if (waiting.empty() || !upload.offers) return {};
-  auto [served, reserve, finished] = sort_borrowers(now, neighbours, upload.full, lacking);
+  if (upload.full || upload.saturated) full_at_ = now;
+  auto [served, reserve, finished] = sort_borrowers(now, neighbours, now < full_at_ + kFullLasts, lacking);
   Changes changes{.end = std::move(finished)};
   std::size_t lent = served.size() + reserve.size() + proposed;
   // With a small bundle, most of a turn goes on starting.
   const bool has_room = measure(now, std::min(lent, kLentForEachServedMax * served.size()), upload);
-  const auto wanted =
-      static_cast<std::size_t>(too_few_ * (has_room ? kPlacesWithRoom : kPlacesWhenFull) + kExtraPlaces);
+  const double to_fill = too_few_ * (has_room ? kPlacesWithRoom : kPlacesWhenFull);
+  const auto wanted = static_cast<std::size_t>(std::min(to_fill, peak_ / kPlaceRateMin) + kExtraPlaces);
 
   std::ranges::stable_sort(reserve, {}, [](const Neighbour* neighbour) { return neighbour->contact->theirs.audience; });
   for (const Neighbour* neighbour : reserve) {

@@ -31,7 +31,7 @@ class Turns {
   double too_few_ = 0;    // the most places that were lent while the uplink had room
   double peak_ = 0;       // the most that it has delivered, in bytes a second
   double delivered_ = 0;  // smoothed
-  Time measured_at_ = kLongAgo, rose_at_ = kLongAgo;
+  Time measured_at_ = kLongAgo, rose_at_ = kLongAgo, full_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::membership

@@ -13,6 +13,7 @@ class Namespace:
 
     def __init__(self):
         self._holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
+        self.pid = self._holder.pid
         self._path = f"/proc/{self._holder.pid}/ns/net"
         wait_until(lambda: os.readlink(self._path) != os.readlink("/proc/self/ns/net"), "a new namespace")
         self.enter = ["nsenter", f"--net={self._path}"]
