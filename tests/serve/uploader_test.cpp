@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "tests/assemble/workbench.hpp"
 #include "tests/wire/stub_neighbour.hpp"
 
@@ -24,9 +26,12 @@ class Uploading : public testing::Test, protected assemble::testing::Workbench, 
   void submit(store::Request request) override { Workbench::submit(std::move(request)); }
   // Reports these requests, and serves for a tenth of a second.
   void request(std::vector<wire::Request> requests) {
-    wire::Report report{.feedback = rate::Feedback{.grant = 1e6, .loss = {0, 1}}, .requests = std::move(requests)};
-    EXPECT_EQ(uploader.on_report(now, child.id, report), 0);
+    report(child, std::move(requests));
     serve();
+  }
+  void report(const wire::testing::StubNeighbour& stub, std::vector<wire::Request> requests) {
+    wire::Report report{.feedback = rate::Feedback{.grant = 1e6, .loss = {0, 1}}, .requests = std::move(requests)};
+    EXPECT_EQ(uploader.on_report(now, stub.id, report), 0);
   }
   void serve() {
     for (const Time end = now + 100ms; now < end; now += 1ms) uploader.poll(now);
@@ -100,6 +105,28 @@ TEST_F(Uploading, SendsNothingForARequestThatHasBeenLeftOutEvenIfItComesBack) {
   request({{.id = 0, .segment = 0}});
   answer_read(first_segment);
   EXPECT_TRUE(child.sent.empty());
+}
+
+TEST_F(Uploading, ReadsTheNextSegmentBeforeItIsDue) {
+  assembler.on_held(slot, {version.head.id(), {2}});
+  request({{.id = 0, .segment = 0}, {.id = 1, .segment = 2}});
+  EXPECT_EQ(submitted<store::ReadSegment>().size(), 2);
+}
+
+TEST_F(Uploading, SendsNothingToAChildThatHasFallenSilent) {
+  request({{.id = 0, .segment = 0}});
+  now += 3s;
+  answer_read(first_segment);
+  EXPECT_TRUE(child.sent.empty());
+}
+
+TEST_F(Uploading, GivesTheTopPageEvenToAChildForWhichItHasNoRoom) {
+  std::deque<wire::testing::StubNeighbour> crowd;
+  for (std::uint8_t number = 2; number < 40; ++number) uploader.add(crowd.emplace_back(number).neighbour);
+  for (const auto& other : crowd) report(other, {{.id = 0, .segment = 0}});
+  serve();
+  request({{.id = 0, .page = version.head->root}, {.id = 1, .segment = 0}});
+  EXPECT_THAT(refusals(), testing::ElementsAre(std::pair{1, Reason::busy}));
 }
 
 TEST_F(Uploading, SendsNothingOfAVersionThatHasBeenClosed) {
