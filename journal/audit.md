@@ -412,6 +412,89 @@ the one run where TCP joined such a peer, the drops ended.
 | 1462b67, a command's end and a kill | Right, and as strict. In siege 10312 the last line comes before the kill, with the same time, and the recorder notes a kill before it sends it. The checks differ only on equal times, and a line after the kill still fails. Of the last round's 80 histories, only that verdict changes |
 | Siege 10305, SIGHUP | It holds up, by inference, since a history does not show signals from outside. Both peers left their pause unasked, 5.0 s after the launch. They were the only paused peers in 24 fleets then. The trial without Kestrel gave the same again: this kernel sent SIGHUP only to the stopped process. It did not recur with a parent that stayed |
 
+## The audit of users and operators
+
+**Problem.** The earlier audits kept every promise while 0.1.0 corrupted open databases, signed half-copied files and
+emptied fleets. Their recorder changed a file in one instant and closed it, and their operator never made a mistake. So
+the promises were listed again by a model that had written none of the new code, and the recorder gained the *workday*.
+
+### What is promised now
+
+[The audit's page](../tests/audit/README.md) names each check. "Direct" means one trial on the real program.
+
+| Promise | Where it is checked |
+|---|---|
+| The five promises, hooks, sticks, caps and views | As before, and in workdays |
+| What a program wrote survives in one usable copy, with its logs | Workday. Direct, for a peer that is not root, links, a pipe, and a crash at the switch |
+| Nothing piles up, untouched files stay out of `_aside`, and a withdrawal frees the room, also on a full disk | Workday |
+| `complete`, `verify` and `import` describe what programs read | Workday: a log with content counts as a difference |
+| `publish` syncs what it signs, and refuses writers, logs, a shrunken or empty folder, and `OUT` | Workday. Direct, through links and with `--exclude` |
+| No go with a modified copy or a failed command, and `status` says why | Workday |
+| No go after an ignored publication | `tests/system`. Three sieges showed it too, and now end with the documented remedy |
+| Quick successions of versions; a second publisher; progress on a full disk | Workday, siege and storm |
+| A drive that is away is waited for; an export shows nothing to `grep`; private bundles; dates | Direct |
+| What 0.1.0 stored opens whole | Direct: finished, unfinished, in mid-update, edited, compressed, killed at the switch, half pruned, blocked by a folder of root's, and an export. All did, with nothing discarded or lost |
+| Lying disks, bad sectors, hung shares, exFAT, overlays, another zstd, drifting clocks, thin links that never catch up | Not here. The fault suite and the other tests have them, and this audit did not try them |
+
+### Choices
+
+- **Programs are processes that write only when told.** SQLite's locks belong to a process, and the recorder's own
+  snapshots would drop them. Lockstep gives each write its place in the history, and the peer still races with it.
+- **Marks, not hashes.** The older check looked for a file's hash, and gave up once that file was changed again. A mark is
+  found however the file goes on changing, and all of one program's marks must be in one file.
+- **A row counts only if SQLite returns it** from a copy that passes its integrity check. In the worst finding `grep` would
+  have found every row, in a log beside the wrong database.
+
+### What it found
+
+| Finding | How | Fix |
+|---|---|---|
+| A bundle of one database kept a user's `-wal` through repairs, updates and withdrawal, because SQLite gives the log the database's read-only mode. A dose of 7 read as 500 under `complete`, `verify` passed, and the user's copy was deleted | Seven of the first 12 workdays | c1340bd and a61493e |
+| A user's file was deleted as decay. It came in a folder that was moved in, and had a signed name and size and a date of an even second | Reading, then direct | a4d7d47 |
+| After a kill at the switch and a lost state folder, the old tree was swept away with a user's file | Reading, then direct | 30ca9db |
+| A program that edits one file and deletes another left a whole copy in `_aside` at every run | Reading, then direct and in workdays | a4d7d47 |
+| A bundle that became private stayed readable in the previous tree | Direct | 30ca9db |
+| With a link in the place of `OUT/NAME`, the peer stayed at "checking files", and gave no reason | Direct | 30ca9db |
+| A program connects to a database, an update comes, and the program then commits. Its log is set aside with the new file, and the old file is later deleted, so the row is in no sound copy | Reading c1340bd, then direct, and workday 115 | Open |
+| After a kill at the switch and a lost state folder, the old tree is taken for the staged one if its successor is still the newest. A user's edit is overwritten | Reading 30ca9db, then direct | Open |
+| A publisher with a blank state folder and `--number` signs an unmounted folder, and empties the fleet | Direct | Open |
+| A withdrawal on a full disk leaves no record. If the name is used again and the peer restarts, the whole untouched bundle moves to `_aside` | Workdays 108 and 12020, then direct | Open |
+| A file that a repair restored is set aside with its signed bytes, if a neighbour in its segment is edited later | Workdays 6 and 9, then direct | Open |
+| Going back to earlier content gives a file its earlier date, though the manual promises a later one | Direct | Open |
+
+### Rounds
+
+`python3 -m tests.audit --round SEED` records 54 fleets: 12 workdays, six sieges and four storms on each of ext4 and XFS, two
+each of roll calls, outages, stalls and meters, one race and one by satellite. Each seed was run once.
+
+| Commit | Seeds | Passed | Completions | Power cuts | Failures |
+|---|---|---|---|---|---|
+| Before c1340bd | 11000 to 11053 | 31 of 54 | 3,654 | 475 | 23 workdays: the first finding, and the checker's own errors below |
+| c1340bd | Workdays 1 to 12 and 101 to 116 | 18 of 28 | 3,634 | 294 | Five by `verify` before a61493e, four by open findings, one by the checker |
+| 312e83a | 12000 to 12053 | 53 of 54 | 4,055 | 478 | Workday 12020, by the withdrawal without a record |
+
+The round at 312e83a took 3 min 42 s, at a load of 29 to 45 on 32 cores. It looked for a user's write 3,560 times and always found it.
+All 81 blunders were refused, all 72 obstacles prevented a go, and no `complete`, `verify` or go was false. Promise 5 gave 1.41
+twice. The first round's 1.18 means nothing: at a load of up to 130, the heats without loss were slow.
+
+### Changes to the checks
+
+| Change | Judgement |
+|---|---|
+| b317842, `verify` may pass a copy with extra files | It follows the manual, but it also passed a log with content, and anything at all after a withdrawal. Now only a file that the recorder's user added may be extra, and no log with content. The same holds for `complete` and `import` |
+| 3b4ac8e, a replaced version may announce a discard | Right. The replacing version must now have been signed by then |
+| 3b4ac8e, numbers never go back behind a *complete* version | Weaker, as the promise is now narrower. A withdrawal now counts as such a version too |
+| da5ae0c, `--allow-shrink` on every publication | Now only in storms, which rewrite their largest file. A workday's ordinary publications must pass without it |
+| A publication that lost is accepted before the last go (sieges 4, 7 and 8) | The old check demanded a go that is now rightly refused |
+| A start may fail if the seed is gone and the state folder was wiped (siege 7) | That is a first start, and documented. It is counted |
+| A command may be skipped if its version is replaced within 1 s, while an earlier one is being recorded, or by a withdrawal | New, since versions now come that fast. It is counted |
+
+The last three were made by the auditor after they had failed, and nobody else has checked them. So was one more: a
+`complete` whose bundle was withdrawn before the recorder could look is excused like one that was replaced.
+
+**Wrong guesses.** Reading suggested that the trees which 0.1.0 names `NAME@ID.old` would be swept away unexamined. They are
+migrated. And the finding that mattered most was not seen by reading at all, though the line that caused it was read.
+
 ## Two tests of the codec
 
 **The chain.** A bound of 1.5 times n / 0.7 packets had been guessed, failed at 1.63, and given way to "three times
