@@ -12,9 +12,9 @@ using testing::IsEmpty;
 
 constexpr int kSeedsInBatch = 20;
 #ifdef NDEBUG
-constexpr int kBatches = 15;
+constexpr int kBatches = 21;
 #else
-constexpr int kBatches = 3;  // sanitizers make each seed several times dearer
+constexpr int kBatches = 4;  // sanitizers make each seed several times dearer
 #endif
 
 class MixedFaults : public testing::TestWithParam<int> {};
