@@ -140,11 +140,16 @@ TEST_P(CensusTest, ARestartedWatcherRemembersThoseWhomNobodyElseDoes) {
   for (std::uint32_t i = 0; i < kPeers; ++i) fleet.kill(i);
   fleet.run_for(1h);
   for (std::uint32_t i = 0; i < kPeers - 1; ++i) fleet.restart(i);
-  for (std::uint32_t i = 0; i < kPeers - 1; ++i) fleet.dial(i);  // the first dials went to addresses that have gone
   fleet[0].census.restore(fleet.now(), saved, 1h);
   EXPECT_FALSE(fleet[0].census.view(fleet.now()).settled);
 
-  const View view = watch(40s);
+  for (int round = 0; round < 3; ++round) {
+    watch(10s);
+    for (std::uint32_t i = 0; i < kPeers - 1; ++i) {
+      if (fleet[i].connections.empty()) fleet.dial(i);  // all its dials went to addresses that have gone
+    }
+  }
+  const View view = watch(10s);
   EXPECT_EQ(answering(view), kPeers - 1);
   EXPECT_NEAR(to_seconds(row_of(view, kPeers - 1).unheard_for), 3640, 2);
 }

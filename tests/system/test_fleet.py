@@ -261,7 +261,7 @@ def test_the_page_in_a_browser(fleet, bundle, tmp_path):
         wait_until(lambda: browser.texts("#peers td:first-child bdi") == [NASTY])
         browser.type("#expect", "2" + ENTER)
         wait_until(lambda: browser.texts("#verdict") == ["GO"])
-        browser.type("#expect", "3")  # which makes 23
+        browser.type("#expect", "3" + ENTER)  # which makes 23
         wait_until(lambda: browser.texts("#verdict") == ["NO-GO"])
         assert browser.errors() == []
 

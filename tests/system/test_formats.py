@@ -67,8 +67,10 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
         assert snapshot(machine.folder) == before
 
 
-@pytest.mark.parametrize("offset", [4, 9], ids=["the export", "its signed head"])
-def test_a_later_releases_export_is_refused(offset):
+@pytest.mark.parametrize(
+    ("offset", "cause"), [(4, "has format 3"), (9, "needs a later release")], ids=["the export", "its signed head"]
+)
+def test_a_later_releases_export_is_refused(offset, cause):
     """Only an export of format 1 has its head in the clear, where a test can change it."""
     with fleet_at_home() as (fleet, _, _):
         restore(STATES / "0.1.0.tar.gz")
@@ -76,4 +78,6 @@ def test_a_later_releases_export_is_refused(offset):
         label = bytearray(path.read_bytes())
         label[offset] = 3
         path.write_bytes(label)
-        assert "upgrade" in kestrel("import", HOME / "stick", *fleet.machine().places, code=2).stderr
+        refusal = kestrel("import", HOME / "stick", *fleet.machine().places, code=2).stderr
+        assert cause in refusal
+        assert "upgrade" in refusal

@@ -78,6 +78,10 @@ def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, t
     assert "noise" in peer.log()
 
 
+def test_the_log_gives_the_exit_code_of_an_on_complete_that_failed(fleet, source):
+    fleet.machine().start("--on-complete", "exit 3", peers=[source]).wait_for_log("exited with 3")
+
+
 def test_on_complete_runs_again_if_a_crash_cut_it_short(fleet, source, tmp_path):
     peer = fleet.machine()
     peer.launch(peer.command("--on-complete", "kill -KILL $PPID", peers=[source]))
