@@ -7,8 +7,8 @@
 
 namespace kestrel::sim::matrix {
 
-// How many seeds must meet a limit.
-enum class Seeds : std::uint8_t { half, nine_in_ten, all };
+// The percentage of seeds that must meet a limit.
+enum class Seeds : std::uint8_t { half = 50, nine_in_ten = 90, nineteen_in_twenty = 95, all = 100 };
 
 struct Rule {
   bool higher_is_better = false;
@@ -25,6 +25,7 @@ struct Spread {
 };
 
 // Says what is wrong, if the figure misses its limit or is worse than the baseline by more than chance explains.
-std::optional<std::string> judge(const Rule& rule, const Spread& measured, const std::optional<Spread>& baseline);
+std::optional<std::string> judge(const Rule& rule, const std::vector<double>& values,
+                                 const std::optional<Spread>& baseline);
 
 }  // namespace kestrel::sim::matrix

@@ -64,6 +64,15 @@ double mean_of_hosts(const Json& summary, const std::string& key, std::size_t fi
   return sum / static_cast<double>(end - first);
 }
 
+Cases scripted_cases() {
+  Cases cases;
+  for (const auto add : {add_cap_cases, add_neighbour_cases, add_recovery_cases, add_relaying_cases, add_site_cases,
+                         add_weak_host_cases}) {
+    add(cases);
+  }
+  return cases;
+}
+
 Case scenario_case(const std::filesystem::path& file, const std::vector<std::string>& settings) {
   return {"fleet/" + file.stem().string(), [=](Run& run) {
             std::vector<std::string> seeded = settings;  // a file's counts, start times and targets are drawn too

@@ -58,6 +58,8 @@ void add_recovery_cases(Cases& cases);
 void add_relaying_cases(Cases& cases);
 void add_site_cases(Cases& cases);
 void add_weak_host_cases(Cases& cases);
+// All of those.
+Cases scripted_cases();
 
 // A case that runs a scenario's file to its end, and records the summary.
 Case scenario_case(const std::filesystem::path& file, const std::vector<std::string>& settings);

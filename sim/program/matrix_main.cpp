@@ -24,10 +24,7 @@ Cases choose_cases(const Options& options) {
   std::set<std::filesystem::path> files(options.scenarios.begin(), options.scenarios.end());
   if (files.empty()) {
     for (const auto& file : std::filesystem::directory_iterator(KESTREL_MATRIX_FOLDER "/scenarios")) files.insert(file);
-    for (const auto add : {add_cap_cases, add_neighbour_cases, add_recovery_cases, add_relaying_cases, add_site_cases,
-                           add_weak_host_cases}) {
-      add(cases);
-    }
+    cases = scripted_cases();
   }
   for (const auto& file : files) cases.push_back(scenario_case(file, options.settings));
   const std::regex only(options.only);
@@ -76,7 +73,7 @@ class Results {
     std::optional<Spread> stored;
     if (baseline_.contains(key)) stored = baseline_.at(key);
 
-    auto trouble = judge(first.rule, spread, options_.record ? std::nullopt : stored);
+    auto trouble = judge(first.rule, values, options_.record ? std::nullopt : stored);
     if (!trouble && !stored && !options_.record && options_.scenarios.empty()) trouble = "it has no baseline: --record";
     ++(trouble ? failed_ : passed_);
     if (!trouble && !options_.all && !options_.each) return;

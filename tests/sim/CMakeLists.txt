@@ -1,1 +1,1 @@
-kestrel_test(sim kestrel_faults)
+kestrel_test(sim kestrel_faults kestrel_matrix)

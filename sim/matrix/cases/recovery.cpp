@@ -27,7 +27,7 @@ void a_short_queue_stops_overflowing_after_a_spell_of_loss(Run& run) {
   const auto fleet = run.start(scenario);
   fleet->run_for(10s);
   fleet->apply({.action = Action::set, .for_s = 2, .hosts = {3}, .to = {{&LinkSpec::loss_percent, 50}}});
-  run.at_most("dropped_percent", Run::finish(*fleet)["dropped_percent"], 10);
+  run.at_most("dropped_percent", Run::finish(*fleet)["dropped_percent"], 10, Seeds::nineteen_in_twenty);
 }
 
 // An update begins with a trickle of lists, which brings few packets to learn the new loss from.
@@ -41,7 +41,7 @@ void an_update_does_not_crawl_over_links_that_were_clean(Run& run) {
   const Time published_at = fleet->now();
   fleet->publish();
   Run::finish(*fleet);
-  run.at_most("update_s", to_seconds(fleet->now() - published_at), 6);
+  run.at_most("update_s", to_seconds(fleet->now() - published_at), 6, Seeds::all);
 }
 
 void after_hours_asleep_data_flows_within_seconds_and_without_a_flood(Run& run) {

@@ -27,7 +27,7 @@ void recoding_earns_its_place_on_a_chain(Run& run) {
   double useless = 0;
   for (std::size_t host = 1; host <= 6; ++host)
     useless = std::max<double>(useless, with["hosts"][host]["useless_share"]);
-  run.at_most("worst_useless_share", useless, 0.045);
+  run.at_most("worst_useless_share", useless, 0.045, Seeds::all);
   run.at_least("recoded_share", mean_of_hosts(with, "recoded_share", 2, 7), 0.5);
 }
 
