@@ -442,8 +442,8 @@ the promises were listed again by a model that had written none of the new code,
   snapshots would drop them. Lockstep gives each write its place in the history, and the peer still races with it.
 - **Marks, not hashes.** The older check looked for a file's hash, and gave up once that file was changed again. A mark is
   found however the file goes on changing, and all of one program's marks must be in one file.
-- **A row counts only if SQLite returns it** from a copy that passes its integrity check. In the worst finding `grep` would
-  have found every row, in a log beside the wrong database.
+- **A row counts only if SQLite returns it** from a copy that passes its integrity check. A search of the bytes would
+  also find a row in a log that lies beside the wrong database, as in the worst finding.
 
 ### What it found
 
@@ -489,8 +489,10 @@ twice. The first round's 1.18 means nothing: at a load of up to 130, the heats w
 | A start may fail if the seed is gone and the state folder was wiped (siege 7) | That is a first start, and documented. It is counted |
 | A command may be skipped if its version is replaced within 1 s, while an earlier one is being recorded, or by a withdrawal | New, since versions now come that fast. It is counted |
 
-The last three were made by the auditor after they had failed, and nobody else has checked them. So was one more: a
-`complete` whose bundle was withdrawn before the recorder could look is excused like one that was replaced.
+The last three were made by the auditor after they had failed. So was one more: a `complete` whose bundle was withdrawn
+before the recorder could look is excused like one that was replaced. Another model then read the checks, and narrowed three
+excuses: a replaced version may lose only packets, room is needed only beyond four versions, and only a kill excuses a
+second run of a command. That changed no verdict on 70 recorded histories.
 
 **Wrong guesses.** Reading suggested that the trees which 0.1.0 names `NAME@ID.old` would be swept away unexamined. They are
 migrated. And the finding that mattered most was not seen by reading at all, though the line that caused it was read.

@@ -13,6 +13,8 @@ from .history import Record, Snapshot, differences, unnamed_damage
 
 SYMBOL_BYTES = 1152
 LOSS_FACTOR_MAX = 1.5
+REPLACED = "replaces this one"  # costs a version its packets, and none of its decoded bytes
+UNFINISHED_KEPT = 4  # versions of a bundle, unless the disk is full
 EXIT_CODES = {"SIGKILL": [-9], "SIGTERM": [0, -15]}  # a SIGTERM in the first instants finds no handler yet
 
 
@@ -78,8 +80,10 @@ def progress_never_falls(history: History) -> Findings:
         if record["kind"] == "reset" and record["place"] == "state":
             floor.clear()
         elif record["kind"] == "discarded":
+            totals = ("saved_bytes",) if REPLACED in record["reason"] else TOTALS
             for key in floor:
-                floor[key] -= record["bytes"] if key[:2] == (record["name"], record["version"]) else 0
+                if key[:2] == (record["name"], record["version"]) and key[3] in totals:
+                    floor[key] -= record["bytes"]
         elif record["kind"] in ("progress", "status"):
             history.tally["progress reports"] += 1
             if not record["decoded_bytes"] <= record["saved_bytes"] <= record["total_bytes"]:
@@ -95,7 +99,8 @@ def _replaced(history: History, loss: Record) -> bool:
     """Whether it says that another version has taken over, and there is one that could."""
     signed = [v for v in history.of("published", "withdrawal") if v["name"] == loss["name"] and v["at"] <= loss["at"]]
     rivals = [version for version in signed if version["version"] >= loss["version"]]
-    return len(rivals) > 1 and any(cause in loss["reason"] for cause in ("replaces this one", "room is needed"))
+    crowded_out = "room is needed" in loss["reason"] and len(signed) > UNFINISHED_KEPT
+    return len(rivals) > 1 and (REPLACED in loss["reason"] or crowded_out)
 
 
 def losses_have_a_cause(history: History) -> Findings:

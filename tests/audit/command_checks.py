@@ -194,7 +194,10 @@ def _killed_before_recording(history: History, end: Record) -> bool:
     events = [e for e in history.of("hook") if _same(e, end, "machine", "name", "version") and e["exit_code"] == 0]
     exited_at = min((ended["at"] for ended in history.after(end, "exit")), default=math.inf)
     began = history.before(end, "start")[-1]["at"]
-    return not any(began <= e["at"] <= exited_at for e in events) and _interrupted(history, end, exited_at)
+    went_on = any(_same(h, end, "machine") and end["at"] < h["at"] < exited_at for h in _hooks(history, "begins"))
+    signals = history.before({**end, "at": exited_at}, "signal")
+    killed = any(r["signal"] == "SIGKILL" and r["at"] >= began for r in signals)
+    return killed and not went_on and not any(began <= e["at"] <= exited_at for e in events)
 
 
 def hooks_run_once(history: History) -> Findings:

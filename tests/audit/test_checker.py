@@ -160,6 +160,9 @@ NOTICED = record("noticed", None, since=0)
 ADDED, SQLITE = damage("c", "add"), damage("a", "database")
 LOGGED = {**TWO, "a-wal": "file rows"}
 ENDED = record("withdrawal", "office", **version(3), snapshot={})
+LATER = [record("published", "office", **version(number), snapshot=TWO) for number in (3, 4, 5)]
+NAP = [record("pause"), record("resume")]
+CLEAN_RESTART = [record("signal", signal="SIGTERM"), record("exit", code=0), record("start")]
 WITHDRAWN = record("withdrawn", name="maps", version=3)
 NO_SEED = [damage(".", "delete", "source") | {"top": "/seed"}, record("start"), record("exit", code=2)]
 
@@ -205,6 +208,17 @@ CASES = [
         [discarded(3, "version 3, which replaces this one")],
     ),
     ("losses_have_a_cause", [damage(), discarded(3)], [discarded(3), damage()]),
+    ("losses_have_a_cause", [*LATER, discarded(3, "room is needed")], [*LATER[:2], discarded(3, "room is needed")]),
+    (
+        "progress_never_falls",
+        [ENDED, progress(5, 9), discarded(4, "replaces this one"), progress(5)],
+        [ENDED, progress(5, 9), discarded(4, "replaces this one"), progress(1, 5)],
+    ),
+    (
+        "hooks_run_once",
+        [complete(TWO), *hook("begins", "ends"), *NAP, *RESTART, *hook("begins")],
+        [complete(TWO), *hook("begins", "ends"), *NAP, *CLEAN_RESTART, *hook("begins")],
+    ),
     (
         "saved_packets_count",
         [progress(0, 500_000), progress(TOTAL, innovative=440)],
