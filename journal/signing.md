@@ -14,8 +14,10 @@ judged is the one that the build starts from and compares with at its end, so no
 
 A read lease fails while any handle or shared mapping can write the file. Only the file's owner and root may try one, and
 `sudo kestrel publish` becomes the service's user, so the order matters: inspect, drop root, then read. A writer that comes
-after the inspection moves the file's times. Where no lease is possible, the choice was between refusing and saying so.
-Refusing would stop a user from publishing any file of root's or anything on a share, which 0.1.0 documents, so it warns.
+after the inspection moves the file's times. Where no lease is possible, the first version warned and signed, since refusing would stop a
+user from publishing any file of root's or anything on a share. But what is left there is the date of the last write. Now such a
+file must have been quiet for 5 minutes, and for 2 s of watching, which needs no right clock. A copy that has stalled for longer
+cannot be told from a finished one. It goes by the time of modification, so that a moved or re-moded file does not wait.
 Reading `/proc/*/fd` was not built: a user who may not take the lease cannot see other users' processes either.
 
 A name that ends in `-journal` does not make a file a log, so the log's first bytes are checked. A log that `--exclude`
@@ -34,8 +36,9 @@ abstract socket leaves no file, and works when the state folder is on exFAT, but
 in the state folder crosses namespaces and containers. Its cost showed at once: a test that read every file of a running
 peer's state folder failed on it.
 
-Each request has a detached thread, because the check may hang on a share. A peer that does not answer within 5 s does not
-stop the publication, which is then reported as unconfirmed.
+Each request has a detached thread, because the check may hang on a share. A peer that does not answer at first did not
+stop the publication, so nobody knew whether it could read the files. Refusing always would stop all publishing from a state folder on FAT.
+So the command looks the holder of the lock up in `/proc`: with the same credentials and mounts, its own reading is the proof.
 
 ## What changed, without the old files
 
@@ -75,3 +78,9 @@ The suite had written published files durably itself, which hid the missing sync
 that cuts the power just after `publish`. With the sync removed, 40 of 40 seeds of that fault failed. Adding it shifted every
 seed, and one of the 300 then found an unrelated stall: the notice that the newest version had opened arrived after a
 fall-back had been requested, so the node waited for good for a version that the store had left.
+
+## An empty folder from a blank machine
+
+The audit emptied a laptop from a spare publisher that knew no version, since there was nothing to compare with. With `--number`, a
+folder with no files is now refused. Without it the version is number 1, which can only tie, and an empty version now loses a tie.
+Refusing those too was tried first, and broke a test of an empty first version, which 0.1.0 allows.

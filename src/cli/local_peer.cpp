@@ -3,9 +3,12 @@
 #include "bundle/names.hpp"
 #include "host/clock.hpp"
 #include "host/control_socket.hpp"
+#include "host/lock_holder.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/waiter.hpp"
 #include "store/ledger.hpp"
+#include "store/paths.hpp"
+#include "store/state_folder.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -61,7 +64,23 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
   return failure(Error::Kind::busy, "the peer has not taken up {}", bundle::shown(top));
 }
 
+// One that is starting or stopping has no socket for a moment.
+Status LocalPeer::check_answers_or_sees_the_same(const std::string& top) {
+  host::PosixFileSystem disk;
+  const auto settled = [&] {
+    if (answers_ || host::lock_holder_sees_the_same(store::paths::running(state_))) return true;
+    answers_ = control::ask(state_, control::CheckReadable{top}, kAnswerPatience).has_value();
+    return answers_ || !store::peer_is_running(disk, state_);
+  };
+  if (soon(settled)) return {};
+  return failure(Error::Kind::busy,
+                 "the peer on this machine does not answer, and has another user or other mounts than this command, so "
+                 "it may not be able to read {}. Resume it or stop it, and publish again",
+                 bundle::shown(top));
+}
+
 Status LocalPeer::check_can_read(const release::Input& input) {
+  KESTREL_TRY(check_answers_or_sees_the_same(input.top));
   const std::vector<disk::Stat>& stats = input.scan.stats;
   for (std::uint32_t next = 0; answers_ && next < stats.size();) {
     control::CheckReadable batch{input.top};

@@ -14,7 +14,7 @@ class LocalPeer final : public release::RunningPeer {
   std::vector<bundle::SignedHead> heads(const std::string& name) override;
   Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
 
-  // The peer may be another user, or have other mounts, than this command.
+  // The peer may be another user, or have other mounts, than this command. Fails too if that leaves it in doubt.
   Status check_can_read(const release::Input& input);
 
   struct Confirmation {
@@ -27,6 +27,7 @@ class LocalPeer final : public release::RunningPeer {
 
  private:
   std::optional<host::control::PeerStatus> status(const std::string& name);
+  Status check_answers_or_sees_the_same(const std::string& top);
 
   std::string state_;
   crypto::PublicKey publisher_;

@@ -1,15 +1,21 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "bundle/names.hpp"
 #include "cli/commands.hpp"
 #include "cli/signing.hpp"
 #include "cli/text.hpp"
+#include "host/clock.hpp"
+#include "host/mounts.hpp"
 #include "host/system.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kExcludedShownMax = 10;
+constexpr Duration kWatchUnprovenFor = 2s;  // one tick of the coarsest file times
 
 class Publish final : public Command {
  public:
@@ -67,11 +73,27 @@ class Publish final : public Command {
     return {};
   }
 
+  Result<release::Input> inspect() {
+    release::Input input =
+        KESTREL_TRY(release::inspect_input(signing_.disk, request_.path, request_.build.scan_options()));
+    const auto excluded = [&](const host::Mount& mount) {
+      return std::ranges::any_of(input.scan.excluded, [&](const bundle::Scan::Excluded& one) {
+        return store::paths::within(mount.point, disk::join(input.top, one.path));
+      });
+    };
+    std::vector<host::Mount> mounts = host::parse_mounts(host::read_mount_table());
+    std::erase_if(mounts, excluded);
+    for (const std::string& other : host::other_paths_of(mounts, input.top)) {
+      KESTREL_TRY(release::check_outside_output(signing_.disk, input.top, other));
+    }
+    KESTREL_TRY(release::check_unproven_are_quiet(input, host::calendar_seconds()));
+    // The build fails on any change since the scan. That finds a writer whose clock is wrong, given a little time.
+    if (!input.unproven.empty()) std::this_thread::sleep_for(kWatchUnprovenFor);
+    return input;
+  }
+
   // Root sees the writers of every file, but on a network share it may be refused what the state's owner can read.
   Result<release::Input> inspect_and_enter_state() {
-    const auto inspect = [&] {
-      return release::inspect_input(signing_.disk, request_.path, request_.build.scan_options());
-    };
     const bool was_administrator = host::is_administrator();
     Result<release::Input> input = inspect();
     if (!input && input.error().kind != Error::Kind::denied) return input;
@@ -81,12 +103,6 @@ class Publish final : public Command {
   }
 
   void warn_about(Screen& screen, const release::Input& input) const {
-    if (input.unproven_files > 0) {
-      screen.warn(
-          fmt::format("cannot tell whether other programs are writing {}: only a file's owner and root can, and only "
-                      "on a local disk",
-                      counted(input.unproven_files, "file")));
-    }
     for (const std::string& pattern : patterns_) {
       if (std::ranges::count(input.scan.excluded, pattern, &bundle::Scan::Excluded::pattern) > 0) continue;
       screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));

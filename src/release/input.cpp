@@ -1,6 +1,6 @@
 #include "release/input.hpp"
 
-#include <atomic>
+#include <mutex>
 
 #include "bundle/names.hpp"
 #include "bundle/stream.hpp"
@@ -38,12 +38,13 @@ std::vector<std::string> way_up(std::string folder) {
 }
 
 // A peer undoes changes to its installed files, so what is there need not be what the operator left.
-Status check_not_output(disk::FileSystem& disk, const std::string& top, const std::string& folder) {
+Status check_not_output(disk::FileSystem& disk, const std::string& top, std::string_view relation,
+                        const std::string& folder) {
   if (!disk.stat(store::paths::lock(store::paths::workshop(folder)))) return {};
   return failure(Error::Kind::bad_input,
                  "{} {} the output folder {}, where the peer undoes changes: copy the files elsewhere, make your "
                  "changes there, and publish that",
-                 shown(top), store::paths::within(top, folder) ? "lies in" : "holds", shown(folder));
+                 shown(top), relation, shown(folder));
 }
 
 Status check_log_folded(disk::FileSystem& disk, const std::string& database) {
@@ -70,14 +71,18 @@ Status check_logs_folded(disk::FileSystem& disk, const Input& input) {
   return {};
 }
 
-// Gives the number of files that could not be judged.
-Result<std::uint64_t> check_no_writers(disk::FileSystem& disk, const Input& input) {
-  std::atomic<std::uint64_t> unproven = 0;
+// Gives the files that could not be judged.
+Result<std::vector<std::uint32_t>> check_no_writers(disk::FileSystem& disk, const Input& input) {
+  std::mutex mutex;
+  std::vector<std::uint32_t> unproven;
   const auto check = [&](std::uint32_t i) -> Status {
     if (input.scan.stats[i].kind != disk::Kind::file) return {};
     const auto file = KESTREL_TRY(bundle::open_entry(disk, input.top, input.scan.tree, i, disk::Access::read));
     const disk::Writers writers = file->writers();
-    if (writers == disk::Writers::unknown) ++unproven;
+    if (writers == disk::Writers::unknown) {
+      const std::scoped_lock lock(mutex);
+      unproven.push_back(i);
+    }
     if (writers != disk::Writers::some) return {};
     return failure(Error::Kind::busy,
                    "another program has {} open for writing, so it may not be whole: publish again once that program "
@@ -85,7 +90,7 @@ Result<std::uint64_t> check_no_writers(disk::FileSystem& disk, const Input& inpu
                    shown(path_of(input, i)));
   };
   KESTREL_TRY(for_each_entry(input, check));
-  return unproven.load();
+  return unproven;
 }
 
 bool is_private(const disk::Stat& stat) {
@@ -118,19 +123,36 @@ Status sync_entry(disk::FileSystem& disk, const Input& input, std::uint32_t entr
 
 Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bundle::ScanOptions options) {
   Input input{.top = KESTREL_TRY(disk.resolve(path)), .options = std::move(options)};
-  for (const std::string& folder : way_up(input.top)) KESTREL_TRY(check_not_output(disk, input.top, folder));
+  KESTREL_TRY(check_outside_output(disk, input.top, input.top));
   if (has_unused_lost_and_found(disk, input.top)) input.options.exclusions.add("/lost+found/");
   input.scan = KESTREL_TRY(bundle::scan(disk, input.top, input.options));
 
   const std::string workshop = store::paths::workshop("");
   for (std::uint32_t i = 0; i < input.scan.stats.size(); ++i) {
     const bundle::Entry& entry = input.scan.tree.entries()[i];
-    if (entry.name == workshop) KESTREL_TRY(check_not_output(disk, input.top, path_of(input, entry.parent)));
+    if (entry.name == workshop) KESTREL_TRY(check_not_output(disk, input.top, "holds", path_of(input, entry.parent)));
     if (input.first_private.empty() && is_private(input.scan.stats[i])) input.first_private = path_of(input, i);
   }
-  input.unproven_files = KESTREL_TRY(check_no_writers(disk, input));
+  input.unproven = KESTREL_TRY(check_no_writers(disk, input));
   KESTREL_TRY(check_logs_folded(disk, input));
   return input;
+}
+
+Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s) {
+  for (const std::uint32_t entry : input.unproven) {
+    const std::int64_t age_s = static_cast<std::int64_t>(unix_s) - input.scan.stats[entry].modified_ns / 1'000'000'000;
+    if (std::abs(age_s) >= kQuietTime / 1s) continue;  // a share's clock may be ahead
+    return failure(Error::Kind::busy,
+                   "{} was written within the last {} minutes, so it may still be on its way. Only a file's owner and "
+                   "root can tell, and only on a local disk: publish as one of them, or again in {} s",
+                   shown(path_of(input, entry)), kQuietTime / 1min, kQuietTime / 1s - age_s);
+  }
+  return {};
+}
+
+Status check_outside_output(disk::FileSystem& disk, const std::string& top, const std::string& path) {
+  for (const std::string& folder : way_up(path)) KESTREL_TRY(check_not_output(disk, top, "lies in", folder));
+  return {};
 }
 
 Status sync_input(disk::FileSystem& disk, const Input& input) {

@@ -1,6 +1,7 @@
 // Decides whether a file or folder is fit to be signed: whole, durable, and the operator's own.
 #pragma once
 
+#include "base/time.hpp"
 #include "bundle/build.hpp"
 
 namespace kestrel::release {
@@ -9,14 +10,21 @@ struct Input {
   std::string top;  // absolute
   bundle::ScanOptions options;
   bundle::Scan scan;
-  std::string first_private;         // a path that not every user may read, if there is one
-  std::uint64_t unproven_files = 0;  // of which this process may not find out whether they have a writer
+  std::string first_private;            // a path that not every user may read, if there is one
+  std::vector<std::uint32_t> unproven;  // files of which this process cannot find out whether they have a writer
 };
 
 // Lists `path`, and reads no content. Refuses it, naming the file, if it overlaps an output folder, or holds a file
 // that has a writer or a database with an unfolded log. Only a file's owner and root can see its writers, so call this
 // before dropping root. A later write moves the file's times, which the build then finds changed.
 Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bundle::ScanOptions options);
+
+// A copy that has stalled shows only in its file's date, so this refuses an unproven file that was written lately.
+constexpr Duration kQuietTime = 5min;
+Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s);
+
+// For another path of the input, or of a part of it, as a bind mount gives.
+Status check_outside_output(disk::FileSystem& disk, const std::string& top, const std::string& path);
 
 // Makes all of it outlive a power cut, with the folders that lead to it.
 Status sync_input(disk::FileSystem& disk, const Input& input);

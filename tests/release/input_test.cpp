@@ -27,14 +27,21 @@ TEST_F(Signed, NotAFileThatHasAWriter) {
 
 TEST_F(Signed, NorOneThatIsWrittenAfterItsWritersWereLookedFor) {
   Input input = must(inspect_input(disk, "/in", {}));
-  EXPECT_EQ(input.unproven_files, 0);
+  EXPECT_THAT(input.unproven, testing::IsEmpty());
   disk.edit("/in/stock.csv", 0, Bytes{0});
   EXPECT_THAT(publish(disk, request(), std::move(input)), FailsWith("stock.csv"));
 }
 
 TEST_F(Signed, ALeaseThatIsNotPermittedProvesNothing) {
   disk.options().leases = false;
-  EXPECT_EQ(must(inspect_input(disk, "/in", {})).unproven_files, 4);
+  disk.advance_clock(1h);
+  disk.edit("/in/stock.csv", 0, Bytes{0});
+  const Input input = must(inspect_input(disk, "/in", {}));
+  EXPECT_EQ(input.unproven.size(), 4);
+  const auto written_s = static_cast<std::uint64_t>(must(disk.stat("/in/stock.csv")).modified_ns / 1'000'000'000);
+  EXPECT_THAT(check_unproven_are_quiet(input, written_s + 299), FailsWith("stock.csv\" was written within"));
+  EXPECT_THAT(check_unproven_are_quiet(input, written_s - 60), FailsWith("again in 360 s"));
+  EXPECT_TRUE(check_unproven_are_quiet(input, written_s + 300));
 }
 
 TEST_F(Signed, NotADatabaseWithAnUnfoldedLogEvenIfTheLogIsLeftOut) {

@@ -1,0 +1,29 @@
+// The file systems that this process sees, and where.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace kestrel::host {
+
+struct Mount {
+  std::string device;  // "8:1". All mounts of one file system have the same
+  std::string root;    // the folder of that file system which is mounted
+  std::string point;
+  std::string type, source;
+  bool read_only = false;
+
+  // Of a disk of this machine's own, as opposed to a share, memory or the kernel's tables.
+  [[nodiscard]] bool is_local_disk() const;
+};
+
+// Of /proc/PID/mountinfo. Lines that make no sense are left out.
+std::vector<Mount> parse_mounts(std::string_view text);
+// The text for a process, or "self". Empty if the system does not say.
+std::string read_mount_table(std::string_view process = "self");
+
+// The other paths under which bind mounts show this resolved path, or something that is mounted beneath it.
+std::vector<std::string> other_paths_of(const std::vector<Mount>& mounts, const std::string& path);
+
+}  // namespace kestrel::host
