@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kFirstPause = 2s, kPauseMax = 15min;
 constexpr Duration kOutlivedAfter = 10min;  // `shutdown -r` waits a minute
+constexpr Duration kSyncHoldsTurn = 1s, kSyncHoldsStop = 30s;
 constexpr std::uint32_t kStopsMax = 3;
 constexpr int kSignalCodes = 128;  // a shell's exit codes above this stand for signals
 
@@ -22,6 +23,11 @@ CompletionHook::CompletionHook(std::string command, const std::string& state, Sc
       report_(std::move(report)),
       records_(disk_, state),
       process_(host::random_seed()) {}
+
+CompletionHook::~CompletionHook() {
+  stopping_ = true;
+  worker_.post([this] { settle_all(); });
+}
 
 void CompletionHook::on_complete(const node::CompleteEvent& event) {
   const std::scoped_lock lock(mutex_);
@@ -55,11 +61,17 @@ CompletionHook::Job* CompletionHook::job_of(const bundle::SignedHead& head) {
 void CompletionHook::take_turn(const bundle::SignedHead& head) {
   std::unique_lock lock(mutex_);
   if (job_of(head) == nullptr) return;
-  const Job job = *job_of(head);
+  Job job = *job_of(head);
   lock.unlock();
 
   const bool outlived = job.failed_at != kNever && host::now() - job.failed_at > kOutlivedAfter;
-  const Result<Outcome> outcome = attempt(job.event, outlived);
+  const Result<Outcome> outcome = job.sync ? settle(job, 0s) : attempt(job, outlived);
+  if (outcome == Outcome::syncing) {
+    lock.lock();
+    job.retry_at = host::now();
+    if (Job* same = job_of(head)) *same = job;
+    return;
+  }
   report_(head, outcome == Outcome::done ? census::Obstacle::none : census::Obstacle::hook_failed);
   if (outcome) return;
 
@@ -74,8 +86,8 @@ void CompletionHook::take_turn(const bundle::SignedHead& head) {
   }
 }
 
-Result<CompletionHook::Outcome> CompletionHook::attempt(const node::CompleteEvent& event, bool outlived) {
-  const bundle::SignedHead& head = event.head;
+Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job, bool outlived) {
+  const bundle::SignedHead& head = job.event.head;
   if (records_.succeeded(head)) return Outcome::done;
 
   HookAttempts attempts = records_.attempts(head->name, crypto::hmac(head.id(), as_bytes(command_)));
@@ -93,14 +105,42 @@ Result<CompletionHook::Outcome> CompletionHook::attempt(const node::CompleteEven
   attempts = {attempts.subject, attempts.count + 1, attempts.stops, true, process_, host::boot_id()};
   KESTREL_TRY(records_.save_attempts(head->name, attempts));  // a run that is not counted could reboot for ever
 
-  const int code = KESTREL_TRY(run(event, attempts.count));
+  const int code = KESTREL_TRY(run(job.event, attempts.count));
+  if (code == 0) {
+    job.sync.emplace();  // or a power cut could keep the record and lose the work
+    job.warn_at = host::now() + kSyncHoldsStop;
+    return settle(job, kSyncHoldsTurn);
+  }
   attempts.cut_short = code > kSignalCodes || stopping_;
-  if (code == 0) host::sync_everything();  // or a power cut could keep the record and lose the work
-  const Status saved = code == 0 ? records_.save_success(head) : records_.save_attempts(head->name, attempts);
+  announce(head, code, records_.save_attempts(head->name, attempts));
+  return failure(Error::Kind::io, "the command exited with {}", code);
+}
+
+CompletionHook::Outcome CompletionHook::settle(Job& job, Duration patience) {
+  const bundle::SignedHead& head = job.event.head;
+  if (const Status synced = job.sync->wait(patience); !synced) {
+    if (host::now() >= job.warn_at) {
+      job.warn_at = kNever;
+      screen_.warn(
+          fmt::format("--on-complete for {} does not count yet: {}", version_text(*head), synced.error().message));
+    }
+    return Outcome::syncing;
+  }
+  announce(head, 0, records_.save_success(head));
+  return Outcome::done;
+}
+
+// Nothing else uses the jobs by now. One that is still not synced runs again at the next start.
+void CompletionHook::settle_all() {
+  const Time deadline = host::now() + kSyncHoldsStop;
+  for (auto& [name, job] : jobs_) {
+    if (job.sync && !records_.succeeded(job.event.head)) settle(job, deadline - host::now());
+  }
+}
+
+void CompletionHook::announce(const bundle::SignedHead& head, int code, const Status& saved) {
   if (!saved) screen_.warn(fmt::format("--on-complete for {}: {}", version_text(*head), saved.error().message));
   screen_.result(version_event("hook", *head, {{"exit_code", static_cast<std::uint64_t>(code)}}), "");
-  if (code != 0) return failure(Error::Kind::io, "the command exited with {}", code);
-  return Outcome::done;
 }
 
 // The details go in the environment, so no name is ever read as part of a command.

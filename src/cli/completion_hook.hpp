@@ -7,6 +7,7 @@
 
 #include "cli/hook_records.hpp"
 #include "cli/screen.hpp"
+#include "host/disk_sync.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/worker.hpp"
 #include "node/events.hpp"
@@ -23,8 +24,9 @@ class CompletionHook {
   using Report = std::function<void(const bundle::SignedHead& head, census::Obstacle outcome)>;
 
   CompletionHook(std::string command, const std::string& state, Screen& screen, Report report);
-  // Waits for the command that runs, and for the versions that have not had their first turn.
-  ~CompletionHook() { stopping_ = true; }
+  // Waits for the command that runs, for the versions that have not had their first turn, and for a while for the
+  // disks.
+  ~CompletionHook();
 
   void on_complete(const node::CompleteEvent& event);
   // Starts the repeats that are due.
@@ -36,13 +38,18 @@ class CompletionHook {
     Time failed_at = kNever;  // first, in this process
     Time retry_at = kNever;
     Duration pause{};
+    std::optional<host::DiskSync> sync;  // its command has exited with 0, and only this is left
+    Time warn_at = kNever;               // that the disks are slow
   };
-  // Of a turn that needs no repeat. One that does is an Error.
-  enum class Outcome : std::uint8_t { done, given_up };
+  // Of a turn that needs no repeat of the command. One that does is an Error.
+  enum class Outcome : std::uint8_t { done, given_up, syncing };
 
   void take_turn(const bundle::SignedHead& head);
   // With `outlived`, the earlier failures were long ago, and so stopped nothing.
-  Result<Outcome> attempt(const node::CompleteEvent& event, bool outlived);
+  Result<Outcome> attempt(Job& job, bool outlived);
+  Outcome settle(Job& job, Duration patience);
+  void settle_all();
+  void announce(const bundle::SignedHead& head, int code, const Status& saved);
   Result<int> run(const node::CompleteEvent& event, std::uint32_t attempt);
   // Null if another version has taken its place. Requires the mutex.
   Job* job_of(const bundle::SignedHead& head);

@@ -1,7 +1,8 @@
 // Preloaded into a peer to give it a worse machine than the test's. The environment chooses how:
 // SHIM_SMALL_BUFFERS caps socket buffers as a stock kernel does for a user, and SHIM_WILD_DATE makes the date jump
-// by ten years, forwards and back, every second. With SHIM_DIE_IN_SYNC the process is killed before sync(2) has kept
-// anything. SHIM_BAD_MEMORY flips a bit in one of every 2,000 data packets, before it is sealed.
+// by ten years, forwards and back, every second. SHIM_DIE_IN_SYNC and SHIM_SLOW_SYNC name a file. While it exists, a
+// sync of a file system kills the process before it has kept anything, or waits.
+// SHIM_BAD_MEMORY flips a bit in one of every 2,000 data packets, before it is sealed.
 #include <dlfcn.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -41,9 +42,14 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   return result;
 }
 
-extern "C" void sync() noexcept {
-  if (std::getenv("SHIM_DIE_IN_SYNC") != nullptr) ::kill(::getpid(), SIGKILL);
-  real<decltype(sync)>("sync")();
+extern "C" int syncfs(int fd) noexcept {
+  const auto exists = [](const char* variable) {
+    const char* const path = std::getenv(variable);
+    return path != nullptr && ::access(path, F_OK) == 0;
+  };
+  if (exists("SHIM_DIE_IN_SYNC")) ::kill(::getpid(), SIGKILL);
+  while (exists("SHIM_SLOW_SYNC")) ::usleep(20'000);
+  return real<decltype(syncfs)>("syncfs")(fd);
 }
 
 extern "C" int EVP_CipherUpdate(void* context, unsigned char* out, int* written, const unsigned char* in, int size) {

@@ -1,5 +1,6 @@
 // Preloaded into a peer to stand for a network share whose server goes away: while the file SHIM_SHARE.away exists,
-// calls that open something beneath the folder SHIM_SHARE do not return. Each that waits makes SHIM_SHARE.waiting.
+// sync(2) and calls that open something beneath the folder SHIM_SHARE do not return. Each that waits makes
+// SHIM_SHARE.waiting.
 #include <dlfcn.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -27,3 +28,4 @@ extern "C" long open(const char* path, long flags, long mode) {
   return call_once_it_answers("open", path, flags, mode);
 }
 extern "C" long opendir(const char* path) { return call_once_it_answers("opendir", path, 0, 0); }
+extern "C" void sync() noexcept { call_once_it_answers("sync", std::getenv("SHIM_SHARE"), 0, 0); }

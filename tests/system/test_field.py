@@ -22,11 +22,11 @@ def file(tmp_path):
     return write_random(tmp_path / "file", 4_000_000)
 
 
-def on_a_worse_machine(how):
+def on_a_worse_machine(how, value="1"):
     shim = Path(KESTREL).with_name("libfield_shim.so")
     if not shim.exists():
         pytest.skip("the shim is built only with the tests")
-    return {**os.environ, "LD_PRELOAD": str(shim), how: "1", "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    return {**os.environ, "LD_PRELOAD": str(shim), how: value, "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
 
 def skip_unless_able_to_mount():

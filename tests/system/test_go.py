@@ -117,7 +117,7 @@ def test_nor_does_one_that_fails_and_then_reboots(fleet, office, tmp_path):
 def test_a_hook_runs_again_if_the_power_failed_before_its_work_was_synced(fleet, office, tmp_path):
     laptop, work = fleet.machine(), tmp_path / "work"
     options = ["--exit-when-complete", "--on-complete", f"touch {work}"]
-    laptop.launch(laptop.command(*options, peers=[office]), env=on_a_worse_machine("SHIM_DIE_IN_SYNC"))
+    laptop.launch(laptop.command(*options, peers=[office]), env=on_a_worse_machine("SHIM_DIE_IN_SYNC", str(work)))
     assert laptop.wait_for_exit() == -9
     work.unlink()
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
