@@ -39,8 +39,16 @@ had been published. "Was superseded" is no test, since a second publisher supers
 | Option | Why not |
 |---|---|
 | Each head names the one before it | It tells only when the winner is exactly one number higher |
-| Compare signing dates | Nothing else depends on a right clock |
-| **Record each publication, and whether any other peer took it** | A lagging laptop that takes it first hides the fault |
+| Compare signing dates | Nothing else depends on a right clock, and two machines that sign the same files would no longer make the same head |
+| Record each publication, and whether any other peer took it | Built first. A lagging laptop that took it hid the fault, and one that went only by stick was called ignored |
+| Each head names the last version of each publisher | A restored disk cannot be told from the publisher's own later self |
+| **Each head names its last 32 ancestors, in 4 bytes each** | See below |
+
+"Taken" asked whether the version had spread. The question is whether the winner's publisher had seen it, and only the winner can
+say. A head of bounded size cannot name all its ancestors, so a peer notes for good the first head that names its publication, and
+beyond 32 the answer is no go. Two histories look the same in every message whichever came first: a blank publisher's `--number`
+against a lower publication, and a publication of unchanged files, which makes no head. There "taken" still decides. A watcher
+beside a stopped peer has only cards, so it asks its neighbours for the head.
 
 The audit found a mistake in it: after two quick publications the peer warned that the first had been ignored, because it
 saw the second head before it had read the second record. It now reads the records again before it believes that.
@@ -53,8 +61,10 @@ choice is a bound: three runs in a row that the peer or the boot did not outlive
 and a failure that is outlived by ten minutes clears the count. The bound leaves the hook *failed*, since nobody saw it succeed.
 
 A record of success that is synced, while the hook's own writes are not, can survive a power cut that loses the work. So
-`sync(2)` comes first. Recording "ended" with the boot id, and repeating after a reboot, would have spared that call, but
-would also repeat every hook that ends by rebooting. The price is that a share which hangs in `sync` holds up later hooks.
+the disks are synced first. Recording "ended" with the boot id, and repeating after a reboot, would have spared that, but
+would also repeat every hook that ends by rebooting. The first version called `sync(2)`, which waits for a share whose server has
+gone, and held up every later hook. Leaving that call behind on a thread is no cure, since a process cannot end while one of its threads waits
+there. Now each local file system is synced by itself, and the next hook waits a second at most.
 
 ## When `--exit-when-complete` may say 0
 
@@ -66,10 +76,26 @@ learns the laptop's old heads within a round trip, and then agrees.
 | Any neighbour | The blank one, or one that is just as old |
 | Only a chain to the publisher's peer | A relay could not serve scripts while headquarters is off |
 | Only a first contact | A site's members may have no route to it, and a contact can be blank too |
-| **The publisher, a first contact that was not blank, or a neighbour that reaches the contact** | A contact that is itself cut off and old is believed |
+| **The publisher, a first contact that was not blank, or a neighbour that reaches the contact** | A contact that is itself cut off and old was believed, until it could tell: see below |
 
 Questions are asked only by peers that have this option, so an idle fleet pays nothing. Timers remain only for giving up,
 with 1. Of 20 real peers behind 1,500 ms and 35% loss, all 20 exited with 0 and the ninth bundle, in one run.
+
+## A camp that is cut off together
+
+"Cut off" first meant "no neighbour", and the laptops of a camp keep each other. Only the last of these was built.
+
+| In touch means | Why not |
+|---|---|
+| Connected to a first contact | Most laptops are not, by design, and the contact may be the camp's own relay |
+| Some neighbour has lately heard from one, by gossip of ages | It costs every idle connection a message for ever, and finds a cut only after the sum of the intervals |
+| A chain to the publisher's peer | The whole fleet would be cut off whenever headquarters is off |
+| **A chain to the publisher, or to a first contact that has nobody further to ask** | |
+
+Distances are sent only when they change, and a camp that loses its way out counts up to 16. A relay that has lost its own contact
+cannot tell whether that is off or out of reach, so it no longer vouches for `--exit-when-complete`. The exception is a contact that
+said it was stopping, for 10 minutes, so that those who were being served can finish. A cut is known only when the connection
+ends, after 80 s of silence.
 
 ## One wrong beat
 

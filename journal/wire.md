@@ -44,6 +44,7 @@ The first plan made every field skippable, and missed that.
 | 4 | patch coming | A laptop waits a little before it starts the expensive way |
 | 6 | signer | Which publisher's key to try. Absent: the fleet's first key |
 | 7 | kind | Absent: a version. 1: a patch. 2: a policy. An unknown kind is skipped without a warning, and does not displace a version |
+| 8, 10 | ancestors, unseen | Built |
 | 9 | audience | The hash of a list of machines, which travels as index pages do. Absent: everyone |
 | 11 | policy | The policies that a peer must have saved before it adopts this head |
 | 13, 15 | target, base | Of a patch: the version that it makes, and the one that it needs |

@@ -12,7 +12,7 @@ constexpr std::uint8_t kFormat = 2;                                 // format 1 
 constexpr std::uint64_t kNumberMax = (std::uint64_t{1} << 53) - 1;  // exact in any reader of JSON
 
 // A reader may skip an even tag that it does not know. An odd one changes what the head means.
-enum class Tag : std::uint8_t { floor = 1, withdrawn = 3, is_private = 5 };
+enum class Tag : std::uint8_t { floor = 1, withdrawn = 3, is_private = 5, ancestors = 8, unseen = 10 };
 
 struct Decoded {
   Head head;
@@ -49,6 +49,12 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::is_private:
           head.is_private = true;
+          break;
+        case Tag::ancestors:
+          while (value.left() > 0) head.ancestry.marks.push_back(value.array<sizeof(Ancestry::Mark)>());
+          break;
+        case Tag::unseen:
+          head.ancestry.unseen_up_to = value.varint();
           break;
         default:
           decoded.later |= static_cast<unsigned>(tag) % 2 == 1;
@@ -99,6 +105,13 @@ bool BlobRef::matches(ByteView blob) const {
   return blob.size() == bytes && *this == (is_short ? short_of(blob) : of(blob));
 }
 
+Ancestry Ancestry::after(const VersionId& id) const {
+  Ancestry next = *this;
+  next.marks.insert(next.marks.begin(), mark_of(id));
+  next.marks.resize(std::min(next.marks.size(), kAncestorsMax));
+  return next;
+}
+
 Status check_bundle_name(std::string_view name) {
   const auto alphanumeric = [](char c) {
     return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9');
@@ -133,6 +146,10 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   write_number_field(out, Tag::floor, head.floor);
   if (head.withdrawn) write_field(out, Tag::withdrawn);
   if (head.is_private) write_field(out, Tag::is_private);
+  Bytes marks;
+  for (const Ancestry::Mark& mark : head.ancestry.marks) Writer(marks).raw(mark);
+  if (!marks.empty()) write_field(out, Tag::ancestors, marks);
+  write_number_field(out, Tag::unseen, head.ancestry.unseen_up_to);
   out.raw(crypto::sign(publisher_key, made.bytes_));
   made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);

@@ -1,6 +1,7 @@
 // The signed statement that names one version of one bundle.
 #pragma once
 
+#include <algorithm>
 #include <tuple>
 
 #include "base/result.hpp"
@@ -19,6 +20,7 @@ constexpr std::uint32_t kPageBytesMax = 64 << 10;  // of an index page or a list
 constexpr std::size_t kBundleNameBytesMax = 64;
 constexpr std::size_t kHeadBytesMax = 512;
 constexpr std::size_t kShortHashBytes = 12;
+constexpr std::size_t kAncestorsMax = 32;
 
 // Names a segment or an index page: bytes that travel as one coded unit and are checked alone.
 struct BlobRef {
@@ -32,6 +34,19 @@ struct BlobRef {
   auto operator<=>(const BlobRef&) const = default;
 };
 
+// The versions that a head's publisher knew itself to be replacing.
+struct Ancestry {
+  using Mark = std::array<std::uint8_t, 4>;
+  static Mark mark_of(const VersionId& id) { return Reader(id).array<sizeof(Mark)>(); }
+
+  std::vector<Mark> marks;         // of the version before this one, of the one before that, and so on
+  std::uint64_t unseen_up_to = 0;  // the line began with a publisher that knew no version, and passed these numbers
+
+  [[nodiscard]] bool has(const VersionId& id) const { return std::ranges::count(marks, mark_of(id)) > 0; }
+  // That of a version which replaces the one that has this ancestry and this id.
+  [[nodiscard]] Ancestry after(const VersionId& id) const;
+};
+
 struct Head {
   std::string name;
   std::uint64_t number = 0;
@@ -43,6 +58,7 @@ struct Head {
   std::uint64_t floor = 0;  // no version of this name with a lower number may be installed any more
   bool withdrawn = false;   // the bundle ends here. Its content is an empty folder
   bool is_private = false;  // only one group of a machine's users may read it
+  Ancestry ancestry;
 };
 
 // A bundle's name is also a file name on every peer: letters, digits, '.', '_' and '-', from a letter or digit.
@@ -60,9 +76,11 @@ class SignedHead {
   const Head& operator*() const { return head_; }
   [[nodiscard]] const VersionId& id() const { return id_; }
   [[nodiscard]] ByteView bytes() const { return bytes_; }
-  // For two heads of one name: the higher number wins, then the higher id, so the whole fleet picks the same one.
+  // For two heads of one name, so that the whole fleet picks the same one: the higher number wins, then one that is not
+  // empty, which an unmounted drive is, and then the higher id.
   [[nodiscard]] bool supersedes(const SignedHead& other) const {
-    return std::tie(head_.number, id_) > std::tie(other.head_.number, other.id_);
+    const auto rank = [](const SignedHead& one) { return std::tuple(one->number, one->total_bytes > 0, one.id_); };
+    return rank(*this) > rank(other);
   }
 
  private:

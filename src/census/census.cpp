@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kSampleEvery = 1s;
 constexpr Duration kEvictableAfter = 5s;  // without a beat
-constexpr std::size_t kFelledMax = 4 * kWatchersMax, kFetchedListsMax = 4;
+constexpr std::size_t kFelledMax = 4 * kWatchersMax, kFetchedListsMax = 4, kHeadsHeardMax = 4096;
 constexpr Duration kEchoesFor = 30s;  // every peer's tree has withered by then
 // The first wave has passed when the list has not grown for this long plus some round trips.
 constexpr Duration kLull = 3s, kSettleMax = 40s;
@@ -34,6 +34,7 @@ Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sam
 void Census::on_connected(Time /*now*/, link::ConnectionId connection) {
   neighbours_.add(connection);
   keepers_.on_connected(connection);
+  touch_.on_connected(connection);
   witnesses_.on_connected(connection);
   for (auto& [watch, tree] : trees_) tree.on_connected(connection);
 }
@@ -41,6 +42,7 @@ void Census::on_connected(Time /*now*/, link::ConnectionId connection) {
 void Census::on_closed(Time now, link::ConnectionId connection) {
   if (!neighbours_.remove(connection)) return;
   keepers_.on_closed(now, connection);
+  touch_.on_closed(connection);
   witnesses_.on_closed(connection);
   for (auto& [watch, tree] : trees_) tree.on_closed(now, connection);
 }
@@ -57,6 +59,11 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                           if (own_list_) answer(now, neighbours_, connection, request, *own_list_);
                         },
                         [&](const ListPage& page) { on(connection, page); },
+                        [&](const HeadRequest& request) { on(now, connection, request); },
+                        [&](const HeadReply& reply) {
+                          if (watching_ && heads_heard_.size() < kHeadsHeardMax) heads_heard_.push_back(reply.head);
+                        },
+                        [&](const Bearing& bearing) { touch_.on(now, connection, bearing); },
                         [&](const Offer& offer) {
                           if (Tree* tree = admit(now, offer)) tree->on(now, connection, offer);
                         },
@@ -73,7 +80,7 @@ Time Census::poll(Time now) {
   if (watching_ && now - list_asked_at_ >= kHeartbeat) fetch_list(now);
   if (watching_ && !watching_->settled) settle(now);
 
-  Time next = std::min(keepers_.poll(now), witnesses_.poll(now));
+  Time next = std::min({keepers_.poll(now), witnesses_.poll(now), sampler_ ? touch_.poll(now) : kNever});
   for (auto rest = trees_.begin(); rest != trees_.end();) {
     auto& [watch, tree] = *rest++;
     if (tree.withered(now)) {
@@ -89,6 +96,8 @@ void Census::sample(Time now) {
   sampled_at_ = now;
   const PeerStatus status = sampler_(now);
   own_list_ = status.list;
+  own_heads_ = status.signed_heads;
+  if (status.publisher) touch_.become_anchor();
   witnesses_.set_own(status);
   Entry entry = signer_.describe(status);
   const bool new_card = entry.card != own_.card;
@@ -100,6 +109,7 @@ void Census::sample(Time now) {
 void Census::leave(Time now) {
   if (sampler_) sample(now);
   keepers_.leave(now);
+  touch_.leave(now);
   for (auto& [watch, tree] : trees_) {
     if (!tree.withered(now)) tree.poll(now);
   }
@@ -113,6 +123,7 @@ bool Census::uses(link::ConnectionId connection) const {
 
 Time Census::heard_at() const {
   Time latest = kLongAgo;
+  if (!touch_.in_touch()) return latest;
   for (const link::ConnectionId each : neighbours_.all()) latest = std::max(latest, neighbours_.remote(each).heard_at);
   return latest;
 }
@@ -184,6 +195,16 @@ void Census::on(link::ConnectionId from, const ListPage& page) {
   list_fetch_.reset();
   if (fetched_lists_.size() == kFetchedListsMax) fetched_lists_.pop_front();
   fetched_lists_.push_back(std::move(list));
+}
+
+void Census::request_head(Time now, const std::string& bundle) {
+  for (const link::ConnectionId each : neighbours_.all()) neighbours_.send(now, each, HeadRequest{bundle});
+}
+
+void Census::on(Time now, link::ConnectionId from, const HeadRequest& request) {
+  if (own_heads_ && own_heads_->contains(request.bundle)) {
+    neighbours_.send(now, from, HeadReply{own_heads_->at(request.bundle)});
+  }
 }
 
 SharedList Census::find_list(const crypto::Hash& hash) const {

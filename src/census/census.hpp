@@ -6,10 +6,12 @@
 
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "census/keepers.hpp"
 #include "census/list_fetch.hpp"
 #include "census/roster.hpp"
+#include "census/touch.hpp"
 #include "census/tree.hpp"
 #include "census/witnesses.hpp"
 
@@ -42,12 +44,16 @@ class Census {
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
 
   Witnesses& witnesses() { return witnesses_; }
-  // When a neighbour last sent anything. kLongAgo if there is none.
+  // When a neighbour last sent anything. kLongAgo if this peer is cut off from the fleet, with or without neighbours.
   [[nodiscard]] Time heard_at() const;
 
   // Has the fleet report to this peer for the next kWatchLease.
   void watch(Time now);
   [[nodiscard]] View view(Time now) const;
+  // Asks the neighbours for their newest head of this name. What they have sent since the last call to take_heads is
+  // unchecked.
+  void request_head(Time now, const std::string& bundle);
+  std::vector<Bytes> take_heads() { return std::exchange(heads_heard_, {}); }
   // The view's rows with their signatures, to outlast a restart.
   [[nodiscard]] Bytes save(Time now) const;
   // Adds the rows of what save() gave, `elapsed` ago. Damaged rows are left out.
@@ -61,13 +67,15 @@ class Census {
   void settle(Time now);
   void fetch_list(Time now);
   void on(link::ConnectionId from, const ListPage& page);
+  void on(Time now, link::ConnectionId from, const HeadRequest& request);
   [[nodiscard]] SharedList find_list(const crypto::Hash& hash) const;
 
   Neighbours neighbours_;
   Sampler sampler_;
   CardSigner signer_;
   Keepers keepers_;
-  Witnesses witnesses_{neighbours_};
+  Touch touch_{neighbours_};
+  Witnesses witnesses_{neighbours_, touch_};
   Roster roster_;
   std::map<WatchId, Tree> trees_;
   // Remembered for a while, so that echoes of its last beat do not revive it.
@@ -79,6 +87,8 @@ class Census {
   std::deque<Felled> felled_;
   Entry own_;
   SharedList own_list_;
+  decltype(PeerStatus::signed_heads) own_heads_;
+  std::vector<Bytes> heads_heard_;
   std::deque<SharedList> fetched_lists_;  // the latest few
   std::optional<ListFetch> list_fetch_;
   Time list_asked_at_ = kLongAgo;

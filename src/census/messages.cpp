@@ -93,14 +93,27 @@ ListPage read_list_page(Reader& in) {
 
 void write_testimony(Writer& out, const Testimony& testimony) {
   testimony.digest.write(out);
-  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning}) out.u8(flag ? 1 : 0);
+  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning, testimony.cut_off})
+    out.u8(flag ? 1 : 0);
   for (const link::Address& backer : testimony.backers) backer.write(out);
 }
 
 Testimony read_testimony(Reader& in) {
-  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
+  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
   while (in.left() > 0 && testimony.backers.size() < kBackersMax) testimony.backers.push_back(link::Address::read(in));
   return testimony;
+}
+
+void write_bearing(Writer& out, const Bearing& bearing) {
+  for (const std::uint32_t number : {bearing.serial, bearing.heard, bearing.hops}) out.varint(number);
+  for (const bool flag : {bearing.unconfirmed, bearing.leaving}) out.u8(flag ? 1 : 0);
+  if (bearing.as_contact) bearing.as_contact->write(out);
+}
+
+Bearing read_bearing(Reader& in) {
+  Bearing bearing{in.varint32(), in.varint32(), in.varint32(Bearing::kCutOff), in.varint(1) == 1, in.varint(1) == 1};
+  if (in.left() > 0) bearing.as_contact = link::Address::read(in);
+  return bearing;
 }
 
 // `kind` is the message's place in Message.
@@ -129,6 +142,12 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
       return Question{in.varint(1) == 1};
     case 10:
       return read_testimony(in);
+    case 11:
+      return HeadRequest{std::string(as_text(in.sized(kLabelBytesMax)))};
+    case 12:
+      return HeadReply{to_bytes(in.rest())};
+    case 13:
+      return read_bearing(in);
     default:
       return std::nullopt;
   }
@@ -178,7 +197,10 @@ Bytes encode(Time now, const Message& message) {
                           out.sized(page.bytes);
                         },
                         [&](const Question& question) { out.u8(question.relay ? 1 : 0); },
-                        [&](const Testimony& testimony) { write_testimony(out, testimony); }},
+                        [&](const Testimony& testimony) { write_testimony(out, testimony); },
+                        [&](const HeadRequest& request) { out.sized(as_bytes(request.bundle)); },
+                        [&](const HeadReply& reply) { out.raw(reply.head); },
+                        [&](const Bearing& bearing) { write_bearing(out, bearing); }},
              message);
   return bytes;
 }

@@ -88,11 +88,30 @@ struct Testimony {
   bool publisher = false;              // one of the heads was published on this machine
   bool met_blank = false;              // it knew of no bundle when this connection began
   bool learning = false;               // it may be about to know more, from its disk or from a first contact
+  bool cut_off = false;                // from its first contacts, so that it may have missed versions
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
 };
+// "Send me your newest signed head of this name."
+struct HeadRequest {
+  std::string bundle;
+};
+struct HeadReply {
+  Bytes head;
+};
+// How far its sender is from an anchor. See touch.hpp.
+struct Bearing {
+  static constexpr std::uint32_t kCutOff = 16;
 
-using Message =
-    std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, Call, ListRequest, ListPage, Question, Testimony>;
+  std::uint32_t serial = 0;  // rises when the sender has something new to say
+  std::uint32_t heard = 0;   // the receiver's serial, as the sender last had it
+  std::uint32_t hops = kCutOff;
+  bool unconfirmed = false;                 // answer it
+  bool leaving = false;                     // the sender is stopping
+  std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
+};
+
+using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, Call, ListRequest, ListPage, Question,
+                             Testimony, HeadRequest, HeadReply, Bearing>;
 
 constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4;
 

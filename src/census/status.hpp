@@ -1,6 +1,7 @@
 // What a peer says of itself, and what a watcher learns of the fleet.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -51,8 +52,9 @@ struct PeerStatus {
   std::uint64_t unlisted = 0, unlisted_unready = 0;  // names for which its card had no room
   ListDigest digest;
   // Not on the card.
-  SharedList list;         // the one that has this digest, where it is known
-  bool publisher = false;  // one of those heads was published on this machine
+  SharedList list;                                                   // the one that has this digest, where it is known
+  bool publisher = false;                                            // one of those heads was published on this machine
+  std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 
   [[nodiscard]] bool all_ready() const {
     return unlisted_unready == 0 && std::ranges::all_of(holdings, &Holding::ready);

@@ -21,7 +21,7 @@ void Witnesses::set_own(const PeerStatus& status) {
 
 void Witnesses::on_connected(link::ConnectionId connection) {
   known_[connection] = {.met_blank = own_bundles_ == 0 && role_.stored_bundles == 0};
-  if (is_contact(connection)) asked_at_ = kLongAgo;
+  if (touch_.is_contact(connection)) asked_at_ = kLongAgo;
 }
 
 void Witnesses::on(Time now, link::ConnectionId from, const Question& question) {
@@ -29,12 +29,13 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
   Testimony testimony{.digest = own_,
                       .publisher = publisher_,
                       .met_blank = asker != known_.end() && asker->second.met_blank,
-                      .learning = own_bundles_ < role_.stored_bundles};
+                      .learning = own_bundles_ < role_.stored_bundles,
+                      .cut_off = touch_.may_have_missed_news(now)};
   if (question.relay) {
     if (now > relays_until_) relays_since_ = now;
     relays_until_ = now + kAsksPerAnswer * kAskEvery;
     for (const auto& [connection, known] : known_) {
-      if (connection == from || !is_contact(connection)) continue;
+      if (connection == from || !touch_.is_contact(connection)) continue;
       const Testimony* word = recent_word(now, connection);
       if (word == nullptr) {
         testimony.learning |= now - relays_since_ < patience(connection);
@@ -67,8 +68,9 @@ Time Witnesses::poll(Time now) {
   if (now < asked_at_ + kAskEvery) return asked_at_ + kAskEvery;
   asked_at_ = now;
   for (const auto& [connection, known] : known_) {
-    const bool for_itself = role_.enquires && (complete_ || (attested_.empty() && is_contact(connection)));
-    if (for_itself || (relays && is_contact(connection))) neighbours_.send(now, connection, Question{for_itself});
+    const bool for_itself = role_.enquires && (complete_ || (attested_.empty() && touch_.is_contact(connection)));
+    if (for_itself || (relays && touch_.is_contact(connection)))
+      neighbours_.send(now, connection, Question{for_itself});
   }
   return now + kAskEvery;
 }
@@ -85,19 +87,15 @@ Currency Witnesses::currency(Time now) const {
   return awaited ? Currency::awaited : Currency::unknown;
 }
 
-bool Witnesses::is_contact(link::ConnectionId connection) const {
-  return std::ranges::count(contacts_, neighbours_.remote(connection).address) > 0;
-}
-
 bool Witnesses::stands_for_contact(link::ConnectionId connection) const {
-  return !role_.has_contacts || is_contact(connection);
+  return !role_.has_contacts || touch_.is_contact(connection);
 }
 
 bool Witnesses::is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const {
   if (word.learning || word.digest.height == 0) return false;
-  if (word.publisher || std::ranges::find_first_of(word.backers, contacts_) != word.backers.end()) return true;
+  if (word.publisher || std::ranges::find_first_of(word.backers, touch_.contacts()) != word.backers.end()) return true;
   const bool may_repeat_this_peer = word.met_blank && !known.met_blank && word.backers.empty();
-  return stands_for_contact(connection) && !may_repeat_this_peer;
+  return stands_for_contact(connection) && !word.cut_off && !may_repeat_this_peer;
 }
 
 const Testimony* Witnesses::recent_word(Time now, link::ConnectionId connection) const {

@@ -2,15 +2,15 @@
 // *witness* that has the same one.
 //
 // Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
-// whose own publication is among the heads; a first contact, unless it was blank when they met and may merely repeat
-// this peer; or a peer with which one of this peer's first contacts agrees. With no first contacts, every neighbour
-// stands in for one.
+// whose own publication is among the heads; a first contact, unless it is cut off itself, or was blank when they met
+// and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
+// contacts, every neighbour stands in for one.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "census/neighbours.hpp"
+#include "census/touch.hpp"
 
 namespace kestrel::census {
 
@@ -22,10 +22,13 @@ class Witnesses {
     std::size_t stored_bundles = 0;  // a list of fewer is still being read from the disk
   };
 
-  explicit Witnesses(Neighbours& neighbours) : neighbours_(neighbours) {}
+  Witnesses(Neighbours& neighbours, Touch& touch) : neighbours_(neighbours), touch_(touch) {}
 
-  void set_role(Role role) { role_ = role; }
-  void set_contacts(std::vector<link::Address> contacts) { contacts_ = std::move(contacts); }
+  void set_role(Role role) {
+    role_ = role;
+    if (role.has_contacts) touch_.expect_contacts();
+  }
+  void set_contacts(std::vector<link::Address> contacts) { touch_.set_contacts(std::move(contacts)); }
   void set_own(const PeerStatus& status);
 
   void on_connected(link::ConnectionId connection);
@@ -43,7 +46,6 @@ class Witnesses {
     Time word_at = kLongAgo;
   };
 
-  [[nodiscard]] bool is_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool stands_for_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const;
   // Its latest testimony, if that is recent.
@@ -51,8 +53,8 @@ class Witnesses {
   [[nodiscard]] Duration patience(link::ConnectionId connection) const;
 
   Neighbours& neighbours_;
+  Touch& touch_;
   Role role_;
-  std::vector<link::Address> contacts_;
   std::map<link::ConnectionId, Known> known_;
   ListDigest own_;
   std::size_t own_bundles_ = 0;

@@ -66,9 +66,15 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
 
   if (peer.neighbours > 0 && (!std::exchange(connected_, true)))
     notes.push_back({Level::info, "connected to the fleet"});
+  const Level cut_level = contacts_.empty() ? Level::info : Level::warning;
+  const std::string since = contact.unix_s == 0 ? "" : ". Cut off from the fleet " + contact.since_text();
+  if (peer.neighbours > 0 && !contact.in_touch && !since.empty()) {
+    observe("cut off", cut_level,
+            fmt::format("no neighbour ({} connected) has a way to the publisher or a first contact{}", peer.neighbours,
+                        since));
+  }
   if (peer.neighbours == 0) {
-    observe("alone", contacts_.empty() ? Level::info : Level::warning,
-            why_alone(now) + (contact.unix_s == 0 ? "" : ". Cut off from the fleet " + contact.since_text()));
+    observe("alone", cut_level, why_alone(now) + since);
     if (present.at("alone").told_at != kLongAgo) connected_ = false;
   } else if (peer.bundles.empty()) {
     observe("empty", Level::info, "no neighbour offers a bundle signed by this fleet's publisher yet");

@@ -14,6 +14,7 @@
 namespace kestrel::cli {
 namespace {
 
+constexpr Duration kRequestEvery = 500ms;
 constexpr Duration kLookEvery = 250ms, kPrintEvery = 2s, kSaveEvery = 30s;
 constexpr Duration kSearchFor = 15s;  // for a first answer
 constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
@@ -127,11 +128,30 @@ class ShowFleet final : public Command {
   }
 
   // A version may have been published here since the watch began, so a go takes a fresh look at the state folder.
-  Result<console::Assessment> assess(const census::Census& census, Time now) {
+  Result<console::Assessment> assess(census::Census& census, Time now) {
+    for (const Bytes& bytes : census.take_heads()) {
+      if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) heard_.try_emplace(head->id(), *head);
+    }
     console::Assessment fleet = console::assess(census.view(now), goal_);
-    if (fleet.verdict != console::Verdict::go) return fleet;
+    const bool in_doubt = request_successors(census, now, fleet);
+    if (fleet.verdict != console::Verdict::go && !in_doubt) return fleet;
     KESTREL_TRY(read_state());
     return console::assess(census.view(now), goal_);
+  }
+
+  // Only its head tells whether another version has replaced one that was published here. Returns whether there is one.
+  bool request_successors(census::Census& census, Time now, const console::Assessment& fleet) {
+    const bool due = now - requested_at_ >= kRequestEvery;
+    bool any = false;
+    for (const console::Version& version : fleet.versions) {
+      const auto own = std::ranges::find(goal_.publications, version.bundle, &store::Publication::bundle);
+      if (!version.newest || own == goal_.publications.end() || census::short_id(own->id) == version.id) continue;
+      any = true;
+      if (!due) continue;
+      requested_at_ = now;
+      census.request_head(now, version.bundle);
+    }
+    return any;
   }
 
   // What was published here counts from that moment, and not only once a peer has passed it on.
@@ -146,13 +166,17 @@ class ShowFleet final : public Command {
       const bundle::SignedHead& head = status.newest.head;
       goal_.known.push_back(
           {head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
-      std::erase_if(goal_.publications, [&](const store::Publication& own) {  // the fleet had those files already
-        return own.bundle == head->name && own.content_hash == head->root.hash && own.id != head.id();
+      heard_.try_emplace(head.id(), head);
+    }
+    for (const auto& entry : heard_) {
+      const bundle::SignedHead& head = entry.second;
+      std::erase_if(goal_.publications, [&](const store::Publication& own) {
+        return own.bundle == head->name && own.id != head.id() && head->number >= own.number && !own.ignored_for(head);
       });
     }
     if (report->damaged.empty()) return {};
     for (const store::Publication& own : goal_.publications) {  // the damaged ledger may be that of any
-      goal_.known.push_back({own.bundle, own.number, census::short_id(own.id)});
+      goal_.known.push_back({own.bundle, own.number, census::short_id(own.id), own.total_bytes});
     }
     return {};
   }
@@ -169,6 +193,8 @@ class ShowFleet final : public Command {
   std::optional<link::Address> listen_;
   crypto::PublicKey publisher_{};
   console::Goal goal_;
+  std::map<bundle::VersionId, bundle::SignedHead> heard_;  // from the state folder, and from neighbours
+  Time requested_at_ = kLongAgo;
   Duration timeout_ = Duration::max();
   bool wait_ = false, all_ = false, json_ = false;
 };

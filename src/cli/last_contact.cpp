@@ -59,7 +59,7 @@ ContactKeeper::~ContactKeeper() {
 }
 
 const LastContact& ContactKeeper::on_tick(Time now, const node::NodeStatus& peer) {
-  const bool in_touch = peer.neighbours > 0;
+  const bool in_touch = peer.heard_at != kLongAgo;
   if (in_touch) {
     const std::uint64_t today = host::calendar_seconds();
     last_.unix_s = today - std::min<std::uint64_t>(std::max(now - peer.heard_at, Duration{}) / 1s, today);

@@ -12,18 +12,20 @@ PublicationWatch::PublicationWatch(std::string state, const crypto::PublicKey& p
 
 bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
   std::vector<bundle::VersionId> heads;
-  std::vector<bundle::SignedHead> overriding;
+  std::vector<bundle::SignedHead> overriding, successors;
   for (const node::BundleStatus& bundle : peer.bundles) {
     heads.push_back(bundle.head.id());
+    if (!std::ranges::binary_search(heads_, heads.back())) successors.push_back(bundle.head);
     if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.head);
   }
+  std::ranges::sort(heads);
   // A new record comes with a new head, and one that blocks a go may be deleted at any time.
   const bool stale = heads != heads_ || !overriding.empty();
   if ((stale && queued_ < 2) || !peer.newly_taken.empty()) {
     heads_ = std::move(heads);
     ++queued_;
-    worker_.post([this, taken = peer.newly_taken, overriding] {
-      reread(taken, overriding);
+    worker_.post([this, taken = peer.newly_taken, overriding, successors] {
+      reread(taken, overriding, successors);
       --queued_;
     });
   }
@@ -31,20 +33,27 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
 }
 
 void PublicationWatch::reread(const std::vector<store::Publication>& taken,
-                              const std::vector<bundle::SignedHead>& overriding) {
+                              const std::vector<bundle::SignedHead>& overriding,
+                              const std::vector<bundle::SignedHead>& successors) {
   // One that fails comes again with the next tick, and the store reports a full or failing disk.
   for (const store::Publication& publication : taken) std::ignore = store::note_taken(disk_, state_, publication);
   std::vector<store::Publication> publications = store::read_publications(disk_, state_, publisher_);
+  for (const bundle::SignedHead& head : successors) {
+    const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
+    if (own == publications.end() || own->replaced || !own->is_replaced_by(*head)) continue;
+    own->replaced = store::note_replaced(disk_, state_, *own).has_value();
+  }
   std::vector<bundle::VersionId> confirmed;
   for (const bundle::SignedHead& head : overriding) {
     const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
-    if (own == publications.end() || !own->ignored_for(*head)) continue;
+    if (own == publications.end() || !own->ignored_for(head)) continue;
     confirmed.push_back(head.id());
     if (std::ranges::count(warned_of_, head.id()) > 0) continue;
-    screen_.warn(fmt::format(
-        "the fleet ignored what was last published here, since it has {}. There is no go until you publish again, or "
-        "delete {} to accept the fleet's version",
-        version_text(*head), store::publication_path(state_, head->name)));
+    screen_.warn(
+        fmt::format("the fleet ignored what was last published here, since it has {}, which does not follow from it. "
+                    "There is no go until you publish again, or "
+                    "delete {} to accept the fleet's version",
+                    version_text(*head), store::publication_path(state_, head->name)));
   }
   any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);

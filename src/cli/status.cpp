@@ -35,7 +35,7 @@ struct Peer {
   [[nodiscard]] std::string text() const {
     const std::string_view state = running ? "The peer is running" : "The peer is not running";
     if (in_touch()) return fmt::format("{}.", state);
-    if (contact.unix_s == 0) return fmt::format("{}. It has no record of hearing from any other peer.", state);
+    if (contact.unix_s == 0) return fmt::format("{}. It has no record of being in touch with the fleet.", state);
     return fmt::format("{}. It has been {} the fleet {}, so there may be newer versions.", state,
                        running ? "cut off from" : "out of touch with", contact.since_text());
   }
@@ -44,7 +44,7 @@ struct Peer {
 // Why a complete copy does not count for a go. Empty if nothing is known against it.
 std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
   const auto published = store::read_publication(disk, state, head->name);
-  if (published && bundle::SignedHead::parse(head.bytes(), published->publisher) && published->ignored_for(*head)) {
+  if (published && bundle::SignedHead::parse(head.bytes(), published->publisher) && published->ignored_for(head)) {
     return fmt::format("the fleet ignored v{} as it was published here. Publish again", published->number);
   }
   const HookRecords hooks(disk, state);

@@ -64,7 +64,7 @@ void add(Tally& sum, const Peer& peer) {
 bool ignores_a_publication(const Targets& targets, const Goal& goal) {
   return std::ranges::any_of(goal.publications, [&](const store::Publication& publication) {
     const Version* target = targets.find(publication.bundle);
-    return target != nullptr && publication.ignored_for(target->number, target->id == census::short_id(publication.id));
+    return target != nullptr && target->number >= publication.number && target->id != census::short_id(publication.id);
   });
 }
 
@@ -112,7 +112,8 @@ void decide(Assessment& all, const Targets& targets, const Goal& goal) {
   }
   if (ignores_a_publication(targets, goal) || all.states.at(static_cast<std::size_t>(State::publication_ignored)) > 0) {
     object(Reason::publication_ignored,
-           " The fleet ignored a publication, since it already had a later version: publish again, beside a running "
+           " The fleet ignored a publication, since its own version does not follow from it: publish again, beside a "
+           "running "
            "peer.");
   }
   if (std::ranges::any_of(all.peers, [&](const Peer& peer) { return targets.outdone_by(peer.row.status); })) {

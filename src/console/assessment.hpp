@@ -25,7 +25,7 @@ struct Goal {
   std::uint64_t version = 0;                     // the lowest that counts, for when its publisher may be out of sight
   Duration forget_after = Duration::max();       // peers silent for longer are left out
   std::vector<Version> known;                    // versions that exist, even if no peer has heard of them yet
-  std::vector<store::Publication> publications;  // made on this machine
+  std::vector<store::Publication> publications;  // made on this machine, and not known to have been replaced
 };
 
 // `unconfirmed`: every known peer is ready, but no number was given, and nobody can list a peer that was never heard

@@ -21,20 +21,20 @@ class Count {
          .fetching = holding.verified ? 0 : peers});
   }
 
-  // By bundle, the newest first.
+  // By bundle, the newest first, as SignedHead::supersedes has it.
   [[nodiscard]] const auto& found() const { return found_; }
 
  private:
   void add(const Version& more) {
     if (!bundle_.empty() && more.bundle != bundle_) return;
-    const auto [place, is_new] = found_.try_emplace({more.bundle, ~more.number, ~more.id}, more);
+    const auto [place, is_new] = found_.try_emplace({more.bundle, ~more.number, more.total_bytes == 0, ~more.id}, more);
     if (is_new) return;
     place->second.verified += more.verified;
     place->second.fetching += more.fetching;
   }
 
   std::string bundle_;
-  std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, Version> found_;
+  std::map<std::tuple<std::string, std::uint64_t, bool, std::uint64_t>, Version> found_;
 };
 
 // The peers that have one list of heads, and hold all of it that their cards leave out.

@@ -40,7 +40,7 @@ census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
   if (const auto last = publications_.find(head->name); last != publications_.end()) {
     store::Publication publication = last->second;
     publication.taken |= taken(publication.id);
-    if (publication.ignored_for(*head)) {
+    if (publication.ignored_for(head)) {
       return census::Obstacle::publication_ignored;
     }
   }
@@ -71,7 +71,12 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
 
-  if (!list_ || heads != heads_) list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));
+  if (!list_ || heads != heads_) {
+    list_ = std::make_shared<const census::HeadList>(heads_ = std::move(heads));
+    signed_heads_ = std::make_shared<std::map<std::string, Bytes>>();
+    for (const BundleStatus& bundle : bundles) (*signed_heads_)[bundle.head->name] = to_bytes(bundle.head.bytes());
+  }
+  status.signed_heads = signed_heads_;
   status.list = list_;
   status.digest = list_->digest();
   return status;

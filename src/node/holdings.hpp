@@ -39,6 +39,7 @@ class Holdings {
   std::map<std::string, census::Holding> verified_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
+  std::shared_ptr<std::map<std::string, Bytes>> signed_heads_;
 };
 
 }  // namespace kestrel::node

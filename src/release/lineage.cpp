@@ -80,6 +80,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
                    request_.name, next);
   }
   if (newest_) head.floor = (*newest_)->floor;
+  head.ancestry = newest_ ? (*newest_)->ancestry.after(newest_->id()) : bundle::Ancestry{{}, head.number - 1};
   if (head.withdrawn) head.floor = head.number;
   return head;
 }
@@ -87,14 +88,16 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
 Status Lineage::reaffirm() {
   // A running peer has heard the fleet already, and reads the note again only while that blocks a go.
   const auto last = store::read_publication(disk_, request_.state, request_.name);
-  const bool ignored = last && last->ignored_for((*newest_)->number, last->content_hash == (*newest_)->root.hash);
-  if (request_.dry_run || (request_.peer != nullptr && !ignored)) return {};
-  return store::note_publication(disk_, request_.state, crypto::public_key(request_.key), *newest_);
+  if (request_.dry_run || (request_.peer != nullptr && !(last && last->ignored_for(*newest_)))) return {};
+  auto publication = store::Publication::of(crypto::public_key(request_.key), *newest_);
+  publication.repeated = true;
+  return store::note_publication(disk_, request_.state, publication);
 }
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
-  KESTREL_TRY(store::note_publication(disk_, request_.state, publisher, head));  // a peer looks once it sees the head
+  // First, since a peer looks once it sees the head.
+  KESTREL_TRY(store::note_publication(disk_, request_.state, store::Publication::of(publisher, head)));
   return store::record_publication(disk_, request_.state, publisher, head, index, top);
 }
 

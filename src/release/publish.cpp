@@ -127,6 +127,11 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
       return as_unchanged(std::move(published), *newest);
     }
     if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, **newest, old));
+  } else if (published.files == 0 && published.head.number > 1 && !request.allow_shrink) {
+    return failure(Error::Kind::bad_input,
+                   "{} holds no files, and would replace whatever the fleet has of {}. Check that it is the right "
+                   "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
+                   bundle::shown(top), request.name);
   }
   if (request.dry_run) return published;
 

@@ -119,13 +119,12 @@ TEST(Go, NoticesOneOtherHeadAmongAThousand) {
 
 TEST(Go, NoneAfterAPublicationThatTheFleetIgnored) {
   const std::vector rows{peer("laptop", {verified(3)})};
-  const auto after = [&](std::uint64_t number, bool taken) {
-    return reasons(rows,
-                   {.expected = 1, .publications = {{.bundle = "maps", .number = number, .id = {9}, .taken = taken}}});
+  const auto after = [&](std::uint64_t number) {
+    return reasons(rows, {.expected = 1, .publications = {{.bundle = "maps", .number = number, .id = {9}}}});
   };
-  EXPECT_THAT(after(2, false), ElementsAre(Reason::publication_ignored));
-  EXPECT_THAT(after(3, true), ElementsAre(Reason::publication_ignored));
-  EXPECT_THAT(after(2, true), IsEmpty());
+  EXPECT_THAT(after(2), ElementsAre(Reason::publication_ignored));
+  EXPECT_THAT(after(3), ElementsAre(Reason::publication_ignored));
+  EXPECT_THAT(reasons(rows, {.expected = 1}), IsEmpty());
   EXPECT_THAT(
       reasons({peer("a", {verified()}), peer("office", {with(Obstacle::publication_ignored)})}, {.expected = 1}),
       ElementsAre(Reason::peer_not_ready, Reason::publication_ignored));

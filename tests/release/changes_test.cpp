@@ -131,9 +131,13 @@ TEST_F(NextVersion, IsNotMadeOfTheSameFilesButTheirNewPlaceIsRecorded) {
 TEST_F(NextVersion, TheSameFilesOnARestoredDiskCountAsIgnoredIfTheFleetHasPassedThem) {
   const auto last = [&] { return store::read_publication(disk, "/office", "kit").value(); };
   must(store::note_taken(disk, "/office", last()));
-  EXPECT_FALSE(last().ignored_for(3, false));
+  disk.put("/later/maps", noise(900'000, 3));
+  PublishRequest later = elsewhere("/later");
+  later.allow_shrink = true;
+  const bundle::SignedHead fleets = must(publish(disk, later)).signed_head.value();
+  EXPECT_FALSE(last().ignored_for(fleets));
   EXPECT_TRUE(must(publish(disk, request())).unchanged);
-  EXPECT_TRUE(last().ignored_for(3, false));
+  EXPECT_TRUE(last().ignored_for(fleets));
 }
 
 TEST_F(NextVersion, IsMadeOfTheSameFilesIfThatIsTheOnlyWayToServeThem) {

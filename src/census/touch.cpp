@@ -1,0 +1,113 @@
+#include "census/touch.hpp"
+
+namespace kestrel::census {
+namespace {
+
+constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
+constexpr Duration kGapMin = 300ms, kGapMax = 10s;
+// Long enough for the laptops that were being served to finish by way of a relay.
+constexpr Duration kFarewellLasts = 10min;
+
+}  // namespace
+
+void Touch::set_contacts(std::vector<link::Address> contacts) {
+  contacts_ = std::move(contacts);
+  has_contacts_ |= !contacts_.empty();
+  changed_ = true;
+}
+
+void Touch::become_anchor() { changed_ |= !std::exchange(anchor_, true); }
+
+void Touch::on_connected(link::ConnectionId connection) {
+  known_.try_emplace(connection);
+  changed_ = true;
+}
+
+void Touch::on_closed(link::ConnectionId connection) {
+  set_hops(known_.at(connection), Bearing::kCutOff);
+  known_.erase(connection);
+}
+
+void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
+  Known& known = known_.at(from);
+  if (bearing.leaving && known.hops < hops()) farewell_at_ = now;
+  if (bearing.serial > known.own.heard) {
+    known.own.heard = bearing.serial;
+    set_hops(known, bearing.hops);
+  }
+  if (bearing.as_contact && (!has_contacts_ || std::ranges::count(contacts_, *bearing.as_contact) > 0)) become_anchor();
+  if (bearing.heard == known.own.serial) {
+    known.own.unconfirmed = false;
+    known.repeat_at = kNever;
+  } else if (bearing.heard > known.own.serial) {  // one wrong number must not outrank the true ones for good
+    known.own.serial = bearing.heard;
+    return tell(now, from, known);
+  }
+  if (bearing.unconfirmed) neighbours_.send(now, from, known.own);
+}
+
+Time Touch::poll(Time now) {
+  const Time due = std::max(changed_ ? kLongAgo : repeat_at_, polled_at_ + kPollEvery);
+  if (now < due) return due;
+  polled_at_ = now;
+  changed_ = false;
+  repeat_at_ = kNever;
+  const std::uint32_t own_hops = hops();
+  for (auto& [connection, known] : known_) {
+    const link::Remote& remote = neighbours_.remote(connection);
+    const auto as_contact = is_contact(connection) ? std::optional(remote.address) : std::nullopt;
+    if (known.own.hops != own_hops || known.own.as_contact != as_contact) {
+      known.own.hops = own_hops;
+      known.own.as_contact = as_contact;
+      tell(now, connection, known);
+    } else if (now >= known.repeat_at) {
+      known.gap = std::min(2 * known.gap, kGapMax + remote.rtt);
+      known.repeat_at = now + known.gap;
+      neighbours_.send(now, connection, known.own);
+    }
+    repeat_at_ = std::min(repeat_at_, known.repeat_at);
+  }
+  return std::max(repeat_at_, now + kPollEvery);
+}
+
+// Under a new serial, until the neighbour confirms it.
+void Touch::tell(Time now, link::ConnectionId connection, Known& known) {
+  ++known.own.serial;
+  known.own.unconfirmed = true;
+  known.gap = neighbours_.remote(connection).rtt + kGapMin;
+  known.repeat_at = now + known.gap;
+  repeat_at_ = std::min(repeat_at_, known.repeat_at);
+  neighbours_.send(now, connection, known.own);
+}
+
+void Touch::leave(Time now) {
+  for (auto& [connection, known] : known_) {
+    if (known.hops <= known.own.hops) continue;  // it is not in touch through this peer
+    known.own.leaving = true;
+    neighbours_.send(now, connection, known.own);
+  }
+}
+
+bool Touch::may_have_missed_news(Time now) const {
+  return has_contacts_ && !in_touch() && now >= farewell_at_ + kFarewellLasts;
+}
+
+bool Touch::is_contact(link::ConnectionId connection) const {
+  return std::ranges::count(contacts_, neighbours_.remote(connection).address) > 0;
+}
+
+std::uint32_t Touch::hops() const {
+  if (anchor_) return 0;
+  const auto nearest = std::ranges::find_if(at_hops_, [](std::uint32_t count) { return count > 0; }) - at_hops_.begin();
+  return std::min(static_cast<std::uint32_t>(nearest) + 1, Bearing::kCutOff);
+}
+
+void Touch::set_hops(Known& known, std::uint32_t hops) {
+  const std::uint32_t before = this->hops();
+  if (known.hops < Bearing::kCutOff) --at_hops_.at(known.hops);
+  known.hops = hops;
+  if (known.hops < Bearing::kCutOff) ++at_hops_.at(known.hops);
+  changed_ |= this->hops() != before;
+}
+
+}  // namespace kestrel::census

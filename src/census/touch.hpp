@@ -1,0 +1,60 @@
+// Whether this peer is in touch with the fleet: whether a chain of connections leads from it to an *anchor*. A camp
+// that is cut off together still has neighbours, but no such chain.
+//
+// An anchor is a peer that has had its own publication among its heads, or a first contact of others that has nobody
+// further to ask: it has no first contacts, or is on its own list of them. Each peer tells its neighbours its distance
+// from one when that changes, as in distance-vector routing, so an idle fleet sends nothing.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "census/neighbours.hpp"
+
+namespace kestrel::census {
+
+class Touch {
+ public:
+  explicit Touch(Neighbours& neighbours) : neighbours_(neighbours) {}
+
+  // It has first contacts, even if their addresses are not known yet.
+  void expect_contacts() { has_contacts_ = true; }
+  void set_contacts(std::vector<link::Address> contacts);
+  void become_anchor();
+
+  void on_connected(link::ConnectionId connection);
+  void on_closed(link::ConnectionId connection);
+  void on(Time now, link::ConnectionId from, const Bearing& bearing);
+  // A peer that is never polled only answers, and nobody is in touch through it.
+  Time poll(Time now);
+  void leave(Time now);
+
+  [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
+  // It has first contacts and no way to an anchor, and that is not because one has just said that it is stopping.
+  [[nodiscard]] bool may_have_missed_news(Time now) const;
+  [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
+  [[nodiscard]] bool is_contact(link::ConnectionId connection) const;
+
+ private:
+  struct Known {
+    Bearing own;  // as it was last sent
+    std::uint32_t hops = Bearing::kCutOff;
+    Time repeat_at = kNever;
+    Duration gap{};
+  };
+
+  [[nodiscard]] std::uint32_t hops() const;
+  void set_hops(Known& known, std::uint32_t hops);
+  void tell(Time now, link::ConnectionId connection, Known& known);
+
+  Neighbours& neighbours_;
+  std::vector<link::Address> contacts_;
+  std::map<link::ConnectionId, Known> known_;
+  std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
+  bool has_contacts_ = false, anchor_ = false;
+  bool changed_ = false;  // some neighbour may have to be told something new
+  Time polled_at_ = kLongAgo, repeat_at_ = kNever;
+  Time farewell_at_ = kLongAgo;  // of a neighbour through which it was in touch
+};
+
+}  // namespace kestrel::census
