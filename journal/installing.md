@@ -90,5 +90,7 @@ word now stays until a switch is durable.
 - SQLite opens its log by path. A program that opened a database before an update and first used it afterwards put its log
   in the new tree. Tried, that pair was "malformed" in `_aside`, and the row came back once the log lay beside the old file.
   A log that has a writer, beside a file that has none, now moves to the replaced file that has one. That works only if the
-  program still has it open at the next look. Holding back the switch would close the gap, but an idle connection could then
+  program still has it open at the next look, and the audit lost a row that way. So until a pass has found no writer in a replaced
+  tree, a database there is also set aside with a copy of any log that lies beside its successor. After a restart that can
+  keep one untouched database too many. Holding back the switch would close the gap, but an idle connection could then
   stall every update.

@@ -23,10 +23,10 @@ class Aside {
   Status move(std::vector<std::string> paths);
   // No more is to be expected from that tree.
   Status finish();
-
- private:
   // Its path in the bundle. A lone file has the bundle's name.
   [[nodiscard]] std::string name_for(const std::string& path) const;
+
+ private:
   [[nodiscard]] std::string memo() const { return top_ + std::string(paths::kAsideMemoSuffix); }
   // Whether the batch has the folders for all of these, and none of their names.
   Result<bool> make_way(const std::vector<std::string>& paths);

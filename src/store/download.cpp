@@ -36,7 +36,7 @@ std::string name_files(const std::vector<std::string>& paths, std::string_view o
 }  // namespace
 
 Download::Download(const Context& context, Account& account, std::shared_ptr<Location> location,
-                   std::vector<bundle::LocalCopy> copies, std::vector<Earlier> earlier)
+                   std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier)
     : context_(context),
       account_(account),
       ledger_(account.ledger()),
@@ -46,9 +46,9 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       installer_(context, account, *location_),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path) {
   if (installed()) return;
-  stager_.files().begin(!earlier.empty() && earlier.front().top == ledger_.path ? &earlier.front() : nullptr);
-  if (earlier.empty()) return;
-  linker_.emplace(context, *location_->index, stager_.files(), location_->top, std::move(earlier));
+  stager_.files().begin(earlier ? &*earlier : nullptr);
+  if (!earlier) return;
+  linker_.emplace(context, *location_->index, stager_.files(), location_->top, std::move(*earlier));
   phase_ = Phase::linking;
 }
 

@@ -17,9 +17,9 @@ namespace kestrel::store {
 class Download final : public Holding {
  public:
   // Carries on from the account's ledger, whose place must be staged or installed. `copies` may have some of the bytes.
-  // `earlier` may have whole files, and the first of them is OUT/NAME if that exists.
+  // `earlier` is OUT/NAME if that exists, and may have whole files.
   Download(const Context& context, Account& account, std::shared_ptr<Location> location,
-           std::vector<bundle::LocalCopy> copies, std::vector<Earlier> earlier);
+           std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier);
 
   // Each answers its request, even if it fails.
   Status put(const PutSegment& request);

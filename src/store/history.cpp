@@ -10,23 +10,27 @@ bool may_foretell_switch(const Ledger& ledger) {
   return ledger.switching || (ledger.place == Place::staged && ledger.held.all());
 }
 
-// Whether a tree without a record can only be a staged one: each file with content is read-only and has a stamp.
-bool only_staged(disk::FileSystem& disk, const std::string& top) {
-  const bool has_modes = !disk.may_lack_modes(top);
+// False too if some of the tree cannot be examined.
+bool all_files(disk::FileSystem& disk, const std::string& top, const std::function<bool(const disk::Stat&)>& passes) {
   for (std::vector todo{top}; !todo.empty();) {
     const std::string path = std::move(todo.back());
     todo.pop_back();
     const auto found = disk.stat(path);
-    if (!found) return false;
-    if (found->kind == disk::Kind::folder) {
-      const auto entries = disk.list(path);
-      if (!entries) return false;
-      for (const disk::Entry& entry : *entries) todo.push_back(disk::join(path, entry.name));
-    } else if (found->kind == disk::Kind::file && found->size > 0) {
-      if (!is_stamped(*found) || (has_modes && (found->mode & 0222) != 0)) return false;
-    }
+    if (!found || (found->kind == disk::Kind::file && !passes(*found))) return false;
+    if (found->kind != disk::Kind::folder) continue;
+    const auto entries = disk.list(path);
+    if (!entries) return false;
+    for (const disk::Entry& entry : *entries) todo.push_back(disk::join(path, entry.name));
   }
   return true;
+}
+
+// Whether a tree without a record can only be a staged one: each file with content is read-only and has a stamp.
+bool only_staged(disk::FileSystem& disk, const std::string& top) {
+  const bool has_modes = !disk.may_lack_modes(top);
+  return all_files(disk, top, [&](const disk::Stat& file) {
+    return file.size == 0 || (is_stamped(file) && (!has_modes || (file.mode & 0222) == 0));
+  });
 }
 
 }  // namespace
@@ -71,7 +75,12 @@ const Ledger* History::successor_of(const Replaced& tree, const Ledger& newest) 
 
 const Ledger* History::held_by(const Replaced& tree, const Ledger& newest) const {
   const Ledger* successor = successor_of(tree, newest);
-  return successor == nullptr || tree.damaged_ns ? successor : installed_before(successor->head);
+  if (tree.damaged_ns) return successor;
+  if (successor != nullptr) return installed_before(successor->head);
+  // A withdrawal on a full disk leaves no record. Trees go oldest first, and their records with them.
+  const auto oldest =
+      std::find_if(versions_.rbegin(), versions_.rend(), [](auto& it) { return it->ledger().in_out(); });
+  return oldest == versions_.rend() ? nullptr : &(*oldest)->ledger();
 }
 
 std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) const {
@@ -92,19 +101,10 @@ Earlier History::describe(const std::string& top, const Ledger* ledger, const Le
   return latest ? Earlier::of(context_.disk, top, *latest, index_of(*latest)) : Earlier{.top = top};
 }
 
-std::vector<Earlier> History::earlier(const Ledger& newest) const {
-  std::vector<Earlier> trees;
+std::optional<Earlier> History::earlier(const Ledger& newest) const {
   const std::string target = paths::installed(context_.config.out, newest.head);
-  if (context_.disk.stat(target)) {
-    const bool repairing = newest.repair == Repair::staging;
-    trees.push_back(describe(target, repairing ? &newest : installed_before(newest.head), newest));
-  }
-  const std::vector<Replaced> replaced = list_replaced(context_, newest.head->name).value_or(std::vector<Replaced>{});
-  const auto previous = std::find_if(replaced.rbegin(), replaced.rend(), [](const auto& it) { return !it.damaged_ns; });
-  if (previous != replaced.rend() && held_by(*previous, newest) != nullptr) {
-    trees.push_back(describe(previous->top, held_by(*previous, newest), newest));
-  }
-  return trees;
+  if (!context_.disk.stat(target)) return std::nullopt;
+  return describe(target, newest.repair == Repair::staging ? &newest : installed_before(newest.head), newest);
 }
 
 std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
@@ -163,8 +163,32 @@ Status History::settle() {
   return {};
 }
 
+Status History::rescue_replaced(const Ledger& ledger) {
+  disk::FileSystem& disk = context_.disk;
+  const std::string staged = paths::staged(context_.config.out, ledger.head);
+  const std::string target = paths::installed(context_.config.out, ledger.head);
+  if (ledger.in_out() || !disk.stat(staged) || !disk.stat(target)) return {};
+  // A tree is staged only once its version has a record. One that is older than the switch has a stamp, which the
+  // installed files then bear.
+  const auto recorded = read_ledger(disk, context_.config.state, to_hex(ledger.head.id()));
+  if (!recorded && recorded.error().kind == Error::Kind::io) return tl::unexpected(recorded.error());
+  bool switched = !recorded;
+  if (!switched && ledger.stamp_ns != 0) {
+    all_files(disk, target, [&](const disk::Stat& file) {
+      switched = file.modified_ns == ledger.stamp_ns;
+      return !switched;
+    });
+  }
+  if (!switched || only_staged(disk, staged)) return {};
+  restart_pruning();
+  const std::string replaced = KESTREL_TRY(next_replaced_path(context_, ledger.head, std::nullopt));
+  KESTREL_TRY(disk.rename(staged, replaced));
+  return disk.sync_folder(paths::workshop(context_.config.out));
+}
+
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
+  KESTREL_TRY(rescue_replaced(version.ledger()));
   if (may_foretell_switch(version.ledger())) {  // without its staged tree, such a ledger would seem to be installed
     KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
     KESTREL_TRY(context_.disk.sync_folder(disk::parent_of(version.folder())));

@@ -30,8 +30,8 @@ class History {
   [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest,
                                                       const std::vector<std::string>& seeds) const;
 
-  // The trees that `newest` may share whole files with: OUT/NAME first if it exists, then the previous version.
-  [[nodiscard]] std::vector<Earlier> earlier(const Ledger& newest) const;
+  // OUT/NAME, with which `newest` may share whole files. Those of older trees would bring their older dates.
+  [[nodiscard]] std::optional<Earlier> earlier(const Ledger& newest) const;
   // Where a version's files lie now, if it has any.
   [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
   // Null if its pages are not all here.
@@ -41,6 +41,9 @@ class History {
 
   // Ends the switches that a crash may have cut short.
   Status settle();
+  // For a moment after an exchange, the replaced tree has the staged one's name. If the records were then lost or
+  // restored, this gives it a name of its own before anything is written there or removed.
+  Status rescue_replaced(const Ledger& ledger);
   // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
   // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
   Status drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful = false);

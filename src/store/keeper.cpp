@@ -169,6 +169,7 @@ Status Keeper::save_first() {
   // A publication's totals are reported only once it is known that it stays where it is.
   if (saved_ || (ledger.place == Place::published && !head()->withdrawn && !out_checked_)) return {};
   if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
+  KESTREL_TRY(history_.rescue_replaced(ledger));
   account_->set_problem("");
   KESTREL_TRY(account_->save());
   saved_ = true;
@@ -276,7 +277,7 @@ Status Keeper::download() {
   if (published && !saved_) account_.emplace(context_, *version_);  // nothing was reported, so nothing is lost
   account_->set_place(ledger.place, target);
   const std::string top = installed ? target : paths::staged(context_.config.out, head());
-  std::vector<Earlier> earlier;
+  std::optional<Earlier> earlier;
   if (!installed) earlier = history_.earlier(ledger);
   download_.emplace(context_, *account_, offer(top, origin), std::move(copies), std::move(earlier));
   return {};

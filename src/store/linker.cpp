@@ -15,59 +15,48 @@ constexpr std::uint64_t kEntryCostBytes = 16 << 10;
 }  // namespace
 
 Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top,
-               std::vector<Earlier> earlier)
+               Earlier installed, std::optional<std::set<std::uint32_t>> damaged)
     : disk_(context.disk),
       index_(index),
       tree_(index.tree),
       files_(files),
       top_(std::move(top)),
-      earlier_(std::move(earlier)),
+      from_(std::move(installed)),
+      damaged_(std::move(damaged)),
       made_(static_cast<std::uint32_t>(tree_.entries().size())) {}
 
-Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top,
-               Earlier installed, std::set<std::uint32_t> damaged)
-    : Linker(context, index, files, std::move(top), std::vector{std::move(installed)}) {
-  damaged_ = std::move(damaged);
-}
-
 Result<bool> Linker::step() {
-  for (cost_ = 0; entry_ < made_.size() && !earlier_.empty(); cost_ += kEntryCostBytes) {
+  for (cost_ = 0; entry_ < made_.size(); cost_ += kEntryCostBytes) {
     if (cost_ >= kStepBytes) return false;
     const Result<bool> done = try_entry();
     if (!done && candidate_ && candidate_->copy) std::ignore = disk_.remove(path_in(top_));
     if (done.value_or(true)) candidate_.reset();
-    if (!KESTREL_TRY(Result<bool>(done))) continue;
-    ++entry_;
-    source_ = 0;
+    if (KESTREL_TRY(Result<bool>(done))) ++entry_;
   }
   return true;
 }
 
 Result<bool> Linker::try_entry() {
   const bundle::Entry& wanted = tree_.entries()[entry_];
-  if (wanted.kind != bundle::Entry::Kind::file || source_ == earlier_.size()) return true;
-  const Earlier& from = earlier_[source_];
+  if (wanted.kind != bundle::Entry::Kind::file) return true;
   if (!candidate_) {
     if (const auto staged = disk_.stat(path_in(top_)); staged && !damaged_) {  // by an earlier process
       if (staged->kind == disk::Kind::file && staged->names > 1) files_.note_link(entry_, *staged, *staged);
       return true;
     }
-    if (!KESTREL_TRY(pick(from))) {
-      ++source_;
-      return false;
-    }
+    if (!KESTREL_TRY(pick())) return true;
   }
   if (damaged_) {
     const bool may_link = !candidate_->copy && !damaged_->contains(entry_);
-    return may_link && KESTREL_TRY(link(from)) ? true : copy_more();
+    return may_link && KESTREL_TRY(link()) ? true : copy_more();
   }
-  if (candidate_->done_bytes < wanted.size) return match_more(from);
-  if (!KESTREL_TRY(link(from))) files_.keep_date(entry_, from.top, candidate_->stat.modified_ns);
+  if (candidate_->done_bytes < wanted.size) return match_more();
+  if (!KESTREL_TRY(link())) files_.keep_date(entry_, from_.top, candidate_->stat.modified_ns);
   return true;
 }
 
-Result<bool> Linker::pick(const Earlier& from) {
-  auto file = bundle::open_entry(disk_, from.top, tree_, entry_, disk::Access::read);
+Result<bool> Linker::pick() {
+  auto file = bundle::open_entry(disk_, from_.top, tree_, entry_, disk::Access::read);
   if (!file && (file.error().kind == Error::Kind::io || file.error().kind == Error::Kind::busy) && damaged_) {
     return tl::unexpected(file.error());
   }
@@ -79,25 +68,25 @@ Result<bool> Linker::pick(const Earlier& from) {
   return true;
 }
 
-bool Linker::known_to_match(const Earlier& from, const bundle::Segment& segment) const {
-  if (!from.index || !untouched(candidate_->stat, from.stamps, from.proven_ns)) return false;
-  const auto twin = from.index->tree.find(tree_.path(entry_));
+bool Linker::known_to_match(const bundle::Segment& segment) const {
+  if (!from_.index || !untouched(candidate_->stat, from_.stamps, from_.proven_ns)) return false;
+  const auto twin = from_.index->tree.find(tree_.path(entry_));
   if (!twin) return false;
   // Where the same segment would start in the earlier stream. It wraps if that would be before the start.
   const std::uint64_t offset =
-      from.index->tree.entries()[*twin].offset + segment.offset - tree_.entries()[entry_].offset;
-  if (offset >= from.index->tree.total_bytes()) return false;
-  const bundle::Segment& earlier = from.index->segments[from.index->segment_at(offset)];
+      from_.index->tree.entries()[*twin].offset + segment.offset - tree_.entries()[entry_].offset;
+  if (offset >= from_.index->tree.total_bytes()) return false;
+  const bundle::Segment& earlier = from_.index->segments[from_.index->segment_at(offset)];
   return earlier.offset == offset && earlier.plain == segment.plain;
 }
 
-Result<bool> Linker::match_more(const Earlier& from) {
+Result<bool> Linker::match_more() {
   const bundle::Entry& wanted = tree_.entries()[entry_];
   const std::uint32_t number = index_.segment_at(wanted.offset + candidate_->done_bytes);
   const bundle::Segment& segment = index_.segments[number];
   const std::uint64_t size =
       std::min(segment.end(), wanted.offset + wanted.size) - wanted.offset - candidate_->done_bytes;
-  bool matches = known_to_match(from, segment);
+  bool matches = known_to_match(segment);
   if (!matches) {
     Bytes bytes(size);
     cost_ += size;
@@ -111,16 +100,12 @@ Result<bool> Linker::match_more(const Earlier& from) {
     }
   }
   candidate_->done_bytes += size;
-  if (!matches) {
-    candidate_.reset();
-    ++source_;
-  }
-  return false;
+  return !matches;
 }
 
-Result<bool> Linker::link(const Earlier& from) {
+Result<bool> Linker::link() {
   disk::File& file = *candidate_->file;
-  const std::string source = path_in(from.top);
+  const std::string source = path_in(from_.top);
   if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
   const Modes::Wanted wanted = files_.modes().wanted(entry_);
@@ -128,7 +113,7 @@ Result<bool> Linker::link(const Earlier& from) {
   read_only.mode &= ~0222U;
   if (!files_.modes().satisfied(wanted, read_only)) return false;
 
-  if (!from.index) KESTREL_TRY(file.sync());  // no record says that it is durable
+  if (!from_.index) KESTREL_TRY(file.sync());  // no record says that it is durable
   const disk::Stat before = KESTREL_TRY(file.stat());
   Status linked = disk_.make_hard_link(path_in(top_), source);
   if (!linked && linked.error().kind == Error::Kind::exists) return true;  // the survey names such a clash of names
@@ -155,7 +140,7 @@ Result<bool> Linker::copy_more() {
       return failure(Error::Kind::no_space,
                      "the disk is too full to repair {}: its new copy needs {} more bytes, and {} are free. Free at "
                      "least {} bytes, and it will carry on by itself",
-                     bundle::shown(path_in(earlier_.front().top)), size, free, size - free);
+                     bundle::shown(path_in(from_.top)), size, free, size - free);
     }
   }
   const std::uint64_t count = std::min(size - from.done_bytes, kStepBytes);
@@ -164,7 +149,9 @@ Result<bool> Linker::copy_more() {
   from.done_bytes += count;
   if (from.done_bytes < size) return false;
   const bool unchanged = is_stamped(from.stat) && !damaged_->contains(entry_);
-  std::ignore = from.copy->set_modified(unchanged ? from.stat.modified_ns : next_stamp(0, earlier_.front().stamp_ns));
+  const std::int64_t date_ns = unchanged ? from.stat.modified_ns : next_stamp(0, from_.stamp_ns);
+  std::ignore = from.copy->set_modified(date_ns);
+  files_.note_date(date_ns);
   KESTREL_TRY(from.copy->sync());
   return true;
 }

@@ -10,13 +10,11 @@ namespace kestrel::store {
 
 class Linker {
  public:
-  // For an update. A file is linked once its bytes have matched those of the same path in one of `earlier`.
-  Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top,
-         std::vector<Earlier> earlier);
-  // For a repair. It links the sound files, and copies the rest, so that the new tree holds every segment that the
-  // installed one does.
+  // In an update, a file is linked once its bytes have matched those of the same path in `installed`. A repair names
+  // the `damaged` files. It links the others and copies these, so that the new tree holds every segment that the old
+  // one does.
   Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top, Earlier installed,
-         std::set<std::uint32_t> damaged);
+         std::optional<std::set<std::uint32_t>> damaged = std::nullopt);
 
   // Does a little, and returns whether all is done. It may be called again after a failure.
   Result<bool> step();
@@ -31,13 +29,14 @@ class Linker {
 
   // Each returns whether it is done with the entry.
   Result<bool> try_entry();
-  Result<bool> match_more(const Earlier& from);
+  Result<bool> match_more();
   Result<bool> copy_more();
-  Result<bool> pick(const Earlier& from);
+  // False if the installed tree has no such file to go on with.
+  Result<bool> pick();
   // False if this file must not, or cannot, have a second name.
-  Result<bool> link(const Earlier& from);
+  Result<bool> link();
   Status make_folders(std::uint32_t folder);
-  [[nodiscard]] bool known_to_match(const Earlier& from, const bundle::Segment& segment) const;
+  [[nodiscard]] bool known_to_match(const bundle::Segment& segment) const;
   [[nodiscard]] std::string path_in(const std::string& top) const { return disk::join(top, tree_.path(entry_)); }
 
   disk::FileSystem& disk_;
@@ -45,12 +44,11 @@ class Linker {
   const bundle::Tree& tree_;
   TreeWriter& files_;
   std::string top_;
-  std::vector<Earlier> earlier_;
+  Earlier from_;
   std::optional<std::set<std::uint32_t>> damaged_;  // in a repair
   Bitmap made_;                                     // folders
 
   std::uint32_t entry_ = 0;
-  std::size_t source_ = 0;  // in earlier_
   std::optional<Candidate> candidate_;
   std::uint64_t cost_ = 0;  // of this step, in bytes
 };

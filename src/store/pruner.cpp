@@ -6,6 +6,7 @@
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
+#include "store/stray_logs.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -16,12 +17,13 @@ constexpr std::size_t kWatchedMax = 64;
 }  // namespace
 
 Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
-               Signed signed_files)
+               Signed signed_files, StrayLogs stray_logs)
     : disk_(context.disk),
       tree_(std::move(tree)),
       index_(*tree_.index),
       newer_(std::move(newer)),
       signed_files_(signed_files),
+      stray_logs_(stray_logs),
       survey_(disk_, index_.tree, *this),
       aside_(context, bundle_name, tree_.top),
       findings_(index_.tree.entries().size(), Finding::sound),
@@ -156,9 +158,29 @@ Status Pruner::set_aside(const std::string& path) {
   // A log with content makes the file beside it somebody's work too, whatever its own bytes are.
   const bool is_log = found->kind == disk::Kind::file && found->size > 0 && disk::logged_file(path);
   const std::string first = is_log ? std::string(principal_of(path)) : path;
+  KESTREL_TRY(pair_with_stray_logs(first));
   std::vector<std::string> together{first};
   for (const std::string_view suffix : kCompanionSuffixes) together.push_back(first + std::string(suffix));
   return aside_.move(together);
+}
+
+Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
+  if (stray_logs_ == StrayLogs::none || !is_database(disk_, path)) return false;
+  const std::string& installed = newer_.front().top;
+  bool any = false;
+  for (const Replaced& tree : newer_) {
+    // What is aside may also come from this version's own time, or from earlier ones.
+    const bool is_aside = paths::within(tree.top, paths::aside(disk::parent_of(installed)));
+    const std::string successor =
+        is_aside ? disk::join(tree.top, aside_.name_for(path)) : tree.top + path.substr(tree_.top.size());
+    const auto log = KESTREL_TRY(find_stray_log(disk_, successor, is_aside ? tree_.stamp_ns : 0));
+    if (!log) continue;
+    const std::string pair = path + ".with-later-log";
+    KESTREL_TRY(copy_with_log(disk_, path, disk::name_of(aside_.name_for(path)), *log, pair));
+    KESTREL_TRY(aside_.move({pair}));
+    any = true;
+  }
+  return any;
 }
 
 // Removing a name moves the file's time of change. In a tree that a repair replaced, its decay would then look like a
@@ -190,6 +212,8 @@ Status Pruner::remove(std::uint32_t entry) {
     if (!goes) wait_for(path);
     const bool left_aside = !trouble_ || !in_use_.empty();
     if (!goes || (left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
+    // It goes even from a tree that stays, or each restart would copy it again.
+    if (finding != Finding::shared && KESTREL_TRY(pair_with_stray_logs(path))) return disk_.remove(path);
   }
   if (signed_files_ == Signed::keep) return {};
   if (finding == Finding::shared) KESTREL_TRY(remove_decayed_twin(index_.tree.path(entry), *found));

@@ -13,11 +13,13 @@ namespace kestrel::store {
 class Pruner : private Survey::Visitor {
  public:
   enum class Signed : std::uint8_t { keep, remove };
+  // `possible` unless an earlier pass has found that no program can write the tree any more.
+  enum class StrayLogs : std::uint8_t { none, possible };
 
   // The tree's index need only be a guess at what it holds. `newer` are the tops that may have other names for its
   // files, and of those the first is OUT/NAME.
   Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
-         Signed signed_files);
+         Signed signed_files, StrayLogs stray_logs);
 
   // Does a little, and returns whether the pass is over.
   Result<bool> step();
@@ -45,6 +47,8 @@ class Pruner : private Survey::Visitor {
   Status check(std::uint32_t segment);
   [[nodiscard]] bool equals_installed(const bundle::Slice& slice) const;
   Status set_aside(const std::string& path);
+  // Sets a copy of this file aside with each log in a newer tree that may be its own. Returns whether there was one.
+  Result<bool> pair_with_stray_logs(const std::string& path);
   Status remove(std::uint32_t entry);
   Status remove_decayed_twin(const std::string& relative, const disk::Stat& stat);
   void wait_for(const std::string& path);
@@ -55,6 +59,7 @@ class Pruner : private Survey::Visitor {
   const bundle::Index& index_;
   std::vector<Replaced> newer_;
   Signed signed_files_;
+  StrayLogs stray_logs_;
   Survey survey_;
   Aside aside_;
 

@@ -96,7 +96,8 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   left_[top_].whole = whole;
   look_at_ = now;
   pruner_.emplace(context_, name_, std::move(tree), std::move(newer),
-                  whole ? Pruner::Signed::keep : Pruner::Signed::remove);
+                  whole ? Pruner::Signed::keep : Pruner::Signed::remove,
+                  closed_.contains(top_) ? Pruner::StrayLogs::none : Pruner::StrayLogs::possible);
   return true;
 }
 
@@ -110,7 +111,10 @@ void Retention::end_pass(Time now, const Status& trouble) {
       context_.outputs.notify(Remark{fmt::format("part of an earlier copy of {} stays in {} for now: {}", name_,
                                                  bundle::shown(top_), trouble.error().message)});
     }
-  } else if (left.in_use.empty() && !exists(context_.disk, top_).value_or(true)) {
+  } else if (left.in_use.empty() && exists(context_.disk, top_).value_or(true)) {
+    closed_.insert(top_);
+  } else if (left.in_use.empty()) {
+    closed_.erase(top_);
     left_.erase(top_);
     named_.erase(top_);
   }

@@ -47,6 +47,7 @@ class Retention {
   std::string top_;                           // of that pruner
   std::map<std::string, Left> left_;          // by top: the trees that have had a pass
   std::map<std::string, std::string> named_;  // by top: the failure that has been told
+  std::set<std::string> closed_;              // tops in which a whole pass has found no writer
   bool listed_ = false;                       // no tree is waiting for its first pass
   bool giving_up_ = false, ended_ = false;
   std::uint64_t shortages_seen_;

@@ -30,6 +30,8 @@ class TreeWriter : private Survey::Visitor {
   void note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
   // From the linker: the file seems to be as it is under `top`, and so keeps that date for as long as it does.
   void keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns);
+  // From the linker: it has given a copy this date.
+  void note_date(std::int64_t modified_ns) { account_.inherit_stamp(modified_ns); }
   // Whether a file is a link that is expected to stay one, and so needs no room.
   [[nodiscard]] bool linked(std::uint32_t entry) const { return linked_.test(entry) && !to_reshape_.contains(entry); }
   Modes& modes() { return modes_; }

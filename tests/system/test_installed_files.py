@@ -75,7 +75,7 @@ def test_a_log_that_is_begun_after_an_update_joins_the_database_that_it_belongs_
         peer.wait_for("complete", version=2)
         database.execute("insert into note values('late')")
         wait_until(lambda: list(peer.out.glob(".kestrel/*.old/notes.db-wal")))
-    wait_until(lambda: list(peer.out.glob("_aside/*/notes.db-shm")))
+    wait_until(lambda: len(list(peer.out.glob("_aside/*/notes.db*"))) == 3)
     assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["late"]]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
 

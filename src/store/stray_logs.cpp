@@ -1,0 +1,49 @@
+#include "store/stray_logs.hpp"
+
+#include "disk/database_log.hpp"
+#include "disk/files.hpp"
+#include "store/dates.hpp"
+#include "store/sharing.hpp"
+
+namespace kestrel::store {
+namespace {
+
+Status copy_file(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  const auto original = KESTREL_TRY(disk.open(from, disk::Access::read));
+  const auto copy = KESTREL_TRY(disk.open(to, disk::Access::create_private));
+  const std::uint64_t size = KESTREL_TRY(original->stat()).size;
+  KESTREL_TRY(copy_range(*original, *copy, 0, size));
+  return copy->sync();
+}
+
+}  // namespace
+
+bool is_database(disk::FileSystem& disk, const std::string& path) {
+  constexpr std::string_view kMagic = "SQLite format 3";
+  std::array<std::uint8_t, kMagic.size()> first{};
+  const auto file = disk.open(path, disk::Access::read);
+  return file && (*file)->read(0, first) && as_text(first) == kMagic;
+}
+
+Result<std::optional<std::string>> find_stray_log(disk::FileSystem& disk, const std::string& successor,
+                                                  std::int64_t after_ns) {
+  const auto found = disk.stat(successor);
+  if (found && (!is_stamped(*found) || found->modified_ns <= after_ns)) return std::nullopt;
+  return disk::unfolded_log(disk, successor);
+}
+
+Status copy_with_log(disk::FileSystem& disk, const std::string& database, const std::string& name,
+                     const std::string& log, const std::string& folder) {
+  const auto fill = [&]() -> Status {
+    KESTREL_TRY(disk::remove_tree(disk, folder));
+    KESTREL_TRY(disk.make_private_folder(folder));
+    KESTREL_TRY(copy_file(disk, log, disk::join(folder, name + log.substr(log.rfind('-')))));
+    KESTREL_TRY(copy_file(disk, database, disk::join(folder, name)));
+    return disk.sync_folder(folder);
+  };
+  Status filled = fill();
+  if (!filled) std::ignore = disk::remove_tree(disk, folder);
+  return filled;
+}
+
+}  // namespace kestrel::store
