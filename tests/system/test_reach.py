@@ -85,7 +85,10 @@ def test_one_stuck_interface_does_not_silence_the_others(fleet, lab, tmp_path):
     office, first, second = lab.namespace(), lab.namespace(), lab.namespace()
     cable(office, first, "radio", "198.51.100.1", "198.51.100.2")
     cable(office, second, "wire", "203.0.113.1", "203.0.113.2")
-    for end, other, address in (first, office, "198.51.100.1"), (office, first, "198.51.100.2"):  # ARP would get stuck too
+    for end, other, address in (
+        (first, office, "198.51.100.1"),
+        (office, first, "198.51.100.2"),
+    ):  # ARP would get stuck too
         hardware = other.run("ip", "-brief", "link", "show", "radio").split()[2]
         end.ip(f"neighbour add {address} lladdr {hardware} dev radio")
     # This queue takes everything and sends next to nothing, until the source's buffer is full of replies to dials.
