@@ -158,6 +158,7 @@ def test_a_peer_that_starts_offline_waits_and_then_follows_its_new_address(fleet
 def test_a_second_peer_on_one_state_folder_stops_and_a_crash_needs_no_clean_up(fleet):
     machine = fleet.machine().start()
     wait_until((machine.state / "address").exists)
+    wait_until((machine.state / "last-contact").exists)
     before = snapshot(machine.folder)
     assert "already running" in kestrel(*machine.command(listen=machine.address)[1:], code=2).stderr
     assert snapshot(machine.state) == before["state"]
