@@ -42,8 +42,15 @@ So 19 of 21 times agree within 5%. Every bound equals the bed's to the digits th
 `starlink`, where it depends on the random starting points. 0.1.0 sends no multicast, so the table says nothing about
 that part of the model, nor about regions and NATs, which the bed lacks. Those have only tests with bare datagrams.
 
-These have no figure from the bed to compare with: `smoke` 1.213, `teams multicast=false bundle.mb=8` 1.709,
-`wifi multicast=false bundle.mb=16` 1.200 and `beam multicast=false bundle.mb=8` 1.666.
+Three shared channels were then run on the bed with 0.1.0, `multicast=false` and small bundles, once each on idle cores:
+
+| Scenario | Bed | Simulated | Difference |
+|---|--:|--:|--:|
+| `wifi bundle.mb=16` | 1.20 | 1.200 | 0% |
+| `beam bundle.mb=8` | 1.78 | 1.666 | -6% |
+| `teams bundle.mb=8` | 1.89 | 1.709 | -10% |
+
+One run on the bed cannot say whether the last two are chance or the model.
 
 ## Three gaps and their causes
 

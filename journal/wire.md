@@ -76,6 +76,9 @@ of batches, and the least delayed packet's sequence, stamp and arrival. Totals s
 carries the level that the child allows, which is a request and no diagnosis. There is about one report for ten data packets,
 from 25 ms to 2 s apart, so their cost is a share of the link however thin it is.
 
+Several versions of one name needed three more things, which the first plan lacked: a note that closes a slot, a refusal that
+says "only plain bytes", and a request's flag that asks for them.
+
 ### Membership and the census
 
 Gossip carries identities with addresses. A peer can defer a dial without a handshake, and introduce two neighbours. A card
