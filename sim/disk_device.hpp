@@ -52,6 +52,7 @@ class Device {
   std::uint64_t failures_from = 0, failures_to = 0;
   Error::Kind failure_kind = Error::Kind::io;
   std::set<Number> mounts;
+  std::set<Number> mapped;
   std::set<Number> locked;
   std::multiset<Number> opened, opened_to_write;  // once for each live handle
 };

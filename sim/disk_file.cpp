@@ -42,6 +42,7 @@ class MemoryFile final : public disk::File {
   Result<disk::ReadBack> read_medium(std::uint64_t offset, ByteSpan out) {
     const std::scoped_lock guard(device_->mutex);
     KESTREL_TRY(admit(Call::read));
+    if (device_->mapped.contains(inode_)) return disk::ReadBack{content().read(offset, out), true};
     const std::optional<std::size_t> count = device_->image.read_medium(inode_, offset, out);
     if (!count) return failure(io, "cannot read {}: input/output error", path_);
     if (faulty_) device_->counts.bytes_read += *count;

@@ -169,6 +169,13 @@ void MemoryDisk::spoil(const std::string& path, std::uint64_t offset) {
       offset / SparseBytes::kBlockBytes);
 }
 
+void MemoryDisk::set_mapped(const std::string& path, bool mapped) {
+  const std::scoped_lock guard(device_->mutex);
+  const Device::Number inode = device_->image.content(must(device_->find(path, Links::follow)).inode);
+  device_->mapped.erase(inode);
+  if (mapped) device_->mapped.insert(inode);
+}
+
 void MemoryDisk::mount(const std::string& folder) {
   const std::scoped_lock guard(device_->mutex);
   device_->mounts.insert(must(device_->find_folder(folder)));

@@ -82,6 +82,9 @@ class MemoryDisk final : public disk::FileSystem {
   // The medium can no longer read the block that has this byte, whatever is written to it and wherever its file moves.
   void spoil(const std::string& path, std::uint64_t offset);
 
+  // While a file is mapped, only the cache answers for it, as on ext4 with data=journal.
+  void set_mapped(const std::string& path, bool mapped);
+
   // From now on this folder and all beneath it have a device number of their own, wherever it is moved.
   void mount(const std::string& folder);
 

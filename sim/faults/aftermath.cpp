@@ -47,8 +47,13 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
                            bool polluted) {
   StoreProbe probe(copy, Time{});
   if (!probe.started()) return "the store does not start";
-  probe.submit(store::Adopt{truth.head});  // it may have been waiting for an older version
-  probe.settle();
+  const auto is_older_target = [&](const store::Opened& opened) {
+    return opened.target && opened.head->name == truth.head->name && truth.head.supersedes(opened.head);
+  };
+  if (std::ranges::any_of(probe.all<store::Opened>(), is_older_target)) {  // it was waiting for that one
+    probe.submit(store::Adopt{truth.head});
+    probe.settle();
+  }
   for (const auto& opened : probe.all<store::Opened>()) {
     if (opened.target && opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
   }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr double kRehearsedShare = 0.15;   // of reports of progress, which get a power cut on a copy of the disk
 constexpr double kQuestionedShare = 0.02;  // of the store's notices, at which `status` and `verify` are run
+constexpr int kUnfinishedKept = 4;         // versions of a bundle
 
 std::string difference(const FileTree& wanted, const FileTree& found) {
   const std::string lacking = first_difference(wanted, found);
@@ -69,7 +70,8 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                      return;
                    }
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
-                   if (harmed_ || polluted() || is_replaced(discarded, "room is needed")) return;
+                   if (harmed_ || polluted() || is_crowded_out(discarded)) return;
+                   if (cramped_.size() > 1 && discarded.reason.ends_with("lets another bundle finish")) return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -152,7 +154,10 @@ void Checker::inspect(Time now, const store::Notice& notice) {
 
 // A disk that was full from the first start, or that has failed in other ways, may have taken no word of it.
 void Checker::note_full_disk(const store::Blocked& blocked) {
+  cramped_.erase(truth(blocked.version).head->name);
   if (!blocked.reason || blocked.reason->kind != Error::Kind::no_space) return;
+  was_full_ = true;
+  cramped_.insert(truth(blocked.version).head->name);
   const auto list = storage_.disk.outside().stat(store::paths::stuck(storage_.config.state));
   if (storage_.disk.counts().failed_changes > 0 || !list || list->size < store::StuckList::kFileBytes) return;
   stuck_.insert_or_assign(truth(blocked.version).head->name, truth(blocked.version).head);
@@ -254,6 +259,13 @@ void Checker::check_accusation(Time now, const node::CulpritEvent& culprit) {
 bool Checker::is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const {
   return discarded.reason.find(cause) != std::string::npos &&
          record_.content.newest(discarded.head->name).head.supersedes(discarded.head);
+}
+
+// Its decoded bytes may go only from a full disk, or from one that has more unfinished versions than are kept.
+bool Checker::is_crowded_out(const node::DiscardedEvent& discarded) const {
+  const auto versions = std::ranges::count(record_.content.truths(), discarded.head->name,
+                                           [](const auto& entry) { return entry.second.head->name; });
+  return is_replaced(discarded, "room is needed") && (was_full_ || versions > kUnfinishedKept);
 }
 
 // A peer may turn to an older version than one that it has begun, but not below that one's floor.

@@ -68,6 +68,7 @@ class Checker final : public Tap {
   void check_installs(Time now, MemoryDisk& disk);
   [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truths().at(id); }
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
+  [[nodiscard]] bool is_crowded_out(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] std::string out_path(const bundle::SignedHead& head) const {
     return storage_.config.out + "/" + head->name;
   }
@@ -79,7 +80,8 @@ class Checker final : public Tap {
   DiskStorage& storage_;
   Random random_, commands_random_;
   link::PeerId id_{};
-  bool harmed_ = false;
+  bool harmed_ = false, was_full_ = false;
+  std::set<std::string> cramped_;  // bundles that are waiting for room
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk

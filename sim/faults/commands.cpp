@@ -46,6 +46,11 @@ std::string check_lasts(const Report& before, const Report& after) {
   return "";
 }
 
+// Programs read a signed file together with a log that lies beside it, so its own bytes do not make it sound.
+bool has_log(MemoryDisk& medium, const std::string& path) {
+  return !medium.get(path + "-wal").value_or(Bytes{}).empty();
+}
+
 // `medium` holds all that has been written, and nothing that only a cache has.
 std::string check_verdict(const release::Verdict& verdict, const Report& report, MemoryDisk& medium,
                           const RealContent& content, const Expected& expected) {
@@ -60,7 +65,12 @@ std::string check_verdict(const release::Verdict& verdict, const Report& report,
   const FileTree found = read_tree(medium, verdict.path);
   if (verdict.ok() && !first_difference(wanted, found).empty())
     return "verify passes " + verdict.path + ", which is wrong";
+  for (const auto& [relative, item] : wanted) {
+    if (!verdict.ok() || !has_log(medium, verdict.path + relative)) continue;
+    return "verify passes " + verdict.path + relative + ", which has a log";
+  }
   for (const release::Difference& difference : verdict.differences) {
+    if (has_log(medium, difference.path)) continue;
     const std::string relative = difference.path.substr(verdict.path.size());
     if (!wanted.contains(relative) || !found.contains(relative) || wanted.at(relative) != found.at(relative)) continue;
     // The checks that place the blame are short, and may fall on a neighbour of the file that is wrong.

@@ -1,9 +1,13 @@
+#include <set>
+
+#include "bundle/names.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/hook_records.hpp"
 #include "cli/last_contact.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
+#include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
 #include "store/aside.hpp"
 #include "store/publications.hpp"
@@ -50,6 +54,16 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   const HookRecords hooks(disk, state);
   const bool unfinished = disk.stat(hooks.attempts_path(head->name)) && !hooks.succeeded(head);
   return unfinished ? "its --on-complete command has not succeeded yet" : "";
+}
+
+// Nothing if the output folder lies on a share that has stopped answering.
+std::optional<std::vector<std::string>> find_aside(const store::BundleStatus& bundle) {
+  constexpr Duration kPatience = 5s;
+  if (bundle.out.empty()) return std::vector<std::string>{};
+  return host::within(kPatience, [out = bundle.out, name = bundle.newest.head->name] {
+    host::PosixFileSystem disk;
+    return store::list_aside(disk, out, name);
+  });
 }
 
 JsonValue number_or_null(const std::optional<store::VersionStatus>& version) {
@@ -135,11 +149,17 @@ class ShowStatus final : public Command {
     const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher));
     const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_)};
     Screen screen(json_);
-    for (const store::BundleStatus& bundle : report.bundles) {
+    std::set<std::string> hung;
+    for (store::BundleStatus bundle : report.bundles) {
       const bundle::SignedHead& head = bundle.newest.head;
-      const auto aside =
-          bundle.out.empty() ? std::vector<std::string>{} : store::list_aside(disk, bundle.out, head->name);
-      show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, head) : "", aside, peer);
+      const auto aside = hung.contains(bundle.out) ? std::nullopt : find_aside(bundle);
+      if (!aside) {
+        hung.insert(bundle.out);
+        bundle.newest.complete = false;
+        bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
+      }
+      show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, head) : "",
+           aside.value_or(std::vector<std::string>{}), peer);
     }
     for (const store::DamagedRecord& record : report.damaged) show(screen, record, peer);
     const bool none = report.bundles.empty() && report.damaged.empty();

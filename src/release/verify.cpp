@@ -85,10 +85,7 @@ class Comparison {
            flaw.detail.empty() ? "its content is not what was signed" : flaw.detail);
     }
     for (const std::uint32_t entry : check.cached) {
-      unchecked_.try_emplace(
-          entry,
-          fmt::format("a program has {} mapped, and this file system then reads only its cache. Close that program",
-                      bundle::shown(path_of(entry))));
+      unchecked_.try_emplace(entry, store::describe_cached(top_, index_.tree, entry));
     }
   }
 

@@ -82,6 +82,7 @@ Status Account::save() {
     saved_bytes_ = std::min(saved_bytes_, ledger_.saved_bytes);
     decoded_bytes_ = std::min(decoded_bytes_, ledger_.decoded_bytes);
   }
+  ledger_.unreported = false;
   KESTREL_TRY(version_.save());
   context_.stuck.clear(version_.head());
   saved_bytes_ = ledger_.saved_bytes;

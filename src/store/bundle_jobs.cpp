@@ -22,6 +22,14 @@ Lanes::Lanes(Outputs& outputs)
     : serve(kReadPatience, [&outputs] { outputs.wake(Lane::serve); }),
       work(kDiskPatience, [&outputs] { outputs.wake(Lane::work); }) {}
 
+Time Lanes::step(Lane lane, Time now) {
+  const Time next = (*this)[lane].step(now);
+  const Time hung_at = (*this)[lane].find_hung(now);
+  const auto jobs = to_wake.take_all();
+  for (const Schedule::JobId job : jobs) work.wake(job);
+  return jobs.empty() ? std::min(next, hung_at) : now;
+}
+
 void decline(Outputs& outputs, const Request& request) {
   const auto no_blob = [&](const auto& read) { outputs.notify(BlobRead{read.version, read.blob, nullptr}); };
   std::visit(Overloaded{[&](const ReadSegment& read) { no_blob(read); }, [&](const ReadPage& read) { no_blob(read); },
@@ -38,7 +46,8 @@ BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Out
       outputs_(outputs),
       server_(shared.disk, *this),
       context_{shared, *this, server_},
-      versions_(context_) {
+      versions_(context_),
+      hang_job_(lanes.work.add({[this](Time) { return record_hang(); }})) {
   for (const Lane lane : kLanes) {
     jobs_[static_cast<std::size_t>(lane)] =
         lanes[lane].add({[this, lane](Time now) { return lane == Lane::serve ? serve(now) : work(now); },
@@ -69,10 +78,10 @@ Time BundleJobs::serve(Time now) {
 Time BundleJobs::work(Time now) {
   for (std::vector<Ledger>& found : found_.take_all()) versions_.add(std::move(found));
   for (const Server::Doubt& doubt : server_.take_doubts()) versions_.doubt(doubt);
+  note_target();
   const std::optional<Pruning> closing = lanes_.closing;
   if (versions_.ready() && (closing || requests_in_a_row_++ < kRequestsInARowMax) && handle_request()) return now;
   requests_in_a_row_ = 0;
-  note_path(versions_.path());
   if (closing && work_.empty()) return versions_.close_step(now, *closing) ? now : kNever;
   const Time next = versions_.step(now);
   return work_.empty() ? next : now;
@@ -84,9 +93,19 @@ bool BundleJobs::handle_request() {
   return request.has_value();
 }
 
-void BundleJobs::note_path(const std::string& path) {
+void BundleJobs::note_target() {
   const std::scoped_lock lock(mutex_);
-  path_ = path;
+  path_ = versions_.path();
+  const Ledger* target = versions_.target();
+  if (target != nullptr && (!head_ || head_->id() != target->head.id())) head_ = target->head;
+}
+
+Time BundleJobs::record_hang() {
+  std::unique_lock lock(mutex_);
+  const auto entry = hang_ && head_ ? std::optional(StuckList::Entry{*head_, *hang_}) : std::nullopt;
+  lock.unlock();
+  context_.stuck.set_hung(name_, entry);
+  return kNever;
 }
 
 void BundleJobs::decline_reads() {
@@ -104,6 +123,8 @@ void BundleJobs::on_hang(Lane lane, bool hung) {
         "holds {}. Other bundles carry on",
         name_, bundle::shown(path_));
   }
+  hang_ = notice.reason;
+  lanes_.to_wake.push(hang_job_);
   outputs_.notify(std::move(notice));
   if (reads_hung_) decline_reads();
 }

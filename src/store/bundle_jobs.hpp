@@ -12,7 +12,11 @@ struct Lanes {
 
   Schedule& operator[](Lane lane) { return lane == Lane::serve ? serve : work; }
 
+  // Steps one lane, and returns when to come back.
+  Time step(Lane lane, Time now);
+
   Schedule serve, work;
+  Inbox<Schedule::JobId> to_wake;  // in the work lane, for callers that must not call a Schedule
   // Set for an orderly exit: each job of the work lane then saves what it has, and rests.
   std::atomic<std::optional<Pruning>> closing;
 };
@@ -37,7 +41,8 @@ class BundleJobs final : private Outputs {
   bool handle_request();
   void on_hang(Lane lane, bool hung);
   void decline_reads();
-  void note_path(const std::string& path);
+  void note_target();
+  Time record_hang();
 
   const std::string name_;
   Lanes& lanes_;
@@ -48,12 +53,15 @@ class BundleJobs final : private Outputs {
   int requests_in_a_row_ = 0;
 
   std::array<Schedule::JobId, kLanes.size()> jobs_{};
+  Schedule::JobId hang_job_;  // a job of its own, since the others cannot come back to it
   Inbox<std::vector<Ledger>> found_;
   Inbox<Request> reads_, work_;
   std::atomic<bool> reads_hung_ = false;
   std::mutex mutex_;
   bool work_hung_ = false;
-  std::string path_;  // of its files, to name when they stop answering
+  std::string path_;                        // of its files, to name when they stop answering
+  std::optional<bundle::SignedHead> head_;  // of the target
+  std::optional<std::string> hang_;         // the reason that was last given
 };
 
 }  // namespace kestrel::store

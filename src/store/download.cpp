@@ -123,7 +123,7 @@ Result<Time> Download::take_turns(Time now) {
     if (next <= now) return {};
     const Result<Time> due = task();
     if (phase_ == Phase::complete && !held().all()) phase_ = Phase::verifying;  // the stager's Lost has said so
-    if (!due || !watcher_.faults().empty()) withdraw_completion();
+    if (!due || !watcher_.faults().empty() || unread()) withdraw_completion();
     next = std::min(next, KESTREL_TRY(Result<Time>(due)));
     return {};
   };
@@ -149,13 +149,14 @@ Status Download::recover() {
     // Somebody may have put things right meanwhile.
     const std::set<std::uint32_t> faults = watcher_.faults();
     KESTREL_TRY(watcher_.run());
+    std::ignore = scrubber_.retry_cached();
     return watcher_.faults() == faults && !scrubber_.proof().has_suspects() ? relink_step() : abandon_repair();
   }
   KESTREL_TRY(commit());
   KESTREL_TRY(prepare());
   if (installed()) return watcher_.run();
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
-  return {};
+  return scrubber_.retry_cached();
 }
 
 Result<Time> Download::survey(Time now) {
@@ -184,6 +185,7 @@ Status Download::finish_staged() {
   TreeWriter& files = stager_.files();
   KESTREL_TRY(files.prepare());
   KESTREL_TRY(files.survey_run());
+  KESTREL_TRY(scrubber_.retry_cached());
   if (!stager_.whole()) return {};
   // This commit also tells a restart that an install may follow. Later ones do not, unless it has been tried.
   const bool tried = ledger_.switching;
@@ -272,6 +274,7 @@ Download::Damage Download::assess() const {
     const auto restored = ledger_.restored.find(counted_as(ledger_, entry));
     if (restored != ledger_.restored.end() && restored->second >= kRestoresMax) given_up.push_back(path);
   }
+  for (const auto& [segment, cached] : scrubber_.proof().cached()) damage.entries.insert(cached.begin(), cached.end());
   if (!open.empty()) {
     damage.left =
         name_files(open, "has been changed, and a program still has it open. It is restored once it is closed",

@@ -37,6 +37,7 @@ class Download final : public Holding {
 
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
+  bool must_give_way() { return stager_.must_give_way(); }
   // Durable or not.
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.
@@ -73,7 +74,9 @@ class Download final : public Holding {
     std::vector<std::uint32_t> changed;  // those that a program has written
     std::string left;                    // why they are to be left so, if they are
   };
-  [[nodiscard]] bool damaged() const { return !held().all() || !watcher_.faults().empty(); }
+  [[nodiscard]] bool damaged() const { return !held().all() || !watcher_.faults().empty() || unread(); }
+  // A mapping keeps it from being proven, so a copy must take that file's place.
+  [[nodiscard]] bool unread() const { return !completed() && !scrubber_.proof().cached().empty(); }
   [[nodiscard]] Damage assess() const;
   Result<Time> tend(Time now);
   void leave_modified(const std::string& why);

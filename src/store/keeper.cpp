@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 8s;
 constexpr Duration kBackoffMaxWhenFull = 1s;
+constexpr Duration kGiveWayAfter = 30s;  // a disk may be full only for a moment
 constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
@@ -42,6 +43,7 @@ Keeper::Released Keeper::release() {
   account_.reset();
   index_.reset();
   problem_.reset();
+  full_since_ = kNever;
   return {std::move(version_), std::move(location_)};
 }
 
@@ -121,6 +123,8 @@ Time Keeper::step(Time now) {
     } else {
       if (holding() != nullptr) holding()->withdraw_completion();  // nothing watches its files meanwhile
       note(recovered);
+      full_since_ = problem_->kind == Error::Kind::no_space ? std::min(full_since_, now) : kNever;
+      if (now - kGiveWayAfter >= full_since_ && staging() && download_->must_give_way()) give_way();
     }
     return now;
   }
@@ -272,9 +276,11 @@ Status Keeper::download() {
   if (!installed) copies = history_.copies(ledger, seeds_);
   if (!origin.empty()) copies.push_back({origin, index_});
   if (!installed && ledger.place != Place::staged) {
-    account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
+    account_->start_afresh(published
+                               ? fmt::format("{} exists now, so the files are copied there", bundle::shown(target))
+                               : fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
   }
-  if (published && !saved_) account_.emplace(context_, *version_);  // nothing was reported, so nothing is lost
+  if (ledger.unreported) account_.emplace(context_, *version_);  // so nothing is lost
   account_->set_place(ledger.place, target);
   const std::string top = installed ? target : paths::staged(context_.config.out, head());
   std::optional<Earlier> earlier;
@@ -377,7 +383,22 @@ Status Keeper::recover() {
   return save_first();
 }
 
+// The ledger goes first, if the disk can take it, so that after a crash it counts nothing that is gone.
+void Keeper::give_way() {
+  context_.server.withdraw(head().id());
+  const std::string reason = "the disk is too full to finish it, and its room lets another bundle finish";
+  account_->discard(version_->ledger().saved_bytes - version_->ledger().decoded_bytes, reason);
+  account_->start_afresh(reason);
+  account_->set_stamp(0);
+  std::ignore = account_->save();
+  std::ignore = PacketLog::remove(context_.disk, version_->folder());
+  std::ignore = disk::remove_tree(context_.disk, paths::staged(context_.config.out, head()));
+  download_.reset();
+  begin(release().version);
+}
+
 void Keeper::unblock() {
+  full_since_ = kNever;
   problem_.reset();
   context_.outputs.notify(Blocked{head().id(), std::nullopt});
   account_->record_problem("");

@@ -18,7 +18,8 @@ Proof::Proof(const bundle::Index& index)
       digests_(index.tree.entries().size()),
       proven_(static_cast<std::uint32_t>(index.segments.size())),
       suspects_(proven_),
-      passed_(proven_) {
+      passed_(proven_),
+      from_medium_(proven_) {
   for (std::uint32_t segment = 0; segment < suspects_.size(); ++segment) suspects_.set(segment);
 }
 
@@ -58,14 +59,33 @@ void Proof::changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool a
   remember(entry, stat);
   if (alone) return;
   const auto [first, end] = index_.segments_of(entry);
-  for (auto at = proven_.find(true, first); at < end; at = proven_.find(true, at)) proven_.set(at, false);
-  for (auto at = passed_.find(true, first); at < end; at = passed_.find(true, at)) passed_.set(at, false);
+  for (Bitmap* known : {&proven_, &passed_, &from_medium_}) {
+    for (auto at = known->find(true, first); at < end; at = known->find(true, at)) known->set(at, false);
+  }
+  cached_.erase(cached_.lower_bound(first), cached_.lower_bound(end));
 }
 
 void Proof::settle(std::uint32_t segment, bool proven) {
   proven_.set(segment, proven);
   suspects_.set(segment, false);
   passed_.set(segment, false);
+  from_medium_.set(segment, proven);
+  cached_.erase(segment);
+}
+
+void Proof::settle(std::uint32_t segment, const SegmentCheck& check) {
+  if (check.flaws.empty() && !steady()) return suspect(segment);
+  const bool only_cached = check.flaws.empty() && !check.cached.empty() && !from_medium_.test(segment);
+  settle(segment, check.flaws.empty());
+  if (!only_cached) return;
+  from_medium_.set(segment, false);
+  cached_[segment] = check.cached;
+}
+
+void Proof::review(std::uint32_t segment) {
+  const bool from_medium = from_medium_.test(segment);
+  suspect(segment);
+  from_medium_.set(segment, from_medium);
 }
 
 void Proof::suspect(std::uint32_t segment) {
@@ -106,8 +126,7 @@ Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& to
     proof.note_run(segment, checks);
     check = checks.front();
   }
-  proof.settle(segment, check.flaws.empty());
-  if (check.flaws.empty() && !proof.steady()) proof.suspect(segment);
+  proof.settle(segment, check);
   return check;
 }
 

@@ -5,7 +5,11 @@
 //
 // Two writes within one tick of the file system's clock leave the same times. So a read proves nothing until a tick has
 // passed since the file was first seen as it is, unless it bears the store's own stamp, which lies in the past.
+//
+// Where a program has a file mapped, only the cache may be able to answer. That keeps up a proof, but cannot begin one.
 #pragma once
+
+#include <map>
 
 #include "base/bitmap.hpp"
 #include "base/time.hpp"
@@ -44,6 +48,9 @@ class Proof {
   // The outcome of reading a segment.
   void settle(std::uint32_t segment, bool proven);
   void suspect(std::uint32_t segment);
+  // Makes a suspect of a segment that nothing speaks against.
+  void review(std::uint32_t segment);
+  void settle(std::uint32_t segment, const SegmentCheck& check);
 
   // One read may cover several suspects. Those after the first stay suspects, and pass at their turn with no other.
   [[nodiscard]] std::uint32_t end_of_suspects(std::uint32_t first) const;
@@ -55,6 +62,9 @@ class Proof {
   [[nodiscard]] std::optional<std::uint32_t> next_suspect();
   [[nodiscard]] bool has_suspects() const { return suspects_.count() > 0; }
   [[nodiscard]] const Bitmap& proven() const { return proven_; }
+  // Segments that count as proven, though the medium has never given them as they are now, and the entries for which
+  // the cache answered. No Completed may be sent while there are any.
+  [[nodiscard]] const std::map<std::uint32_t, std::vector<std::uint32_t>>& cached() const { return cached_; }
 
  private:
   void remember(std::uint32_t entry, const disk::Stat& stat);
@@ -62,6 +72,8 @@ class Proof {
   const bundle::Index& index_;
   std::vector<std::uint64_t> digests_;  // by entry, and 0 before the first observation
   Bitmap proven_, suspects_, passed_;
+  Bitmap from_medium_;  // segments that it has given since their files last changed
+  std::map<std::uint32_t, std::vector<std::uint32_t>> cached_;
   bool last_run_passed_ = true;  // while not, reading ahead would mostly be reading twice
   std::uint32_t turn_ = 0;
   std::optional<std::int64_t> stamp_ns_;

@@ -103,4 +103,9 @@ std::string describe(disk::FileSystem& disk, const std::string& top, const bundl
   return text;
 }
 
+std::string describe_cached(const std::string& top, const bundle::Tree& tree, std::uint32_t entry) {
+  return fmt::format("a program has {} mapped, and this file system then reads only its cache. Close that program",
+                     bundle::shown(disk::join(top, tree.path(entry))));
+}
+
 }  // namespace kestrel::store

@@ -43,5 +43,7 @@ Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, c
 // Names the files, and says what is wrong with each.
 std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
                      const std::vector<Flaw>& flaws);
+// The same for one of SegmentCheck::cached.
+std::string describe_cached(const std::string& top, const bundle::Tree& tree, std::uint32_t entry);
 
 }  // namespace kestrel::store

@@ -21,7 +21,7 @@ Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
 Result<SegmentCheck> Scrubber::check(std::uint32_t segment) {
   Result<SegmentCheck> check = check_segment(disk_, location_.top, index_, segment, proof_);
   if (check || check.error().kind != Error::Kind::busy) return check;
-  proof_.suspect(segment);
+  proof_.review(segment);
   proof_.put_off(kLeasePause);
   return SegmentCheck{};
 }
@@ -33,6 +33,16 @@ void Scrubber::doubt(std::uint32_t segment) {
     if (file) (*file)->drop_cache(start, round_up(slice.file_offset + slice.size, disk::kCacheRunBytes) - start);
   }
   proof_.suspect(segment);
+}
+
+Status Scrubber::retry_cached() {
+  if (proof_.cached().empty()) return {};
+  const SegmentCheck check = KESTREL_TRY(read_back(disk_, location_.top, index_, proof_.cached().begin()->first));
+  if (check.flaws.empty() && !check.cached.empty()) {
+    return failure(Error::Kind::busy, "{}", describe_cached(location_.top, index_.tree, check.cached.front()));
+  }
+  while (!proof_.cached().empty()) proof_.suspect(proof_.cached().begin()->first);
+  return {};
 }
 
 Time Scrubber::retry_failed(Time now, const Bitmap& held) {
@@ -55,7 +65,7 @@ Time Scrubber::scrub(Time now) {
   if (due_at_ == kNever) due_at_ = now + kFirstRoundAfter;
   if (now < due_at_) return due_at_;
 
-  proof_.suspect(next_);
+  proof_.review(next_);
 
   const Duration pause = std::max(Duration(1s) * index_.segments[next_].plain.bytes / kBytesPerSecond,
                                   Duration(1s) * (std::ssize(index_.slices(next_)) - 1) / kFilesPerSecond);

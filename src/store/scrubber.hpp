@@ -15,11 +15,15 @@ class Scrubber {
   Scrubber(disk::FileSystem& disk, const Location& location);
 
   Proof& proof() { return proof_; }
+  [[nodiscard]] const Proof& proof() const { return proof_; }
   // Reads back a segment. While another program's lease keeps it from a file, it finds nothing, and the segment stays
   // a suspect.
   Result<SegmentCheck> check(std::uint32_t segment);
   // A read by way of the cache has failed, so either that or the medium is wrong.
   void doubt(std::uint32_t segment);
+  // Fails, and names the file, for as long as a mapping keeps one of Proof::cached from being read. After that they all
+  // become suspects.
+  Status retry_cached();
 
   // When the next survey of names and times is due.
   [[nodiscard]] Time survey_at() const { return survey_at_; }

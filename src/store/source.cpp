@@ -107,15 +107,16 @@ void Source::withdraw_completion() {
   if (std::exchange(completed_, false)) context_.outputs.notify(Lost{account_.id(), {}, false});
 }
 
-void Source::complain(const std::string& damage) {
+void Source::complain(const std::string& problem, bool is_damage) {
   withdraw_completion();
-  if (damage == complaint_) return;
-  complaint_ = damage;
+  if (problem == complaint_) return;
+  complaint_ = problem;
   unsaved_ = unsaved_ || account_.ledger().place == place_;
   const bundle::SignedHead& head = account_.version().head();
-  context_.outputs.notify(
-      Remark{fmt::format("{}, so this is no whole copy of {} version {}. Only its sound parts are offered", damage,
-                         head->name, head->number)});
+  const std::string version = fmt::format("{} version {}", head->name, head->number);
+  context_.outputs.notify(Remark{
+      is_damage ? fmt::format("{}, so this is no whole copy of {}. Only its sound parts are offered", problem, version)
+                : fmt::format("{} is served, but does not count as complete yet: {}", version, problem)});
 }
 
 Status Source::finish() {
@@ -126,6 +127,11 @@ Status Source::finish() {
     return difference.empty() && proof_.proven().all();
   };
   if (!inspect()) return {};
+  if (!proof_.cached().empty()) {
+    const Status readable = scrubber_.retry_cached();
+    if (!readable) complain(readable.error().message, false);
+    return {};
+  }
   complaint_.clear();
   unsaved_ = true;
   KESTREL_TRY(commit());

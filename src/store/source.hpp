@@ -34,7 +34,7 @@ class Source final : public Holding, private Survey::Visitor {
 
   Status check(std::uint32_t segment);
   Status finish();
-  void complain(const std::string& damage);
+  void complain(const std::string& problem, bool is_damage = true);
 
   const Context& context_;
   Account& account_;

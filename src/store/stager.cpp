@@ -203,6 +203,13 @@ Status Stager::check_space() {
   return reserve(ledger_.saved_bytes > 0);
 }
 
+bool Stager::must_give_way() {
+  // Without its staged tree, a ledger that foretells a switch would seem to be installed.
+  if (!measured_ || ledger_.saved_bytes == 0 || ledger_.switching || ledger_.held.all() || ledger_.in_out())
+    return false;
+  return reservation_.must_give_way(ledger_.head, footprint_.need(held_, salvage_), footprint_.taken(held_));
+}
+
 Status Stager::reserve(bool begun) {
   KESTREL_TRY(reservation_.renew(ledger_.head, footprint_.need(held_, salvage_), begun));
   measured_ = false;

@@ -36,6 +36,8 @@ class Stager {
   Status prepare();
   // Reserves room for the rest, or fails and says how much is still needed.
   Status check_space();
+  // Ask once that has failed for long. See Room::Reservation.
+  bool must_give_way();
 
   // Each of these does a little if it can, and returns when to come back.
   Result<Time> commit_step(Time now);

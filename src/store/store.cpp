@@ -55,10 +55,7 @@ class Store::Parts {
         request);
   }
 
-  Time step(Lane lane, Time now) {
-    const Time next = lanes_[lane].step(now);
-    return std::min(next, lanes_[lane].find_hung(now));
-  }
+  Time step(Lane lane, Time now) { return lanes_.step(lane, now); }
 
   void set_closing(std::optional<Pruning> closing) {
     lanes_.closing = closing;

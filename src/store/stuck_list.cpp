@@ -94,12 +94,21 @@ void StuckList::clear(const bundle::SignedHead& head) {
   if (erase_up_to(head) || !saved_) save();
 }
 
+void StuckList::set_hung(const std::string& name, std::optional<Entry> entry) {
+  const std::scoped_lock lock(mutex_);
+  hung_.erase(name);
+  if (entry) hung_.emplace(name, std::move(*entry));
+  save();
+}
+
 void StuckList::save() {
   saved_ = false;
   const auto file = disk_.open(path_, disk_.stat(path_) ? disk::Access::write : disk::Access::create_private);
   if (!file) return;
+  Content all = content_;
+  for (const auto& [name, entry] : hung_) all.entries.push_back(entry);
   Bytes copy;
-  Records(Records::Kind::stuck).append(copy, content_.encode());
+  Records(Records::Kind::stuck).append(copy, all.encode());
   copy.resize(kCopyBytes);
   Status written = write_copies(**file, copy);
   // A file system that never writes in place, such as Btrfs, needs the old blocks back first.

@@ -2,7 +2,9 @@
 // written in place, so that even on a full disk `status` and `verify` learn that a newer version exists.
 #pragma once
 
+#include <map>
 #include <mutex>
+#include <optional>
 
 #include "bundle/head.hpp"
 #include "disk/file_system.hpp"
@@ -38,6 +40,8 @@ class StuckList {
   // Each takes the place of what was listed for this version, and for earlier ones of its name.
   void set(const bundle::SignedHead& head, const std::string& problem);
   void clear(const bundle::SignedHead& head);
+  // Lists a bundle for as long as a call about it hangs, whatever its ledgers take meanwhile. No entry ends that.
+  void set_hung(const std::string& name, std::optional<Entry> entry);
 
  private:
   bool erase_up_to(const bundle::SignedHead& head);
@@ -47,6 +51,7 @@ class StuckList {
   std::string path_;
   mutable std::mutex mutex_;
   Content content_;
+  std::map<std::string, Entry> hung_;  // by name
   bool saved_ = true;
 };
 

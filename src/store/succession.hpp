@@ -18,6 +18,8 @@ class Succession {
   void add(std::vector<Ledger> found);
   // Where the target's files are, as far as is known.
   [[nodiscard]] std::string path() const { return keeper_.path(); }
+  // Null if there is no target.
+  [[nodiscard]] const Ledger* target() const { return keeper_.ledger(); }
 
   // Whether requests can be handled. The target's Opened goes first.
   [[nodiscard]] bool ready() const { return keeper_.ready(); }

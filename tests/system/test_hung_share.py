@@ -1,10 +1,11 @@
 """A share that stops answering holds up only the bundles that lie on it."""
 
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness import KESTREL, snapshot, wait_until, write_random, write_tree
+from harness import KESTREL, PATIENCE_S, snapshot, wait_until, write_random, write_tree
 
 
 @pytest.fixture
@@ -36,7 +37,10 @@ def test_the_hung_bundle_carries_on_once_its_share_answers(fleet, share):
     share.with_suffix(".away").touch()
     peer = fleet.machine().start(peers=[source])
     source.wait_for_log("maps is stuck")
+    wait_until(lambda: "does not return" in (source.status()[0]["problem"] or ""))
+    assert not source.status()[0]["complete"]
     share.with_suffix(".away").unlink()
+    wait_until(lambda: source.status()[0]["complete"] and not source.status()[0]["problem"])
     peer.wait_for("complete")
     assert snapshot(peer.out / "maps") == snapshot(share / "maps")
 
@@ -53,3 +57,14 @@ def test_a_hung_seed_is_named_and_done_without(fleet, tmp_path, share, at_start)
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "maps")
     assert f'"{share}/old" does not answer' in peer.log()
     assert peer.stop() == 0
+
+
+def test_status_names_an_output_folder_that_does_not_answer(fleet, tmp_path, share):
+    laptop = fleet.machine()
+    laptop.out = share / "out"
+    laptop.start(peers=[fleet.source(write_tree(tmp_path / "maps"))]).wait_for("complete")
+    laptop.stop()
+    share.with_suffix(".away").touch()
+    command = [KESTREL, "status", "--state", laptop.state]
+    shown = subprocess.run(command, env=with_share(share), capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+    assert f'"{laptop.out}" does not answer' in shown.stdout

@@ -240,3 +240,28 @@ def test_a_peer_joins_only_once_its_identity_is_saved_and_tells_the_service_mana
     (volume.folder / "ballast").unlink()
     laptop.wait_for("listening")
     assert (laptop.state / "identity").stat().st_size > 0
+
+
+def test_a_restarted_peer_does_not_take_a_mapped_file_from_the_cache(make_volume, fleet, tmp_path):
+    volume, path = make_volume("data=journal"), write_random(tmp_path / "maps", 3_000_000)
+    laptop = laptop_on(volume, fleet)
+    laptop.start(peers=[fleet.source(path)]).wait_for("complete")
+    laptop.stop()
+    volume.unmount()  # which empties the journal
+    volume.mount()
+    with (laptop.out / "maps").open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as viewer:
+        assert viewer[:] == path.read_bytes()
+        volume.decay(viewer[2_048_000:2_048_032])
+        laptop.start().wait_for("complete")
+        laptop.verify()
+    assert not (laptop.out / "_aside").exists()
+
+
+def test_a_mapped_publication_is_named_and_counts_once_it_can_be_read(make_volume, fleet):
+    path, source = write_random(make_volume("data=journal").folder / "maps", 3_000_000), fleet.machine()
+    source.publish(path)
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as viewer:
+        assert viewer[:] == path.read_bytes()
+        source.start().wait_for_log("Close that program")
+        assert not source.events("complete")
+    source.wait_for("complete")

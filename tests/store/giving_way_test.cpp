@@ -1,0 +1,78 @@
+// Totals that have been reported fall only for a reason, and that is announced.
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Two bundles of 2 MB, of which about 1.2 MB and 0.6 MB are here, and another program has taken all the room.
+class HalfDone : public testing::Test {
+ protected:
+  HalfDone() {
+    must(peer.start());
+    for (const auto& [release, tenths] : {std::pair(&ahead, 6), {&behind, 3}}) {
+      peer.puts_left = release->index.segments.size() * tenths / 10;
+      peer.offer(*release);
+      peer.run(5s);
+    }
+    peer.leave_free(0);
+    peer.puts_left = SIZE_MAX;
+    must(peer.start());
+  }
+  std::uint64_t rest(const Release& release) const { return release.bytes() - peer.progress(release).decoded_bytes; }
+
+  const Release ahead = Release::make({{"", noise(2'000'000, 1)}}, 1, "ahead");
+  const Release behind = Release::make({{"", noise(2'000'000, 2)}}, 1, "behind");
+  Peer peer;
+};
+
+TEST_F(HalfDone, TheOneThatLosesLessGivesWayAndFollowsOnceThereIsRoom) {
+  peer.leave_free(rest(ahead) - 200'000);
+  const std::uint64_t saved = peer.progress(behind).saved_bytes;
+  ASSERT_TRUE(peer.complete(ahead));
+  peer.run(120s);
+  ASSERT_EQ(peer.discards.size(), 1);
+  EXPECT_EQ(peer.discards[0].version, behind.head.id());
+  EXPECT_EQ(peer.discards[0].bytes, saved);
+  EXPECT_THAT(peer.discards[0].reason, HasSubstr("lets another bundle finish"));
+  EXPECT_EQ(peer.progress(behind).saved_bytes, 0);
+  peer.leave_free(3'000'000);
+  EXPECT_TRUE(peer.complete(behind));
+}
+
+TEST_F(HalfDone, NothingIsGivenUpInVain) {
+  peer.run(120s);
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST_F(HalfDone, ADiskThatIsFullForAMomentCostsNothing) {
+  peer.leave_free(rest(ahead) - 200'000);
+  peer.run(20s);
+  peer.leave_free(3'000'000);
+  EXPECT_TRUE(peer.complete(ahead));
+  EXPECT_TRUE(peer.complete(behind));
+  EXPECT_THAT(peer.discards, IsEmpty());
+}
+
+TEST(Publisher, TotalsThatFallForACopyToTheOutputFolderAreAnnouncedIfTheyWereReported) {
+  for (const bool reported : {true, false}) {
+    Peer peer;
+    peer.publish(folder_v1(), "/source");
+    if (reported) {
+      must(peer.start());
+      ASSERT_TRUE(peer.complete(folder_v1()));
+      peer.stop();
+    }
+    peer.disk.put("/out/maps/notes", as_bytes("mine"));
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(folder_v1()));
+    EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
+    ASSERT_EQ(peer.discards.size(), reported ? 1 : 0);
+    for (const Discarded& discarded : peer.discards) EXPECT_EQ(discarded.bytes, folder_v1().bytes());
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::store
