@@ -198,6 +198,9 @@ void Checker::check_completed(Time now, const store::Completed& completed) {
   medium.cut_power(1);
   compare(medium, "on the medium ");
   if (!harmed_) compare(after_power_cut(storage_, random_)->disk, "after a power cut ");
+  medium.restore(storage_.disk.snapshot());
+  medium.cut_power(0);
+  if (!harmed_) compare(medium, "with nothing unsynced kept, ");
   checked_[completed.version] = completed.path;
   if (path == in_out) installed_.insert_or_assign(path, wanted.head);
 }

@@ -34,10 +34,14 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
       can_sync_all_(context.disk.can_sync_all(context.config.out)),
       failures_seen_(context.whole_sync.failures()) {
   proof_.set_stamp(ledger_.stamp_ns);
-  // The last process may have been killed after a sync that failed.
+  if (ledger_.place != Place::staged) return;
+  if (const auto top = context.disk.stat(location.top); !top && means_absent(top.error())) return;
+  // The last process may have been killed after a sync that failed, or before its first. No write will bring a sync
+  // for an empty file.
   const auto& entries = index_.tree.entries();
-  for (std::uint32_t at = 0; ledger_.place == Place::staged && ledger_.stamp_ns != 0 && at < entries.size(); ++at) {
-    if (entries[at].executable) to_reshape_.insert(at);
+  for (std::uint32_t at = 0; at < entries.size(); ++at) {
+    const Entry& entry = entries[at];
+    if (entry.executable || (entry.kind == Entry::Kind::file && entry.size == 0)) to_reshape_.insert(at);
   }
 }
 
