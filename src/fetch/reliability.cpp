@@ -28,11 +28,11 @@ void Reliability::question(Time now) { questioned_until_ = now + kAnswerTime; }
 bool Reliability::worth_questioning() const { return stalls_ <= 2 * kFailuresToName; }
 
 bool Reliability::review(Time now, bool hears) {
-  if (now < questioned_until_ && hears) {
-    questioned_until_ = kLongAgo;
-    failing_since_ = std::min(failing_since_, now);
-    ++failures_;
-  }
+  // Only a new failure shows that it still fails: an honest parent may have had the segment back before it could tell.
+  if (now >= questioned_until_ || !hears) return false;
+  questioned_until_ = kLongAgo;
+  failing_since_ = std::min(failing_since_, now);
+  ++failures_;
   if (named_ || failures_ < (ever_sent_ ? 2 * kFailuresToName : kFailuresToName)) return false;
   named_ = now - failing_since_ >= kWithdrawTime;
   return named_;

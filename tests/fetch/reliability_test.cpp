@@ -40,5 +40,14 @@ TEST(Reliability, NamesAParentOnceAndOnlyIfItSurelyHears) {
   EXPECT_EQ(named_at(parent, true), 4);
 }
 
+TEST(Reliability, DoesNotNameAParentThatFailedOnlyForAMoment) {
+  Reliability parent;
+  for (const Duration at : {0ms, 900ms}) {
+    parent.question(kStart + at);
+    EXPECT_FALSE(parent.review(kStart + at, true));
+  }
+  EXPECT_FALSE(parent.review(kStart + 2min, true));
+}
+
 }  // namespace
 }  // namespace kestrel::fetch
