@@ -21,6 +21,7 @@ class Neighbours {
 
   [[nodiscard]] const link::Remote& remote(link::ConnectionId connection) const { return endpoint_.remote(connection); }
   [[nodiscard]] bool elsewhere(link::ConnectionId connection) const { return remote(connection).site != site_; }
+  [[nodiscard]] bool is_own(const link::Address& address) const { return endpoint_.is_own(address); }
   Random& random() { return random_; }
 
   // Returns the bytes that it takes on the network.

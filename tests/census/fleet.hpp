@@ -84,6 +84,7 @@ class Fleet {
   // If set, it is what the peer's holdings and digest come from.
   std::function<SharedList(std::uint32_t index)> lists;
   std::optional<std::uint32_t> publisher;
+  std::optional<link::Address> alias;  // a second address of the peer whose index it ends with
   // May change a message as it arrives, as bad memory would.
   std::function<void(std::uint32_t index, Bytes& message)> garble;
 
@@ -178,7 +179,9 @@ class Fleet {
   // A pair's round trip is rtt_min inside a site. Between sites it is drawn once, up to rtt_max. Jitter reorders.
   void carry(std::uint32_t from, const link::Address& address, ByteView datagram) {
     const std::uint32_t to = address.ip[13] << 16 | address.ip[14] << 8 | address.ip[15];
-    if (address != address_of(to) || datagram.size() > datagram_bytes_max || random_.chance(config_.loss)) return;
+    if ((address != address_of(to) && address != alias) || datagram.size() > datagram_bytes_max ||
+        random_.chance(config_.loss))
+      return;
     Random pair(config_.seed ^ (std::uint64_t{std::min(from, to)} << 32 | std::max(from, to)));
     const double far = from % config_.sites == to % config_.sites ? 0 : pair.uniform();
     const Duration rtt = config_.rtt_min + from_seconds(far * to_seconds(config_.rtt_max - config_.rtt_min));

@@ -66,6 +66,17 @@ TEST_P(Camp, OrThroughAFirstContactThatIsOnItsOwnList) {
   EXPECT_EQ(in_touch_after(1min), kPeers - 1);
 }
 
+TEST_P(Camp, EvenIfThatListHasItUnderAnotherAddress) {
+  set_contacts({0, 1});
+  link::Address own = fleet.address_of(1);
+  own.ip[12] = 127;
+  fleet.alias = own;
+  fleet[1].census.witnesses().set_contacts({own});
+  for (; !fleet[1].endpoint.is_own(own); fleet.run_for(link::kDialTime + 1s)) fleet[1].endpoint.dial(fleet.now(), own);
+  connect_camp();
+  EXPECT_EQ(in_touch_after(1min), kPeers - 1);
+}
+
 TEST_P(Camp, SendsNothingWhileNothingChanges) {
   set_contacts({0});
   connect_camp();
