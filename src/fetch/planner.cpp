@@ -100,9 +100,8 @@ void Planner::plan_side(Round& round, bool near) {
 }
 
 void Planner::top_up(Round& round, Parent& parent) {
-  while (needs_work(parent)) {
-    if (std::ranges::none_of(kWorks, [&](Work work) { return give(round, parent, work); })) return;
-  }
+  const auto gives = [&](Work work) { return needs_work(parent, work) && give(round, parent, work); };
+  for (bool gave = true; gave;) gave = std::ranges::any_of(kWorks, gives);
 }
 
 void Planner::recruit(Round& round, std::span<const link::ConnectionId> idle, std::size_t count) {
@@ -114,7 +113,7 @@ void Planner::recruit(Round& round, std::span<const link::ConnectionId> idle, st
   }
 }
 
-bool Planner::needs_work(const Parent& parent) const {
+bool Planner::needs_work(const Parent& parent, Work work) const {
   if (parent.requests.size() >= kRequestsMax || parent.out_of_ids()) return false;
   const rate::Intake& intake = downlink_.intake(parent.near);
   // A grant is only an offer, so the rate counts just so far beyond what the parent has delivered.
@@ -123,7 +122,9 @@ bool Planner::needs_work(const Parent& parent) const {
   const double report_wait = std::min(kReportWaitMax, 0.02 + 100 / rate);
   const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait;
   const double enough = std::max(rate * seconds_ahead, kPacketsAheadMin);
-  const double of_followed_max = enough / kFollowedMax + 0.01;  // so that rounding cannot leave them short of it
+  // Inside a site, a few pieces that reach the gateway slowly must not hold up what it already has.
+  const bool ignores_followed = work == Work::whole && parent.near;
+  const double of_followed_max = ignores_followed ? 0 : enough / kFollowedMax + 0.01;  // more, in case of rounding
 
   double backlog = 0;
   for (const OpenRequest& request : parent.requests) {

@@ -54,7 +54,7 @@ class Planner {
   void plan_side(Round& round, bool near);
   void top_up(Round& round, Parent& parent);
   void recruit(Round& round, std::span<const link::ConnectionId> idle, std::size_t count);
-  [[nodiscard]] bool needs_work(const Parent& parent) const;
+  [[nodiscard]] bool needs_work(const Parent& parent, Work work) const;
   // Makes one request of that kind. Returns whether there was any to make.
   bool give(Round& round, Parent& parent, Work work);
   std::optional<Pick> pick(Time now, BlobChooser& chooser, Parent& parent, const Offer& offer, Work work);

@@ -10,7 +10,8 @@ using wire::SiteMessage;
 
 constexpr std::size_t kNewsFanOut = 8;
 constexpr Duration kPollEvery = 25ms, kGossipEvery = 250ms, kAnswerGap = 10ms, kMeasureEvery = 1s;
-constexpr Duration kMeetingTimeMin = 100ms, kMeetingTimeMax = 150ms;
+// A newcomer waits to meet its site before it fetches by itself. With no label there may be none, so it waits less.
+constexpr Duration kMeetingTime = 250ms, kUnlabelledMeetingTimeMax = 150ms;
 constexpr Duration kPatience = 3s;
 constexpr double kPatiencesWorthChallenge = 6;  // still to go. With fewer it would cost more than it could gain
 constexpr double kFetchingRate = 2 * rate::kPacketBytes;  // more than the first page of an index brings
@@ -89,7 +90,7 @@ void Site::add(Time now, std::shared_ptr<wire::Neighbour> neighbour) {
   if (member.near && !election_.candidates().empty()) send_list(now, *neighbour);
   if (alone_from_ != kNever) return;
   const Duration meeting_time =
-      std::clamp(neighbour->path().rtt() / 4, locality_.labelled() ? kMeetingTimeMin : Duration{}, kMeetingTimeMax);
+      locality_.labelled() ? kMeetingTime : std::min(neighbour->path().rtt() / 4, kUnlabelledMeetingTimeMax);
   alone_from_ = now + (locality_.shares_label(neighbour->remote().site) ? 0s : meeting_time);
 }
 

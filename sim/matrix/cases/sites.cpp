@@ -232,6 +232,19 @@ void a_site_behind_a_nat_finishes_as_fast_as_an_open_one(Run& run) {
   run.at_most("over_open", run.finish(scenario)["last_s"].get<double>() / open, 1.2);
 }
 
+// Each gateway gets some segments slowly, through another camp's thin uplink, while the rest come fast.
+void members_keep_up_with_a_gateway_that_has_slow_parents_too(Run& run) {
+  Scenario scenario = flat_fleet(3, 0, 200, 80, 0);
+  for (std::uint32_t site = 1; site <= 5; ++site) {
+    scenario.sites.push_back({.name = "camp" + std::to_string(site),
+                              .link = {.up_mbit = 4, .down_mbit = 40, .delay_ms = 12, .loss_percent = 25}});
+    scenario.add_hosts(2, {.group = "laptop", .site = site, .link = {.up_mbit = 200, .down_mbit = 200, .delay_ms = 1}});
+  }
+  const Json result = run.finish(scenario);
+  run.record(result);
+  run.at_most("copies", result["site_copies_max"], 1.15);
+}
+
 // Its members cannot reach each other at the NAT's outside, and know of no other member.
 void a_site_forms_behind_a_nat_without_broadcasts(Run& run, bool labelled) {
   Scenario scenario = camp_fleet(6, 6);
@@ -262,6 +275,7 @@ void add_site_cases(Cases& cases) {
   cases.push_back({"sites/thin_uplinks", close_peers_with_thin_uplinks_fetch_from_outside_after_all});
   cases.push_back({"sites/mistaken_member", one_members_mistake_does_not_make_a_site_of_all_with_its_label});
   cases.push_back({"sites/serve_each_other", sites_serve_each_other_when_the_source_can_feed_only_one});
+  cases.push_back({"sites/slow_parents", members_keep_up_with_a_gateway_that_has_slow_parents_too});
   cases.push_back({"sites/loner", a_peer_on_its_own_finds_the_sources_among_a_camps_members});
   cases.push_back({"sites/outsider", only_the_gateway_serves_an_outsider_that_has_just_connected});
   cases.push_back({"sites/no_broadcasts", [](Run& run) { a_site_forms_behind_a_nat_without_broadcasts(run, true); }});
