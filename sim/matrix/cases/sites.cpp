@@ -201,7 +201,7 @@ void a_peer_on_its_own_finds_the_sources_among_a_camps_members(Run& run) {
       1, {.group = "loner", .site = 2, .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 150}, .start_s = 1});
   const auto fleet = run.start(scenario);
   Run::wait_for_share(*fleet, kSources + 60, 0.99);
-  run.at_most("seconds", fleet->seconds(fleet->now()), 16);
+  run.at_most("seconds", fleet->seconds(fleet->now()), 16, Seeds::all);
 }
 
 void only_the_gateway_serves_an_outsider_that_has_just_connected(Run& run) {
@@ -269,6 +269,7 @@ void add_site_cases(Cases& cases) {
   add_weak("deaf_gateway", [](HostSpec& host) { host.link.loss_percent = 70; });
   add_weak("lossy_gateway", [](HostSpec& host) { host.link.loss_percent = 45; });
   add_weak("slow_gateway", [](HostSpec& host) { host.link.down_mbit = 0.5; });
+  add_weak("trickling_gateway", [](HostSpec& host) { host.link.down_mbit = 0.05; });
   cases.push_back({"sites/gateway_goes_bad", a_gateway_that_goes_bad_gives_way});
   cases.push_back({"sites/two_radios", data_flows_through_camps_whose_gateways_cannot_be_reached});
   cases.push_back({"sites/ten_camps", data_flows_through_ten_camps_as_it_arrives});
