@@ -58,3 +58,17 @@ Outliers of 50 s remained, and those were not about spreading at all. A failed s
 complete holder alone, so one slow parent held up the last segment for 18 s. Each packet's sender is known anyway, so
 other complete holders may now help, unless the segment has failed twice. Over four seeds and all four lies, the worst
 case is then 1.24x for 2 liars in 40, and 1.40x for 1 in 20 on 1 Mbit/s links with a bundle of only about 20 segments.
+
+## One flipped bit
+
+Any wrong mix from a complete holder dropped the connection for 30 s, then four times as long for each repeat. A source that
+flipped one bit in 5,000 packets spoils about one segment in fifteen, so it was soon shut out for hours, even as the only one.
+
+Counting the wrong packets in a segment would tell a flip from noise, but a liar can flip one bit in each segment. What matters
+is the share of segments, so a sender earns one for a good blob and pays three for a spoilt one. A stranger starts at zero, which
+catches a liar at its first segment as before. It also catches a flaky source that is unlucky at the start, so a shunned peer
+now stays connected and is the last resort. Lifting the sentence whenever a peer is starved was not built, since a peer that has
+closed the connection cannot know who holds what.
+
+With real processes, three laptops took 8.5 s from such a source, and 7.8 s from a sound one. The tests of 1 liar in 20 and 2
+in 40 pass unchanged, as did 40 seeds of the fault suite with liars.

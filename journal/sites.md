@@ -4,6 +4,8 @@ All figures are simulated. *Camps* is `sim/scenarios/sites.toml`: six sites of t
 4 up, with a 600 ms round trip and 25% loss. *Uneven N* is `bench/uneven show N`. A ratio is the last peer's time over the
 bound, for seed 1 unless more are given. *Copies* include 5% of headers, and in camps the laptops' own 5% of loss.
 
+[A later page](way-in.md) replaces stand-ins and resigning, and settles some of what is open here.
+
 ## Three gateways
 
 The first design elected the best three members by gossip. They fetched disjoint segments by telling each other what they

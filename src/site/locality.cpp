@@ -16,10 +16,13 @@ constexpr Duration kDoubtfulRtt = 300ms;  // queues are not taken to hide more t
 void Locality::add_sample(const std::string& label, Duration rtt_min) {
   std::optional<Duration>& closest = label == label_ ? member_rtt_ : outside_rtt_;
   closest = std::min(closest.value_or(rtt_min), rtt_min);
+  met_distant_namesake_ |= label == label_ && rtt_min >= kDoubtfulRtt;
 }
 
 bool Locality::is_near(const std::string& label, Duration rtt_min, bool vouched_for) const {
-  if (!labelled() || label.empty()) return rtt_min < kNearRtt;
+  // If even the outside has this label, the whole fleet probably does.
+  const bool means_nothing = met_distant_namesake_ && !outside_rtt_ && label == label_;
+  if (!labelled() || label.empty() || means_nothing) return rtt_min < kNearRtt;
   if (!may_be_near(label, rtt_min)) return false;
   const Duration close = std::clamp(outside_rtt_.value_or(0s) / 3, kLabelledRttMin, kLabelledRttMax);
   // A queue on either's uplink can hide how close they are, so another member's word counts too. It can add to a site

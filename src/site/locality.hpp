@@ -37,6 +37,7 @@ class Locality {
   std::set<link::Address> nearby_;
   std::optional<Duration> outside_rtt_;  // to the closest peer with another label that it has met
   std::optional<Duration> member_rtt_;   // and to the closest with its own
+  bool met_distant_namesake_ = false;
 };
 
 }  // namespace kestrel::site

@@ -29,6 +29,14 @@ TEST(Locality, LetsALabelStretchAsFarAsTheOutsidersJustifyAndNoFurther) {
   EXPECT_EQ(limit_ms(locality, "camp"), 49);
 }
 
+TEST(Locality, IgnoresALabelThatTheOnlyOutsidersShare) {
+  Locality locality("image");
+  locality.add_sample("image", 600ms);
+  EXPECT_EQ(limit_ms(locality, "image", true), 24);
+  locality.add_sample("hq", 600ms);
+  EXPECT_EQ(limit_ms(locality, "image"), 149);
+}
+
 TEST(Locality, TakesAMembersWordOnlyWithinASiteThatItHasMeasuredAndOnlySoFar) {
   Locality locality("camp");
   locality.add_sample("camp", 100ms);

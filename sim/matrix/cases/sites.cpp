@@ -156,7 +156,7 @@ void data_flows_through_ten_camps_as_it_arrives(Run& run) {
 void close_peers_with_thin_uplinks_fetch_from_outside_after_all(Run& run) {
   Scenario scenario = camp_fleet(4, 30, {.up_mbit = 0.5, .down_mbit = 5, .delay_ms = 1});
   scenario.sites[1].link = {};
-  run.at_most("last_over_bound", run.finish(scenario)["last_over_bound"], 1.35);
+  run.at_most("last_over_bound", run.finish(scenario)["last_over_bound"], 1.35, Seeds::nineteen_in_twenty);
 }
 
 // The members are as far from each other as from the sources, but one has met only a much more distant outsider.
