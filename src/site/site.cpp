@@ -19,6 +19,7 @@ constexpr double kAmpleUplink = 8;  // times the rate of what comes in. More is 
 constexpr int kUplinkProbePackets = 4, kUplinkProbesMax = 8, kGatewayProbePackets = 16;
 constexpr double kProbedRateMax = 2e6;                     // so few packets cannot tell faster uplinks apart
 constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the gateway; to the rate of what comes in
+constexpr int kPatiencesAfterLagging = 4;
 constexpr int kEnoughOutside = 16;                         // neighbours that may serve this peer
 constexpr Duration kRedirectGapFirst = 125ms, kRedirectGapMax = 1s;
 constexpr Duration kAppealEvery = 250ms, kAppealLasts = 10s;
@@ -39,7 +40,7 @@ std::vector<Candidate> shared_with(const link::Remote& remote, std::vector<Candi
 Reach Site::reach(Time now) const {
   const bool fetches = shares_link() ? election_.is_gateway() || challenges_.running() : now >= alone_from_;
   if (!fetches) return trials_.trying() ? Reach::copies : Reach::inside;
-  return trials_.trying() ? Reach::anywhere : Reach::one_copy;
+  return trials_.trying() || !shares_link() ? Reach::anywhere : Reach::one_copy;
 }
 
 Policy Site::policy(Time now) const {
@@ -49,6 +50,7 @@ Policy Site::policy(Time now) const {
 
 void Site::on_fallen_behind(Time now) {
   if (now - std::exchange(behind_at_, now) >= kBehindLasts) behind_since_ = now;
+  if (now - behind_since_ > patience_) lagged_at_ = now;
 }
 
 void Site::on_claimed() {
@@ -62,6 +64,13 @@ bool Site::seems_near(const Member& member) const {
   const wire::Neighbour& neighbour = *member.neighbour;
   return locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for) ||
          locality_.is_on_lan(neighbour.remote().address, neighbour.path().rtt_min());
+}
+
+// A namesake that is only somewhat further away than the rest shows no shared link.
+bool Site::is_outsider(const Member& member) const {
+  const std::string& label = member.neighbour->remote().site;
+  return !member.near &&
+         !(locality_.shares_label(label) && locality_.may_be_near(label, member.neighbour->path().rtt_min()));
 }
 
 wire::Neighbour* Site::find(const link::PeerId& peer) const {
@@ -85,7 +94,7 @@ void Site::add(Time now, std::shared_ptr<wire::Neighbour> neighbour) {
   Member& member = members_.add(neighbour->connection(), {neighbour});
   measure(member);
   place(member);
-  met_outside_ |= !member.near;
+  met_outside_ |= is_outsider(member);
   decide_redirect(now, member);  // its first news leaves before the next poll
   if (member.near && !election_.candidates().empty()) send_list(now, *neighbour);
   if (alone_from_ != kNever) return;
@@ -217,12 +226,12 @@ void Site::survey(Time now) {
     place(member);
     inside_ += member.near ? 1 : 0;
     if (member.near) continue;
+    met_outside_ |= is_outsider(member);
     closest = std::min(closest, neighbour.path().rtt_min());
     // Nothing else need ever measure a doubtful one again.
     const bool doubtful = locality_.may_be_near(neighbour.remote().site, neighbour.path().rtt_min());
     if (doubtful && wanting_ && now - neighbour.reported_at() > kMeasureEvery) neighbour.report_soon(1);
   }
-  met_outside_ |= inside_ < members_.size();
   patience_ = kPatience + 3 * closest;
   if (was_alone && inside_ > 0 && met_outside_) election_.assume_office(now);
 }
@@ -270,7 +279,8 @@ bool Site::suspects_gateway(Time now, bool check) {
 void Site::challenge(Time now, const Demand& demand, double elapsed) {
   const Challenges::Reading reading{intake_, uplink_, patience_};
   const Challenges::Result result = challenges_.review(now, reading);
-  if (result == Challenges::Result::won) election_.win();
+  // What a member that lags was getting says nothing of how fast the site is fed.
+  if (result == Challenges::Result::won && now - lagged_at_ > kPatiencesAfterLagging * patience_) election_.win();
   if (result == Challenges::Result::lost && !election_.is_gateway()) election_.lose();
 
   const link::PeerId leader = election_.candidates().empty() ? own_id_ : election_.candidates().front().id;

@@ -82,6 +82,7 @@ class Site {
 
   [[nodiscard]] Reach reach(Time now) const;
   [[nodiscard]] bool seems_near(const Member& member) const;
+  [[nodiscard]] bool is_outsider(const Member& member) const;
   [[nodiscard]] wire::Neighbour* find(const link::PeerId& peer) const;
   // Whether it leaves outsiders to the gateway.
   [[nodiscard]] bool is_sheltered(Time now) const;
@@ -127,6 +128,7 @@ class Site {
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
   Time runner_up_since_ = kNever;
   Time behind_since_ = kLongAgo, behind_at_ = kLongAgo;
+  Time lagged_at_ = kLongAgo;  // it had been behind for a whole patience
   Time alone_from_ = kNever;  // until then, a newcomer waits to meet its site
 };
 

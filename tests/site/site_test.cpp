@@ -120,6 +120,16 @@ TEST(Probes, GiveTheShareOfPacketsThatCameAndTheirRate) {
   EXPECT_DOUBLE_EQ(sender.result().share, 0.6);
 }
 
+TEST(Site, SeesNoSharedLinkInANamesakeThatIsSomewhatFurtherAway) {
+  Camp camp;
+  Site site{kOwn, "camp", {}, camp.random, camp};
+  StubNeighbour further(3, 80ms, "camp");
+  for (StubNeighbour* neighbour : {&camp.member, &further}) site.add(camp.now, neighbour->neighbour);
+  site.poll(camp.now, {.lacking = true, .wanting = true});
+  EXPECT_FALSE(site.is_near(further.id) || site.shares_link());
+  EXPECT_EQ(site.policy(camp.now).reach, Reach::anywhere);
+}
+
 TEST(Site, TakesNoListFromAnOutsider) {
   Camp camp;
   camp.hear_of_best(camp.outsider, kPrivate);
