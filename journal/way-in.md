@@ -33,6 +33,9 @@ I expected a challenge to be free, since nothing crosses twice. It is not, becau
 Beside TCP a challenger probably wins by taking TCP's share, and each win starts the schedule again. I did not trace that. With
 a probe first, a sound gateway is left alone for about 50 s. `stand_in` fell from 34 / 42 / 52 s to 12.5 / 12.8 / 13.2.
 
+One seed of `deaf_gateway` took 70 s. The deaf laptop had been beaten and had fallen far behind. It then challenged, and won against
+its own low rate. So a member that has lagged cannot win, and the worst of 20 seeds is 39 s.
+
 ## The relay box
 
 `relay_box` took 1.13 / 1.67 / 1.99. We had blamed the gateway's bonus. A trace of a slow seed showed that nobody fetched from
@@ -86,13 +89,19 @@ The second row also has a longer wait for a labelled newcomer to meet its site, 
 Behind a NAT that drops broadcasts, 4.5 copies crossed the link for four real laptops. A first contact now passes their private
 addresses on, and 1.2 cross. Scanning the subnet would have needed no message, but is rude.
 
+## One label on a whole fleet
+
+The link bed gives every machine a label, and in a flat fleet it is the same one. Since distant namesakes stopped counting as
+inside, laptops 40 ms apart took themselves for a site, with the source as its outside. On `origin.toml` that left the scarce source
+to one gateway and to the peers with thin uplinks, and took 2.0 to 2.2 times the bound. A label that even a machine beyond 300 ms
+has now means nothing until another label is met, and seed 1 takes 1.27. A namesake closer than that shows no shared link. On two
+seeds at 16 MB, that took `rough.toml` from 1.48 and 1.57 to 1.34 and 1.54.
+
 ## Still open
 
 - One copy does not cross a region's link. With two valleys of five teams, 300 ms from the sources and 60 ms from each other,
   1.93 copies crossed, in 1.97 times the bound. The teams' own links were a fifth used. It looks as if a gateway's one budget for
   all outsiders follows the valley's queue, and so holds back the neighbouring teams too. That needs a budget for each level.
   The valleys' uplinks also dropped two thirds of what the gateways sent to the other valley.
-- On `origin.toml` with one label for all, the laptops take themselves for a site, and it took 2.0 to 2.2. Peers with thin
-  uplinks ran ahead of the rest, so new segments seem to be stranded on them.
 - A member with a second, better link is found only after 16 patiences, and only if it is the runner-up.
 - `hundred_members` sits at its limit of 1.15 copies at the 90th percentile.
