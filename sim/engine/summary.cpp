@@ -133,7 +133,7 @@ void add_source_figures(Simulation& fleet, Json& out) {
   const std::vector<std::uint32_t> sources = fleet.scenario().hosts_with(Role::source);
   double bytes = 0;
   for (const std::uint32_t host : sources) bytes += fleet.network().access(host).up.traffic.bytes;
-  out["source_copies_out"] = share_of(bytes, fleet.cargoes().back().bytes);
+  out["source_copies_out"] = share_of(bytes, fleet.cargoes().empty() ? 0 : fleet.cargoes().back().bytes);
   if (!fleet.scenario().watch) return;
   out["counted"] = std::ranges::count_if(fleet.host(sources.front()).view().rows, [](const census::Row& row) {
     const auto& holdings = row.status.holdings;
