@@ -45,3 +45,14 @@ be cheap and many, and the checks must not wait for the end of a run.
 `scripts/teeth` removes nine safeguards in turn: four syncs, the match of a neighbour's version, and four hash checks.
 Each was caught, five of them within the first three seeds. The last to fall was the hash of a reused segment, at seed
 131, since it needs an update and a damaged old version together.
+
+## Rare seeds, traced
+
+Any change deals the seeds afresh, so a failure in one seed of a hundred or a thousand soon reaches the tests.
+
+| Failure | First guess | Cause |
+|---|---|---|
+| `verify blames the sound /out/bundle`, 16 times in some 1,550 seeds | A fault in `verify` | The check's own, in the seed that was traced. A program had left a `-wal` file beside a bundle of one file, and the check saw only the signed file. It now demands that `verify` fails such a copy |
+| A file had the wrong mode after a power cut that followed `complete` | An update's hard links | A process made an empty file and was killed before any sync. Its successor found the file right, and no write brought a sync. The check's one random power cut had missed it a version earlier, so it now also cuts with nothing unsynced kept |
+| An honest holder was named for not delivering | A refusal had crossed the note that withdrew the segment. Allowing for that changed nothing | It refused twice within a second while its disk lied, and no withdrawal was heard. It was named two minutes later, when fetching began again. Naming now needs a new failure, at least 3 s after the first |
+| A file had the wrong mode on the medium after failed syncs | Right at once | Where files are synced one by one, a file gets its mode long before its first sync. A failure of that sync brought back only modes that were set since the one before. Now every file that a failed sync covered has its mode set again |

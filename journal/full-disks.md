@@ -41,7 +41,13 @@ Room for the records is demanded only of a version that has not begun. Demanded 
 packet log had grown into that room. The first message asked for exactly the shortfall. A test freed that much and stayed
 stuck, because the records had taken a little in between, so the message now asks for 64 KiB or 8 inodes more.
 
-Not solved: two bundles that an earlier release has left half done on a full disk both wait. Neither is thrown away.
+Reservations do not help once another program has taken the room, or an earlier release has: two half-done bundles then
+waited for ever, though either would have fitted without the other. Now each that has found no room for 30 s tells the
+table what it needs and what it has taken. Each works out the same plan from that: for every possible winner, the others
+that must go, and of those plans the one that loses the fewest bytes. "The less advanced one gives way" would be simpler,
+but it stalls when only the more advanced one's room is enough, and it destroys progress when nobody's is. A version that
+has not begun can take nobody's room, so one that has given way cannot strike back. The 30 s are a judgment, not a
+measurement: a disk that is full for a moment should cost nothing.
 
 ## A drive that is away
 

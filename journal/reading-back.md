@@ -31,6 +31,18 @@ So a direct read is trusted only where `statx` vouches for it. Elsewhere the ran
 A reflink has a cache of its own, which gets round a mapping on Btrfs. For a mapped file on `data=journal` nothing works
 short of reading the block device as root, so `verify` says that it could not check it.
 
+## Mapped files
+
+At first the peer took the cache's word for such a file, unless an update could copy it. That broke promise 1 after a
+restart. Refusing every cached read would have let a map viewer end `complete` at the next daily round. So the proof
+remembers whether the medium has given each segment since its files last changed. The cache can keep that up, but cannot
+begin it.
+
+What then gets the bytes read depends on whose file it is. An installed one goes through the ordinary repair, which copies
+it and reads the copy back, and so also heals decay beneath the mapping with no neighbour. A seed is copied to the output
+folder, like any seed that disappoints. A published file is never changed, so it is served and named until it can be read.
+Trusting the ledger's `proven` time across a restart would have spared all three, but a restart is when decay must be found.
+
 ## Small files
 
 20,000 files of 4 to 36 KB (400 MB), as a peer had written them to ext4 on a loop device in memory. A small program read

@@ -215,6 +215,7 @@ Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared) {
 // A handle that stays open until the sync is sure to hear of a write that failed in the background.
 disk::File& TreeWriter::keep_open(std::uint32_t entry, std::unique_ptr<disk::File> file) {
   dirty_ = true;
+  shaped_.insert(entry);  // its mode may be older, and still be waiting for this sync
   if (dirty_files_.size() == kSyncsMax) close_files();
   return *(dirty_files_[entry] = std::move(file));
 }
@@ -328,7 +329,6 @@ Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
   };
   KESTREL_TRY(modify(entry, file, change));
   to_reshape_.erase(entry);
-  shaped_.insert(entry);
   return {};
 }
 
@@ -354,7 +354,6 @@ Status TreeWriter::make_file(std::uint32_t entry) {
                                      : modes_.make_file(entry, location_.top, index_.tree.path(entry)));
   linked_.set(entry, false);
   proof_.observe(entry, {});
-  if (wanted.executable) shaped_.insert(entry);
   // Its first write will bring a sync, so one now would double the cost of syncing each file.
   if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
   disk::File& file = keep_open(entry, std::move(made));

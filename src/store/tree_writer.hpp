@@ -117,7 +117,7 @@ class TreeWriter : private Survey::Visitor {
   std::map<std::uint32_t, std::unique_ptr<disk::File>> dirty_files_;
   std::set<std::uint32_t> dirty_folders_;
   std::set<std::uint32_t> replaced_;    // dirty files whose names may now lead to other files
-  std::set<std::uint32_t> shaped_;      // files given a mode or a size since the last sync
+  std::set<std::uint32_t> shaped_;      // files whose mode or size the next sync may have to keep
   std::set<std::uint32_t> to_reshape_;  // files whose mode or size may look right and yet not be durable
 };
 

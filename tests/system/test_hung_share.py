@@ -66,5 +66,7 @@ def test_status_names_an_output_folder_that_does_not_answer(fleet, tmp_path, sha
     laptop.stop()
     share.with_suffix(".away").touch()
     command = [KESTREL, "status", "--state", laptop.state]
-    shown = subprocess.run(command, env=with_share(share), capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+    shown = subprocess.run(
+        command, env=with_share(share), capture_output=True, text=True, timeout=PATIENCE_S, check=True
+    )
     assert f'"{laptop.out}" does not answer' in shown.stdout
