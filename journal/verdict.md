@@ -97,6 +97,10 @@ cannot tell whether that is off or out of reach, so it no longer vouches for `--
 said it was stopping, for 10 minutes, so that those who were being served can finish. A cut is known only when the connection
 ends, after 80 s of silence.
 
+A source that is sending its first copy defers a crowd's dials, and that looked like silence. In one run of 20 real peers behind
+1,500 ms and 35% loss, 5 gave up after 10 s with 1 beside the live publisher. A deferral now counts as a witness on its way. In three
+more runs 4 of 60 still gave up, having heard nothing. A source deep in debt answers no dial, which is the likely cause.
+
 ## One wrong beat
 
 A beat from the future outranks every true one, and the guard against echoes then kept the watch from coming back. A checksum on

@@ -3,7 +3,7 @@
 namespace kestrel::census {
 namespace {
 
-constexpr Duration kAskEvery = 500ms;
+constexpr Duration kAskEvery = 500ms, kCrowdedFor = 1min;
 constexpr int kAsksPerAnswer = 8;  // a neighbour that leaves so many unanswered is not waited for
 constexpr std::size_t kAttestedMax = 4096;
 
@@ -22,6 +22,11 @@ void Witnesses::set_own(const PeerStatus& status) {
 void Witnesses::on_connected(link::ConnectionId connection) {
   known_[connection] = {.met_blank = own_bundles_ == 0 && role_.stored_bundles == 0};
   if (touch_.is_contact(connection)) asked_at_ = kLongAgo;
+}
+
+// The next dial comes within twice the wait, and a crowded contact may leave a few unanswered.
+void Witnesses::on_deferred(Time now, const link::Address& address, Duration wait) {
+  if (std::ranges::count(touch_.contacts(), address) > 0) deferred_until_ = now + 2 * wait + kCrowdedFor;
 }
 
 void Witnesses::on(Time now, link::ConnectionId from, const Question& question) {
@@ -76,7 +81,7 @@ Time Witnesses::poll(Time now) {
 }
 
 Currency Witnesses::currency(Time now) const {
-  bool awaited = false;
+  bool awaited = now < deferred_until_;
   for (const auto& [connection, known] : known_) {
     const Testimony* word = recent_word(now, connection);
     if (word != nullptr && word->digest.height > own_.height) return Currency::awaited;

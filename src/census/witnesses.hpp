@@ -32,6 +32,7 @@ class Witnesses {
   void set_own(const PeerStatus& status);
 
   void on_connected(link::ConnectionId connection);
+  void on_deferred(Time now, const link::Address& address, Duration wait);
   void on_closed(link::ConnectionId connection) { known_.erase(connection); }
   void on(Time now, link::ConnectionId from, const Question& question);
   void on(Time now, link::ConnectionId from, const Testimony& testimony);
@@ -62,6 +63,7 @@ class Witnesses {
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
   Time asked_at_ = kLongAgo;
+  Time deferred_until_ = kLongAgo;                          // a first contact is there, and has said to come back
   Time relays_since_ = kLongAgo, relays_until_ = kLongAgo;  // it asks its contacts on a neighbour's behalf
 };
 

@@ -74,7 +74,9 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
                         since));
   }
   if (peer.neighbours == 0) {
-    observe("alone", cut_level, why_alone(now) + since);
+    const bool deferred = peer.currency == census::Currency::awaited;
+    observe("alone", cut_level,
+            (deferred ? "a contact is busy, and has said to come back later" : why_alone(now)) + since);
     if (present.at("alone").told_at != kLongAgo) connected_ = false;
   } else if (peer.bundles.empty()) {
     observe("empty", Level::info, "no neighbour offers a bundle signed by this fleet's publisher yet");

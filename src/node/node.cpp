@@ -59,6 +59,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   void on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) override {
     membership_.on_deferred(now, address, wait, advice);
+    census_.witnesses().on_deferred(now, address, wait);
   }
 
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {

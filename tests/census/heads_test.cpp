@@ -140,6 +140,16 @@ TEST_P(Witness, NorOneThatIsStillReadingItsDiskOrHearingFromItsOwnContact) {
   EXPECT_EQ(after_a_while(), Currency::awaited);
 }
 
+TEST_P(Witness, AContactThatSaysToComeBackIsAwaited) {
+  start({3});
+  fleet[0].census.witnesses().on_deferred(fleet.now(), fleet.address_of(2), 20s);
+  EXPECT_EQ(after_a_while(), Currency::unknown);
+  fleet[0].census.witnesses().on_deferred(fleet.now(), fleet.address_of(3), 20s);
+  EXPECT_EQ(after_a_while(), Currency::awaited);
+  fleet.run_for(2min);
+  EXPECT_EQ(after_a_while(), Currency::unknown);
+}
+
 TEST_P(Witness, ThePublisherIsOne) {
   fleet.publisher = 1;
   start({3});
