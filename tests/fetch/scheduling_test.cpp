@@ -76,6 +76,17 @@ TEST_F(Fetching, WantsTheFewPagesOfAnIndexInOneRoundTrip) {
   EXPECT_TRUE((requests_of(a).empty() ? requests_of(b) : requests_of(a)).at(0).eager);
 }
 
+// That costs useless packets, and saves the round trips of topping up.
+TEST_F(Fetching, TurnsEagerOnlyForItsLastPackets) {
+  feed(0, kSymbols - 1);
+  says(a, Mark::held, 0, 1);
+  plan();
+  EXPECT_FALSE(requests_of(a).at(0).eager);
+  assembler.on_held(slot, {version.head.id(), {1, 2, 3}});
+  plan();
+  EXPECT_TRUE(requests_of(a).at(0).eager);
+}
+
 class FetchingGigabytes : public Fetching {
  protected:
   static constexpr std::uint32_t kSegments = 5000;
