@@ -8,12 +8,13 @@ import subprocess
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from . import history, trees
 from .history import Record
-from .volume import Volume
+from .volume import Volume, hide_mounts
 
 ROOT = Path(__file__).resolve().parents[2]
 KESTREL = str(Path(os.environ.get("KESTREL") or os.environ.get("KESTREL_BIN") or ROOT / "build/kestrel").resolve())
@@ -104,8 +105,13 @@ class Fleet:
     def start(self, machine: Machine) -> None:
         arguments = ["run", *self.places(machine), "--out", str(machine.out), "--listen", machine.ip, *machine.options]
         self.note("start", machine, arguments=arguments)
+        others = [path for path in self.folder.iterdir() if path.is_mount() and path != machine.folder]
         machine.process = subprocess.Popen(
-            [KESTREL, *arguments, "--json"], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            [KESTREL, *arguments, "--json"],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            preexec_fn=partial(hide_mounts, others) if others else None,
         )
         for stream in (machine.process.stdout, machine.process.stderr):
             assert stream is not None

@@ -1,5 +1,6 @@
 """A real file system in an image file, whose power can be cut. It needs root, and a mount namespace of its own."""
 
+import ctypes
 import fcntl
 import os
 import struct
@@ -10,6 +11,14 @@ from pathlib import Path
 KINDS = ["ext4", "xfs"]
 SIZE = 400_000_000  # XFS takes no less than 300 MiB. The image is sparse
 SHUT_DOWN, WITHOUT_FLUSHING = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, which is XFS_IOC_GOINGDOWN too
+NEW_MOUNTS, DETACH = 0x20000, 2  # CLONE_NEWNS, MNT_DETACH
+
+
+def hide_mounts(folders: list[Path]) -> None:
+    """From this process. A peer syncs every disk after a hook, and must not save or hold another machine's."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.unshare(NEW_MOUNTS) or any(libc.umount2(bytes(folder), DETACH) for folder in folders):
+        raise OSError(ctypes.get_errno(), "cannot hide the other machines' disks")
 
 
 class Volume:
