@@ -190,14 +190,13 @@ def hooks_follow_completions(history: History) -> Findings:
 
 
 def _killed_before_recording(history: History, end: Record) -> bool:
-    """The peer syncs a command's work, records its success, and then prints a `hook` event."""
+    """The peer syncs a command's work, records its success, and then prints a `hook` event. Others run meanwhile."""
     events = [e for e in history.of("hook") if _same(e, end, "machine", "name", "version") and e["exit_code"] == 0]
     exited_at = min((ended["at"] for ended in history.after(end, "exit")), default=math.inf)
     began = history.before(end, "start")[-1]["at"]
-    went_on = any(_same(h, end, "machine") and end["at"] < h["at"] < exited_at for h in _hooks(history, "begins"))
     signals = history.before({**end, "at": exited_at}, "signal")
     killed = any(r["signal"] == "SIGKILL" and r["at"] >= began for r in signals)
-    return killed and not went_on and not any(began <= e["at"] <= exited_at for e in events)
+    return killed and not any(began <= e["at"] <= exited_at for e in events)
 
 
 def hooks_run_once(history: History) -> Findings:

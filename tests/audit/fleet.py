@@ -178,7 +178,11 @@ class Fleet:
 
     def publish(self, machine: Machine, name: str, path: Path, *options: str) -> Record:
         snapshot = trees.snapshot(path)
-        events = self.command(machine, "publish", path, "--name", name, *self.signer(machine), *options)
+        arguments = ["publish", str(path), "--name", name, *self.signer(machine), *options]
+        events = self.command(machine, *arguments)
+        if machine.paused and "does not answer" in self.records[-1]["log"]:  # so it may be unable to read the files
+            self.resume(machine)
+            events = self.command(machine, *arguments)
         if not events:
             raise RuntimeError(f"publish failed: {self.records[-1]}")
         self.note("published", machine, **events[0], path=str(path), snapshot=snapshot)

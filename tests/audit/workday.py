@@ -161,7 +161,7 @@ class Workday(Siege):
         if finished := self._settle() and self._go():
             self._pester()
             finished = self._break_a_hook()
-        if self._take_stock(trees_max=2) and finished:
+        if self._take_stock(trees_max=2) and finished and self._settle():
             for name in self._versions:
                 self._fleet.withdraw(self._office, name)
             self._take_stock(trees_max=0)
