@@ -455,12 +455,17 @@ the promises were listed again by a model that had written none of the new code,
 | A program that edits one file and deletes another left a whole copy in `_aside` at every run | Reading, then direct and in workdays | a4d7d47 |
 | A bundle that became private stayed readable in the previous tree | Direct | 30ca9db |
 | With a link in the place of `OUT/NAME`, the peer stayed at "checking files", and gave no reason | Direct | 30ca9db |
-| A program connects to a database, an update comes, and the program then commits. Its log is set aside with the new file, and the old file is later deleted, so the row is in no sound copy | Reading c1340bd, then direct, and workday 115 | Open |
-| After a kill at the switch and a lost state folder, the old tree is taken for the staged one if its successor is still the newest. A user's edit is overwritten | Reading 30ca9db, then direct | Open |
-| A publisher with a blank state folder and `--number` signs an unmounted folder, and empties the fleet | Direct | Open |
-| A withdrawal on a full disk leaves no record. If the name is used again and the peer restarts, the whole untouched bundle moves to `_aside` | Workdays 108 and 12020, then direct | Open |
-| A file that a repair restored is set aside with its signed bytes, if a neighbour in its segment is edited later | Workdays 6 and 9, then direct | Open |
-| Going back to earlier content gives a file its earlier date, though the manual promises a later one | Direct | Open |
+| A program connects to a database, an update comes, and the program then commits. Its log is set aside with the new file, and the old file is later deleted, so the row is in no sound copy | Reading c1340bd, then direct, and workday 115 | 2bc6f53 |
+| After a kill at the switch and a lost state folder, the old tree is taken for the staged one if its successor is still the newest. A user's edit is overwritten | Reading 30ca9db, then direct | 2bc6f53 |
+| A publisher with a blank state folder and `--number` signs an unmounted folder, and empties the fleet | Direct | d7fe354 |
+| A withdrawal on a full disk leaves no record. If the name is used again and the peer restarts, the whole untouched bundle moves to `_aside` | Workdays 108 and 12020, then direct | 2bc6f53 |
+| A file that a repair restored is set aside with its signed bytes, if a neighbour in its segment is edited later | Workdays 6 and 9, then direct | 2bc6f53 |
+| Going back to earlier content gives a file its earlier date, though the manual promises a later one | Direct | 2bc6f53 |
+| Progress falls unannounced. A machine that has `OUT/NAME` publishes while its peer is stopped, and `status` shows all bytes as saved. When the peer starts its copy, the totals fall to 0. No byte is lost | Workdays 14024 and 14030, then direct | Open at 6d2a0ae |
+| 1.62 and 2.01 copies crossed into a site, against a limit of 1.5, while the machine's load was 100 to 250. Ten later meters gave 1.08 to 1.32 | Meters 13006 and 13007 | Unexplained. Load is the likely cause |
+
+Each direct trial passes at 6d2a0ae, but for the open one. The first finding's trial failed once in 27 runs there, just as a
+round was starting. Its output was not kept, so the cause is unknown.
 
 ### Rounds
 
@@ -472,10 +477,14 @@ each of roll calls, outages, stalls and meters, one race and one by satellite. E
 | Before c1340bd | 11000 to 11053 | 31 of 54 | 3,654 | 475 | 23 workdays: the first finding, and the checker's own errors below |
 | c1340bd | Workdays 1 to 12 and 101 to 116 | 18 of 28 | 3,634 | 294 | Five by `verify` before a61493e, four by open findings, one by the checker |
 | 312e83a | 12000 to 12053 | 53 of 54 | 4,055 | 478 | Workday 12020, by the withdrawal without a record |
+| 2bc6f53, before its last rebase | 13000 to 13053 | 48 of 54 | 3,074 | 444 | The two meters, and four workdays that the recorder could not finish |
+| 6d2a0ae | 14000 to 14053 | 44 of 54 | 3,290 | 463 | Two by the fall in progress, three that the recorder could not finish, five by the checker |
+| 6d2a0ae | Workdays and meters 15001 to 15008 | 15 of 16 | 1,085 | 90 | One by the checker |
 
 The round at 312e83a took 3 min 42 s, at a load of 29 to 45 on 32 cores. It looked for a user's write 3,560 times and always found it.
 All 81 blunders were refused, all 72 obstacles prevented a go, and no `complete`, `verify` or go was false. Promise 5 gave 1.41
-twice. The first round's 1.18 means nothing: at a load of up to 130, the heats without loss were slow.
+twice. The first round's 1.18 means nothing: at a load of up to 130, the heats without loss were slow. Nor do
+the later rounds time it, since their load was 100 and more. They lost no write either.
 
 ### Changes to the checks
 
@@ -493,6 +502,16 @@ The last three were made by the auditor after they had failed. So was one more: 
 before the recorder could look is excused like one that was replaced. Another model then read the checks, and narrowed three
 excuses: a replaced version may lose only packets, room is needed only beyond four versions, and only a kill excuses a
 second run of a command. That changed no verdict on 70 recorded histories.
+
+The last fixes changed the program under the recorder, and the auditor made these changes after failures. Nobody else has checked them.
+
+| Change | Why |
+|---|---|
+| Each peer sees only its own disk | A peer syncs every disk after a hook. That kept other machines' disks busy. Until then it had also saved their unsynced writes, so **power cuts in the earlier workdays were milder than they seemed** |
+| A frozen publisher is resumed when `publish` asks for that | It now refuses if it cannot ask a peer that has other mounts |
+| A kill excuses a repeated command even if another command had begun | Since 43849d1 the next one starts while the last one's work is synced. Four histories pass for this |
+| Restarted peers report before the last withdrawals | The recorder's snapshot came after the withdrawal in workday 14027. The check is unchanged |
+| An attempt that a full disk kept from starting counts as a failed one | Workday 15002 |
 
 **Wrong guesses.** Reading suggested that the trees which 0.1.0 names `NAME@ID.old` would be swept away unexamined. They are
 migrated. And the finding that mattered most was not seen by reading at all, though the line that caused it was read.

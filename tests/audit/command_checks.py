@@ -154,6 +154,8 @@ def _replaced_while_waiting(history: History, claim: Record) -> bool:
 def _no_time_to_repeat(history: History, claim: Record) -> bool:
     """Its command failed, and soon afterwards the version was replaced or the history ended."""
     fails = [f for f in _hooks(history, "fails") if _same(f, claim, "machine", "name", "version", "content_hash")]
+    unrecorded = f"--on-complete for {claim['name']} v{claim['version']}: cannot"  # so the attempt never began
+    fails += [log for log in history.after(claim, "log") if unrecorded in log["text"] and "No space" in log["text"]]
     if not fails:
         return False
     later = [c for c in history.after(claim, "complete", "withdrawn") if _same(c, claim, "name")]

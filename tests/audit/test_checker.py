@@ -299,6 +299,11 @@ CASES = [
     ("hooks_follow_completions", SKIPPED, SKIPPED[:-2]),
     (
         "hooks_follow_completions",
+        [HOOKED, complete(TWO), record("log", text="--on-complete for maps v2: cannot write: No space left")],
+        [HOOKED, complete(TWO), record("log", text="--on-complete for maps v1: cannot write: No space left")],
+    ),
+    (
+        "hooks_follow_completions",
         [HOOKED, ENDED, complete(TWO), {**WITHDRAWN, "at": 5.9}],
         [HOOKED, ENDED, complete(TWO), {**WITHDRAWN, "at": 6.1}],
     ),
