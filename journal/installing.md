@@ -69,6 +69,35 @@ exchange was undone, and the ledger dropped its word of the switch. A power cut 
 undoing, so the user's file was taken for the staged one and overwritten. The inode had covered that case silently. The
 word now stays until a switch is durable.
 
+## A replaced tree must never pass for a staged one
+
+For a moment after an exchange the old tree has the staged name, and only the ledger said so. The audit killed the peer
+there and then removed its state folder, or put back a backup. The peer wrote into the old tree, or deleted it, with a
+user's edit in it.
+
+| Option | Why, or why not |
+|---|---|
+| Tell the trees apart by their files' dates and modes | Built first (2bc6f53). Root can edit a read-only file and put its date back, and a backup may be older than the stamp |
+| Rename the staged tree before the exchange | Every path that undoes a switch would need to know a third name |
+| Mark each staged tree as staged | The unfinished trees of 0.1.0 have no mark, and would lose their progress |
+| An empty file beside the trees, durable before the exchange and removed after the old tree has its own name | Chosen. It shares the fate of the trees, and not that of the records. It costs three syncs of a folder for each update |
+
+The test stops the peer at every disk call of an update, by a kill and by a power cut, and then loses the records or sets
+them back to either of two times.
+
+## Where there is no lease
+
+On a share, or for another user's file, the peer took "cannot tell" for "no writer". Reading `/proc` would not do, since a
+peer that is not root cannot see root's programs, and those are the ones that write to read-only files. Keeping such files
+for ever would fill the disk. But no open file outlasts a start of the machine, so they now stay until the boot ID has
+changed. The price is that on a share the changed files of each version add up until then.
+
+## A file that comes back during a repair
+
+Once a repair was staged, nothing looked at the installed tree. Giving the repair up whenever a file came back would throw
+away segments that had been fetched for another file. So the missing segments are copied from the installed tree when
+their files change. Only a repair that has no room is given up, and only when the installed tree has every segment.
+
 ## Wrong guesses
 
 - The watcher first excused wrong modes only on file systems of a kind that may lack them. A driver that accepts `fchmod`

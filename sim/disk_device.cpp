@@ -41,6 +41,7 @@ void Device::cut_power(std::optional<double> keep) {
   stop();
   image.flush_all(keep ? *keep : draw_share(), random);
   image.reload();
+  ++power_cuts;
   writeback_failed = false;
 }
 

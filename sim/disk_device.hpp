@@ -47,7 +47,8 @@ class Device {
   Duration clock{};
   bool running = true;
   bool writeback_failed = false;  // since the last sync_all
-  std::uint64_t epoch = 0;        // files opened in an earlier one are dead
+  std::uint64_t power_cuts = 0;
+  std::uint64_t epoch = 0;  // files opened in an earlier one are dead
   std::optional<std::uint64_t> cut_at, kill_at;
   std::uint64_t failures_from = 0, failures_to = 0;
   Error::Kind failure_kind = Error::Kind::io;

@@ -349,6 +349,11 @@ bool MemoryDisk::can_sync_all(const std::string& /*folder*/) { return device_->o
 
 bool MemoryDisk::may_lack_modes(const std::string& /*path*/) { return !device_->options.modes; }
 
+std::string MemoryDisk::boot_id() {
+  const std::scoped_lock guard(device_->mutex);
+  return std::to_string(device_->power_cuts);
+}
+
 Result<disk::Space> MemoryDisk::space(const std::string& folder) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::look, folder));
   KESTREL_TRY(device_->find_folder(folder));

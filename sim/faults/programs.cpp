@@ -49,7 +49,7 @@ bool Programs::start(std::uint32_t host) {
   }
   // With so little room, a replaced tree is pruned at once.
   if (random_.chance(0.5)) tighten(disk(host));
-  if (!disk(host).options().leases || random_.chance(0.4)) {  // without leases nothing tells a peer that a file is open
+  if (random_.chance(0.4)) {
     carry_on(program, 1);
   } else if (random_.chance(0.5)) {
     carry_on(program, 2 + random_.below(6));

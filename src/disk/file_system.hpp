@@ -189,6 +189,8 @@ class FileSystem {
   [[nodiscard]] virtual std::uint32_t creation_mask() { return 0; }
   // Whether the file system that holds `path` is of a kind that may show modes which nobody set, as FAT and NTFS do.
   [[nodiscard]] virtual bool may_lack_modes(const std::string& /*path*/) { return false; }
+  // Differs after each start of the machine, which no open file outlasts. Empty if the system does not say.
+  [[nodiscard]] virtual std::string boot_id() { return ""; }
   // Of the file system that holds `folder`.
   virtual Result<Space> space(const std::string& folder) = 0;
   Result<std::uint64_t> free_bytes(const std::string& folder) { return KESTREL_TRY(space(folder)).bytes; }

@@ -23,6 +23,7 @@
 #include <cstring>
 
 #include "disk/files.hpp"
+#include "host/boot.hpp"
 #include "host/medium.hpp"
 
 namespace kestrel::host {
@@ -360,6 +361,8 @@ bool PosixFileSystem::may_lack_modes(const std::string& path) {
                                                 FUSE_SUPER_MAGIC,  CIFS_SUPER_MAGIC,  SMB2_SUPER_MAGIC};
   return lies_on(path, kKinds);
 }
+
+std::string PosixFileSystem::boot_id() { return host::boot_id(); }
 
 Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {
   SystemStat found{};

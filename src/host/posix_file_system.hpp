@@ -33,6 +33,7 @@ class PosixFileSystem final : public disk::FileSystem {
   bool can_sync_all(const std::string& folder) override;
   std::uint32_t creation_mask() override;
   bool may_lack_modes(const std::string& path) override;
+  std::string boot_id() override;
   Result<disk::Space> space(const std::string& folder) override;
 
  private:

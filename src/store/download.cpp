@@ -44,7 +44,8 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       scrubber_(context.disk, *location_),
       stager_(context, account, *location_, scrubber_, std::move(copies)),
       installer_(context, account, *location_),
-      watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path) {
+      watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
+      put_back_(context.disk, *location_->index, ledger_.path) {
   if (installed()) return;
   stager_.files().begin(earlier ? &*earlier : nullptr);
   if (!earlier) return;
@@ -132,6 +133,7 @@ Result<Time> Download::take_turns(Time now) {
   KESTREL_TRY(take_turn([&] { return check(now); }));
   KESTREL_TRY(take_turn([&] { return completed() ? scrubber_.scrub(now) : kNever; }));
   KESTREL_TRY(take_turn([&] { return installed() ? tend(now) : kNever; }));
+  KESTREL_TRY(take_turn([&] { return !installed() && ledger_.in_out() ? take_back(now) : kNever; }));
   return next;
 }
 
@@ -152,8 +154,14 @@ Status Download::recover() {
     std::ignore = scrubber_.retry_cached();
     return watcher_.faults() == faults && !scrubber_.proof().has_suspects() ? relink_step() : abandon_repair();
   }
-  KESTREL_TRY(commit());
-  KESTREL_TRY(prepare());
+  Status ready = commit();
+  if (ready) ready = prepare();
+  // A repair that has no room needs none, once what was missing has been put back.
+  if (!ready && ready.error().kind == Error::Kind::no_space && !installed() && ledger_.in_out() && !ledger_.switching &&
+      !held().all() && put_back_.is_whole(held())) {
+    ready = go_back_to_installed();
+  }
+  KESTREL_TRY(std::move(ready));
   if (installed()) return watcher_.run();
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
   return scrubber_.retry_cached();
@@ -191,15 +199,18 @@ Status Download::finish_staged() {
   const bool tried = ledger_.switching;
   stager_.mark_unsaved();
   account_.set_switching(true);
-  const Status committed = commit();
+  Status done = commit();
+  if (done) done = installer_.mark_switch();
   account_.set_switching(tried);
   stager_.mark_unsaved();
-  KESTREL_TRY(committed);
 
   // Nothing slow may come between this last look and the switch.
-  KESTREL_TRY(files.survey_run());
-  if (files.dirty() || !stager_.whole()) return commit();
-  KESTREL_TRY(install());
+  if (done) done = files.survey_run();
+  const bool ready = done && !files.dirty() && stager_.whole();
+  if (ready) done = install();
+  if (!installed() && !ledger_.switching && !unmark_switch(context_, ledger_.head)) account_.set_switching(true);
+  KESTREL_TRY(std::move(done));
+  if (!ready) return commit();
   return stager_.whole() ? announce_complete(files.changed_ns()) : installer_.settle();
 }
 
@@ -311,6 +322,18 @@ Result<Time> Download::tend(Time now) {
   return now;
 }
 
+Result<Time> Download::take_back(Time now) {
+  const Time retry_at = scrubber_.retry_failed(now, held());
+  if (retry_at <= now) put_back_.forget();
+  if (now < tend_at_) return std::min(tend_at_, retry_at);
+  const std::optional<PutBack::Segment> found = put_back_.step(held());
+  if (put_back_.at_start()) tend_at_ = now + watcher_.pause();
+  if (!found) return now;
+  KESTREL_TRY(stager_.store({account_.id(), found->number, found->plain}));
+  context_.outputs.notify(Held{account_.id(), {found->number}});
+  return now;
+}
+
 void Download::leave_modified(const std::string& why) {
   if (std::exchange(phase_, Phase::modified) != Phase::modified) {
     waiting_.clear();
@@ -381,6 +404,20 @@ Status Download::abandon_repair() {
   phase_ = Phase::verifying;
   stager_.files().end();
   return installer_.settle();
+}
+
+Status Download::go_back_to_installed() {
+  move_top(ledger_.path);
+  account_.set_place(Place::installed, ledger_.path);
+  account_.set_repair(Repair::linking);  // so the staged tree counts for nothing
+  for (std::uint32_t segment = 0; segment < held().size(); ++segment) scrubber_.proof().suspect(segment);
+  stager_.give_up_staging();
+  phase_ = Phase::verifying;
+  // On a full disk the ledger can be saved only once that tree has gone. Until then a restart finds its segments lost.
+  std::ignore = commit();
+  KESTREL_TRY(installer_.settle());
+  stager_.mark_unsaved();
+  return commit();
 }
 
 void Download::move_top(const std::string& top) {

@@ -9,6 +9,7 @@
 
 #include "store/installer.hpp"
 #include "store/linker.hpp"
+#include "store/put_back.hpp"
 #include "store/stager.hpp"
 #include "store/watcher.hpp"
 
@@ -79,11 +80,15 @@ class Download final : public Holding {
   [[nodiscard]] bool unread() const { return !completed() && !scrubber_.proof().cached().empty(); }
   [[nodiscard]] Damage assess() const;
   Result<Time> tend(Time now);
+  // While a repair is staged: copies what the installed tree has again.
+  Result<Time> take_back(Time now);
   void leave_modified(const std::string& why);
   void resume_repairs();
   Status begin_repair(Damage damage);
   Status relink_step();
   Status abandon_repair();
+  // Gives up a repair that is being staged.
+  Status go_back_to_installed();
   void move_top(const std::string& top);
   [[nodiscard]] std::vector<std::uint32_t> missing() const;
   [[nodiscard]] bool installed() const { return ledger_.place == Place::installed; }
@@ -96,6 +101,7 @@ class Download final : public Holding {
   Stager stager_;
   Installer installer_;
   Watcher watcher_;
+  PutBack put_back_;
   std::optional<Linker> linker_;
   Phase phase_ = Phase::planning;
 

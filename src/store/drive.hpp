@@ -63,6 +63,7 @@ class Drive final : public disk::FileSystem {
   bool can_sync_all(const std::string& folder) override;
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
   bool may_lack_modes(const std::string& path) override { return disk_.may_lack_modes(path); }
+  std::string boot_id() override { return disk_.boot_id(); }
   Result<disk::Space> space(const std::string& folder) override;
 
  private:

@@ -10,27 +10,25 @@ bool may_foretell_switch(const Ledger& ledger) {
   return ledger.switching || (ledger.place == Place::staged && ledger.held.all());
 }
 
-// False too if some of the tree cannot be examined.
-bool all_files(disk::FileSystem& disk, const std::string& top, const std::function<bool(const disk::Stat&)>& passes) {
+// Whether a tree without a record can only be a staged one. Release 0.1.0 marked no switch, so each file with content
+// must also be read-only and have a stamp.
+bool only_staged(disk::FileSystem& disk, const std::string& top) {
+  if (exists(disk, top + std::string(paths::kSwitchingSuffix)).value_or(true)) return false;
+  const bool has_modes = !disk.may_lack_modes(top);
   for (std::vector todo{top}; !todo.empty();) {
     const std::string path = std::move(todo.back());
     todo.pop_back();
     const auto found = disk.stat(path);
-    if (!found || (found->kind == disk::Kind::file && !passes(*found))) return false;
-    if (found->kind != disk::Kind::folder) continue;
-    const auto entries = disk.list(path);
-    if (!entries) return false;
-    for (const disk::Entry& entry : *entries) todo.push_back(disk::join(path, entry.name));
+    if (!found) return false;
+    if (found->kind == disk::Kind::folder) {
+      const auto entries = disk.list(path);
+      if (!entries) return false;
+      for (const disk::Entry& entry : *entries) todo.push_back(disk::join(path, entry.name));
+    } else if (found->kind == disk::Kind::file && found->size > 0) {
+      if (!is_stamped(*found) || (has_modes && (found->mode & 0222) != 0)) return false;
+    }
   }
   return true;
-}
-
-// Whether a tree without a record can only be a staged one: each file with content is read-only and has a stamp.
-bool only_staged(disk::FileSystem& disk, const std::string& top) {
-  const bool has_modes = !disk.may_lack_modes(top);
-  return all_files(disk, top, [&](const disk::Stat& file) {
-    return file.size == 0 || (is_stamped(file) && (!has_modes || (file.mode & 0222) == 0));
-  });
 }
 
 }  // namespace
@@ -163,32 +161,10 @@ Status History::settle() {
   return {};
 }
 
-Status History::rescue_replaced(const Ledger& ledger) {
-  disk::FileSystem& disk = context_.disk;
-  const std::string staged = paths::staged(context_.config.out, ledger.head);
-  const std::string target = paths::installed(context_.config.out, ledger.head);
-  if (ledger.in_out() || !disk.stat(staged) || !disk.stat(target)) return {};
-  // A tree is staged only once its version has a record. One that is older than the switch has a stamp, which the
-  // installed files then bear.
-  const auto recorded = read_ledger(disk, context_.config.state, to_hex(ledger.head.id()));
-  if (!recorded && recorded.error().kind == Error::Kind::io) return tl::unexpected(recorded.error());
-  bool switched = !recorded;
-  if (!switched && ledger.stamp_ns != 0) {
-    all_files(disk, target, [&](const disk::Stat& file) {
-      switched = file.modified_ns == ledger.stamp_ns;
-      return !switched;
-    });
-  }
-  if (!switched || only_staged(disk, staged)) return {};
-  restart_pruning();
-  const std::string replaced = KESTREL_TRY(next_replaced_path(context_, ledger.head, std::nullopt));
-  KESTREL_TRY(disk.rename(staged, replaced));
-  return disk.sync_folder(paths::workshop(context_.config.out));
-}
-
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
-  KESTREL_TRY(rescue_replaced(version.ledger()));
+  KESTREL_TRY(settle_switch(context_, version.ledger()));
+  KESTREL_TRY(unmark_switch(context_, version.head()));
   if (may_foretell_switch(version.ledger())) {  // without its staged tree, such a ledger would seem to be installed
     KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
     KESTREL_TRY(context_.disk.sync_folder(disk::parent_of(version.folder())));
@@ -217,6 +193,7 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
     const Ledger& ledger = version->ledger();
     if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
     if (ledger.in_out()) {
+      KESTREL_TRY(settle_switch(context_, ledger));
       KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));  // a repair
     } else if (version != versions_.front() || newest.head.supersedes(ledger.head)) {
       unfinished.push_back(&ledger);
@@ -312,15 +289,19 @@ Status History::sweep(const Ledger& newest) {
       KESTREL_TRY(drop(at));
     }
   }
-  for (const disk::Entry& entry : KESTREL_TRY(context_.disk.list(paths::workshop(out)))) {
+  std::vector<disk::Entry> entries = KESTREL_TRY(context_.disk.list(paths::workshop(out)));
+  std::ranges::sort(entries, {}, &disk::Entry::name);  // so each tree comes before its mark
+  for (const disk::Entry& entry : entries) {
     const std::string path = disk::join(paths::workshop(out), entry.name);
     const auto owns = [&](const std::string& top) { return path.starts_with(top); };
     if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
     // For a moment after an exchange, the replaced tree has the staged one's name.
     const bool has_staged_name = entry.name.find('.', name.size()) == std::string::npos;
     if (has_staged_name ? only_staged(context_.disk, path) : !path.ends_with(paths::kLeavingSuffix)) {
-      // The last move that such a memo was for may not be durable yet.
-      if (path.ends_with(paths::kAsideMemoSuffix)) KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));
+      // The last move that such a memo or mark was for may not be durable yet.
+      if (path.ends_with(paths::kAsideMemoSuffix) || path.ends_with(paths::kSwitchingSuffix)) {
+        KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));
+      }
       KESTREL_TRY(disk::remove_tree(context_.disk, path));
       continue;
     }

@@ -41,9 +41,6 @@ class History {
 
   // Ends the switches that a crash may have cut short.
   Status settle();
-  // For a moment after an exchange, the replaced tree has the staged one's name. If the records were then lost or
-  // restored, this gives it a name of its own before anything is written there or removed.
-  Status rescue_replaced(const Ledger& ledger);
   // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
   // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
   Status drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful = false);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "disk/files.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::store {
 
@@ -37,6 +38,21 @@ bool in_use(disk::FileSystem& disk, const std::string& path) {
   return has_writer(disk, principal) || std::ranges::any_of(kCompanionSuffixes, [&](std::string_view suffix) {
            return has_writer(disk, principal + std::string(suffix));
          });
+}
+
+bool hides_writers(disk::FileSystem& disk, const std::string& path) {
+  const auto file = disk.open(path, disk::Access::read);
+  return !file || (*file)->writers() == disk::Writers::unknown;
+}
+
+bool has_outlasted_programs(disk::FileSystem& disk, const std::string& top) {
+  constexpr std::uint64_t kMemoBytesMax = 256;
+  const std::string memo = top + std::string(paths::kBootMemoSuffix), boot = disk.boot_id();
+  if (boot.empty()) return false;
+  const Result<Bytes> noted = disk::read_file(disk, memo, kMemoBytesMax);
+  if (noted && !noted->empty()) return as_text(*noted) != boot;
+  std::ignore = disk::replace_file(disk, memo, as_bytes(boot));
+  return false;
 }
 
 }  // namespace kestrel::store

@@ -39,11 +39,25 @@ Status retire(const Context& context, const std::string& from, const bundle::Sig
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   close_workshop(context);
   const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged_ns));
+  KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(paths::kBootMemoSuffix)));  // of an earlier namesake
   if (found->kind == disk::Kind::file) {
     KESTREL_TRY(move_companions(context.disk, paths::installed(context.config.out, successor), to));
   }
   KESTREL_TRY(move_tree(context.disk, from, to));
   return context.disk.sync_folder(paths::workshop(context.config.out));
+}
+
+std::optional<std::int64_t> damaged_time(const Ledger& ledger) {
+  return ledger.repair == Repair::staging ? std::optional(ledger.proven_ns) : std::nullopt;
+}
+
+// After a switch without an exchange that got only half way, what was installed goes back.
+Status bring_back(const Context& context, const Ledger& ledger) {
+  const std::string leaving = paths::leaving(context.config.out, ledger.head);
+  if (!KESTREL_TRY(exists(context.disk, leaving))) return {};
+  const Status back = move_tree(context.disk, leaving, paths::installed(context.config.out, ledger.head));
+  if (back || back.error().kind != Error::Kind::exists) return back;
+  return retire(context, leaving, ledger.head, damaged_time(ledger));
 }
 
 }  // namespace
@@ -73,7 +87,7 @@ Status Installer::move_durably(bool exchange) {
 
 Status Installer::switch_trees() {
   const Ledger& ledger = account_.ledger();
-  KESTREL_TRY(settle_switch(context_, ledger));
+  KESTREL_TRY(bring_back(context_, ledger));
   if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return move_durably(false);
 
   Status exchanged = move_durably(true);
@@ -83,8 +97,18 @@ Status Installer::switch_trees() {
   Status moved = move_tree(context_.disk, ledger.path, paths::leaving(context_.config.out, ledger.head));
   if (moved) moved = context_.disk.sync_folder(context_.config.out);
   if (moved) moved = move_durably(false);
-  if (!moved && location_.top != ledger.path) std::ignore = settle_switch(context_, ledger);
+  if (!moved && location_.top != ledger.path) std::ignore = bring_back(context_, ledger);
   return moved;
+}
+
+Status Installer::mark_switch() {
+  const Ledger& ledger = account_.ledger();
+  if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return {};
+  const std::string mark = paths::switching(context_.config.out, ledger.head);
+  // If an earlier one has missed its sync, only a new name can be made durable. The ledger covers the gap.
+  KESTREL_TRY(disk::remove_tree(context_.disk, mark));
+  KESTREL_TRY(context_.disk.open(mark, disk::Access::create_new));
+  return context_.disk.sync_folder(paths::workshop(context_.config.out));
 }
 
 Status Installer::install() {
@@ -116,7 +140,7 @@ Status Installer::undo() {
   Status undone = account_.save();
   if (undone) undone = move_top(staged, exchanged);
   if (location_.top == ledger.path) account_.set_place(Place::installed, ledger.path);
-  return undone ? settle_switch(context_, ledger) : undone;
+  return undone ? bring_back(context_, ledger) : undone;
 }
 
 Status Installer::settle() {
@@ -125,25 +149,34 @@ Status Installer::settle() {
   return {};
 }
 
+Status unmark_switch(const Context& context, const bundle::SignedHead& head) {
+  const std::string mark = paths::switching(context.config.out, head);
+  if (!KESTREL_TRY(exists(context.disk, mark))) return {};
+  // The move that has freed the staged name must be durable first.
+  KESTREL_TRY(context.disk.sync_folder(paths::workshop(context.config.out)));
+  KESTREL_TRY(context.disk.remove(mark));
+  return context.disk.sync_folder(paths::workshop(context.config.out));
+}
+
 Status settle_switch(const Context& context, const Ledger& ledger) {
   disk::FileSystem& disk = context.disk;
   const std::string& out = context.config.out;
   const std::string staged = paths::staged(out, ledger.head), leaving = paths::leaving(out, ledger.head);
-  const auto damaged_ns = ledger.repair == Repair::staging ? std::optional(ledger.proven_ns) : std::nullopt;
-  if (ledger.place == Place::installed) {
-    if (ledger.repair == Repair::linking) {
-      KESTREL_TRY(disk::remove_tree(disk, staged));
-      return disk.sync_folder(paths::workshop(out));
-    }
-    if (!KESTREL_TRY(exists(disk, staged)) && !KESTREL_TRY(exists(disk, leaving))) return {};
+  const bool marked = KESTREL_TRY(exists(disk, paths::switching(out, ledger.head)));
+  if (ledger.place != Place::installed) {
+    KESTREL_TRY(bring_back(context, ledger));
+    if (!marked || ledger.switching) return {};
+    // This ledger knows nothing of the switch, so the records have been lost or set back since.
+    KESTREL_TRY(retire(context, staged, ledger.head, damaged_time(ledger)));
+  } else if (ledger.repair == Repair::linking && !marked) {
+    KESTREL_TRY(disk::remove_tree(disk, staged));
+    return disk.sync_folder(paths::workshop(out));
+  } else if (KESTREL_TRY(exists(disk, staged)) || KESTREL_TRY(exists(disk, leaving))) {
     KESTREL_TRY(disk.sync_folder(out));
-    KESTREL_TRY(retire(context, staged, ledger.head, damaged_ns));
-  } else {
-    if (!KESTREL_TRY(exists(disk, leaving))) return {};
-    const Status back = move_tree(disk, leaving, paths::installed(out, ledger.head));
-    if (back || back.error().kind != Error::Kind::exists) return back;
+    KESTREL_TRY(retire(context, staged, ledger.head, damaged_time(ledger)));
+    KESTREL_TRY(retire(context, leaving, ledger.head, damaged_time(ledger)));
   }
-  return retire(context, leaving, ledger.head, damaged_ns);
+  return unmark_switch(context, ledger.head);
 }
 
 Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& head, const std::string& relative) {

@@ -12,6 +12,9 @@ class Installer {
   Installer(const Context& context, Account& account, Location& location)
       : context_(context), account_(account), location_(location) {}
 
+  // An exchange gives the installed tree the staged one's name. This says so beforehand, beside the trees themselves,
+  // since the records may not outlast them. The ledger must foretell the switch for as long as the mark is there.
+  Status mark_switch();
   // Moves the staged files into place, durably, and updates the location and the ledger's place. After a failure both
   // are still right. If they say installed, the move is not durable, and must be undone before the call is repeated.
   Status install();
@@ -28,6 +31,9 @@ class Installer {
   Account& account_;
   Location& location_;
 };
+
+// Durably takes the mark away. The tree under the staged name, if there is one, must never have been installed.
+Status unmark_switch(const Context& context, const bundle::SignedHead& head);
 
 // Ends a switch, which a crash may have cut short. If the version is installed, what it replaced becomes one of the
 // replaced trees. If not, that goes back into place.

@@ -173,7 +173,6 @@ Status Keeper::save_first() {
   // A publication's totals are reported only once it is known that it stays where it is.
   if (saved_ || (ledger.place == Place::published && !head()->withdrawn && !out_checked_)) return {};
   if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
-  KESTREL_TRY(history_.rescue_replaced(ledger));
   account_->set_problem("");
   KESTREL_TRY(account_->save());
   saved_ = true;
@@ -269,7 +268,7 @@ Status Keeper::download() {
   }
   if (!installed) {
     KESTREL_TRY(history_.settle());
-    if (ledger.place == Place::staged) KESTREL_TRY(settle_switch(context_, ledger));
+    if (ledger.place != Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
     KESTREL_TRY(drop_unfinished());
   }
   std::vector<bundle::LocalCopy> copies;

@@ -8,6 +8,8 @@ namespace kestrel::store::paths {
 
 constexpr char kLabelMark = '@';
 constexpr std::string_view kLeavingSuffix = ".leaving";
+constexpr std::string_view kSwitchingSuffix = ".switching";
+constexpr std::string_view kBootMemoSuffix = ".boot";
 constexpr std::string_view kAsideMemoSuffix = ".aside";
 
 // Held by the peer, to keep out a second one.
@@ -40,6 +42,10 @@ inline std::string staged(const std::string& out, const bundle::SignedHead& head
 // Where what was in the output folder lies while `head` takes its place, if the two cannot be exchanged.
 inline std::string leaving(const std::string& out, const bundle::SignedHead& head) {
   return staged(out, head) + std::string(kLeavingSuffix);
+}
+// An empty file. While it exists, the tree under the staged name may be the one that was installed.
+inline std::string switching(const std::string& out, const bundle::SignedHead& head) {
+  return staged(out, head) + std::string(kSwitchingSuffix);
 }
 
 // Whether `path` is `folder` or lies beneath it. Both must be resolved.

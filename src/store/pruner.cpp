@@ -192,9 +192,17 @@ Status Pruner::remove_decayed_twin(const std::string& relative, const disk::Stat
     return {};
   const std::string path = disk::join(twin->top, relative);
   const auto file = KESTREL_TRY(disk_.open(path, disk::Access::read));
-  if (file->hides_mapped_writes() || store::in_use(disk_, path) || KESTREL_TRY(disk::unfolded_log(disk_, path)))
+  if (file->hides_mapped_writes() || file->writers() != disk::Writers::none || store::in_use(disk_, path) ||
+      KESTREL_TRY(disk::unfolded_log(disk_, path))) {
     return {};
+  }
   return disk_.remove(path);
+}
+
+bool Pruner::may_be_open(const std::string& path) {
+  if (!hides_writers(disk_, path)) return false;
+  if (!outlasted_programs_) outlasted_programs_ = has_outlasted_programs(disk_, tree_.top);
+  return !*outlasted_programs_;
 }
 
 Status Pruner::remove(std::uint32_t entry) {
@@ -212,6 +220,12 @@ Status Pruner::remove(std::uint32_t entry) {
     if (!goes) wait_for(path);
     const bool left_aside = !trouble_ || !in_use_.empty();
     if (!goes || (left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
+    if (finding != Finding::shared && may_be_open(path)) {
+      if (signed_files_ == Signed::keep) return {};
+      return failure(Error::Kind::denied,
+                     "the peer cannot tell whether a program still has these files open, so it removes them once this "
+                     "machine has been restarted. If none has, you may remove them now");
+    }
     // It goes even from a tree that stays, or each restart would copy it again.
     if (finding != Finding::shared && KESTREL_TRY(pair_with_stray_logs(path))) return disk_.remove(path);
   }

@@ -1,6 +1,6 @@
 // One pass over a tree that has been replaced. What a program added or changed there is set aside, with its companion
-// files. A file is deleted only if it is known to be nobody's work. A file that has a writer is left as it is, and so
-// is whatever cannot be moved or removed. Neither holds up the rest.
+// files. A file is deleted only if it is known to be nobody's work. A file that has a writer, or may have, is left as
+// it is, and so is whatever cannot be moved or removed. Neither holds up the rest.
 #pragma once
 
 #include "store/aside.hpp"
@@ -49,6 +49,8 @@ class Pruner : private Survey::Visitor {
   Status set_aside(const std::string& path);
   // Sets a copy of this file aside with each log in a newer tree that may be its own. Returns whether there was one.
   Result<bool> pair_with_stray_logs(const std::string& path);
+  // Whether a program could have this file open for writing, unseen.
+  bool may_be_open(const std::string& path);
   Status remove(std::uint32_t entry);
   Status remove_decayed_twin(const std::string& relative, const disk::Stat& stat);
   void wait_for(const std::string& path);
@@ -70,6 +72,7 @@ class Pruner : private Survey::Visitor {
   std::vector<std::string> to_set_aside_;
   std::uint32_t next_ = 0;  // in the stage's own list
   bool knows_file_system_ = false;
+  std::optional<bool> outlasted_programs_;
   std::vector<std::string> in_use_;
   Status trouble_;
 };

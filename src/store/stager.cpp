@@ -210,6 +210,14 @@ bool Stager::must_give_way() {
   return reservation_.must_give_way(ledger_.head, footprint_.need(held_, salvage_), footprint_.taken(held_));
 }
 
+void Stager::give_up_staging() {
+  files_.end();
+  unsaved_ = true;
+  measured_ = false;
+  salvage_.reset();
+  std::ignore = reservation_.renew(ledger_.head, {}, true);
+}
+
 Status Stager::reserve(bool begun) {
   KESTREL_TRY(reservation_.renew(ledger_.head, footprint_.need(held_, salvage_), begun));
   measured_ = false;

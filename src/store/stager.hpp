@@ -48,6 +48,8 @@ class Stager {
   // The next commit must save the ledger.
   void mark_unsaved() { unsaved_ = true; }
   void lose(const std::vector<std::uint32_t>& segments, const std::string& reason);
+  // The staged tree is to be removed, so its open files and its room are given up.
+  void give_up_staging();
   // The local files are not needed any more, and may go.
   void stop_reusing() { salvage_.reset(); }
 

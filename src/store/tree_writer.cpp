@@ -55,6 +55,16 @@ void TreeWriter::begin(const Earlier* installed) {
   dirty_ = ledger_.place == Place::installed;  // a repair's first sync keeps what the linker has made
 }
 
+void TreeWriter::end() {
+  dirty_ = too_many_ = false;
+  files_synced_ = {};
+  dirty_files_.clear();
+  dirty_folders_.clear();
+  replaced_.clear();
+  shaped_.clear();
+  to_reshape_.clear();
+}
+
 void TreeWriter::note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   proof_.observe(entry, before);
   // Any write would have moved its time of modification.

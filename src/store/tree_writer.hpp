@@ -25,7 +25,7 @@ class TreeWriter : private Survey::Visitor {
   // A tree is to be staged. `installed` is what it will replace, if anything.
   void begin(const Earlier* installed);
   // It is not to be after all.
-  void end() { dirty_ = false; }
+  void end();
   // From the linker: the staged file is now a hard link, which took it from `before` to `after`.
   void note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
   // From the linker: the file seems to be as it is under `top`, and so keeps that date for as long as it does.

@@ -43,7 +43,8 @@ def test_a_replaced_tree_that_still_has_the_staged_name_is_not_written(fleet, tm
     [old] = peer.out.glob(".kestrel/*.0.old")
     (old / "table").chmod(0o644)
     (old / "table").write_text("a user's work")
-    old.rename(str(old).removesuffix(".0.old"))
+    staged = old.rename(str(old).removesuffix(".0.old"))
+    staged.with_name(staged.name + ".switching").touch()
     shutil.rmtree(peer.state)
     if records == "restored":
         (tmp_path / "backup").rename(peer.state)

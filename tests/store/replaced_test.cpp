@@ -1,0 +1,154 @@
+// What the peer does with an installed tree when it knows little: without its records, without leases, or offline.
+#include "disk/files.hpp"
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+Release with_big(std::uint64_t number) {
+  Files files = folder_v1().files;
+  files["a/big"][5] ^= number;
+  return Release::make(files, number);
+}
+
+void install(Peer& peer, const Release& release) {
+  peer.offer(release);
+  if (peer.completions == 0) must(peer.start());
+  ASSERT_TRUE(peer.complete(release));
+}
+
+std::vector<std::string> files_with(Peer& peer, std::string_view text) {
+  std::vector<std::string> paths = peer.disk.files("/out");
+  std::erase_if(paths, [&](const auto& path) { return as_text(*peer.disk.get(path)).find(text) == std::string::npos; });
+  return paths;
+}
+
+Files back_up_records(Peer& peer) {
+  Files backup;
+  for (const std::string& path : peer.disk.files("/state")) backup[path] = *peer.disk.get(path);
+  return backup;
+}
+
+// Nothing about the old tree gives it away: the edit has kept its file's size, mode and date.
+TEST(ReplacedTrees, NeverPassForStagedOnesWhateverBecomesOfTheRecords) {
+  const Release second = with_big(2), third = with_big(3);
+  for (const std::string_view records : {"lost", "from before the update", "from during the update"}) {
+    for (const Release* next : {&second, &third}) {
+      std::uint64_t operation = 0;
+      for (; !HasFailure(); ++operation) {
+        SCOPED_TRACE(fmt::format("records {}, version {}, operation {}", records, next->head->number, operation));
+        Peer peer(operation);
+        install(peer, folder_v1());
+        Files backup = records == "lost" ? Files{} : back_up_records(peer);
+        peer.puts_left = 0;
+        peer.offer(second);
+        peer.run(2s);
+        if (records == "from during the update") backup = back_up_records(peer);
+        peer.disk.edit("/out/maps/a/big", 1000, as_bytes("my own"), true);
+        peer.puts_left = SIZE_MAX;
+        operation % 2 == 0 ? peer.disk.kill_after(operation / 2) : peer.disk.cut_power_after(operation / 2);
+        if (peer.complete(second) && peer.disk.running()) break;
+
+        must(disk::remove_tree(peer.disk.outside(), "/state"));
+        for (const auto& [path, bytes] : backup) peer.disk.put(path, bytes);
+        peer.forget_history();
+        peer.offer(*next);
+        must(peer.start());
+        ASSERT_TRUE(peer.complete(*next));
+        peer.leave_free(1 << 20);
+        peer.run(6s);
+        EXPECT_THAT(files_with(peer, "my own"), ElementsAre(testing::StartsWith("/out/_aside/")));
+        EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+      }
+      EXPECT_GT(operation, 20);
+    }
+  }
+}
+
+TEST(ReplacedTrees, WithoutLeasesKeepTheirOwnFilesUntilTheMachineHasBeenRestarted) {
+  const Release second = with_big(2), third = with_big(3);
+  Peer peer;
+  peer.disk.options().leases = false;
+  install(peer, folder_v1());
+  auto writer = must(peer.disk.outside().open("/out/maps/a/big", disk::Access::write));
+  install(peer, second);
+  install(peer, third);
+  peer.leave_free(1 << 20);
+  peer.run(6s);
+  must(writer->write(1000, as_bytes("my own")));
+  must(writer->sync());
+  EXPECT_THAT(files_with(peer, "my own"), SizeIs(1));
+  EXPECT_THAT(peer.remarks, Contains(HasSubstr("cannot tell whether a program still has these files open")));
+
+  must(peer.start());
+  peer.run(6s);
+  EXPECT_THAT(peer.replaced(), SizeIs(1)) << "a restart of the peer alone proves nothing";
+
+  peer.disk.cut_power(1);
+  must(peer.start());
+  peer.run(6s);
+  EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+  EXPECT_THAT(peer.disk.files("/out/_aside"), ElementsAre("/out/_aside/maps-1/a/big"));
+}
+
+// The repair has fetched one segment of the missing file, and then the peer is cut off.
+void begin_repair(Peer& peer) {
+  install(peer, folder_v1());
+  peer.puts_left = 1;
+  must(peer.disk.outside().rename("/out/maps/a/big", "/away"));
+  peer.run(30s);
+  ASSERT_EQ(peer.puts_left, 0);
+  ASSERT_THAT(peer.disk.files("/out/.kestrel"), Contains(testing::EndsWith("/a/big")));
+}
+
+TEST(PutBack, AFileFinishesTheRepairThatHasBegunWithoutANeighbour) {
+  for (const bool restart : {false, true}) {
+    Peer peer;
+    begin_repair(peer);
+    if (restart) must(peer.start());
+    peer.run(10s);
+    must(peer.disk.outside().rename("/away", "/out/maps/a/big"));
+    EXPECT_TRUE(peer.complete(folder_v1(), 5s));
+    peer.leave_free(1 << 20);
+    peer.run(6s);
+    EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+  }
+}
+
+TEST(PutBack, AWrongFileFinishesNothingAndIsNotReadAtEveryLook) {
+  Peer peer;
+  begin_repair(peer);
+  const Bytes right = *peer.disk.get("/away");
+  peer.disk.put("/out/maps/a/big", noise(right.size(), 77));
+  const std::uint64_t before = peer.disk.counts().bytes_read;
+  EXPECT_FALSE(peer.complete(folder_v1(), 60s));
+  EXPECT_LT(peer.disk.counts().bytes_read - before, 6 * right.size());
+  peer.disk.edit("/out/maps/a/big", 0, right);
+  EXPECT_TRUE(peer.complete(folder_v1(), 5s));
+}
+
+TEST(PutBack, AFileNeedsNoRoomForASecondCopy) {
+  Peer peer;
+  peer.disk.options().reflinks = false;
+  begin_repair(peer);
+  peer.leave_free(60'000);
+  peer.run(10s);
+  must(peer.disk.outside().rename("/away", "/out/maps/a/big"));
+  EXPECT_TRUE(peer.complete(folder_v1(), 10s));
+  EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+
+  peer.leave_free(10 << 20);
+  peer.puts_left = SIZE_MAX;
+  must(peer.disk.outside().remove("/out/maps/a/big"));
+  peer.run(10s);
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing) << "the next repair starts afresh";
+}
+
+}  // namespace
+}  // namespace kestrel::store
