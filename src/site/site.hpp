@@ -80,6 +80,8 @@ class Site {
     std::optional<Redirect> redirect;  // to its own gateway
   };
 
+  // The list without the addresses that mean something else, or nothing, to the peer at the other end.
+  static std::vector<wire::Candidate> shared_with(const link::Remote& remote, std::vector<wire::Candidate> list);
   [[nodiscard]] Reach reach(Time now) const;
   [[nodiscard]] bool seems_near(const Member& member) const;
   [[nodiscard]] bool is_outsider(const Member& member) const;
@@ -129,7 +131,7 @@ class Site {
   Time runner_up_since_ = kNever;
   Time behind_since_ = kLongAgo, behind_at_ = kLongAgo;
   Time lagged_at_ = kLongAgo;  // it had been behind for a whole patience
-  Time alone_from_ = kNever;  // until then, a newcomer waits to meet its site
+  Time alone_from_ = kNever;   // until then, a newcomer waits to meet its site
 };
 
 }  // namespace kestrel::site

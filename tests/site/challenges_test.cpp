@@ -35,7 +35,8 @@ TEST(Challenges, ComeEverMoreSeldomAndAfreshWhenTheGatewaySlowsDown) {
   challenges.restart(kStart);
   std::vector<int> due_at;
   for (int second = 1; second <= 120; ++second) {
-    if (challenges.due(kStart + second * 1s, {{0, second < 100 ? 1e5 : 4e4}, 1e7, 1s}) != Challenges::Due::no) due_at.push_back(second);
+    if (challenges.due(kStart + second * 1s, {{0, second < 100 ? 1e5 : 4e4}, 1e7, 1s}) != Challenges::Due::no)
+      due_at.push_back(second);
   }
   EXPECT_THAT(due_at, testing::ElementsAre(1, 4, 16, 64, 100, 103, 115));
 }

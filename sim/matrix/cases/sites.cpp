@@ -17,6 +17,14 @@ Scenario camp_fleet(std::uint32_t members, double mb, const LinkSpec& member = k
   return scenario;
 }
 
+void add_camps(Scenario& scenario, std::uint32_t camps, const LinkSpec& link, std::uint32_t members,
+               const LinkSpec& member = kLaptop) {
+  for (std::uint32_t site = 1; site <= camps; ++site) {
+    scenario.sites.push_back({.name = "camp" + std::to_string(site), .link = link});
+    scenario.add_hosts(members, {.group = "laptop", .site = site, .link = member});
+  }
+}
+
 // The member that has lately had most from whole holders, which only the sources are while the link is the limit.
 std::uint32_t gateway_of(Simulation& fleet) {
   const auto unmixed = [&](std::uint32_t host) {
@@ -131,22 +139,14 @@ void a_gateway_that_goes_bad_gives_way(Run& run) {
 void data_flows_through_camps_whose_gateways_cannot_be_reached(Run& run) {
   Scenario scenario = flat_fleet(1, 0, 10, 20);
   scenario.chain = Chain::hosts;
-  for (std::uint32_t site = 1; site <= 3; ++site) {
-    scenario.sites.push_back({.name = "camp" + std::to_string(site),
-                              .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 25, .loss_percent = 30}});
-    scenario.add_hosts(2, {.group = "radio", .site = site, .link = kLaptop});
-  }
+  add_camps(scenario, 3, {.up_mbit = 10, .down_mbit = 10, .delay_ms = 25, .loss_percent = 30}, 2);
   run.at_most("last_over_bound", run.finish(scenario)["last_over_bound"], 1.3);
 }
 
 void data_flows_through_ten_camps_as_it_arrives(Run& run) {
   Scenario scenario = flat_fleet(3, 0, 300, 20, 0);
   scenario.chain = Chain::sites;
-  for (std::uint32_t site = 1; site <= 10; ++site) {
-    scenario.sites.push_back({.name = "camp" + std::to_string(site),
-                              .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 24, .loss_percent = 30}});
-    scenario.add_hosts(4, {.group = "laptop", .site = site, .link = kLaptop});
-  }
+  add_camps(scenario, 10, {.up_mbit = 10, .down_mbit = 10, .delay_ms = 24, .loss_percent = 30}, 4);
   const Json result = run.finish(scenario);
   run.record(result);
   run.at_most("over_bound", result["last_over_bound"], 1.3, Seeds::half);
@@ -180,11 +180,7 @@ void one_members_mistake_does_not_make_a_site_of_all_with_its_label(Run& run) {
 
 void sites_serve_each_other_when_the_source_can_feed_only_one(Run& run) {
   Scenario scenario = flat_fleet(1, 0, 5, 10, 0);
-  for (std::uint32_t site = 1; site <= 5; ++site) {
-    scenario.sites.push_back({.name = "camp" + std::to_string(site),
-                              .link = {.up_mbit = 4, .down_mbit = 4, .delay_ms = 25, .loss_percent = 25}});
-    scenario.add_hosts(4, {.group = "laptop", .site = site, .link = kLaptop});
-  }
+  add_camps(scenario, 5, {.up_mbit = 4, .down_mbit = 4, .delay_ms = 25, .loss_percent = 25}, 4);
   const Json result = run.finish(scenario);
   run.record(result);
   run.at_most("over_bound", result["last_over_bound"], 1.35);
@@ -235,11 +231,8 @@ void a_site_behind_a_nat_finishes_as_fast_as_an_open_one(Run& run) {
 // Each gateway gets some segments slowly, through another camp's thin uplink, while the rest come fast.
 void members_keep_up_with_a_gateway_that_has_slow_parents_too(Run& run) {
   Scenario scenario = flat_fleet(3, 0, 200, 80, 0);
-  for (std::uint32_t site = 1; site <= 5; ++site) {
-    scenario.sites.push_back({.name = "camp" + std::to_string(site),
-                              .link = {.up_mbit = 4, .down_mbit = 40, .delay_ms = 12, .loss_percent = 25}});
-    scenario.add_hosts(2, {.group = "laptop", .site = site, .link = {.up_mbit = 200, .down_mbit = 200, .delay_ms = 1}});
-  }
+  add_camps(scenario, 5, {.up_mbit = 4, .down_mbit = 40, .delay_ms = 12, .loss_percent = 25}, 2,
+            {.up_mbit = 200, .down_mbit = 200, .delay_ms = 1});
   const Json result = run.finish(scenario);
   run.record(result);
   run.at_most("copies", result["site_copies_max"], 1.15);
