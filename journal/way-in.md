@@ -36,6 +36,11 @@ a probe first, a sound gateway is left alone for about 50 s. `stand_in` fell fro
 One seed of `deaf_gateway` took 70 s. The deaf laptop had been beaten and had fallen far behind. It then challenged, and won against
 its own low rate. So a member that has lagged cannot win, and the worst of 20 seeds is 39 s.
 
+The audit's metered camp then took 1.6 and 2.0 copies, with real processes on a busy machine. All its members lose 30% and have a
+cap each. So every gateway looked weak, and a challenger added a second cap's worth. The gateway is now judged against the
+runner-up's own loss, and nobody challenges for more than its cap allows. The same two seeds then took 1.10 and 1.09, on a less
+busy machine. The simulator showed the second cap, but not the extra copies, so their exact cause is not known.
+
 ## The relay box
 
 `relay_box` took 1.13 / 1.67 / 1.99. We had blamed the gateway's bonus. A trace of a slow seed showed that nobody fetched from

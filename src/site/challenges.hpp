@@ -13,7 +13,7 @@ class Challenges {
  public:
   struct Reading {
     Sides<double> intake;  // the rates at which useful packets come from each side
-    double uplink;         // the rate at which this peer can send inside the site
+    double uplink;         // the rate at which this peer could feed the site, by its uplink and its cap
     Duration patience;     // how long a rate takes to settle
 
     [[nodiscard]] double total() const { return intake.far + intake.near; }

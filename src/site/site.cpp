@@ -201,8 +201,8 @@ void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
   }
 }
 
-// `check` starts a probe. Returns true once, if that shows that the gateway loses packets or has no rate to spare.
-bool Site::suspects_gateway(Time now, bool check) {
+// `check` starts a probe. Returns true once, if that shows that the gateway hears worse or has no rate to spare.
+bool Site::suspects_gateway(Time now, bool check, double own_loss) {
   if (check) {
     wire::Neighbour* gateway = find(challenged_);
     if (gateway == nullptr) return true;
@@ -210,12 +210,13 @@ bool Site::suspects_gateway(Time now, bool check) {
     checking_gateway_ = true;
   }
   if (probes_.running(now) || !std::exchange(checking_gateway_, false)) return false;
-  return probes_.result().share < kSoundShare || probes_.result().rate < kSoundRateRatio * intake_.near;
+  return probes_.result().share < kSoundShare * (1 - own_loss) ||
+         probes_.result().rate < kSoundRateRatio * intake_.near;
 }
 
 // The runner-up challenges when that is due or the site gets nothing, and any member if that goes on.
 void Site::challenge(Time now, const Demand& demand, double elapsed) {
-  const Challenges::Reading reading{intake_, uplink_, patience_};
+  const Challenges::Reading reading{intake_, std::min(uplink_, caps_.down * (1 - demand.loss)), patience_};
   const Challenges::Result result = challenges_.review(now, reading);
   // What a member that lags was getting says nothing of how fast the site is fed.
   if (result == Challenges::Result::won && now - lagged_at_ > kPatiencesAfterLagging * patience_) election_.win();
@@ -227,7 +228,7 @@ void Site::challenge(Time now, const Demand& demand, double elapsed) {
   const bool ending = demand.unopened_bytes < kPatiencesWorthChallenge * to_seconds(patience_) * reading.total();
   const Challenges::Due when = challenges_.due(now, reading);
   const bool worthwhile = election_.is_runner_up() && !ending && Challenges::could_win(reading);
-  const bool due = suspects_gateway(now, worthwhile && when == Challenges::Due::if_suspect) ||
+  const bool due = suspects_gateway(now, worthwhile && when == Challenges::Due::if_suspect, demand.loss) ||
                    (worthwhile && when == Challenges::Due::yes);
   if (may_fetch_outside(now) || challenges_.running()) return;
   const Duration quiet = now - content_at_;

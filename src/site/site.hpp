@@ -34,6 +34,7 @@ class Site {
     double unopened_bytes = 0;         // of those, that it has not begun on
     Sides<std::uint64_t> useful = {};  // packets so far
     double uplink = 0;                 // the rate at which it can send inside the site
+    double loss = 0;                   // the share of what is sent to it
     bool uplink_found = false;         // its uploads have met that limit, so it is more than a guess
   };
 
@@ -94,7 +95,7 @@ class Site {
   void survey(Time now);
   void take_demand(Time now, const Demand& demand, double elapsed);
   void measure_uplink(Time now, const Demand& demand, double elapsed);
-  bool suspects_gateway(Time now, bool check);
+  bool suspects_gateway(Time now, bool check, double own_loss);
   void challenge(Time now, const Demand& demand, double elapsed);
   bool steps_forward(Time now, double expected);
   void try_outside(Time now, double elapsed);

@@ -238,6 +238,16 @@ void members_keep_up_with_a_gateway_that_has_slow_parents_too(Run& run) {
   run.at_most("copies", result["site_copies_max"], 1.15);
 }
 
+// A second member that fetched would have a cap of its own, and seem a better way in.
+void members_that_are_capped_and_lossy_alike_leave_the_link_to_one(Run& run) {
+  Scenario scenario = camp_fleet(4, 12, {.up_mbit = 30, .down_mbit = 30, .delay_ms = 1, .loss_percent = 30});
+  scenario.sites[1].link = {};
+  for (HostSpec& host : std::span(scenario.hosts).last(4)) host.down_cap_mbit = 4, host.caps_exempt_site = true;
+  const auto fleet = run.start(scenario);
+  fleet->run_for(2s);
+  run.at_most("mbit", mbit_over(*fleet, fleet->network().site(1).down, 20s), 4.2);
+}
+
 // Its members cannot reach each other at the NAT's outside, and know of no other member.
 void a_site_forms_behind_a_nat_without_broadcasts(Run& run, bool labelled) {
   Scenario scenario = camp_fleet(6, 6);
@@ -270,6 +280,7 @@ void add_site_cases(Cases& cases) {
   cases.push_back({"sites/mistaken_member", one_members_mistake_does_not_make_a_site_of_all_with_its_label});
   cases.push_back({"sites/serve_each_other", sites_serve_each_other_when_the_source_can_feed_only_one});
   cases.push_back({"sites/slow_parents", members_keep_up_with_a_gateway_that_has_slow_parents_too});
+  cases.push_back({"sites/capped", members_that_are_capped_and_lossy_alike_leave_the_link_to_one});
   cases.push_back({"sites/loner", a_peer_on_its_own_finds_the_sources_among_a_camps_members});
   cases.push_back({"sites/outsider", only_the_gateway_serves_an_outsider_that_has_just_connected});
   cases.push_back({"sites/no_broadcasts", [](Run& run) { a_site_forms_behind_a_nat_without_broadcasts(run, true); }});
