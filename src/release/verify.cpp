@@ -167,7 +167,8 @@ struct Subject {
   }
   // Where the file system cannot exchange two names, the bundle's is missing for a moment.
   [[nodiscard]] bool between_names() const {
-    return version && !inode && newest.place == Place::staged && newest.decoded_bytes == newest.head->total_bytes;
+    return version && !inode && newest.place == Place::staged && newest.origin.empty() &&
+           newest.decoded_bytes == newest.head->total_bytes;
   }
 };
 
@@ -181,6 +182,10 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   Verdict verdict{.head = *head, .path = subject.path};
   if (head->withdrawn) {
     if (!newest.complete) verdict.problem = "it has been withdrawn, and its files are still here";
+  } else if (newest.place == Place::staged && !newest.origin.empty() &&
+             newest.decoded_bytes == newest.head->total_bytes) {
+    verdict.problem =
+        fmt::format("version {} is incomplete: it is still to be copied to the output folder", newest.head->number);
   } else if (newest.place == Place::staged) {
     verdict.problem = fmt::format("version {} is incomplete: {} of {} bytes are here", newest.head->number,
                                   newest.decoded_bytes, newest.head->total_bytes);

@@ -45,8 +45,13 @@ void Account::forget_packets(std::uint64_t bytes) {
 
 void Account::start_afresh(const std::string& reason) {
   discard(ledger_.decoded_bytes, reason);
+  ledger_.saved_bytes = ledger_.decoded_bytes = 0;
+  start_copy();
+}
+
+void Account::start_copy() {
   ledger_.place = Place::staged;
-  set_held(Bitmap(ledger_.held.size()), 0, 0);
+  ledger_.held = Bitmap(ledger_.held.size());
   ledger_.switching = false;
   ledger_.repair = Repair::none;
   ledger_.modified.clear();
@@ -82,7 +87,6 @@ Status Account::save() {
     saved_bytes_ = std::min(saved_bytes_, ledger_.saved_bytes);
     decoded_bytes_ = std::min(decoded_bytes_, ledger_.decoded_bytes);
   }
-  ledger_.unreported = false;
   KESTREL_TRY(version_.save());
   context_.stuck.clear(version_.head());
   saved_bytes_ = ledger_.saved_bytes;

@@ -32,6 +32,8 @@ class Account {
   void forget_packets(std::uint64_t bytes);
   // The version is to be staged from nothing.
   void start_afresh(const std::string& reason);
+  // It is to be staged from its published files, which go on counting.
+  void start_copy();
   void set_stamp(std::int64_t stamp_ns);
   // A file of this version keeps this date from an earlier one.
   void inherit_stamp(std::int64_t stamp_ns);

@@ -253,7 +253,6 @@ std::string Keeper::serve_origin() {
 
 Status Keeper::download() {
   const Ledger& ledger = version_->ledger();
-  const bool published = ledger.place == Place::published;
   const std::string origin = serve_origin();
   if (ledger.place == Place::seed) account_->set_complete(false);  // even if it cannot be replaced
   const std::string target = paths::installed(context_.config.out, head());
@@ -274,12 +273,11 @@ Status Keeper::download() {
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
   if (!origin.empty()) copies.push_back({origin, index_});
-  if (!installed && ledger.place != Place::staged) {
-    account_->start_afresh(published
-                               ? fmt::format("{} exists now, so the files are copied there", bundle::shown(target))
-                               : fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
+  if (ledger.place == Place::published && !origin.empty()) {
+    account_->start_copy();
+  } else if (!installed && ledger.place != Place::staged) {
+    account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
   }
-  if (ledger.unreported) account_.emplace(context_, *version_);  // so nothing is lost
   account_->set_place(ledger.place, target);
   const std::string top = installed ? target : paths::staged(context_.config.out, head());
   std::optional<Earlier> earlier;

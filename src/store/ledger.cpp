@@ -14,7 +14,7 @@ constexpr std::size_t kSaveBytesGoal = 32 << 10;  // a long ledger is written in
 constexpr std::size_t kTextBytesMax = 16 << 10;
 
 // Format 1 is the same without these fields.
-enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps, unreported };
+enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps };
 
 void write_text_field(Writer& out, Tag tag, const std::string& text) {
   if (!text.empty()) write_field(out, tag, as_bytes(text.substr(0, kTextBytesMax)));
@@ -36,12 +36,10 @@ void write_fields(Writer& out, const Ledger& ledger) {
     if (stamp != ledger.stamp_ns) Writer(stamps).fixed(static_cast<std::uint64_t>(stamp));
   }
   if (!stamps.empty()) write_field(out, Tag::stamps, stamps);
-  if (ledger.unreported) write_field(out, Tag::unreported);
 }
 
 void read_field(Ledger& ledger, Tag tag, Reader& value) {
   if (tag == Tag::waiting) ledger.waiting = true;
-  if (tag == Tag::unreported) ledger.unreported = true;
   if (tag == Tag::origin) ledger.origin = as_text(value.rest());
   if (tag == Tag::modified) ledger.modified = as_text(value.rest());
   if (tag == Tag::repair) ledger.repair = static_cast<Repair>(value.varint(static_cast<std::uint8_t>(Repair::staging)));
@@ -92,7 +90,7 @@ Ledger Ledger::published(const crypto::PublicKey& publisher, const bundle::Signe
   Ledger ledger = empty(publisher, head);
   ledger.place = Place::published;
   ledger.path = ledger.origin = top;
-  ledger.complete = ledger.unreported = true;
+  ledger.complete = true;
   ledger.hold_all();
   return ledger;
 }

@@ -157,6 +157,19 @@ Status Stager::sync_data() {
   return synced;
 }
 
+// Published files that are still to be copied are on this disk and are served, so they count.
+void Stager::set_totals() {
+  Bitmap counted = held_;
+  std::uint64_t counted_bytes = held_bytes_;
+  if (salvage_ && !location_.origin.empty()) {
+    const Bitmap& local = salvage_->local();
+    for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) {
+      if (counted.set(at)) counted_bytes += bytes_of(at);
+    }
+  }
+  account_.set_held(held_, counted_bytes, packets_.saved_bytes(counted));
+}
+
 Status Stager::commit() {
   if (!planned_ || (!unsaved_ && !files_.dirty())) return {};
   commit_at_ = kNever;
@@ -164,7 +177,7 @@ Status Stager::commit() {
   KESTREL_TRY(sync_data());
   if (!held_.all()) KESTREL_TRY(packets_.sync());
   KESTREL_TRY(account_.save_index(index_));
-  account_.set_held(held_, held_bytes_, packets_.saved_bytes(held_));
+  set_totals();
   KESTREL_TRY(account_.save());
   unsaved_ = false;
   return packets_.compact(held_);
@@ -200,13 +213,14 @@ Status Stager::check_space() {
   if (ledger_.place != Place::staged) return {};
   if (!measured_) KESTREL_TRY(footprint_.measure(location_.top));
   measured_ = true;
-  return reserve(ledger_.saved_bytes > 0);
+  return reserve(begun());
 }
+
+bool Stager::begun() const { return ledger_.held.count() > 0 || ledger_.saved_bytes > ledger_.decoded_bytes; }
 
 bool Stager::must_give_way() {
   // Without its staged tree, a ledger that foretells a switch would seem to be installed.
-  if (!measured_ || ledger_.saved_bytes == 0 || ledger_.switching || ledger_.held.all() || ledger_.in_out())
-    return false;
+  if (!measured_ || !begun() || ledger_.switching || ledger_.held.all() || ledger_.in_out()) return false;
   return reservation_.must_give_way(ledger_.head, footprint_.need(held_, salvage_), footprint_.taken(held_));
 }
 
@@ -261,6 +275,7 @@ Result<Time> Stager::copy_local(Time now) {
   if (held_.test(segment)) {
     context_.outputs.notify(Held{account_.id(), {segment}});
   } else {
+    unsaved_ = true;  // the totals may have counted it
     context_.outputs.notify(Lost{account_.id(), {segment}});
   }
   return now;

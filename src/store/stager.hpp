@@ -68,6 +68,8 @@ class Stager {
   void hold(std::uint32_t segment);
   Result<std::vector<Flaw>> check(std::uint32_t segment);
   Status commit_discards();
+  void set_totals();
+  [[nodiscard]] bool begun() const;
   Status reserve(bool begun);
   // A staged segment has failed its check, and is lost.
   void strike(std::uint32_t segment, const std::vector<Flaw>& flaws, Time now);

@@ -78,13 +78,11 @@ void Succession::serve_from(const ServeFrom& request) {
   learn(request.head);
   const Ledger& known = is_target(id) ? *keeper_.ledger() : history_.find(id)->ledger();
   if (known.in_out() || (known.place == Place::published && known.path == request.path)) return;
-  const std::unique_ptr<SavedVersion> before = is_target(id) ? keeper_.release().version : history_.take(id);
+  is_target(id) ? void(keeper_.release()) : void(history_.take(id));
   lender_.hand_over(id);
   unsaved_.insert(id);
   context_.originals.add_publication(paths::version(context_.config.state, id), request.path);
-  Ledger ledger = Ledger::published(context_.config.publisher, request.head, request.path);
-  ledger.unreported = before->ledger().unreported || before->ledger().saved_bytes == 0;
-  add({std::move(ledger)});
+  add({Ledger::published(context_.config.publisher, request.head, request.path)});
 }
 
 bool Succession::handle(const Request& request) {

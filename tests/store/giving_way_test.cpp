@@ -1,4 +1,5 @@
 // Totals that have been reported fall only for a reason, and that is announced.
+#include "store/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -56,22 +57,46 @@ TEST_F(HalfDone, ADiskThatIsFullForAMomentCostsNothing) {
   EXPECT_THAT(peer.discards, IsEmpty());
 }
 
-TEST(Publisher, TotalsThatFallForACopyToTheOutputFolderAreAnnouncedIfTheyWereReported) {
-  for (const bool reported : {true, false}) {
+TEST(Publisher, ItsTotalsDoNotFallForACopyToTheOutputFolder) {
+  for (const bool has_run : {true, false}) {
     Peer peer;
+    peer.disk.options().reflinks = false;
     peer.publish(folder_v1(), "/source");
-    if (reported) {
+    if (has_run) {
       must(peer.start());
       ASSERT_TRUE(peer.complete(folder_v1()));
       peer.stop();
     }
     peer.disk.put("/out/maps/notes", as_bytes("mine"));
+    peer.between_steps = [&] {
+      const Report report = must(read_report(peer.disk.outside(), "/state"));
+      EXPECT_EQ(report.bundles.at(0).newest.decoded_bytes, folder_v1().bytes());
+    };
+    peer.leave_free(200'000);
+    must(peer.start());
+    EXPECT_FALSE(peer.complete(folder_v1(), 3s));
+    peer.leave_free(2'000'000);
     must(peer.start());
     ASSERT_TRUE(peer.complete(folder_v1()));
     EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
-    ASSERT_EQ(peer.discards.size(), reported ? 1 : 0);
-    for (const Discarded& discarded : peer.discards) EXPECT_EQ(discarded.bytes, folder_v1().bytes());
+    EXPECT_THAT(peer.discards, IsEmpty());
   }
+}
+
+TEST(Publisher, PublishedFilesThatGoBeforeTheyAreCopiedAreAnnounced) {
+  Peer peer;
+  peer.disk.options().reflinks = false;
+  peer.publish(file_v1(), "/source");
+  peer.disk.put("/out/maps", as_bytes("mine"));
+  peer.leave_free(200'000);
+  must(peer.start());
+  peer.run(3s);
+  must(peer.disk.outside().remove("/source"));
+  peer.leave_free(2'000'000);
+  peer.puts_left = 0;
+  peer.run(5s);
+  EXPECT_EQ(peer.progress(file_v1()).decoded_bytes, 0);
+  EXPECT_THAT(peer.discards, testing::Not(IsEmpty()));
 }
 
 }  // namespace
