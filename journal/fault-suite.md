@@ -56,3 +56,7 @@ Any change deals the seeds afresh, so a failure in one seed of a hundred or a th
 | A file had the wrong mode after a power cut that followed `complete` | An update's hard links | A process made an empty file and was killed before any sync. Its successor found the file right, and no write brought a sync. The check's one random power cut had missed it a version earlier, so it now also cuts with nothing unsynced kept |
 | An honest holder was named for not delivering | A refusal had crossed the note that withdrew the segment. Allowing for that changed nothing | It refused twice within a second while its disk lied, and no withdrawal was heard. It was named two minutes later, when fetching began again. Naming now needs a new failure, at least 3 s after the first |
 | A file had the wrong mode on the medium after failed syncs | Right at once | Where files are synced one by one, a file gets its mode long before its first sync. A failure of that sync brought back only modes that were set since the one before. Now every file that a failed sync covered has its mode set again |
+
+One earlier failure, a counted segment that differed after failed syncs, had only a guessed fix: a bundle that syncs file by
+file must heed another bundle's failed sync of the file system. With that line taken out, 8 of 600 seeds of
+`--only failed_writes,other_name` broke promise 2 in that way. With it, none of the same 600 did.

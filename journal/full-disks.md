@@ -42,12 +42,11 @@ packet log had grown into that room. The first message asked for exactly the sho
 stuck, because the records had taken a little in between, so the message now asks for 64 KiB or 8 inodes more.
 
 Reservations do not help once another program has taken the room, or an earlier release has: two half-done bundles then
-waited for ever, though either would have fitted without the other. Now each that has found no room for 30 s tells the
-table what it needs and what it has taken. Each works out the same plan from that: for every possible winner, the others
-that must go, and of those plans the one that loses the fewest bytes. "The less advanced one gives way" would be simpler,
-but it stalls when only the more advanced one's room is enough, and it destroys progress when nobody's is. A version that
-has not begun can take nobody's room, so one that has given way cannot strike back. The 30 s are a judgment, not a
-measurement: a disk that is full for a moment should cost nothing.
+both wait, though either might fit without the other. Letting one give way was built in 94cd7fb. After 30 s without room,
+the plan that lost the fewest bytes was carried out and announced with `discarded`. On a real ext4 volume, with two bundles
+of 12 MB, one gave up 2.5 MB and the other was installed. It was removed, because it throws away sound decoded bytes of a
+newest version, which promise 2 forbids, and the fault suite needed a new excuse to let it pass. Both wait, and each says
+how much to free.
 
 ## A drive that is away
 

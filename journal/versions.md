@@ -75,3 +75,9 @@ never be used.
 
 A publisher that edits in place loses the changed parts of the earlier version at once. If those parts alone take a link
 longer than the time between versions, that link can still starve. Serving from a snapshot would end that.
+
+## A publisher's totals during its copy
+
+The totals fell to 0 when a publisher began its copy to the output folder. The first fix, in 94cd7fb, marked in the ledger
+whether a peer had reported them, and announced the fall if so. But `status` shows them before any peer has run, and nothing
+is really lost. So they now count the published files until those have been copied, and the mark is gone.

@@ -71,7 +71,6 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
                    }
                    reported_[discarded.head.id()].discarded_bytes += discarded.bytes;
                    if (harmed_ || polluted() || is_crowded_out(discarded)) return;
-                   if (cramped_.size() > 1 && discarded.reason.ends_with("lets another bundle finish")) return;
                    history_.violation(now, host_, "promise 2: it discards sound data: {}", discarded.reason);
                  },
                  [&](const node::CompleteEvent& done) {
@@ -154,10 +153,8 @@ void Checker::inspect(Time now, const store::Notice& notice) {
 
 // A disk that was full from the first start, or that has failed in other ways, may have taken no word of it.
 void Checker::note_full_disk(const store::Blocked& blocked) {
-  cramped_.erase(truth(blocked.version).head->name);
   if (!blocked.reason || blocked.reason->kind != Error::Kind::no_space) return;
   was_full_ = true;
-  cramped_.insert(truth(blocked.version).head->name);
   const auto list = storage_.disk.outside().stat(store::paths::stuck(storage_.config.state));
   if (storage_.disk.counts().failed_changes > 0 || !list || list->size < store::StuckList::kFileBytes) return;
   stuck_.insert_or_assign(truth(blocked.version).head->name, truth(blocked.version).head);

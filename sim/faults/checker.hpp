@@ -81,7 +81,6 @@ class Checker final : public Tap {
   Random random_, commands_random_;
   link::PeerId id_{};
   bool harmed_ = false, was_full_ = false;
-  std::set<std::string> cramped_;  // bundles that are waiting for room
   std::map<bundle::VersionId, Reported> reported_;
   std::map<std::string, bundle::SignedHead> newest_;     // by name: the newest that it has reported progress of
   std::map<std::string, bundle::SignedHead> stuck_;      // by name: the newest that has met a full disk

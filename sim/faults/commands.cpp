@@ -66,7 +66,7 @@ std::string check_verdict(const release::Verdict& verdict, const Report& report,
   if (verdict.ok() && !first_difference(wanted, found).empty())
     return "verify passes " + verdict.path + ", which is wrong";
   for (const auto& [relative, item] : wanted) {
-    if (!verdict.ok() || !has_log(medium, verdict.path + relative)) continue;
+    if (!verdict.ok() || item.kind != disk::Kind::file || !has_log(medium, verdict.path + relative)) continue;
     return "verify passes " + verdict.path + relative + ", which has a log";
   }
   for (const release::Difference& difference : verdict.differences) {

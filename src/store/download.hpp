@@ -38,7 +38,6 @@ class Download final : public Holding {
 
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
-  bool must_give_way() { return stager_.must_give_way(); }
   // Durable or not.
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.

@@ -56,14 +56,6 @@ Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) 
   return need;
 }
 
-Need Footprint::taken(const Bitmap& held) const {
-  Need taken;
-  for (std::uint32_t at = 0; at < index_.tree.entries().size(); ++at) taken.inodes += files_.linked(at) ? 0 : 1;
-  taken.inodes -= std::min(taken.inodes, names_.inodes);
-  for (auto at = held.find(true); at < held.size(); at = held.find(true, at + 1)) taken += need_of(at);
-  return taken;
-}
-
 bool Footprint::shares_blocks(const Salvage& salvage) {
   const Bitmap& local = salvage.local();
   for (auto at = local.find(true); !shares_blocks_ && at < local.size(); at = local.find(true, at + 1)) {

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 8s;
 constexpr Duration kBackoffMaxWhenFull = 1s;
-constexpr Duration kGiveWayAfter = 30s;  // a disk may be full only for a moment
 constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
@@ -43,7 +42,6 @@ Keeper::Released Keeper::release() {
   account_.reset();
   index_.reset();
   problem_.reset();
-  full_since_ = kNever;
   return {std::move(version_), std::move(location_)};
 }
 
@@ -123,8 +121,6 @@ Time Keeper::step(Time now) {
     } else {
       if (holding() != nullptr) holding()->withdraw_completion();  // nothing watches its files meanwhile
       note(recovered);
-      full_since_ = problem_->kind == Error::Kind::no_space ? std::min(full_since_, now) : kNever;
-      if (now - kGiveWayAfter >= full_since_ && staging() && download_->must_give_way()) give_way();
     }
     return now;
   }
@@ -380,22 +376,7 @@ Status Keeper::recover() {
   return save_first();
 }
 
-// The ledger goes first, if the disk can take it, so that after a crash it counts nothing that is gone.
-void Keeper::give_way() {
-  context_.server.withdraw(head().id());
-  const std::string reason = "the disk is too full to finish it, and its room lets another bundle finish";
-  account_->discard(version_->ledger().saved_bytes - version_->ledger().decoded_bytes, reason);
-  account_->start_afresh(reason);
-  account_->set_stamp(0);
-  std::ignore = account_->save();
-  std::ignore = PacketLog::remove(context_.disk, version_->folder());
-  std::ignore = disk::remove_tree(context_.disk, paths::staged(context_.config.out, head()));
-  download_.reset();
-  begin(release().version);
-}
-
 void Keeper::unblock() {
-  full_since_ = kNever;
   problem_.reset();
   context_.outputs.notify(Blocked{head().id(), std::nullopt});
   account_->record_problem("");

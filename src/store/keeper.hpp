@@ -73,8 +73,6 @@ class Keeper {
   [[nodiscard]] bool staging() const { return download_ && version_->ledger().place == Place::staged; }
   Result<Time> step_holding(Time now);
   Status recover();
-  // Gives up all that is staged, and begins again.
-  void give_way();
 
   Holding* holding();
 
@@ -103,7 +101,6 @@ class Keeper {
   std::optional<Error> problem_;
   Time retry_at_ = kNever;  // set by the first step after a failure
   Time unblocked_at_ = kLongAgo;
-  Time full_since_ = kNever;  // of the attempts in a row that have found no room
   Duration backoff_{};
 };
 

@@ -33,43 +33,8 @@ bool Room::holds_records() const {
   return state && out && state->device == out->device;
 }
 
-Need Room::reserved() const {
-  Need sum;
-  for (const auto& [reservation, need] : reserved_) sum += need;
-  return sum;
-}
-
-void Room::end_stall(const Reservation* reservation) {
-  std::erase_if(stalled_, [&](const auto& it) { return it.second.reservation == reservation; });
-}
-
-std::optional<std::vector<const Room::Stalled*>> Room::in_the_way_of(const Stalled& winner,
-                                                                     const disk::Space& free) const {
-  Need wanted = reserved();
-  wanted += winner.need;
-  std::vector<const Stalled*> others;
-  const auto enough = [&] {
-    Need freed;
-    for (const Stalled* other : others) freed += other->taken;
-    return (winner.need.disk_bytes == 0 ||
-            wanted.disk_bytes - std::min(wanted.disk_bytes, freed.disk_bytes) <= free.bytes) &&
-           (winner.need.inodes == 0 || wanted.inodes - std::min(wanted.inodes, freed.inodes) <= free.inodes);
-  };
-  for (const auto& [name, other] : stalled_) {
-    if (&other != &winner) others.push_back(&other);
-  }
-  if (!enough()) return std::nullopt;
-  std::ranges::stable_sort(others, std::greater{}, [](const Stalled* other) { return other->taken.content_bytes; });
-  for (const Stalled* spared : std::vector(others)) {
-    std::erase(others, spared);
-    if (!enough()) others.push_back(spared);
-  }
-  return others;
-}
-
 Room::Reservation::~Reservation() {
   const std::scoped_lock lock(room_.mutex_);
-  room_.end_stall(this);
   room_.reserved_.erase(this);
 }
 
@@ -80,7 +45,8 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
 
   const std::scoped_lock lock(room_.mutex_);
   room_.reserved_.erase(this);
-  Need kept = room_.reserved();
+  Need kept;
+  for (const auto& [reservation, reserved] : room_.reserved_) kept += reserved;
   if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
 
   if (need.inodes > 0 && need.inodes + kept.inodes > free.inodes) {
@@ -100,28 +66,7 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
                    kept_text(kept.disk_bytes), need.disk_bytes + kept.disk_bytes - free.bytes + kSlack.disk_bytes);
   }
   room_.reserved_[this] = need;
-  room_.end_stall(this);
   return {};
-}
-
-bool Room::Reservation::must_give_way(const bundle::SignedHead& head, const Need& need, const Need& taken) {
-  const Result<disk::Space> free = room_.disk_.space(room_.config_.out);
-  const std::scoped_lock lock(room_.mutex_);
-  if (!free || room_.reserved_.contains(this)) return false;
-  const Stalled& own = room_.stalled_[head->name] = {this, need, taken};
-  std::uint64_t least_lost = UINT64_MAX;
-  bool must = false;
-  for (const auto& [name, winner] : room_.stalled_) {
-    const auto losers = room_.in_the_way_of(winner, *free);
-    if (!losers) continue;
-    if (losers->empty()) return false;  // it is about to carry on
-    std::uint64_t lost = 0;
-    for (const Stalled* loser : *losers) lost += loser->taken.content_bytes;
-    if (lost >= least_lost) continue;
-    least_lost = lost;
-    must = std::ranges::count(*losers, &own) > 0;
-  }
-  return must;
 }
 
 void Room::Reservation::use(std::uint64_t disk_bytes) {

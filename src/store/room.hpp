@@ -2,14 +2,11 @@
 //
 // A version is fetched only while it has a reservation for all that it still needs. So of two that do not both fit, one
 // installs, and neither takes the last blocks from the peer's own records.
-//
-// Another program may still take the room. If versions that are half done then block each other, some give way.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <mutex>
-#include <optional>
 
 #include "store/store.hpp"
 
@@ -45,34 +42,19 @@ class Room {
     Status renew(const bundle::SignedHead& head, const Need& need, bool begun);
     // That much of it has been written.
     void use(std::uint64_t disk_bytes);
-    // For a version that has long been waiting for room, and whose files have `taken` this much. Returns whether they
-    // should go, so that another such version can finish. Of all ways to let one finish, this one loses the least.
-    bool must_give_way(const bundle::SignedHead& head, const Need& need, const Need& taken);
 
    private:
     Room& room_;
   };
 
  private:
-  struct Stalled {
-    const Reservation* reservation;
-    Need need, taken;
-  };
-
   [[nodiscard]] bool holds_records() const;
-  // These three need the mutex.
-  [[nodiscard]] Need reserved() const;
-  void end_stall(const Reservation* reservation);
-  // Those whose files must go for `winner` to fit. Nothing if all of them would not be enough.
-  [[nodiscard]] std::optional<std::vector<const Stalled*>> in_the_way_of(const Stalled& winner,
-                                                                         const disk::Space& free) const;
 
   disk::FileSystem& disk_;
   const Config& config_;
   std::atomic<std::uint64_t> shortages_ = 0;
   std::mutex mutex_;
   std::map<const Reservation*, Need> reserved_;
-  std::map<std::string, Stalled> stalled_;  // by the bundle's name
 };
 
 }  // namespace kestrel::store

@@ -213,15 +213,7 @@ Status Stager::check_space() {
   if (ledger_.place != Place::staged) return {};
   if (!measured_) KESTREL_TRY(footprint_.measure(location_.top));
   measured_ = true;
-  return reserve(begun());
-}
-
-bool Stager::begun() const { return ledger_.held.count() > 0 || ledger_.saved_bytes > ledger_.decoded_bytes; }
-
-bool Stager::must_give_way() {
-  // Without its staged tree, a ledger that foretells a switch would seem to be installed.
-  if (!measured_ || !begun() || ledger_.switching || ledger_.held.all() || ledger_.in_out()) return false;
-  return reservation_.must_give_way(ledger_.head, footprint_.need(held_, salvage_), footprint_.taken(held_));
+  return reserve(ledger_.held.count() > 0 || ledger_.saved_bytes > ledger_.decoded_bytes);
 }
 
 void Stager::give_up_staging() {

@@ -36,8 +36,6 @@ class Stager {
   Status prepare();
   // Reserves room for the rest, or fails and says how much is still needed.
   Status check_space();
-  // Ask once that has failed for long. See Room::Reservation.
-  bool must_give_way();
 
   // Each of these does a little if it can, and returns when to come back.
   Result<Time> commit_step(Time now);
@@ -69,7 +67,6 @@ class Stager {
   Result<std::vector<Flaw>> check(std::uint32_t segment);
   Status commit_discards();
   void set_totals();
-  [[nodiscard]] bool begun() const;
   Status reserve(bool begun);
   // A staged segment has failed its check, and is lost.
   void strike(std::uint32_t segment, const std::vector<Flaw>& flaws, Time now);

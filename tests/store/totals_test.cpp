@@ -29,28 +29,12 @@ class HalfDone : public testing::Test {
   Peer peer;
 };
 
-TEST_F(HalfDone, TheOneThatLosesLessGivesWayAndFollowsOnceThereIsRoom) {
+TEST_F(HalfDone, BothKeepWhatTheyHaveAndSayWhyTheyWait) {
   peer.leave_free(rest(ahead) - 200'000);
-  const std::uint64_t saved = peer.progress(behind).saved_bytes;
-  ASSERT_TRUE(peer.complete(ahead));
   peer.run(120s);
-  ASSERT_EQ(peer.discards.size(), 1);
-  EXPECT_EQ(peer.discards[0].version, behind.head.id());
-  EXPECT_EQ(peer.discards[0].bytes, saved);
-  EXPECT_THAT(peer.discards[0].reason, HasSubstr("lets another bundle finish"));
-  EXPECT_EQ(peer.progress(behind).saved_bytes, 0);
-  peer.leave_free(3'000'000);
-  EXPECT_TRUE(peer.complete(behind));
-}
-
-TEST_F(HalfDone, NothingIsGivenUpInVain) {
-  peer.run(120s);
-  EXPECT_THAT(peer.discards, IsEmpty());
-}
-
-TEST_F(HalfDone, ADiskThatIsFullForAMomentCostsNothing) {
-  peer.leave_free(rest(ahead) - 200'000);
-  peer.run(20s);
+  const Report report = must(read_report(peer.disk.outside(), "/state"));
+  ASSERT_EQ(report.bundles.size(), 2);
+  for (const BundleStatus& bundle : report.bundles) EXPECT_THAT(bundle.newest.problem, HasSubstr("Free at least"));
   peer.leave_free(3'000'000);
   EXPECT_TRUE(peer.complete(ahead));
   EXPECT_TRUE(peer.complete(behind));
