@@ -120,6 +120,7 @@ their files change. Only a repair that has no room is given up, and only when th
   in the new tree. Tried, that pair was "malformed" in `_aside`, and the row came back once the log lay beside the old file.
   A log that has a writer, beside a file that has none, now moves to the replaced file that has one. That works only if the
   program still has it open at the next look, and the audit lost a row that way. So until a pass has found no writer in a replaced
-  tree, a database there is also set aside with a copy of any log that lies beside its successor. After a restart that can
-  keep one untouched database too many. Holding back the switch would close the gap, but an idle connection could then
+  tree, a database there is also set aside with a copy of any log that lies beside its successor. A memo keeps that finding
+  across restarts. One case is open, and is known by reasoning and not from a trial: if a second program has the new file open
+  at that first write, the two share one log, and the second folds it into the new file when it closes. Holding back the switch would close the gap, but an idle connection could then
   stall every update.

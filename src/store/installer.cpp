@@ -39,7 +39,9 @@ Status retire(const Context& context, const std::string& from, const bundle::Sig
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   close_workshop(context);
   const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged_ns));
-  KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(paths::kBootMemoSuffix)));  // of an earlier namesake
+  for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
+    KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
+  }
   if (found->kind == disk::Kind::file) {
     KESTREL_TRY(move_companions(context.disk, paths::installed(context.config.out, successor), to));
   }
@@ -55,7 +57,7 @@ std::optional<std::int64_t> damaged_time(const Ledger& ledger) {
 Status bring_back(const Context& context, const Ledger& ledger) {
   const std::string leaving = paths::leaving(context.config.out, ledger.head);
   if (!KESTREL_TRY(exists(context.disk, leaving))) return {};
-  const Status back = move_tree(context.disk, leaving, paths::installed(context.config.out, ledger.head));
+  Status back = move_tree(context.disk, leaving, paths::installed(context.config.out, ledger.head));
   if (back || back.error().kind != Error::Kind::exists) return back;
   return retire(context, leaving, ledger.head, damaged_time(ledger));
 }

@@ -10,6 +10,7 @@ constexpr char kLabelMark = '@';
 constexpr std::string_view kLeavingSuffix = ".leaving";
 constexpr std::string_view kSwitchingSuffix = ".switching";
 constexpr std::string_view kBootMemoSuffix = ".boot";
+constexpr std::string_view kClosedMemoSuffix = ".closed";
 constexpr std::string_view kAsideMemoSuffix = ".aside";
 
 // Held by the peer, to keep out a second one.

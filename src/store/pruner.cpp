@@ -166,6 +166,7 @@ Status Pruner::set_aside(const std::string& path) {
 
 Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
   if (stray_logs_ == StrayLogs::none || !is_database(disk_, path)) return false;
+  has_database_ = true;
   const std::string& installed = newer_.front().top;
   bool any = false;
   for (const Replaced& tree : newer_) {

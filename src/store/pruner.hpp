@@ -27,6 +27,8 @@ class Pruner : private Survey::Visitor {
   // What it has left: some of the paths that are in use, and the first failure.
   [[nodiscard]] const std::vector<std::string>& in_use() const { return in_use_; }
   [[nodiscard]] const Status& trouble() const { return trouble_; }
+  // Whether it has looked for a database's stray logs, and could see every writer.
+  [[nodiscard]] bool cleared_databases() const { return has_database_ && outlasted_programs_.value_or(true); }
 
  private:
   enum class Stage : std::uint8_t { surveying, checking, setting_aside, removing, done };
@@ -71,7 +73,7 @@ class Pruner : private Survey::Visitor {
   Bitmap to_check_;                     // segments
   std::vector<std::string> to_set_aside_;
   std::uint32_t next_ = 0;  // in the stage's own list
-  bool knows_file_system_ = false;
+  bool knows_file_system_ = false, has_database_ = false;
   std::optional<bool> outlasted_programs_;
   std::vector<std::string> in_use_;
   Status trouble_;

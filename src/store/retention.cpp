@@ -12,6 +12,8 @@ constexpr Duration kLookEvery = 2s;
 constexpr Duration kRetryAfterFault = 8s;
 constexpr Duration kRetryAfterRefusal = 10min;  // only a person can mend that
 
+std::string closed_memo(const std::string& top) { return top + std::string(paths::kClosedMemoSuffix); }
+
 bool running_low(const Context& context) {
   constexpr std::uint64_t kLowBytes = 64 << 20, kLowInodes = 1000;
   const auto free = context.disk.space(context.config.out);
@@ -95,9 +97,10 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   top_ = tree.top;
   left_[top_].whole = whole;
   look_at_ = now;
+  const bool closed = closed_.contains(top_) || context_.disk.stat(closed_memo(top_));
   pruner_.emplace(context_, name_, std::move(tree), std::move(newer),
                   whole ? Pruner::Signed::keep : Pruner::Signed::remove,
-                  closed_.contains(top_) ? Pruner::StrayLogs::none : Pruner::StrayLogs::possible);
+                  closed ? Pruner::StrayLogs::none : Pruner::StrayLogs::possible);
   return true;
 }
 
@@ -113,6 +116,8 @@ void Retention::end_pass(Time now, const Status& trouble) {
     }
   } else if (left.in_use.empty() && exists(context_.disk, top_).value_or(true)) {
     closed_.insert(top_);
+    // Without this, a restart would take any later log for one that may be theirs.
+    if (pruner_->cleared_databases()) std::ignore = context_.disk.open(closed_memo(top_), disk::Access::create);
   } else if (left.in_use.empty()) {
     closed_.erase(top_);
     left_.erase(top_);

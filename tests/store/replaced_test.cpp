@@ -97,6 +97,47 @@ TEST(ReplacedTrees, WithoutLeasesKeepTheirOwnFilesUntilTheMachineHasBeenRestarte
   EXPECT_THAT(peer.disk.files("/out/_aside"), ElementsAre("/out/_aside/maps-1/a/big"));
 }
 
+TEST(ReplacedTrees, ADatabaseThatNobodyHadOpenIsNotSetAsideWithALaterLogAfterARestart) {
+  const auto database = [](std::string_view text, std::uint64_t number) {
+    const ByteView bytes = as_bytes(text);
+    return Release::make({{"notes.db", Bytes(bytes.begin(), bytes.end())}}, number);
+  };
+  const Release first = database("SQLite format 3, first", 1), second = database("SQLite format 3, second", 2);
+  Peer peer;
+  install(peer, first);
+  install(peer, second);
+  peer.run(6s);
+  peer.stop();
+  peer.disk.put("/out/maps/notes.db-wal", Bytes{0x37, 0x7f, 0x06, 0x82});
+  must(peer.start());
+  peer.run(10s);
+  EXPECT_THAT(peer.disk.files("/out/_aside"),
+              ElementsAre("/out/_aside/maps-1/notes.db", "/out/_aside/maps-1/notes.db-wal"));
+}
+
+TEST(ReplacedTrees, AFileThatARepairCutBackIsNotSetAsideForItsNeighboursChange) {
+  const auto three_files = [](std::uint64_t number) {
+    return Release::make({{"a", noise(900, number)}, {"b", noise(900, 10 + number)}, {"c", noise(900, 20 + number)}},
+                         number);
+  };
+  const Release first = three_files(1), second = three_files(2);
+  Peer peer;
+  install(peer, first);
+  peer.disk.advance_clock(1min);  // so the repair's stamp is not the date of its copy
+  peer.stop();
+  peer.disk.edit("/out/maps/a", 900, as_bytes("more"));
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(first));
+  peer.run(6s);
+  auto writer = must(peer.disk.outside().open("/out/maps/b", disk::Access::write));
+  must(writer->write(0, as_bytes("edit")));
+  peer.run(6s);
+  install(peer, second);
+  writer.reset();
+  peer.run(6s);
+  EXPECT_THAT(peer.disk.files("/out/_aside"), ElementsAre("/out/_aside/maps-1/a", "/out/_aside/maps-2/b"));
+}
+
 // The repair has fetched one segment of the missing file, and then the peer is cut off.
 void begin_repair(Peer& peer) {
   install(peer, folder_v1());
