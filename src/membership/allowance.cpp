@@ -23,6 +23,8 @@ constexpr double kDebtShare = 1.0 / 4;                   // of the advance
 constexpr double kNeighbourBytes = 2e3;                  // for its handshake and its first reports
 constexpr double kLinkRateGain = 1.0 / 8, kUnlimited = std::numeric_limits<double>::infinity();
 constexpr Duration kServingLasts = 2s, kShortBreak = 2s, kRefillTime = 4s, kLinkMemory = 2min;
+constexpr std::size_t kExcusedMax = 32;
+constexpr Duration kExcusedGap = 500ms, kExcuseLasts = 8s, kExcuseMemory = 5min;
 constexpr Duration kRampTime = 6s;  // for which rate control may call a link full while it is still speeding up
 
 }  // namespace
@@ -103,6 +105,15 @@ void Allowance::settle(Time now) {
 bool Allowance::has_credit(Time now) {
   settle(now);
   return credit_ > 0;
+}
+
+bool Allowance::excuses(Time now, const link::PeerId& caller) {
+  std::erase_if(excused_, [&](const auto& entry) { return now > entry.second.since + kExcuseMemory; });
+  if (excused_.size() > kExcusedMax) return false;  // it is a crowd after all
+  Excused& excused = excused_.try_emplace(caller, Excused{now}).first->second;
+  if (now > excused.since + kExcuseLasts || now < excused.answered_at + kExcusedGap) return false;
+  excused.answered_at = now;
+  return true;
 }
 
 bool Allowance::may_borrow(Time now) {

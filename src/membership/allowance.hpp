@@ -31,6 +31,9 @@ class Allowance {
   bool has_credit(Time now);
   // For what is small and tells many what they need to know: deferrals and news. They may run up a debt.
   bool may_borrow(Time now);
+  // Whether to answer this copy of a dial even with no credit. A few callers are no crowd, and the credit may be low
+  // only because a long round trip has let no data earn any yet.
+  bool excuses(Time now, const link::PeerId& caller);
   // For how long it has had no credit, leaving out short breaks.
   [[nodiscard]] Duration short_for(Time now) const { return now - std::min(now, short_since_); }
 
@@ -55,6 +58,10 @@ class Allowance {
   std::optional<double> link_rate_;  // what reached children while the uplink was last full
   Time full_at_ = kLongAgo, full_since_ = kLongAgo;
   Time settled_at_ = kLongAgo, served_at_ = kLongAgo;
+  struct Excused {
+    Time since, answered_at = kLongAgo;
+  };
+  std::map<link::PeerId, Excused> excused_;
   Time short_since_ = kNever, short_at_ = kLongAgo;
 };
 

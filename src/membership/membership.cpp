@@ -138,7 +138,8 @@ bool Membership::seems_inside(Time now, const link::Remote& remote) const {
 
 link::Reception Membership::screen(Time now, const link::Remote& caller) {
   const bool has_room = contacts_.size() < Contacts::kSizeMax;
-  if (has_room && (allowance_.has_credit(now) || seems_inside(now, caller))) return {};
+  if (has_room && (allowance_.has_credit(now) || seems_inside(now, caller) || allowance_.excuses(now, caller.id)))
+    return {};
   crowded_at_ = now;
   if (!allowance_.may_borrow(now)) return {.kind = link::Reception::Kind::ignore};
   // A crowd that has lasted long is likely to last as long again.

@@ -87,6 +87,19 @@ TEST_F(Allowed, ASourceHasANinthOfItsFirstCopyAndThenHalfOfItsLink) {
   EXPECT_NEAR(spend(100s, source), 5e6, 1e5);
 }
 
+TEST_F(Allowed, AFewCallersAreAnsweredWithoutCreditAndACrowdIsNot) {
+  const auto answers_to = [&](std::uint8_t callers) {
+    int answers = 0;
+    for (const Time end = now + 1min; now < end; now += 100ms) {
+      for (std::uint8_t caller = 0; caller < callers; ++caller) answers += allowance.excuses(now, {caller}) ? 1 : 0;
+    }
+    now += 1h;
+    return answers;
+  };
+  EXPECT_EQ(answers_to(200), 33);
+  EXPECT_EQ(answers_to(20), 20 * 17) << "twice a second for 8 s";
+}
+
 TEST_F(Allowed, TheCensusCostsNothing) {
   allowance.set_upload(now, source);
   counters.control_bytes_sent = counters.census_bytes_sent = 1'000'000'000;
