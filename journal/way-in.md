@@ -41,6 +41,9 @@ cap each. So every gateway looked weak, and a challenger added a second cap's wo
 runner-up's own loss, and nobody challenges for more than its cap allows. The same two seeds then took 1.10 and 1.09, on a less
 busy machine. The simulator showed the second cap, but not the extra copies, so their exact cause is not known.
 
+A beaten gateway gives up claims that it would be slow to finish. Removing that hardly changed `trickling_gateway`, and I nearly
+deleted it. But without it `deaf_gateway` took 35.7 / 50.1 / 111 s.
+
 ## The relay box
 
 `relay_box` took 1.13 / 1.67 / 1.99. We had blamed the gateway's bonus. A trace of a slow seed showed that nobody fetched from

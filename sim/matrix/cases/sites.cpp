@@ -126,11 +126,11 @@ void a_gateway_that_is_a_poor_way_in_gives_way(Run& run, const std::function<voi
   run.at_most("seconds", fleet->seconds(fleet->now()) - 3, 40);
 }
 
-void a_gateway_that_goes_bad_gives_way(Run& run) {
+void a_gateway_that_goes_bad_gives_way(Run& run, double mbit) {
   const auto fleet = run.start(camp_fleet(5, 20));
   fleet->run_for(20s);
   const std::uint32_t gateway = gateway_of(*fleet);
-  fleet->apply({.action = Action::set, .hosts = {gateway}, .to = {{&LinkSpec::down_mbit, 0.5}}});
+  fleet->apply({.action = Action::set, .hosts = {gateway}, .to = {{&LinkSpec::down_mbit, mbit}}});
   Run::wait_for_share(*fleet, gateway == kSources ? kSources + 1 : kSources, 0.999);
   run.at_most("seconds", fleet->seconds(fleet->now()), 72);  // the link needs 53
 }
@@ -273,7 +273,8 @@ void add_site_cases(Cases& cases) {
   add_weak("lossy_gateway", [](HostSpec& host) { host.link.loss_percent = 45; });
   add_weak("slow_gateway", [](HostSpec& host) { host.link.down_mbit = 0.5; });
   add_weak("trickling_gateway", [](HostSpec& host) { host.link.down_mbit = 0.05; });
-  cases.push_back({"sites/gateway_goes_bad", a_gateway_that_goes_bad_gives_way});
+  cases.push_back({"sites/gateway_goes_bad", [](Run& run) { a_gateway_that_goes_bad_gives_way(run, 0.5); }});
+  cases.push_back({"sites/gateway_fades", [](Run& run) { a_gateway_that_goes_bad_gives_way(run, 0.05); }});
   cases.push_back({"sites/two_radios", data_flows_through_camps_whose_gateways_cannot_be_reached});
   cases.push_back({"sites/ten_camps", data_flows_through_ten_camps_as_it_arrives});
   cases.push_back({"sites/thin_uplinks", close_peers_with_thin_uplinks_fetch_from_outside_after_all});
