@@ -34,7 +34,9 @@ def test_a_replaced_tree_that_still_has_the_staged_name_is_not_written(fleet, tm
     source = fleet.source(write_random(tmp_path / "v1/table", 100_000).parent)
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
+    peer.stop()  # or a record may be renamed under the copy
     subprocess.run(["cp", "-a", peer.state, tmp_path / "backup"], check=True)
+    peer.start(peers=[source])
     source.publish(write_random(tmp_path / "v2/table", 100_000, seed=2).parent)
     peer.wait_for("complete", version=2)
     peer.stop()
