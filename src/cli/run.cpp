@@ -26,7 +26,7 @@ Result<link::Address> parse_listen(std::string_view text) {
 }
 
 Result<std::string> parse_label(std::string_view text) {
-  const std::string label = KESTREL_TRY(parse_text(text));
+  std::string label = KESTREL_TRY(parse_text(text));
   if (label.size() > kLabelBytesMax) return failure(Error::Kind::bad_input, "at most {} bytes fit", kLabelBytesMax);
   return label;
 }

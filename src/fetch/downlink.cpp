@@ -3,7 +3,7 @@
 namespace kestrel::fetch {
 namespace {
 
-constexpr double kControlShare = 0.012;  // of a capped downlink, left for reports
+constexpr double kOtherShare = 0.004;  // of a capped downlink, left for what is neither data nor a report
 
 }  // namespace
 
@@ -16,12 +16,18 @@ void Downlink::on_arrival(Time now, Parent& parent, const wire::DataHeader& head
   bytes_received_ += packet_bytes;
 }
 
+void Downlink::on_report(bool near, std::uint32_t packet_bytes) {
+  if (caps_.apply(near)) report_bytes_ += packet_bytes / (1 - loss().share);
+}
+
 void Downlink::update_grants(Time now, Parents& parents) {
   site::Sides<std::vector<rate::Intake::Flow>> flows;
   for (Parent& parent : parents) {
     if (parent.active()) flows[parent.near].push_back({&parent.inflow, &parent.neighbour->path()});
   }
-  const double cap = caps_.down * (1 - kControlShare);
+  const double elapsed = to_seconds(now - std::exchange(updated_at_, now));
+  if (elapsed > 0) rate::smooth(report_rate_, std::exchange(report_bytes_, 0) / elapsed, elapsed, 1);
+  const double cap = std::max(caps_.down / 2, caps_.down * (1 - kOtherShare) - report_rate_);
   if (caps_.exempt_site || cap == rate::kUnlimited) {
     intakes_.far.update(now, flows.far, cap);
     intakes_.near.update(now, flows.near, rate::kUnlimited);

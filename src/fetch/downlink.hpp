@@ -14,6 +14,8 @@ class Downlink {
 
   // For each packet, whether or not it is still wanted.
   void on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes);
+  // Reports count against a cap too.
+  void on_report(bool near, std::uint32_t packet_bytes);
   void on_useful_packet(Time now, bool near) { gained_at_[near] = now; }
   void update_grants(Time now, Parents& parents);
 
@@ -30,6 +32,8 @@ class Downlink {
   site::Sides<rate::Intake> intakes_;
   site::Sides<Time> gained_at_{kLongAgo, kLongAgo};
   std::uint64_t bytes_received_ = 0;
+  double report_bytes_ = 0, report_rate_ = 0;  // before loss
+  Time updated_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::fetch

@@ -29,6 +29,9 @@ class Fetcher {
   assemble::Assembler::Outcome on_data(Time now, link::ConnectionId connection, ByteView message) {
     return receiver_.on_data(now, parents_.at(connection), transfers_, message);
   }
+  void on_report_bytes(link::ConnectionId connection, std::uint32_t packet_bytes) {
+    downlink_.on_report(parents_.at(connection).near, packet_bytes);
+  }
   void on_report(Time now, link::ConnectionId connection, const wire::Report& report);
   // `first` says that this peer had not heard of the version.
   void on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first,

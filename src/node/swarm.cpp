@@ -115,6 +115,7 @@ void Swarm::on_data(Time now, link::ConnectionId connection, ByteView message) {
 }
 
 void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
+  fetcher_.on_report_bytes(neighbour.connection(), neighbour.packet_bytes(message.size()));
   auto heard = neighbour.receive_report(now, message);
   if (!heard) {
     if (heard.error() == wire::Neighbour::Rejection::malformed) ++malformed_;
