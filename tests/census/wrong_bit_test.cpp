@@ -59,6 +59,10 @@ TEST_P(WrongBit, InTheBeatOfAnAck) {
   expect_recovery<Ack>([](Ack& ack) -> std::uint32_t& { return ack.route.beat; }, 50s);
 }
 
+TEST_P(WrongBit, InTheSequenceOfALaterReport) {
+  expect_recovery<Report>([](Report& report) -> std::uint32_t& { return report.sequence; }, 50s);
+}
+
 TEST_P(WrongBit, InTheSequenceOfAReportThatCarriesACard) {
   expect_recovery<Report>([](Report& report) -> std::uint32_t& { return report.sequence; }, 0s);
 }

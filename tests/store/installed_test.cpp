@@ -475,7 +475,7 @@ TEST(Repairs, SurviveAFaultAtEveryOperation) {
         // Only the damaged segment is ever given up, and again for each time that its sync fails.
         std::uint64_t discarded = 0;
         for (const Discarded& discard : peer.discards) discarded += discard.bytes;
-        EXPECT_LE(discarded, 3 * release->index.segments[0].plain.bytes);
+        EXPECT_LE(discarded, (fault == "two failures" ? 3 : 2) * release->index.segments[0].plain.bytes);
       }
       EXPECT_GT(operation, 25);
     }

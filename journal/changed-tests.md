@@ -1,0 +1,98 @@
+# Checking the tests that this release changed
+
+A test that fails must lead to a fix of the product. One that is itself wrong may be replaced by one as strict, which
+somebody else then checks. This is that check, of every test, checker and fixture that changed after 0.1.0 (9f02417).
+The verdicts are model-labelled, by a model that wrote none of the changes. It read the differences, and ran only what
+is said below. For tests that were added after 0.1.0 it looked only at commits that removed an assertion's line, and at
+every change from db85210 on.
+
+*As strict* needs no remark. *Demanded* means that an issue asks for other behaviour. *Restored* means that it had been
+loosened, and is strict again.
+
+## From single seeds to the matrix
+
+Every assertion of the four deleted files of `tests/sim`, and of the two tests from `protocol_test.cpp`, has a figure
+with the same fleet, events and limit. What changed is how many seeds must meet it. This is the chance of passing
+(calculated) for a product that misses the limit on a given share of all seeds:
+
+| Misses | Old, 1 seed | Old, 3 seeds | Old, 5 seeds | 10 of 20 | 18 of 20 | 19 of 20 |
+|---|---|---|---|---|---|---|
+| 1% | 99% | 97% | 95% | 100% | 99.9% | 98% |
+| 5% | 95% | 86% | 77% | 100% | 92% | 74% |
+| 20% | 80% | 51% | 33% | 99.9% | 21% | 7% |
+
+I count a rule as strict enough if a product that misses one seed in twenty is no likelier to pass. So nine in ten can
+replace one seed, but not three or five, and the median can replace nothing. Runs are of seeds 1 to 20, at fcc7ec4.
+
+| Figure | Was | Became | Verdict |
+|---|---|---|---|
+| Promise 5, upload caps, waiting memory, news, recoding's gain | 1 or 5 seeds | every seed | Stricter |
+| All that are not named here | 1 seed | 9 in 10 | As strict. `sites/relay_box` gave 1.60 on seed 1, and `sites/outsider` two parents on seed 2 |
+| `relaying/chain` waste, `recovery/new_loss`, `sites/loner` | 3 or 5 seeds | 9 in 10 | Restored, to every seed |
+| `sites/thin_uplinks` | 5 seeds | 9 in 10, after a seed gave 1.353 | Restored, to 19 in 20. Seed 3 gave 1.363 |
+| `recovery/short_queue` | 3 seeds | 9 in 10 | Restored, to 19 in 20. **The product missed it:** two seeds dropped over 10% |
+| `weak/processor` waste | 1 seed | median, after it failed | Restored, to 9 in 10. **The product missed it:** three seeds were over 2% |
+| `sites/brief_rival`, `sites/relay_box` | 1 seed | median, after they failed | Loosened in c05d1a1, and back at 9 in 10 once the product was mended |
+| `weak/processor` slowdown of the starved | 1 seed | median, after it failed | Accepted. It only shows that the fixture starves them, so a better product misses it. Two other figures show the same on 9 in 10 |
+| A figure that is not a number | failed | passed every check | Restored. `tests/sim/figure_test.cpp` now tests the judging |
+| The fleets under assertions and sanitizers | ran | did not run | Restored: `tests/sim/matrix_cases_test.cpp`. At 7c4750f its 75 cases passed, and took 15% of that stage's time |
+
+The baseline has three limits.
+
+- It was first recorded at c05d1a1, after the swarm was split. It cannot show a regression from 0.1.0.
+- One outlier in it widens the bars for the 90th percentile and the worst. On one seed of `tcp/site,queue=20` TCP got 0.2%
+  of the link, so that figure's tail is guarded by its limit alone. Nobody has traced that seed.
+- `--record` does not say which figures got worse. Read the file's difference.
+
+No later commit recorded a stored figure worse.
+
+## The fault suite and the audit
+
+| Change | Verdict |
+|---|---|
+| "Never goes back" counts from a completed version, not a begun one | Demanded: a peer must fetch an older version if the newest has no holder. Neither checker asks whether the newest really had none |
+| A replaced version may discard its packets | Demanded. The audit let its decoded bytes fall too: restored |
+| An unfinished version may be dropped whole, because "its room is needed" | Both checkers took the peer's word. Restored: only on a full disk, or past four versions |
+| A bundle's newest version may be dropped whole, to let another finish (94cd7fb) | Loosened: no issue asks for it, and one says that decoded bytes which the newest version can use are never thrown away. Restored in e986f3f, which removed the behaviour |
+| The store was handed the head after each rehearsed power cut | Restored: only if it opens an older version by itself |
+| 35 kinds of fault share the strikes that 26 had | Restored, by 420 seeds in place of 300. Seeds 96, 120 and 199 failed at fcc7ec4, on other checks |
+| Honest peers are not restarted before an update | Demanded: the simulator must match the link bed |
+| `verify` and `complete` may pass extra files | Demanded. The audit allows only what its own recorder added, and no log with content |
+| The fault suite lets `verify` blame a file that has a log | Demanded, and it now also fails a pass of one |
+| A hook that fails must be repeated, unless its version is replaced or upset first | Demanded |
+| A hook may run again after a success that was not yet recorded | Any later pause or kill excused it, where one second had. Partly restored: it needs a kill. It stays looser than it was, with no limit of time, since a sync now comes first |
+| A hook need not start while a full disk cannot record the attempt | Demanded, since an uncounted hook could reboot for ever. It counts as a failed one |
+| Each audited peer sees only its own disk; programs hold files open without leases too; a power cut keeps nothing unsynced | Stricter |
+| A hook may be skipped if its version is replaced within a second | Accepted: an attempt must now be recorded durably before it starts. The newest version still needs its hook |
+| Exit 2 at a first start whose seed is gone | The test was wrong: 0.1.0 does the same on purpose |
+| `--allow-shrink`, sockets in backups, an operator who accepts a lost publication | Demanded |
+| `scripts/teeth` | The same mutations at new places, and more. `version-check` is now cruder, since it takes another bundle's offer too. I did not run the script |
+
+## Other tests
+
+| Change | Verdict |
+|---|---|
+| The restarted watcher's fleet all dialled twice, after seed 3 failed | The test was wrong: that peer had only ever dialled old ports, and no other peer had a connection that reached it. But the cure made the whole fleet denser. Restored: only a peer with no connection dials again |
+| A wrong bit in a report moved from a steady tree to a new one | Restored: both are tested |
+| A repair may discard three segments, not two | Right for the new double failure. Restored for the other faults |
+| The path's test began at the true round trip | Loosened: that assertion passed with no estimator |
+| The page's 23 was typed but not entered | Restored, since any typing prevents a go |
+| A later export's refusal had only to say "upgrade" | Restored |
+| Nothing checked the log for a hook's exit code | Restored |
+| The previous version is kept, and files are read-only | Demanded. The checks for leftovers now follow a shortage of room |
+| Added files and links stop nothing, and publishing from OUT is refused | Demanded |
+| Unchanged files make no version, and one bad export stops only itself | Demanded |
+| A go needs every answering peer, and any number of bundles; the finish line needs a witness | Demanded |
+| The peer that cannot get an index first finishes its version | Demanded |
+| Dials of peers behind NAT count only if in vain; a handshake waits longer | Demanded, with the same limits |
+| Shunning in membership, resigning, and `ReplySources` | Gone with their code. What replaces each has tests |
+| The room asked for may be 3/2 of the need, not 4/3 | Accepted: the same commit took away the slack with which freeing it had to be enough |
+| The replaced tree that keeps its staged name has a `.switching` mark | Accepted: a crash at that instant now leaves one. A tree that 0.1.0 left so has none |
+| NATs, drift, the swarm's parts, fuzzers, formats' numbers, shims and renamings | As strict |
+
+## Whether `verify` may exit with 0 beside extra files
+
+It may. Its contract is that it reads every byte, and exits with 0 only if all match. An extra file has no signed bytes,
+and caches that programs leave must not spoil a go. It still names extra files in an installed copy, and fails for a
+`-wal` or `-journal` file with content. 0.1.0 exited with 1, and the changelog has the upgrade step. The cost is that an
+extra file which a program does read, such as a plug-in, passes too.
