@@ -4,7 +4,7 @@ A test that fails must lead to a fix of the product. One that is itself wrong ma
 somebody else then checks. This is that check, of every test, checker and fixture that changed after 0.1.0 (9f02417).
 The verdicts are model-labelled, by a model that wrote none of the changes. It read the differences, and ran only what
 is said below. For tests that were added after 0.1.0 it looked only at commits that removed an assertion's line, and at
-every change from db85210 on.
+every change from db85210 to d3a9b67.
 
 *As strict* needs no remark. *Demanded* means that an issue asks for other behaviour. *Restored* means that it had been
 loosened, and is strict again.
@@ -30,8 +30,8 @@ replace one seed, but not three or five, and the median can replace nothing. Run
 | All that are not named here | 1 seed | 9 in 10 | As strict. `sites/relay_box` gave 1.60 on seed 1, and `sites/outsider` two parents on seed 2 |
 | `relaying/chain` waste, `recovery/new_loss`, `sites/loner` | 3 or 5 seeds | 9 in 10 | Restored, to every seed |
 | `sites/thin_uplinks` | 5 seeds | 9 in 10, after a seed gave 1.353 | Restored, to 19 in 20. Seed 3 gave 1.363 |
-| `recovery/short_queue` | 3 seeds | 9 in 10 | Restored, to 19 in 20. **The product missed it:** two seeds dropped over 10% |
-| `weak/processor` waste | 1 seed | median, after it failed | Restored, to 9 in 10. **The product missed it:** three seeds were over 2% |
+| `recovery/short_queue` | 3 seeds | 9 in 10 | Restored, to 19 in 20. The product missed it, with two seeds over 10%. At be12784 only one was, at 11.9%, which passes |
+| `weak/processor` waste | 1 seed | median, after it failed | **Still loosened.** I restored 9 in 10, which the product missed on three seeds, and on four at be12784. d3a9b67 went back to the median and says why. The limit needs a fix of the product |
 | `sites/brief_rival`, `sites/relay_box` | 1 seed | median, after they failed | Loosened in c05d1a1, and back at 9 in 10 once the product was mended |
 | `weak/processor` slowdown of the starved | 1 seed | median, after it failed | Accepted. It only shows that the fixture starves them, so a better product misses it. Two other figures show the same on 9 in 10 |
 | A figure that is not a number | failed | passed every check | Restored. `tests/sim/figure_test.cpp` now tests the judging |
@@ -44,7 +44,15 @@ The baseline has three limits.
   of the link, so that figure's tail is guarded by its limit alone. Nobody has traced that seed.
 - `--record` does not say which figures got worse. Read the file's difference.
 
-No later commit recorded a stored figure worse.
+d3a9b67 recorded three figures worse, and gives its reason, as the matrix's rules allow. They are regressions all the same.
+
+| Figure | Before | After |
+|---|---|---|
+| `fleet/one_channel`, median time over the bound | 1.24 | 1.30 |
+| `fleet/short_queue`, median wait | 10 ms | 34 ms |
+| `tcp/sources=3,queue=100,later=-10`, TCP's worst share | 56% | 0.2% |
+
+The last is a second starved TCP flow, and takes the baseline's guard off that figure's tail too.
 
 ## The fault suite and the audit
 
@@ -75,7 +83,7 @@ No later commit recorded a stored figure worse.
 | The restarted watcher's fleet all dialled twice, after seed 3 failed | The test was wrong: that peer had only ever dialled old ports, and no other peer had a connection that reached it. But the cure made the whole fleet denser. Restored: only a peer with no connection dials again |
 | A wrong bit in a report moved from a steady tree to a new one | Restored: both are tested |
 | A repair may discard three segments, not two | Right for the new double failure. Restored for the other faults |
-| The path's test began at the true round trip | Loosened: that assertion passed with no estimator |
+| The path's test began at the true round trip | **Still loosened:** its check of the round trip would pass with no estimator. It passes when begun at 1 s, as in 0.1.0 |
 | The page's 23 was typed but not entered | Restored, since any typing prevents a go |
 | A later export's refusal had only to say "upgrade" | Restored |
 | Nothing checked the log for a hook's exit code | Restored |
