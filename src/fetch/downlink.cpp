@@ -8,8 +8,11 @@ constexpr double kOtherShare = 0.004;  // of a capped downlink, left for what is
 }  // namespace
 
 void Downlink::on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes) {
-  parent.neighbour->path().on_stamp(now, header.stamp);
-  parent.inflow.on_data(now, header.label(), packet_bytes);
+  rate::Intake& intake = intakes_[parent.near];
+  rate::Path& path = parent.neighbour->path();
+  const double known_rate = std::max(parent.inflow.through_peak(), intake.budget().capacity());
+  const double queue = path.on_data(now, header.stamp, known_rate);
+  intake.on_data(now, parent.inflow, {header.sequence, packet_bytes, header.stamp, queue, path.jitter(), header.spare});
   bytes_received_ += packet_bytes;
 }
 
@@ -20,9 +23,7 @@ void Downlink::on_report(bool near, std::uint32_t packet_bytes) {
 void Downlink::update_grants(Time now, Parents& parents) {
   site::Sides<std::vector<rate::Intake::Flow>> flows;
   for (Parent& parent : parents) {
-    if (parent.active())
-      flows[parent.near].push_back(
-          {static_cast<rate::FlowId>(parent.connection()), &parent.inflow, &parent.neighbour->path()});
+    if (parent.active()) flows[parent.near].push_back({&parent.inflow, &parent.neighbour->path()});
   }
   const double elapsed = to_seconds(now - std::exchange(updated_at_, now));
   if (elapsed > 0) rate::smooth(report_rate_, std::exchange(report_bytes_, 0) / elapsed, elapsed, 1);

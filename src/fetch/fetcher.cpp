@@ -5,6 +5,7 @@ namespace {
 
 using Testimony = assemble::Reputation::Testimony;
 
+constexpr double kPacketsPerReport = 20;  // of a flow, and half as many when round trips set the time
 constexpr std::size_t kEagerPagesMax = 4;
 
 }  // namespace
@@ -83,7 +84,9 @@ std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
   if (!parent.active()) return std::nullopt;
   const assemble::Piece& first = *parent.requests.front().piece;
   const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
-  const Duration interval = parent.inflow.report_interval() / (hurry ? 2 : 1);
+  const double packets = hurry ? kPacketsPerReport / 2 : kPacketsPerReport;
+  const Duration interval =
+      from_seconds(std::min(packets * rate::kPacketBytes / std::max(parent.inflow.expected(), 1.0), 0.25));
   return std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
 }
 
@@ -92,10 +95,9 @@ bool Fetcher::is_eager(const assemble::Piece& piece) const {
   return !piece.segment() && assembler_.at(piece.slot()).pages.size() <= kEagerPagesMax;
 }
 
-void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report) {
-  Parent& parent = parents_.at(connection);
+void Fetcher::fill(Time now, const Parent& parent, wire::Report& report) const {
   if (!parent.active()) return;
-  report.feedback = parent.inflow.feedback(now);
+  report.feedback = parent.inflow.feedback(now, parent.path());
   for (const OpenRequest& request : parent.requests)
     report.requests.push_back(statement_of(parent, request, is_eager(*request.piece)));
 }

@@ -47,7 +47,7 @@ class Fetcher {
   // How often the parent needs a report to go on sending. Nothing if it has no requests.
   [[nodiscard]] std::optional<Duration> report_interval(const Parent& parent) const;
   // Adds the requests and the grant.
-  void fill(Time now, link::ConnectionId connection, wire::Report& report);
+  void fill(Time now, const Parent& parent, wire::Report& report) const;
   // What the accused relay has said since.
   [[nodiscard]] assemble::Reputation::Testimony testimony(const assemble::Reputation::Case& open) const;
 

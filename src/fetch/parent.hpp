@@ -4,7 +4,6 @@
 #include "assemble/piece.hpp"
 #include "fetch/offers.hpp"
 #include "fetch/reliability.hpp"
-#include "rate/intake.hpp"
 #include "wire/neighbour.hpp"
 
 namespace kestrel::fetch {

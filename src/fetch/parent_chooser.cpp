@@ -21,7 +21,7 @@ double cost_of(const Parent& parent) {
 }
 
 std::size_t parents_wanted(const rate::Intake& intake) {
-  const double fewest = intake.starting() ? kFirstParents : kParentsMin;
+  const double fewest = intake.budget().starting() ? kFirstParents : kParentsMin;
   return static_cast<std::size_t>(std::clamp(intake.rate() / kParentRate, fewest, kParentsMax));
 }
 

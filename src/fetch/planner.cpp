@@ -7,7 +7,7 @@ constexpr std::size_t kRequestsMax = 96;  // of one parent
 static_assert(kRequestsMax <= wire::Report::kRequestsMax);
 // A parent's requests must outlast the round trip that the next one takes, and the wait for the report that carries
 // it. That wait is allowed 20 ms and the time of 100 packets, up to kReportWaitMax.
-constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 16;
+constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 4;
 // What an unfinished holder will deliver is unknown, so this many such requests count as enough, whatever their size.
 constexpr double kFollowedMax = 3;
 // Requests turn eager once what is missing would take fewer round trips than this. A longer endgame gained nothing.
@@ -61,7 +61,8 @@ bool Planner::is_ending(const assemble::Assembly& assembly, const Parents& paren
   for (const Parent& parent : parents) {
     if (parent.active()) rtt = std::max(rtt, to_seconds(parent.path().rtt()));
   }
-  const double capacity = std::max(downlink_.intake(true).capacity(), downlink_.intake(false).capacity());
+  const double capacity =
+      std::max(downlink_.intake(true).budget().capacity(), downlink_.intake(false).budget().capacity());
   return missing * rate::kPacketBytes < kEndingRoundTrips * (rtt + rate::kFeedbackDelay) * capacity;
 }
 

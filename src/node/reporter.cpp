@@ -63,16 +63,16 @@ Time Reporter::attend(Time now, Recipient& to, const fetch::Parent& parent, Dura
   const Time for_flow = flow_due(*to.neighbour, parent);
   const Time due = std::min(for_flow, news_due(now, to, parent, interval));
   if (due > now) return due;
-  const std::uint32_t bytes = send(now, to);
+  const std::uint32_t bytes = send(now, to, parent);
   if (for_flow > now) news_bucket_.spend(bytes);
   return std::min(flow_due(*to.neighbour, parent), news_due(now, to, parent, interval));
 }
 
-std::uint32_t Reporter::send(Time now, Recipient& to) {
+std::uint32_t Reporter::send(Time now, Recipient& to, const fetch::Parent& parent) {
   const link::ConnectionId connection = to.neighbour->connection();
   wire::Report report{.wants_news = to.news_requested};
   uploader_.fill(connection, report);
-  fetcher_.fill(now, connection, report);
+  fetcher_.fill(now, parent, report);
   announcer_.tell_news(connection);
   const std::uint32_t bytes = to.neighbour->send_report(now, std::move(report));
   uploader_.charge(connection, bytes);

@@ -9,7 +9,7 @@ namespace kestrel::node {
 
 class Reporter {
  public:
-  Reporter(fetch::Fetcher& fetcher, serve::Uploader& uploader, serve::Announcer& announcer)
+  Reporter(const fetch::Fetcher& fetcher, serve::Uploader& uploader, serve::Announcer& announcer)
       : fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
 
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { recipients_.add(neighbour->connection(), {neighbour}); }
@@ -30,9 +30,9 @@ class Reporter {
   // Sends a report if one is due. Returns when the next one is.
   Time attend(Time now, Recipient& to, const fetch::Parent& parent, Duration interval);
   // Returns its size on the wire.
-  std::uint32_t send(Time now, Recipient& to);
+  std::uint32_t send(Time now, Recipient& to, const fetch::Parent& parent);
 
-  fetch::Fetcher& fetcher_;
+  const fetch::Fetcher& fetcher_;
   serve::Uploader& uploader_;
   serve::Announcer& announcer_;
   wire::PerNeighbour<Recipient> recipients_;

@@ -5,53 +5,58 @@ namespace {
 
 // Two clocks part by up to this share of the time that passes. Cheap crystals stay within a fifth of it.
 constexpr double kDriftMax = 500e-6;
-// So what a stamp showed of the neighbour's clock is forgotten after this long.
-constexpr Duration kClockLife = 10s;
 
 }  // namespace
 
-void Direction::move_to(Time now, Stamp transit) {
-  const double rise = seconds_between(std::exchange(transit_, transit), transit);
-  const bool known = now - std::exchange(heard_at_, now) < kClockLife;
-  over_any_ = known ? std::max(0.0, over_any_ + rise) : 0;
-  over_data_ = known ? over_data_ + rise : -kUnlimited;
-}
-
-void Direction::on_report(Time now, Stamp transit, double queue_max) {
-  const double drift_max = kDriftMax * to_seconds(now - heard_at_);
-  move_to(now, transit);
-  raise_base(std::clamp(over_any_ - queue_max, 0.0, drift_max));
-}
-
-double Direction::on_data(Time now, Stamp transit, double link) {
-  move_to(now, transit);
-  over_data_ = std::max(0.0, over_data_);
-  // Data may never have met an empty queue, where earlier reports did. But a full packet takes longer than a report to
-  // cross the link at each end.
-  return std::max(over_data_, over_any_ - 2 * kPacketBytes / link);
+int Path::note_transit(Time now, Stamp stamp) {
+  transit_ = static_cast<Stamp>(stamp_of(now) - stamp);
+  if (!knows_clock(now)) transit_base_ = transit_, data_excess_min_ = INT16_MAX;
+  heard_at_ = now;
+  const int excess = static_cast<std::int16_t>(transit_ - transit_base_);
+  if (excess >= 0) return excess;
+  transit_base_ = transit_;
+  data_excess_min_ = std::min(data_excess_min_ - excess, int{INT16_MAX});
+  return 0;
 }
 
 void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
-  on_stamp(now, stamp);
-  if (!echo) return inbound.on_report(now, transit_, kUnlimited);
+  const Duration silence = std::min(now - heard_at_, kClockLife);
+  const int excess = note_transit(now, stamp);
+  if (!echo) return;
   const Duration sample = age_of(*echo, now) + kStampUnit;
   rtt_min_ = std::min(rtt_min_, sample);
   // A pause makes a few samples huge, so the average is quick to fall and slow to rise.
   rtt_ += sample < rtt_ ? (sample - rtt_) / 2 : (std::min(sample, 2 * rtt_ + 50ms) - rtt_) / 8;
 
-  // One direction cannot have more queue than the round trip has.
-  const double queue_max = to_seconds(sample - rtt_min_ + 2 * kStampUnit);
-  inbound.on_report(now, transit_, queue_max);
-  outbound.on_report(now, static_cast<Stamp>(stamp - *echo), queue_max);
+  // One direction cannot have more queue than the round trip has. Any more is the two clocks drifting apart.
+  const auto drift = excess - (sample - rtt_min_) / kStampUnit - 2;
+  const auto possible = 1 + from_seconds(kDriftMax * to_seconds(silence)) / kStampUnit;
+  if (drift > 0) transit_base_ = static_cast<Stamp>(transit_base_ + std::min(drift, possible));
 }
 
-void Path::lengthen(Direction& direction, double seconds) {
-  direction.raise_base(seconds);
-  rtt_min_ = std::min(rtt_, rtt_min_ + from_seconds(seconds));
+double Path::on_data(Time now, Stamp stamp, double rate) {
+  const double unit = to_seconds(kStampUnit);
+  const int excess = note_transit(now, stamp);
+  if (samples_ > 0)
+    jitter_ += (std::min(std::abs(excess - data_excess_) * unit, 4 * jitter_ + 0.01) - jitter_) / samples_;
+  samples_ = std::min(samples_ + 1, 32);
+  data_excess_ = excess;
+  data_excess_min_ = std::min(data_excess_min_, excess);
+  // The base may come from a small message. A full packet takes longer to cross each link even with no queue.
+
+  const double crossing = std::min(data_excess_min_ * unit, kPacketBytes / std::max(rate, 1.0));
+  return excess * unit - crossing;
+}
+
+void Path::accept_as_base(double seconds) {
+  const Duration shift = from_seconds(seconds);
+  transit_base_ = static_cast<Stamp>(transit_base_ + shift / kStampUnit);
+  data_excess_min_ = 0;
+  rtt_min_ = std::min(rtt_, rtt_min_ + shift);
 }
 
 std::optional<Stamp> Path::echo(Time now) const {
-  if (now - heard_at_ >= kClockLife) return std::nullopt;
+  if (!knows_clock(now)) return std::nullopt;
   return static_cast<Stamp>(stamp_of(now) - transit_);
 }
 

@@ -12,18 +12,21 @@ constexpr Duration kUpdateEvery = 10ms;
 }  // namespace
 
 void Admission::Load::add(const Child& child) {
+  flows.add(child.feedback, child.path().rtt_min());
   if (!child.admitted()) return;
   ++children;
-  granted += child.feedback().grant;
+  granted += child.feedback.grant;
 }
 
 bool Admission::update_due(Time now) const { return now - updated_at_ >= kUpdateEvery; }
 
 void Admission::update(Time now, const site::Sides<Load>& loads) {
-  updated_at_ = now;
+  const bool due = update_due(now);
+  if (due) updated_at_ = now;
   for (const bool near : {false, true}) {
     Side& side = sides_[near];
     const Load& load = side.load = loads[near];
+    if (due) side.outlet.update(now, load.flows);
     const double rate = usable_rate(near);
     const bool oversold = load.granted > rate && (side.outlet.saturated() || load.granted > 2 * rate);
     side.full = oversold && load.children >= std::clamp<double>(rate / kChildRateMin, kChildrenMin, kChildrenMax);

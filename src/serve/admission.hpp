@@ -12,6 +12,7 @@ class Admission {
  public:
   // Of the children that are listening.
   struct Load {
+    rate::Outlet::Flows flows;
     std::uint32_t children = 0;  // that have a place
     double granted = 0;          // by those, in bytes a second
 
@@ -20,6 +21,7 @@ class Admission {
 
   explicit Admission(const site::Caps& caps) : caps_(caps) {}
 
+  // Also has the outlets renew their rates, if that is due.
   void update(Time now, const site::Sides<Load>& loads);
   [[nodiscard]] bool update_due(Time now) const;
   // Whether to take one more request. A child without a place is given one if there is room as of the last update.
@@ -29,17 +31,15 @@ class Admission {
   // Whether it would refuse one more child.
   [[nodiscard]] bool busy(bool near) const { return sides_[near].full; }
   [[nodiscard]] bool saturated(bool near) const { return sides_[near].outlet.saturated(); }
-  [[nodiscard]] double capacity(bool near) const { return sides_[near].outlet.capacity(); }
-  [[nodiscard]] bool has_met_limit(bool near) const { return !sides_[near].outlet.starting(); }
+  [[nodiscard]] double capacity(bool near) const { return sides_[near].outlet.budget().capacity(); }
+  [[nodiscard]] bool has_met_limit(bool near) const { return !sides_[near].outlet.budget().starting(); }
   // What one more child would get.
   [[nodiscard]] double child_rate(bool near) const;
   [[nodiscard]] std::uint32_t children() const { return sides_.far.load.children + sides_.near.load.children; }
-  [[nodiscard]] double through() const {
-    return sides_.far.outlet.through(updated_at_) + sides_.near.outlet.through(updated_at_);
-  }
+  [[nodiscard]] double through() const { return sides_.far.load.flows.through + sides_.near.load.flows.through; }
   // Less what is lost on the way.
   [[nodiscard]] double delivered() const {
-    return sides_.far.outlet.delivered(updated_at_) + sides_.near.outlet.delivered(updated_at_);
+    return through() - sides_.far.load.flows.loss_times_through - sides_.near.load.flows.loss_times_through;
   }
 
  private:

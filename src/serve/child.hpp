@@ -2,7 +2,7 @@
 #pragma once
 
 #include "code/geometry.hpp"
-#include "rate/outlet.hpp"
+#include "rate/train_schedule.hpp"
 #include "wire/neighbour.hpp"
 
 namespace kestrel::serve {
@@ -37,12 +37,13 @@ struct Child {
   std::vector<bundle::BlobRef> reads;  // submitted to the store for this child, and not answered yet
   std::uint16_t next_sequence = 0;
   int highest_request = -1;
-  rate::Outflow outflow;
-  Time requested_at = kLongAgo, sent_at = kLongAgo, admitted_at = kLongAgo;
+  rate::TrainSchedule trains;
+  rate::Feedback feedback;
+  rate::Bucket bucket;
+  Time requested_at = kLongAgo, sent_at = kLongAgo, spilled_at = kLongAgo, admitted_at = kLongAgo;
   bool drained = false;  // nothing to send until a report, a read or a new packet changes that
 
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
-  [[nodiscard]] const rate::Feedback& feedback() const { return outflow.feedback(); }
   [[nodiscard]] bool admitted() const { return admitted_at != kLongAgo; }
   [[nodiscard]] Upload* upload(wire::RequestId id) {
     const auto found = std::ranges::find(uploads, id, [](const Upload& known) { return known.request.id; });

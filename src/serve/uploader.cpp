@@ -1,7 +1,5 @@
 #include "serve/uploader.hpp"
 
-#include "rate/tuning.hpp"
-
 namespace kestrel::serve {
 namespace {
 
@@ -14,12 +12,7 @@ constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;      // however little it
 constexpr std::uint32_t kSuggestWithinBytes = 256'000'000;  // inside a child's window, or it would pass it over
 constexpr int kRoundsMax = 4;                               // in one poll, so that input is read between them
 
-// A thin flow is reported on seldom.
-Duration silence_of(const Child& child, Time now) {
-  return now - child.requested_at - 2 * rate::report_interval(child.feedback().grant);
-}
-
-bool listening(const Child& child, Time now) { return silence_of(child, now) < 1s + child.path().rtt(); }
+bool listening(const Child& child, Time now) { return now - child.requested_at < 1s + child.path().rtt(); }
 
 // A request ends by being left out, unless the report had no room for it.
 bool still_requests(const wire::Report& report, wire::RequestId id) {
@@ -76,15 +69,14 @@ int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& r
 }
 
 void Uploader::take_feedback(Time now, Child& child, const wire::Report& report) {
-  const rate::Feedback& feedback = *report.feedback;
-  wire::Neighbour& neighbour = *child.neighbour;
-  admission_.outlet(child.near)
-      .on_feedback(now, static_cast<rate::FlowId>(neighbour.connection()), child.outflow, neighbour.path(), feedback);
+  child.feedback = *report.feedback;
   child.requested_at = now;
   child.drained = false;
   // Packets can overtake each other, and a queue can grow: only those well before the echo are surely lost.
-  const Duration doubt = 10ms + child.path().rtt() / 16 + feedback.patience;
-  child.settle(feedback.sample.totals.settled, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
+  const Duration doubt = 10ms + child.path().rtt() / 16 + from_seconds(3 * child.feedback.noise);
+  child.settle(child.feedback.sequence, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
+  const bool flowing = now - child.sent_at < child.path().rtt() + 100ms;
+  if (flowing) admission_.outlet(child.near).on_feedback(now, child.feedback);
 }
 
 void Uploader::take_request(Time now, Child& child, wire::Request request) {
@@ -121,7 +113,7 @@ void Uploader::take_stock(Time now) {
   site::Sides<Admission::Load> loads;
   std::erase_if(turns_, [&](link::ConnectionId connection) {
     Child& child = children_.at(connection);
-    if (silence_of(child, now) > kAbandonAfter) {
+    if (now - child.requested_at > kAbandonAfter) {
       for (const Upload& upload : child.uploads) refuse(child, upload.request.id, Reason::busy);
       child.uploads.clear();
     }
@@ -191,17 +183,17 @@ void Uploader::serve_round(Time now) {
 
 Time Uploader::serve(Time now, Child& child) {
   if (child.drained || !listening(child, now) || child.in_flight.size() > kInFlightMax) return kNever;
-  const rate::Outlet::Batch batch = transmitter_.next_batch(now, child);
-  if (batch.ready_at > now) return batch.ready_at;
-  child.drained = work_through(child, batch.packets) < batch.packets;
-  transmitter_.send(now, child);
+  const Transmitter::Burst burst = transmitter_.next_burst(now, child);
+  if (burst.ready_at > now) return burst.ready_at;
+  const int sent = work_through(now, child, burst.packets);
+  child.trains.on_burst(now, sent, child.next_sequence);
+  child.drained = sent < burst.packets;
   any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, has_blob);
   return child.drained ? kNever : now;
 }
 
-int Uploader::work_through(Child& child, int packets_max) {
-  const double read_ahead =
-      std::min(kReadAheadSeconds * child.feedback().grant, kReadAheadBytesMax) + rate::kPacketBytes;
+int Uploader::work_through(Time now, Child& child, int packets_max) {
+  const double read_ahead = std::min(kReadAheadSeconds * child.feedback.grant, kReadAheadBytesMax) + rate::kPacketBytes;
   int sent = 0;
   double bytes_ahead = 0;        // still to send, of the blobs so far
   std::uint64_t blob_bytes = 0;  // their whole size
@@ -211,7 +203,7 @@ int Uploader::work_through(Child& child, int packets_max) {
       return true;
     }
     if (sent < packets_max) {
-      const int packets = transmitter_.add(child, upload, source_.unfinished(upload), packets_max - sent);
+      const int packets = transmitter_.send(now, child, upload, source_.unfinished(upload), packets_max - sent);
       served_.at(upload.request.slot).packets += packets;
       sent += packets;
     }

@@ -64,11 +64,10 @@ class Uploader {
   // Drops the children that want nothing more, and tells Admission of the rest.
   void take_stock(Time now);
   void serve_round(Time now);
-  // Sends one batch if it may. Returns when it could next send.
+  // Sends one burst if it may. Returns when it could next send.
   Time serve(Time now, Child& child);
-  // Goes through the child's uploads in order, and has the next blobs read. Returns how many packets it added to the
-  // batch.
-  int work_through(Child& child, int packets_max);
+  // Goes through the child's uploads in order, and has the next blobs read. Returns how many packets it sent.
+  int work_through(Time now, Child& child, int packets_max);
 
   const assemble::Assembler& assembler_;
   Random& random_;

@@ -1,7 +1,5 @@
 #include "wire/messages.hpp"
 
-#include <cassert>
-
 #include "base/overloaded.hpp"
 #include "base/random.hpp"
 #include "link/endpoint.hpp"
@@ -18,45 +16,38 @@ void write_rate(Writer& out, double rate) {
 }
 double read_rate(Reader& in) { return std::exp2(in.fixed<std::uint16_t>() / 2048.0) - 1; }
 
-constexpr double kShareUnit = 1.0 / 256, kShareMax = 240, kRunUnit = 0.25, kRunMax = 1023;
-constexpr Duration kPatienceUnit = 500us;
-
-std::uint32_t scaled(double value, double unit, double max) {
-  return static_cast<std::uint32_t>(std::clamp(value / unit + 0.5, 0.0, max));
+void write_scaled(Writer& out, double value, double unit, double max) {
+  out.varint(static_cast<std::uint64_t>(std::clamp(value / unit + 0.5, 0.0, max)));
 }
 
-constexpr std::array kTotals{&rate::Totals::settled, &rate::Totals::received, &rate::Totals::gaps, &rate::Totals::skew,
-                             &rate::Totals::skew_squared};
+constexpr double kDelayUnit = 250e-6, kDelayMax = 65535, kShareUnit = 1.0 / 128, kShareMax = 120, kRunUnit = 0.25;
 
 void write_feedback(Writer& out, const rate::Feedback& feedback) {
-  const rate::Sample& sample = feedback.sample;
-  assert(feedback.batch >= 1 && feedback.batch <= rate::Feedback::kBatchMax);
-  out.u8(static_cast<std::uint8_t>(feedback.batch - 1) | bit(feedback.competing, 6) |
-         bit(sample.anchor.has_value(), 7));
+  out.fixed(feedback.sequence);
   write_rate(out, feedback.grant);
-  out.u8(scaled(feedback.loss.share, kShareUnit, kShareMax));
-  out.varint(scaled(feedback.loss.run, kRunUnit, kRunMax));
-  out.u8(scaled(to_seconds(feedback.patience), to_seconds(kPatienceUnit), UINT8_MAX));
-  for (const auto total : kTotals) out.fixed(sample.totals.*total);
-  if (!sample.anchor) return;
-  out.fixed(sample.anchor->sequence);
-  out.fixed(sample.anchor->sent);
-  out.fixed(sample.anchor->arrived);
-  write_rate(out, sample.link);
+  write_rate(out, feedback.through);
+  write_rate(out, feedback.train);
+  write_scaled(out, feedback.queue ? std::max(0.0, *feedback.queue) + kDelayUnit : 0, kDelayUnit, kDelayMax);
+  write_scaled(out, feedback.excess, kDelayUnit, kDelayMax);
+  write_scaled(out, feedback.noise, kDelayUnit, kDelayMax);
+  out.u8(static_cast<std::uint8_t>(std::clamp(feedback.loss.share / kShareUnit + 0.5, 0.0, kShareMax)) |
+         bit(feedback.overflowing, 7));
+  write_scaled(out, feedback.loss.run, kRunUnit, 1023);
 }
 
 rate::Feedback read_feedback(Reader& in) {
-  const std::uint8_t flags = in.u8();
-  rate::Feedback feedback{.grant = std::max(read_rate(in), rate::Feedback::kGrantMin),
-                          .batch = 1 + flags % rate::Feedback::kBatchMax,
-                          .competing = has(flags, 6),
-                          .loss = {std::min<double>(in.u8(), kShareMax) * kShareUnit, in.varint32(kRunMax) * kRunUnit},
-                          .patience = in.u8() * kPatienceUnit};
-  rate::Sample& sample = feedback.sample;
-  for (const auto total : kTotals) sample.totals.*total = in.fixed<std::uint16_t>();
-  if (!has(flags, 7)) return feedback;
-  sample.anchor = rate::Anchor{in.fixed<std::uint16_t>(), in.fixed<rate::Stamp>(), in.fixed<rate::Stamp>()};
-  sample.link = read_rate(in);
+  rate::Feedback feedback;
+  feedback.sequence = in.fixed<std::uint16_t>();
+  feedback.grant = std::max(read_rate(in), rate::kPacketBytes);
+  feedback.through = read_rate(in);
+  feedback.train = read_rate(in);
+  if (const std::uint32_t queue = in.varint32(kDelayMax)) feedback.queue = (queue - 1) * kDelayUnit;
+  feedback.excess = in.varint32(kDelayMax) * kDelayUnit;
+  feedback.noise = in.varint32(kDelayMax) * kDelayUnit;
+  const std::uint8_t share = in.u8();
+  feedback.loss.share = std::min<double>(share & 0x7f, kShareMax) * kShareUnit;
+  feedback.overflowing = has(share, 7);
+  feedback.loss.run = in.varint32(1023) * kRunUnit;
   return feedback;
 }
 
@@ -137,7 +128,7 @@ std::uint64_t DataHeader::seed(std::uint64_t connection_salt) const {
 }
 
 void DataHeader::write(Writer& out) const {
-  out.u8(link::first_byte(link::Channel::data, bit(recoded, 0) | bit(spare, 1) | static_cast<std::uint8_t>(half) << 2));
+  out.u8(link::first_byte(link::Channel::data, bit(recoded, 0) | bit(spare, 1)));
   out.fixed(request);
   out.u8(group);
   out.fixed(sequence);
@@ -146,9 +137,8 @@ void DataHeader::write(Writer& out) const {
 
 DataHeader DataHeader::read(Reader& in) {
   const std::uint8_t first = in.u8();
-  const auto half = static_cast<rate::Half>((first >> 2 & 3) % 3);
-  return {has(first, 0),           has(first, 1), in.fixed<RequestId>(), in.u8(), in.fixed<std::uint16_t>(),
-          in.fixed<rate::Stamp>(), half};
+  return {has(first, 0),          has(first, 1), in.fixed<RequestId>(), in.u8(), in.fixed<std::uint16_t>(),
+          in.fixed<rate::Stamp>()};
 }
 
 void write_note(Writer& out, const Note& note) {

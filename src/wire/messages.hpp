@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "bundle/head.hpp"
-#include "rate/feedback.hpp"
+#include "rate/inflow.hpp"
 
 namespace kestrel::wire {
 
@@ -23,9 +23,7 @@ struct DataHeader {
   std::uint8_t group = 0;
   std::uint16_t sequence = 0;
   rate::Stamp stamp = 0;
-  rate::Half half = rate::Half::neither;
 
-  [[nodiscard]] rate::Label label() const { return {sequence, stamp, half, spare}; }
   [[nodiscard]] std::uint64_t seed(std::uint64_t connection_salt) const;
   void write(Writer& out) const;
   static DataHeader read(Reader& in);

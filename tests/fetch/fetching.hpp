@@ -44,12 +44,12 @@ class Fetching : public ::testing::Test, protected assemble::testing::Workbench 
       fetcher.plan(now, {.reach = reach});
     }
   }
-  [[nodiscard]] std::vector<wire::Request> requests_of(const StubNeighbour& stub) {
+  [[nodiscard]] std::vector<wire::Request> requests_of(const StubNeighbour& stub) const {
     wire::Report report;
-    fetcher.fill(now, stub.id, report);
+    fetcher.fill(now, fetcher.parents().at(stub.id), report);
     return report.requests;
   }
-  [[nodiscard]] std::set<std::uint32_t> segments_of(const StubNeighbour& stub) {
+  [[nodiscard]] std::set<std::uint32_t> segments_of(const StubNeighbour& stub) const {
     std::set<std::uint32_t> segments;
     for (const wire::Request& request : requests_of(stub)) segments.insert(request.segment.value());
     return segments;
