@@ -30,11 +30,11 @@ void Touch::on_closed(link::ConnectionId connection) {
 
 void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   Known& known = known_.at(from);
-  if (bearing.leaving && known.hops < hops()) farewell_at_ = now;
   if (bearing.serial > known.own.heard) {
     known.own.heard = bearing.serial;
     set_hops(known, bearing.hops);
   }
+  if (bearing.leaving && known.hops < hops()) farewell_at_ = now;
   // A machine may know its own name by another address than others do.
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
   if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) become_anchor();
@@ -84,9 +84,10 @@ void Touch::tell(Time now, link::ConnectionId connection, Known& known) {
 
 void Touch::leave(Time now) {
   for (auto& [connection, known] : known_) {
-    if (known.hops <= known.own.hops) continue;  // it is not in touch through this peer
+    if (known.hops <= hops()) continue;  // it is not in touch through this peer
+    known.own.hops = hops();             // of which a new neighbour has not heard yet
     known.own.leaving = true;
-    neighbours_.send(now, connection, known.own);
+    tell(now, connection, known);
   }
 }
 
