@@ -106,7 +106,7 @@ TEST(Path, FindsTheRoundTripAndAQueueWhateverTheClocksDo) {
     for (const double drift : {0.0, 20e-6, -20e-6, 200e-6, -200e-6}) {
       SCOPED_TRACE(testing::Message() << to_seconds(interval) << " s apart, drift " << drift);
       const auto far_clock = [&](Time t) { return t + 12'345ms + from_seconds(drift * to_seconds(t - Time{})); };
-      Path here(100ms), there(1s);
+      Path here(1s), there(1s);
       Time now{};
       const auto trade = [&](Duration then_wait) {
         there.on_report(far_clock(now + 50ms), stamp_of(now), here.echo(now));
