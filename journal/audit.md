@@ -503,7 +503,7 @@ before the recorder could look is excused like one that was replaced. Another mo
 excuses: a replaced version may lose only packets, room is needed only beyond four versions, and only a kill excuses a
 second run of a command. That changed no verdict on 70 recorded histories.
 
-The last fixes changed the program under the recorder, and the auditor made these changes after failures. Nobody else has checked them.
+The last fixes changed the program under the recorder, and the auditor made these changes after failures. [The repeat](#the-repeat) has checked them.
 
 | Change | Why |
 |---|---|
@@ -515,6 +515,57 @@ The last fixes changed the program under the recorder, and the auditor made thes
 
 **Wrong guesses.** Reading suggested that the trees which 0.1.0 names `NAME@ID.old` would be swept away unexamined. They are
 migrated. And the finding that mattered most was not seen by reading at all, though the line that caused it was read.
+
+## The repeat
+
+A model that had written neither the program nor the audit ran one round at 41bc97c, on seeds 21000 to 21053, each once.
+It changed no check. The round took about four minutes, at a load of 17 to 82 on 32 cores.
+
+53 of 54 fleets passed, with 3,736 completions and 466 power cuts. No `complete`, `verify` or go was false, and progress never
+fell unannounced. Promise 5 gave 1.41, and 1.38 by satellite. In the meters, 1.09 and 1.10 copies entered the site. The 14
+direct trials of the earlier findings passed, the fall in progress among them.
+
+### What it found
+
+**Workday 21028, on XFS, lost six synced writes.** A program wrote them through a mapping while the peer was down, and the power
+was cut 2.5 s later. The restarted peer found that the file differed, repaired the copy, and set nothing aside.
+
+`msync` and `fdatasync` make an overwrite's bytes durable, but not the file's new times. So after the cut the file had the
+user's bytes and the peer's own times, `untouched()` took that for decay, and the file was deleted. A direct trial showed the old
+times and the loss in seven runs of seven: on ext4 and XFS, with both calls, in a repair and an update, and for a bundle of one
+file. Its steps are to stop the peer, overwrite ten bytes, sync only the data, shut the file system down, mount it and start the peer.
+
+This breaks "never lost" in the guarantees, and is **open at 41bc97c**. Times prove nothing across a power cut. The
+workday needs a cut before the journal's next commit, and of its programs only the mapping overwrites with a sync of the
+data alone. That is probably why earlier rounds missed it, and most of them had milder cuts too.
+
+### The trial that had failed once
+
+The trial of the lone database's log did not fail again. It allows 15 s for the next version to arrive.
+
+| Runs | Conditions | Result |
+|---|---|---|
+| 100 | Unchanged, on the very program that had failed, 6d2a0ae | All passed |
+| 192 | Unchanged, at 0307ccb | All passed |
+| 33 | Unchanged, at 41bc97c, beside the round | All passed |
+| 192 | At 0307ccb, with the peer frozen at random and the user's program slow at random | All passed |
+| 56 | At e986f3f, with the laptop's disk frozen once, for 3 to 25 s | 19 missed the 15 s, all with stalls of 18 or 25 s. All 56 then had the right dose and the user's copy |
+
+So a slow disk fails the trial while the program is right. At the time of the failure, the round beside it had started at a load of 94, and single
+commands in it took up to about 5 s. The trial's wait is therefore the likely cause, but the lost output leaves that unproved.
+
+### The last five changes to the audit
+
+| Change | Judgement |
+|---|---|
+| Each peer sees only its own disk | Stricter, since no peer saves another's unsynced writes. It could have let a blunder be refused merely because the peer cannot see the folder. None of 76 was, though four named an `OUT/NAME` that did not exist, which tests nothing |
+| A frozen publisher is resumed | Right: the refusal is documented, and all five had exit code 2 and no event. But it ends those pauses early, and since every peer on a disk now has other mounts, only storms without disks still publish beside a peer that stays frozen. A round has none |
+| A kill excuses a repeated command even if another had begun | Weaker, and exactly as the manual now promises: a success that was recorded still may not be repeated. This round passes the check without it. The 13 histories that used the older excuse were killed within about 1 s of the command's end |
+| Restarted peers report before the last withdrawals | As strict, with one more wait that can fail. Withdrawals still meet starting peers during the faults |
+| An attempt that a full disk kept from starting counts as failed | Weaker, but right: the command must still succeed later, or be overtaken as after any failure. It takes the peer's word for the full disk. All 22 such lines came from disks that the recorder had filled, and this round passes the check without it |
+
+The manual had gained promises that the list lacked. No scenario has them, so [the audit's page](../tests/audit/README.md) now
+names their own tests in seven more rows. They were not tried here.
 
 ## Two tests of the codec
 
