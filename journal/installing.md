@@ -48,7 +48,7 @@ It was not profiled. The read-back runs on one thread, and the tree is walked se
 
 ## Whose work is this file?
 
-Decay must not fill `_aside`, and an edit with a forged date must not be deleted. 0.1.0 told them apart by the latest time
+We first held that decay must not fill `_aside`, and that an edit with a forged date must not be deleted. 0.1.0 told them apart by the latest time
 of change that it had given a version's files. A new link moves that time too. A record for each file would be 800 kB for
 100,000 files, at each update. The ledger keeps only the dates that the store gave, and the latest time of change when the
 whole tree was last proven. A later one proves nothing, and only means that the file must be read. Known damaged files are copied and not
@@ -56,6 +56,14 @@ linked, so their times stay as they were.
 
 A file that also has a name in a newer tree or in `_aside` needs no judgement at all, because removing this name loses
 nothing. That is most files, so pruning reads almost nothing.
+
+The audit then showed that times cannot tell decay from work. A program overwrote a file in place and synced it with
+`msync` or `fdatasync`. A power cut kept the bytes and lost the new times, and the file was deleted as decay. Distrusting
+times only across a start of the machine would need a boot ID beside each proof, and was not built. Now every file is read
+before it is deleted, and a wrong one is set aside whatever its times say. That removed two special ways to delete. Times
+only put the reading off while an update's old tree is kept, and keep decay from counting towards the limit of restores.
+The price is one read of the changed files when their tree goes, and a copy in `_aside` for each decay, without limit.
+Where a segment is wrong for a neighbour's sake, a file's part of it is still judged by a 16-bit check.
 
 ## Has the switch happened?
 

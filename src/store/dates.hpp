@@ -25,7 +25,8 @@ using Stamps = std::set<std::int64_t>;
 
 // Whether a file's times show that it is the store's own, and that no program has touched it since `proven_ns`, when
 // it had its signed bytes. Decay moves neither time, and no program can put back the time of change. A new name moves
-// it too, so false proves nothing.
+// it too, so false proves nothing. A power cut can keep a program's write and lose its times, so true is never a reason
+// to delete a file.
 inline bool untouched(const disk::Stat& file, const Stamps& stamps, std::int64_t proven_ns) {
   const bool finely_dated = file.changed_ns % 1'000'000'000 != 0;
   return proven_ns != 0 && stamps.contains(file.modified_ns) && finely_dated && file.changed_ns <= proven_ns;

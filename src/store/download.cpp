@@ -244,7 +244,7 @@ Status Download::announce_complete(std::int64_t changed_ns) {
   waiting_bytes_ = 0;
   stager_.mark_unsaved();
   KESTREL_TRY(installer_.settle());
-  account_.note_proven(changed_ns);  // only now, since a damaged tree is named after the time before
+  account_.note_proven(changed_ns);
   return commit();
 }
 

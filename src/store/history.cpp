@@ -73,7 +73,7 @@ const Ledger* History::successor_of(const Replaced& tree, const Ledger& newest) 
 
 const Ledger* History::held_by(const Replaced& tree, const Ledger& newest) const {
   const Ledger* successor = successor_of(tree, newest);
-  if (tree.damaged_ns) return successor;
+  if (tree.damaged) return successor;
   if (successor != nullptr) return installed_before(successor->head);
   // A withdrawal on a full disk leaves no record. Trees go oldest first, and their records with them.
   const auto oldest =
@@ -113,7 +113,7 @@ std::optional<std::string> History::top_of(const VersionId& id, const Ledger& ne
   if (!ledger.in_out()) return paths::staged(context_.config.out, ledger.head);
   if (!newest.in_out() && installed_before(newest.head) == &ledger) return ledger.path;
   for (const Replaced& tree : list_replaced(context_, ledger.head->name).value_or(std::vector<Replaced>{})) {
-    if (!tree.damaged_ns && held_by(tree, newest) == &ledger) return tree.top;
+    if (!tree.damaged && held_by(tree, newest) == &ledger) return tree.top;
   }
   return std::nullopt;
 }
@@ -225,12 +225,12 @@ Retention& History::retention(const Ledger& newest) {
   const auto describe_tree = [this](const Replaced& tree) {
     Earlier described = describe(tree.top, held_by(tree, *newest_), *newest_);
     // The ledger's own times have moved on with the repair.
-    if (tree.damaged_ns && described.proven_ns != 0) described.proven_ns = *tree.damaged_ns;
+    if (tree.damaged) described.proven_ns = 0;
     return described;
   };
   const auto needed = [this](const Replaced& tree) {
     const Ledger* held = held_by(tree, *newest_);
-    return held != nullptr && !tree.damaged_ns && kept_.contains(held->head.id());
+    return held != nullptr && !tree.damaged && kept_.contains(held->head.id());
   };
   return retention_.emplace(context_, newest.head->name, describe_tree, needed);
 }
@@ -306,7 +306,7 @@ Status History::sweep(const Ledger& newest) {
       continue;
     }
     restart_pruning();  // it was installed once, by a version whose record is lost
-    return context_.disk.rename(path, KESTREL_TRY(next_replaced_path(context_, newest.head, std::nullopt)));
+    return context_.disk.rename(path, KESTREL_TRY(next_replaced_path(context_, newest.head, false)));
   }
   swept_ = true;
   return {};

@@ -32,13 +32,12 @@ void close_workshop(const Context& context) {
   if (found && (found->mode & 0077) != 0) std::ignore = context.disk.set_folder_mode(workshop, found->mode & ~0077U);
 }
 
-// `damaged_ns` is set if the tree at `from` is a damaged copy of `successor` itself.
-Status retire(const Context& context, const std::string& from, const bundle::SignedHead& successor,
-              std::optional<std::int64_t> damaged_ns) {
+// `damaged` says that the tree at `from` is a damaged copy of `successor` itself.
+Status retire(const Context& context, const std::string& from, const bundle::SignedHead& successor, bool damaged) {
   const auto found = context.disk.stat(from);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   close_workshop(context);
-  const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged_ns));
+  const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged));
   for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
     KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
   }
@@ -49,9 +48,7 @@ Status retire(const Context& context, const std::string& from, const bundle::Sig
   return context.disk.sync_folder(paths::workshop(context.config.out));
 }
 
-std::optional<std::int64_t> damaged_time(const Ledger& ledger) {
-  return ledger.repair == Repair::staging ? std::optional(ledger.proven_ns) : std::nullopt;
-}
+bool repairs(const Ledger& ledger) { return ledger.repair == Repair::staging; }
 
 // After a switch without an exchange that got only half way, what was installed goes back.
 Status bring_back(const Context& context, const Ledger& ledger) {
@@ -59,7 +56,7 @@ Status bring_back(const Context& context, const Ledger& ledger) {
   if (!KESTREL_TRY(exists(context.disk, leaving))) return {};
   Status back = move_tree(context.disk, leaving, paths::installed(context.config.out, ledger.head));
   if (back || back.error().kind != Error::Kind::exists) return back;
-  return retire(context, leaving, ledger.head, damaged_time(ledger));
+  return retire(context, leaving, ledger.head, repairs(ledger));
 }
 
 }  // namespace
@@ -115,22 +112,9 @@ Status Installer::mark_switch() {
 
 Status Installer::install() {
   const Ledger& ledger = account_.ledger();
-  const auto before = context_.disk.stat(ledger.path);
   Status switched = switch_trees();
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
-  if (!switched || !before || before->kind != disk::Kind::file) return switched;
-
-  // A lone file's new name moves its time of change, so only now can decay be told from a program's work.
-  const std::string staged = paths::staged(context_.config.out, ledger.head);
-  const auto replaced = context_.disk.open(staged, disk::Access::read);
-  const auto after = replaced ? (*replaced)->stat() : tl::unexpected(replaced.error());
-  if (ledger.repair == Repair::staging && after && untouched(*before, ledger.stamps, ledger.proven_ns) &&
-      after->modified_ns == before->modified_ns && (*replaced)->writers() == disk::Writers::none &&
-      !(*replaced)->hides_mapped_writes() && !context_.disk.may_lack_modes(staged) &&
-      !disk::unfolded_log(context_.disk, ledger.path).value_or("")) {
-    std::ignore = context_.disk.remove(staged);
-  }
-  return {};
+  return switched;
 }
 
 // The ledger goes first. It still foretells the switch, so that a restart looks for itself where the files are.
@@ -169,14 +153,14 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
     KESTREL_TRY(bring_back(context, ledger));
     if (!marked || ledger.switching) return {};
     // This ledger knows nothing of the switch, so the records have been lost or set back since.
-    KESTREL_TRY(retire(context, staged, ledger.head, damaged_time(ledger)));
+    KESTREL_TRY(retire(context, staged, ledger.head, repairs(ledger)));
   } else if (ledger.repair == Repair::linking && !marked) {
     KESTREL_TRY(disk::remove_tree(disk, staged));
     return disk.sync_folder(paths::workshop(out));
   } else if (KESTREL_TRY(exists(disk, staged)) || KESTREL_TRY(exists(disk, leaving))) {
     KESTREL_TRY(disk.sync_folder(out));
-    KESTREL_TRY(retire(context, staged, ledger.head, damaged_time(ledger)));
-    KESTREL_TRY(retire(context, leaving, ledger.head, damaged_time(ledger)));
+    KESTREL_TRY(retire(context, staged, ledger.head, repairs(ledger)));
+    KESTREL_TRY(retire(context, leaving, ledger.head, repairs(ledger)));
   }
   return unmark_switch(context, ledger.head);
 }
@@ -198,7 +182,7 @@ Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& 
 }
 
 Status uninstall(const Context& context, const bundle::SignedHead& successor) {
-  KESTREL_TRY(retire(context, paths::installed(context.config.out, successor), successor, std::nullopt));
+  KESTREL_TRY(retire(context, paths::installed(context.config.out, successor), successor, false));
   return context.disk.sync_folder(context.config.out);
 }
 

@@ -92,7 +92,8 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
     if (!file || (*file)->hides_mapped_writes()) tree_.proven_ns = 0;
     knows_file_system_ = true;
   }
-  if (untouched(stat, tree_.stamps, tree_.proven_ns)) return {};
+  // Times can only put the reading off, until the pass that deletes.
+  if (signed_files_ == Signed::keep && untouched(stat, tree_.stamps, tree_.proven_ns)) return {};
   findings_[entry] = Finding::doubtful;
   const auto [first, end] = index_.segments_of(entry);
   for (std::uint32_t segment = first; segment < end; ++segment) to_check_.set(segment);
@@ -184,22 +185,6 @@ Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
   return any;
 }
 
-// Removing a name moves the file's time of change. In a tree that a repair replaced, its decay would then look like a
-// program's work, so it goes from there too.
-Status Pruner::remove_decayed_twin(const std::string& relative, const disk::Stat& stat) {
-  const auto twin = std::ranges::find_if(
-      newer_, [&](const auto& it) { return same_file(disk_, stat, disk::join(it.top, relative)); });
-  if (twin == newer_.end() || tree_.proven_ns == 0 || !untouched(stat, tree_.stamps, twin->damaged_ns.value_or(0)))
-    return {};
-  const std::string path = disk::join(twin->top, relative);
-  const auto file = KESTREL_TRY(disk_.open(path, disk::Access::read));
-  if (file->hides_mapped_writes() || file->writers() != disk::Writers::none || store::in_use(disk_, path) ||
-      KESTREL_TRY(disk::unfolded_log(disk_, path))) {
-    return {};
-  }
-  return disk_.remove(path);
-}
-
 bool Pruner::may_be_open(const std::string& path) {
   if (!hides_writers(disk_, path)) return false;
   if (!outlasted_programs_) outlasted_programs_ = has_outlasted_programs(disk_, tree_.top);
@@ -231,7 +216,6 @@ Status Pruner::remove(std::uint32_t entry) {
     if (finding != Finding::shared && KESTREL_TRY(pair_with_stray_logs(path))) return disk_.remove(path);
   }
   if (signed_files_ == Signed::keep) return {};
-  if (finding == Finding::shared) KESTREL_TRY(remove_decayed_twin(index_.tree.path(entry), *found));
   if (found->kind == disk::Kind::folder) {
     if (!KESTREL_TRY(disk_.list(path)).empty()) {
       if (trouble_ && in_use_.empty()) wait_for(path);  // it has been added to since the survey

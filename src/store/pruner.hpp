@@ -1,5 +1,5 @@
 // One pass over a tree that has been replaced. What a program added or changed there is set aside, with its companion
-// files. A file is deleted only if it is known to be nobody's work. A file that has a writer, or may have, is left as
+// files. A file is deleted only once it has been read and found right. One that has a writer, or may have, is left as
 // it is, and so is whatever cannot be moved or removed. Neither holds up the rest.
 #pragma once
 
@@ -35,7 +35,7 @@ class Pruner : private Survey::Visitor {
   enum class Finding : std::uint8_t {
     absent,    // or it is to be left
     shared,    // the same file has a name in a newer tree, or in _aside
-    sound,     // a file with its signed bytes, or with none that a program wrote; a folder; a link
+    sound,     // a file with its signed bytes, or one that stays and looks untouched; a folder; a link
     doubtful,  // its bytes must be read
     changed,
   };
@@ -54,7 +54,6 @@ class Pruner : private Survey::Visitor {
   // Whether a program could have this file open for writing, unseen.
   bool may_be_open(const std::string& path);
   Status remove(std::uint32_t entry);
-  Status remove_decayed_twin(const std::string& relative, const disk::Stat& stat);
   void wait_for(const std::string& path);
   void note(Status status);
 

@@ -11,8 +11,7 @@ namespace {
 constexpr std::string_view kOldSuffix = ".old", kDamagedSuffix = ".damaged";
 
 // Takes a dot and a number from the front of `text`.
-template <class Number>
-bool take_number(std::string_view& text, Number& number) {
+bool take_number(std::string_view& text, std::uint64_t& number) {
   if (!text.starts_with('.')) return false;
   const auto [end, error] = std::from_chars(text.begin() + 1, text.end(), number);
   text = {end, text.end()};
@@ -38,22 +37,20 @@ Result<std::vector<Replaced>> list_replaced(const Context& context, const std::s
     std::string_view rest = name.substr(dot);
     Replaced tree{.top = disk::join(workshop, name)};
     if (!take_number(rest, tree.serial)) continue;
-    if (rest == kOldSuffix || (take_number(rest, tree.damaged_ns.emplace()) && rest == kDamagedSuffix)) {
-      trees.push_back(std::move(tree));
-    }
+    tree.damaged = rest == kDamagedSuffix;
+    if (tree.damaged || rest == kOldSuffix) trees.push_back(std::move(tree));
   }
   std::ranges::sort(trees, {}, [](const Replaced& tree) { return std::tie(tree.serial, tree.top); });
   trees.erase(std::ranges::unique(trees, {}, &Replaced::top).begin(), trees.end());
   return trees;
 }
 
-Result<std::string> next_replaced_path(const Context& context, const bundle::SignedHead& successor,
-                                       std::optional<std::int64_t> damaged_ns) {
+Result<std::string> next_replaced_path(const Context& context, const bundle::SignedHead& successor, bool damaged) {
   const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context, successor->name));
   // Companions that went ahead of their file wait for it under the last serial.
   const std::uint64_t serial = trees.empty() ? 0 : trees.back().serial + (context.disk.stat(trees.back().top) ? 1 : 0);
-  const std::string start = fmt::format("{}.{}", paths::staged(context.config.out, successor), serial);
-  return damaged_ns ? fmt::format("{}.{}{}", start, *damaged_ns, kDamagedSuffix) : start + std::string(kOldSuffix);
+  return fmt::format("{}.{}{}", paths::staged(context.config.out, successor), serial,
+                     damaged ? kDamagedSuffix : kOldSuffix);
 }
 
 }  // namespace kestrel::store

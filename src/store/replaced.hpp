@@ -8,15 +8,13 @@ namespace kestrel::store {
 struct Replaced {
   std::string top;
   std::uint64_t serial = 0;  // higher for each that a bundle replaces
-  // Set if a repair replaced it: the ledger's proven_ns at that time. It then holds the version that replaced it.
-  std::optional<std::int64_t> damaged_ns;
+  bool damaged = false;      // a repair replaced it, so it holds the version that replaced it
 
   [[nodiscard]] bool replaced_by(const std::string& out, const bundle::SignedHead& head) const;
 };
 
 // Oldest first.
 Result<std::vector<Replaced>> list_replaced(const Context& context, const std::string& bundle_name);
-Result<std::string> next_replaced_path(const Context& context, const bundle::SignedHead& successor,
-                                       std::optional<std::int64_t> damaged_ns);
+Result<std::string> next_replaced_path(const Context& context, const bundle::SignedHead& successor, bool damaged);
 
 }  // namespace kestrel::store

@@ -69,12 +69,11 @@ bool Retention::stays(const std::vector<Replaced>& trees, std::size_t at) const 
   // Without hard links each tree is a whole copy, which a stick can seldom spare.
   if (giving_up_ || ended_ || context_.disk.may_lack_modes(context_.config.out)) return false;
   if (needed_(trees[at])) return true;
-  if (trees[at].damaged_ns) {
+  if (trees[at].damaged) {
     return at + 1 == trees.size() &&
            context_.disk.stat(trees[at].top).value_or(disk::Stat{}).kind == disk::Kind::folder;
   }
-  return std::ranges::all_of(std::span(trees).subspan(at + 1),
-                             [](const Replaced& it) { return it.damaged_ns.has_value(); });
+  return std::ranges::all_of(std::span(trees).subspan(at + 1), &Replaced::damaged);
 }
 
 Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle::Index>& guess) {

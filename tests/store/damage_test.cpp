@@ -61,11 +61,14 @@ TEST(Damage, FlipsInEveryFileAreRepairedKeepingWhatIsSound) {
     begin(peer, release, 20);
     if (seed % 2 == 0) peer.complete(release);
     rot(peer, "/", random);
+    const Listing rotten = list_tree(peer.disk, "/out/maps");
     must(peer.start());
     EXPECT_TRUE(peer.complete(release));
     EXPECT_THAT(peer.lost, testing::AllOf(testing::Gt(0), testing::Le(9)));
     EXPECT_FALSE(peer.discards.empty());
-    EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+    peer.run(3s);
+    EXPECT_EQ(peer.disk.files("/out/_aside").size(), seed % 2 == 0 ? 2 : 0);
+    for (const auto& [path, content] : list_tree(peer.disk, "/out/_aside/maps-1")) EXPECT_EQ(content, rotten.at(path));
   }
 }
 

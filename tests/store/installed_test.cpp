@@ -121,7 +121,7 @@ TEST_P(Installed, AnOldFileInAFolderThatIsMovedInIsNotTakenForDecay) {
   EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/b/small"));
 }
 
-TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteSetsNothingAside) {
+TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteSetsOnlyThatFileAside) {
   install(folder_v1());
   install(second);
   install(third);
@@ -130,7 +130,7 @@ TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteSetsNothingAside) {
   must(peer.start());
   ASSERT_TRUE(peer.complete(third));
   run_short_of_room();
-  EXPECT_THAT(aside(), IsEmpty());
+  EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/big"));
 }
 
 TEST_P(Installed, ALinkInTheBundlesPlaceIsSetAsideAndWhatItLeadsToStays) {

@@ -21,6 +21,7 @@ def test_a_row_survives_a_program_that_first_writes_after_an_update_and_exits(fl
     with open_database(peer.out / "maps" / ("" if published else "notes.db")) as database:
         source.publish(tmp_path / "v2" / published)
         peer.wait_for("complete", version=2)
+        wait_until(lambda: list(peer.out.glob(".kestrel/*.old")))  # until then a log leaves with a lone file
         peer.process.send_signal(signal.SIGSTOP)
         database.execute("insert into note values('late')")
     peer.process.send_signal(signal.SIGCONT)
