@@ -220,6 +220,13 @@ def hooks_run_once(history: History) -> Findings:
                 yield hook, f"ran the command again for {hook['name']} {hook['version']}"
 
 
+def _repair_must_wait(stick: Record, version: Record) -> bool:
+    """That very version is installed, and the import names a changed file in it that a user's program has open."""
+    tops = [known["path"] for known in stick["knew"] if _same(known, version, "version", "content_hash")]
+    named = [path for path in stick.get("open", []) if f'"{path}"' in stick["log"] and "still has" in stick["log"]]
+    return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
+
+
 def sticks_carry_versions(history: History) -> Findings:
     for stick in history.of("stick"):
         history.tally["imports that installed" if stick["claims"] else "imports that did not"] += 1
@@ -233,5 +240,6 @@ def sticks_carry_versions(history: History) -> Findings:
             others = [known for known in stick["knew"] if not _same(known, version, "version", "content_hash")]
             if stick["claims"] and any(known["version"] > version["version"] for known in others):
                 yield stick, f"import took {version['name']} back to version {version['version']}"
-            if stick["sound"] and not stick["claims"] and all(k["version"] < version["version"] for k in others):
+            due = stick["sound"] and all(known["version"] < version["version"] for known in others)
+            if due and not stick["claims"] and not _repair_must_wait(stick, version):
                 yield stick, f"import refused a sound export of {version['name']} {version['version']}"

@@ -101,6 +101,11 @@ def stick(snapshot=None, sound=True, knew=1):
     return record("stick", **about, claims=claims, code=int(not claims))
 
 
+def busy_stick(knew=2, held="/out/maps/a", named="/out/maps/a"):
+    log = f'"{named}" has been changed, and a program still has it open'
+    return stick() | {"knew": [version(knew) | {"path": "/out/maps"}], "open": [held], "log": log}
+
+
 def traffic(count, **fields):
     return record("traffic", None, flows=[["office", "peer", count]], **fields)
 
@@ -331,6 +336,9 @@ CASES = [
     ("hooks_run_once", [complete(TWO), *hook("begins")], [complete(TWO), *hook("begins", "begins")]),
     ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),
     ("sticks_carry_versions", [stick(sound=False)], [stick()]),
+    ("sticks_carry_versions", [busy_stick()], [busy_stick(knew=1)]),
+    ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps/b")]),
+    ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps2/a", named="/out/maps2/a")]),
     ("sticks_carry_versions", [stick(knew=3)], [stick(TWO, knew=3)]),
     ("complete_is_right", [ADDED, complete({**TWO, "c": "file mine"})], [ADDED, complete({**TWO, "d": "file mine"})]),
     ("complete_is_right", [SQLITE, complete({**TWO, "a-wal": EMPTY_FILE})], [SQLITE, complete(LOGGED)]),

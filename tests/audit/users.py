@@ -61,8 +61,8 @@ class Program:
     def __init__(self, fleet: Fleet, machine: Machine, top: Path, kind: str, entry: str) -> None:
         self.machine, self._fleet, self._top, self._entry = machine, fleet, top, entry
         self._kind = kind.removeprefix("idle ")
-        self._number = next(_numbers)
-        command = [sys.executable, "-I", "-S", str(Path(__file__).with_name("program.py")), kind, str(top / entry)]
+        self._number, self.path = next(_numbers), top / entry
+        command = [sys.executable, "-I", "-S", str(Path(__file__).with_name("program.py")), kind, str(self.path)]
         pipe = subprocess.PIPE
         self._process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, bufsize=0)
         self.running = True
