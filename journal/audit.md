@@ -519,7 +519,7 @@ migrated. And the finding that mattered most was not seen by reading at all, tho
 ## The repeat
 
 A model that had written neither the program nor the audit ran one round at 41bc97c, on seeds 21000 to 21053, each once.
-It changed no check. The round took about four minutes, at a load of 17 to 82 on 32 cores.
+The round took about four minutes, at a load of 17 to 82 on 32 cores.
 
 53 of 54 fleets passed, with 3,736 completions and 466 power cuts. No `complete`, `verify` or go was false, and progress never
 fell unannounced. Promise 5 gave 1.41, and 1.38 by satellite. In the meters, 1.09 and 1.10 copies entered the site. The 14
@@ -535,7 +535,7 @@ user's bytes and the peer's own times, `untouched()` took that for decay, and th
 times and the loss in seven runs of seven: on ext4 and XFS, with both calls, in a repair and an update, and for a bundle of one
 file. Its steps are to stop the peer, overwrite ten bytes, sync only the data, shut the file system down, mount it and start the peer.
 
-This breaks "never lost" in the guarantees, and is **open at 41bc97c**. Times prove nothing across a power cut. The
+This breaks "never lost" in the guarantees, and was fixed in 155faac. Times prove nothing across a power cut. The
 workday needs a cut before the journal's next commit, and of its programs only the mapping overwrites with a sync of the
 data alone. That is probably why earlier rounds missed it, and most of them had milder cuts too.
 
@@ -566,6 +566,33 @@ commands in it took up to about 5 s. The trial's wait is therefore the likely ca
 
 The manual had gained promises that the list lacked. No scenario has them, so [the audit's page](../tests/audit/README.md) now
 names their own tests in seven more rows. They were not tried here.
+
+### After the fix
+
+Since 155faac every file is read before it is deleted, and a wrong one is set aside, decay included. 44 direct trials tried the loss and
+its neighbours on ext4 and XFS: a write into the replaced tree, a withdrawal, an import, a restart with no source, and a second cut.
+34 of them lost the write at 41bc97c, and none at 155faac. The 14 earlier trials passed again.
+
+A second round ran at 155faac, on seeds 22000 to 22053, each once, at a load of 21 to 53. 53 of 54 fleets passed, with 4,052
+completions and 489 power cuts. It looked for a user's write 3,696 times and always found it. Promise 5 gave 1.42, and 1.38 by
+satellite. In the meters, 1.09 and 1.10 copies entered the site.
+
+**The checker was wrong in workday 22010.** It demanded that an import repair the installed version while a user's SQLite program
+had the changed file open. The import named that file and exited with 2, and the manual promises no repair until the file is closed.
+The recorder now notes which files its programs hold. The check accepts a refusal only for the very version that is
+installed, and only if it names one of those files. The auditor made this change after the failure. With it, 12 workdays and two sieges
+passed. They were seed 22010 again, to exercise the new rule, and 23001 to 23013. Seeds 22010 and 23002 both met that refusal.
+
+| The fix's changes to tests | Judgement |
+|---|---|
+| Two tests of decay demanded an empty `_aside` | They follow the new rule, and are as strict: one names the only file aside, and the other counts the files and compares their bytes |
+| The test of a late log waits until the old file has been retired | Right. Before that moment the log leaves with the old file, so the test looked in the wrong place. In 24 direct trials, ten of them within that moment, the row always survived in a sound database |
+
+Two limits remain, by reading. Copies of decayed files pile up without a bound, which the manual says. And if a file's times hide
+a write while another file in its segment is wrong too, only a 16-bit check saves it, which misses one time in 65,536.
+
+**A wrong guess.** The first run of the neighbours passed on the broken program, because the trial took an error message of `grep` for a
+file's name. It was mended before the figures above were taken.
 
 ## Two tests of the codec
 
