@@ -4,8 +4,8 @@ namespace kestrel::node {
 namespace {
 
 // News of holdings gets this share of the data rate, after a first burst for the start, when it matters most.
-// Inside a site it gets more, since late news there sends a second copy across the site's link.
-constexpr double kNewsShare = 0.002, kNewsShareInSite = 0.004;
+// Once that is plenty, a smaller share will do. Not so inside a site, where late news costs its link a second copy.
+constexpr double kNewsShare = 0.004, kNewsRatePlenty = 10e3, kNewsShareLeast = 0.002;
 constexpr double kNewsRateMin = 400, kNewsBurstBytes = 24e3, kNewsReportBytes = 75;
 constexpr Duration kNewsIntervalMin = 25ms, kNewsIntervalMax = 3s;
 constexpr Duration kStarvedReminder = 4s;
@@ -34,8 +34,10 @@ Time Reporter::news_due(Time now, const Recipient& to, const fetch::Parent& pare
 }
 
 Duration Reporter::news_interval(Time now) {
-  const double share = std::ranges::any_of(fetcher_.parents(), &fetch::Parent::near) ? kNewsShareInSite : kNewsShare;
-  const double rate = std::max(kNewsRateMin, share * std::max(fetcher_.downlink().through(), uploader_.through()));
+  const double through = std::max(fetcher_.downlink().through(), uploader_.through());
+  double rate = std::max(kNewsRateMin, kNewsShare * through);
+  if (std::ranges::none_of(fetcher_.parents(), &fetch::Parent::near))
+    rate = std::min(rate, std::max(kNewsRatePlenty, kNewsShareLeast * through));
   news_bucket_.fill(now, rate, kNewsBurstBytes);
   if (news_bucket_.credit() > 0) return kNewsIntervalMin;
   const double excess_debt = -kNewsBurstBytes / 4 - news_bucket_.credit();
