@@ -78,3 +78,4 @@ After the new wire and membership, the bed's `field` read 1.16, 1.17 and 1.12, a
 
 Half the share everywhere cost a large site 0.01 copies, past its limit. Outside sites only, it let two false holders cost a fleet at 4 Mbit/s
 1.53 times its clean time, where 1.5 is allowed. So the share falls only outside sites, and only once news has 10 kB a second.
+On the bed, alternately with 0.1.0, the last peer then took 40.86, 40.82 and 41.03 s, against 40.91, 40.86 and 40.89.
