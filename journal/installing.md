@@ -132,3 +132,19 @@ their files change. Only a repair that has no room is given up, and only when th
   across restarts. One case is open, and is known by reasoning and not from a trial: if a second program has the new file open
   at that first write, the two share one log, and the second folds it into the new file when it closes. Holding back the switch would close the gap, but an idle connection could then
   stall every update.
+
+## Open: a connection that outlives an update
+
+We reasoned that two programs on one SQLite file could still lose rows, and judged it too rare to hold a switch for. That was
+wrong. A round of the audit at beaa51c (`--round 23000`) kept every promise in 53 of 54 fleets, and lost committed rows on two laptops
+of workday 23014. The program was not changed for it, and the round was not repeated.
+
+On both, the bundle was one database in WAL mode, and a program wrote to it about 0.35 s after version 2 was installed. On one, the
+power was cut 0.25 s later and another program opened the file before the peer was back. On the other, the writes went on for 6 s,
+across a restart of the peer. Both then found that the new file differed from what was signed. This fits a connection that was opened
+before the switch, and whose log, which is found by its path, was folded into the new file by a second program. That is read from the
+record, and was not traced further.
+
+Moving a stray log afterwards cannot close this, since the peer may be away. The cure seems to be to hold the switch, and say why, while a
+database that it would replace is open for writing. Two system tests and the audit's checks of progress expect the switch to go ahead,
+and would have to change with it.
