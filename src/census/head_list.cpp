@@ -21,17 +21,12 @@ void ListDigest::write(Writer& out) const {
 
 ListDigest ListDigest::read(Reader& in) { return {.hash = in.array<kHashBytes>(), .height = in.varint()}; }
 
-HeadList::HeadList(std::vector<ListedHead> heads) : heads_(std::move(heads)) {
-  std::ranges::sort(heads_, {}, &ListedHead::bundle);
+HeadList::HeadList(std::vector<bundle::Summary> heads) : heads_(std::move(heads)) {
+  std::ranges::sort(heads_, {}, &bundle::Summary::bundle);
   Writer out(bytes_);
   out.u8(kListVersion);
-  for (const ListedHead& head : heads_) {
-    out.sized(as_bytes(head.bundle));
-    out.varint(head.number);
-    out.varint(head.total_bytes);
-    out.raw(head.id);
-    out.raw(head.content_hash);
-    out.u8(head.withdrawn ? 1 : 0);
+  for (const bundle::Summary& head : heads_) {
+    head.write(out);
     digest_.height += head.number;
   }
   digest_.hash = crypto::sha256(bytes_);
@@ -40,14 +35,9 @@ HeadList::HeadList(std::vector<ListedHead> heads) : heads_(std::move(heads)) {
 std::optional<HeadList> HeadList::parse(ByteView bytes) {
   Reader in(bytes);
   if (in.u8() != kListVersion) return std::nullopt;
-  std::vector<ListedHead> heads;
+  std::vector<bundle::Summary> heads;
   while (in.left() > 0) {
-    ListedHead head{.bundle = std::string(as_text(in.sized(kLabelBytesMax))),
-                    .number = in.varint(),
-                    .total_bytes = in.varint(),
-                    .id = in.array<kHashBytes>(),
-                    .content_hash = in.array<kHashBytes>(),
-                    .withdrawn = in.varint(1) == 1};
+    bundle::Summary head = bundle::Summary::read(in);
     if (!in.ok() || (!heads.empty() && head.bundle <= heads.back().bundle)) return std::nullopt;
     heads.push_back(std::move(head));
   }

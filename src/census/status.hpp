@@ -1,6 +1,7 @@
 // What a peer says of itself, and what a watcher learns of the fleet.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <string>
 #include <vector>
@@ -18,6 +19,10 @@ enum class Obstacle : std::uint8_t {
   publication_ignored,  // this version has overridden one that was published here, and that the fleet never took
 };
 
+// The bytes that travel for each byte of a version that is still missing. Compression and patches make it less than 1.
+constexpr double kSavingStepsPerHalving = 4;
+inline double cost_of(std::uint8_t saving) { return std::exp2(-saving / kSavingStepsPerHalving); }
+
 // One version of one bundle on one machine.
 struct Holding {
   // Signed by the peer.
@@ -32,8 +37,9 @@ struct Holding {
   std::uint8_t phase = 0;  // a node::Phase; below 16
   double progress = 0;     // from 0 to 1
   double bytes_per_second = 0;
+  std::uint8_t saving = 0;  // signed, since it seldom changes. See cost_of()
 
-  static Holding ready_copy(const ListedHead& head) {
+  static Holding ready_copy(const bundle::Summary& head) {
     return {.bundle = head.bundle,
             .number = head.number,
             .version_id = short_id(head.id),
@@ -54,6 +60,7 @@ struct PeerStatus {
   // Not on the card.
   SharedList list;                                                   // the one that has this digest, where it is known
   bool publisher = false;                                            // one of those heads was published on this machine
+  bool published_all = false;                                        // every one was
   std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 
   [[nodiscard]] bool all_ready() const {
@@ -71,8 +78,9 @@ struct PeerStatus {
 // Whether a peer knows the newest heads. See witnesses.hpp.
 enum class Currency : std::uint8_t {
   unknown,    // no witness is in reach
-  awaited,    // one is, or a neighbour knows more, and heads or an answer are on their way
-  confirmed,  // since it started, it has known all that a witness knew
+  doubted,    // it has no first contacts, and one of a neighbour's is silent
+  awaited,    // a witness is in reach, or a neighbour knows more, and heads or an answer are on their way
+  confirmed,  // since it started, it has known all that the publisher, or every first contact, knew
 };
 
 // A peer is called silent when there has been no news of it for this long.

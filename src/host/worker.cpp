@@ -15,7 +15,11 @@ void Worker::post(std::function<void()> task) {
   {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
-    if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
+    if (!running_) {
+      if (thread_.joinable()) thread_.join();  // it has let go of the lock for good
+      thread_ = std::thread([this] { run(); });
+      running_ = true;
+    }
   }
   changed_.notify_one();
 }
@@ -23,8 +27,9 @@ void Worker::post(std::function<void()> task) {
 void Worker::run() {
   while (true) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return closing_ || !tasks_.empty(); });
-    if (tasks_.empty()) return;
+    changed_.wait_for(lock, kIdleThreadLife, [&] { return closing_ || !tasks_.empty(); });
+    running_ = !tasks_.empty();
+    if (!running_) return;
     const auto task = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();

@@ -14,10 +14,12 @@ struct ExportRequest {
   std::string state;
   FleetKeys fleet;
   std::string name;          // only this bundle. Empty for all
-  std::string to;            // a folder, made if missing. Each bundle becomes a folder NAME-vNUMBER.kestrel in it
+  std::string to;            // a folder, made if missing. Each bundle becomes a folder in it: see parcel_name()
   crypto::Secret entropy{};  // random bytes, from which the keys are made
   bundle::ParallelFor parallel;
   bundle::OnProgress writing, checking;  // each starts again for each bundle
+  bool update = false;                   // only what a holder of the version before needs
+  std::optional<std::uint64_t> since;    // or of any version from this one on
 };
 
 struct ImportRequest {
@@ -35,7 +37,8 @@ struct ImportRequest {
 
 struct Carried {
   bundle::SignedHead head;
-  std::string path;  // the export's folder, or the installed bundle
+  std::string path;                    // the export's folder, or the installed bundle
+  std::optional<std::uint64_t> since;  // of an update that was exported
 };
 
 // One bad bundle or export stops only itself.

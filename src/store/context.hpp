@@ -9,6 +9,7 @@
 
 namespace kestrel::store {
 
+class InstalledCopies;
 class Server;
 
 // Among all bundles, which are stepped on several threads at once.
@@ -19,6 +20,7 @@ struct Shared {
   Originals& originals;
   Room& room;
   StuckList& stuck;
+  InstalledCopies& installed;
 };
 
 // Among the parts of one bundle.

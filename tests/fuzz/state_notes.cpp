@@ -1,7 +1,8 @@
-// The bodies of the state folder's `stuck` and `drive` records.
+// The bodies of the state folder's `stuck`, `drive` and `slices` records.
 #include <cstdlib>
 
 #include "store/drive.hpp"
+#include "store/slice_hashes.hpp"
 #include "store/stuck_list.hpp"
 
 using namespace kestrel;
@@ -10,6 +11,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ByteView input(data, size);
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = store::StuckList::Content::parse(input);
+  const bundle::Index index{.segments = std::vector<bundle::Segment>(3)};
+  store::SliceHashes(index).parse(input);
 
   // After a signed head, so that what lies behind the signature is reached.
   static const crypto::Secret key{1};
