@@ -46,11 +46,6 @@ be cheap and many, and the checks must not wait for the end of a run.
 Each was caught, five of them within the first three seeds. The last to fall was the hash of a reused segment, at seed
 131, since it needs an update and a damaged old version together.
 
-That one was later missed. Without the hash, a wrong segment is written and counted, the reading back finds it, and the peer
-announces a loss and fetches it. So promise 1 has a second guard here, and the suite excuses an announced loss on a disk that it has
-damaged. The hash is still needed, since it keeps the totals from falling and a wrong segment from being offered.
-`Reusing.FilesThatChangeOrVanishAfterTheSurveyGiveNoWrongByte` fails without it, so the script now runs that test for this mutation.
-
 ## Rare seeds, traced
 
 Any change deals the seeds afresh, so a failure in one seed of a hundred or a thousand soon reaches the tests.

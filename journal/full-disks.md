@@ -45,13 +45,8 @@ Reservations do not help once another program has taken the room, or an earlier 
 both wait, though either might fit without the other. Letting one give way was built in 94cd7fb. After 30 s without room,
 the plan that lost the fewest bytes was carried out and announced with `discarded`. On a real ext4 volume, with two bundles
 of 12 MB, one gave up 2.5 MB and the other was installed. It was removed, because it throws away sound decoded bytes of a
-newest version, which promise 2 forbids, and the fault suite needed a new excuse to let it pass.
-
-So the state is prevented instead. While one version is unfinished, every other holds its room in a ballast file, made with
-`fallocate` and cut back before each write. At most one half-done version is then without real blocks, and the end is what giving
-way reached, one installed and one waiting, with nothing thrown away. A lone version has no ballast, since it is in nobody's way,
-and the usual job should not pay a call for each segment. Allocating the staged files themselves would need a call for each file,
-would fill the holes of sparse ones, and would keep nothing for the ledger. What 0.1.0 left half done, and FAT, can still wait.
+newest version, which promise 2 forbids, and the fault suite needed a new excuse to let it pass. Both wait, and each says
+how much to free.
 
 ## A drive that is away
 

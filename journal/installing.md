@@ -62,26 +62,8 @@ The audit then showed that times cannot tell decay from work. A program overwrot
 times only across a start of the machine would need a boot ID beside each proof, and was not built. Now every file is read
 before it is deleted, and a wrong one is set aside whatever its times say. That removed two special ways to delete. Times
 only put the reading off while an update's old tree is kept, and keep decay from counting towards the limit of restores.
-The price was one read of the changed files when their tree goes, and a copy in `_aside` for each decay, without limit.
-
-### Bounding decay
-
-Times are lost only when the file system goes away. So they can be trusted from the moment that the running peer has read a
-file right. A boot ID was the first idea, but a drive can lose its power while the machine runs on. Decay that comes after such
-a read is deleted right after the repair's switch, if the file is still exactly as it was seen. Any other wrong file counts
-towards the limit of three restores, which bounds `_aside`. Keeping only the differing blocks would bound it further, but would
-not leave a usable copy of a user's write.
-
-### A neighbour that is wrong or gone
-
-Where a segment was wrong for a neighbour's sake, a file's part of it was judged by the index's 16-bit check.
-
-| Option | Why, or why not |
-|---|---|
-| Keep every file of such a segment | A crash in the middle of pruning leaves half a segment, so untouched files would go aside |
-| Fill in the neighbour from the newer tree, and use the signed hash | Fails whenever the update has changed the neighbour too |
-| Longer checks in the index | 6 more bytes for each file on every link, and nothing for versions that are signed already |
-| 64-bit hashes of the slices, taken while the peer reads them back, in a local record | Chosen. 8 bytes for each file. Without the record the file is kept |
+The price is one read of the changed files when their tree goes, and a copy in `_aside` for each decay, without limit.
+Where a segment is wrong for a neighbour's sake, a file's part of it is still judged by a 16-bit check.
 
 ## Has the switch happened?
 
@@ -107,11 +89,6 @@ user's edit in it.
 | Rename the staged tree before the exchange | Every path that undoes a switch would need to know a third name |
 | Mark each staged tree as staged | The unfinished trees of 0.1.0 have no mark, and would lose their progress |
 | An empty file beside the trees, durable before the exchange and removed after the old tree has its own name | Chosen. It shares the fate of the trees, and not that of the records. It costs three syncs of a folder for each update |
-
-Release 0.1.0 made no such file, so its old tree could still be taken for a staged one once the records were lost. So staged trees
-are now marked as well. One that has no mark is examined like a replaced one, unless some file in it bears the ledger's stamp. So an
-unfinished tree of 0.1.0 keeps its progress, and records that were lost or set back cannot claim the old tree. That replaced a walk
-which judged an unknown tree by its files' dates and modes.
 
 The test stops the peer at every disk call of an update, by a kill and by a power cut, and then loses the records or sets
 them back to either of two times.
@@ -149,15 +126,18 @@ their files change. Only a repair that has no room is given up, and only when th
 - The names and times are still polled. Nothing uses inotify.
 - SQLite opens its log by path. A program that opened a database before an update and first used it afterwards put its log
   in the new tree. Tried, that pair was "malformed" in `_aside`, and the row came back once the log lay beside the old file.
-  So until a pass has found no writer in a replaced tree, a database there is also set aside with a copy of any log that lies beside
-  its successor. A memo keeps that finding across restarts. This now matters only where the kernel hides a writer, or for a program
-  that opens the file in the instant between the last look and the exchange.
+  A log that has a writer, beside a file that has none, now moves to the replaced file that has one. That works only if the
+  program still has it open at the next look, and the audit lost a row that way. So until a pass has found no writer in a replaced
+  tree, a database there is also set aside with a copy of any log that lies beside its successor. A memo keeps that finding
+  across restarts. One case is open, and is known by reasoning and not from a trial: if a second program has the new file open
+  at that first write, the two share one log, and the second folds it into the new file when it closes. Holding back the switch would close the gap, but an idle connection could then
+  stall every update.
 
-## A connection that outlives an update
+## Open: a connection that outlives an update
 
 We reasoned that two programs on one SQLite file could still lose rows, and judged it too rare to hold a switch for. That was
 wrong. A round of the audit at beaa51c (`--round 23000`) kept every promise in 53 of 54 fleets, and lost committed rows on two laptops
-of workday 23014.
+of workday 23014. The program was not changed for it, and the round was not repeated.
 
 On both, the bundle was one database in WAL mode, and a program wrote to it about 0.35 s after version 2 was installed. On one, the
 power was cut 0.25 s later and another program opened the file before the peer was back. On the other, the writes went on for 6 s,
@@ -165,16 +145,6 @@ across a restart of the peer. Both then found that the new file differed from wh
 before the switch, and whose log, which is found by its path, was folded into the new file by a second program. That is read from the
 record, and was not traced further.
 
-| Option | Why not, or why |
-|---|---|
-| Move a stray log to the file that has a writer | Built first, and since deleted. The peer may be away, and two programs may already share the log |
-| Keep a second name for the log, so that it cannot be deleted | It would hold pages of two different databases |
-| Put a folder at the log's path while the old file is open | Nobody could open the new database |
-| Lock the old file, so that a late first read fails | The lock ends with the peer, and a pool's idle connection shares its process's lock |
-| Make `OUT/NAME` a symbolic link, which SQLite resolves when it opens the file | The only cure with no wait. It fails on FAT, and changes what every user's scripts and mounts see |
-| Wait only if the log has no writer yet | A lease cannot count connections, so an idle one hides behind a busy one |
-| **Wait while a database is open for writing** | Chosen. It costs time, and never a row |
-
-Only the first and the last were built. The cost is real: a server that runs as root and opens a database with SQLite's defaults would hold up every
-update. Most published databases (MBTiles, GeoPackage) use a rollback journal, and SQLite refuses to begin one for a file that has moved. So those hold
-the switch only once they have been written. The wait looks at every database in the tree, since a user's own moves with it.
+Moving a stray log afterwards cannot close this, since the peer may be away. The cure seems to be to hold the switch, and say why, while a
+database that it would replace is open for writing. Two system tests and the audit's checks of progress expect the switch to go ahead,
+and would have to change with it.

@@ -79,20 +79,3 @@ After the new wire and membership, the bed's `field` read 1.16, 1.17 and 1.12, a
 Half the share everywhere cost a large site 0.01 copies, past its limit. Outside sites only, it let two false holders cost a fleet at 4 Mbit/s
 1.53 times its clean time, where 1.5 is allowed. So the share falls only outside sites, and only once news has 10 kB a second.
 On the bed, alternately with 0.1.0, the last peer then took 40.86, 40.82 and 41.03 s, against 40.91, 40.86 and 40.89.
-
-## What the matrix caught when the second controller, casts and beats met
-
-Each change had passed its own cases. Together they missed seven limits on 20 seeds. No limit was changed.
-
-| Limit missed | Cause | Change | Before; after |
-|---|---|---|---|
-| `--up`, by 7% at 1 Mbit/s | A cast's probes were not counted, and peers with one label probed for casts from 100 ms apart | Count them. Wish for a cast only of a neighbour that is known to be near | 1.075; within 1.02 |
-| `stalls`, last over median | Probably those probes | The same | 4 seeds of 20 over 1.06; at most 2 |
-| `deaf_gateway` | The deposed gateway fell behind, and took half of the site's link for its own copies | A member that hears under half of what it is sent makes no trial | median 35.8 s, worst 44.0; 29.2 and 30.8 |
-| `brief_rival` | Not the rival. A source with one child took that child's queue for its own, and stayed at 80% | A sender leaves a queue to the receiver if its batches pass 1.5 times as fast as all that it sends | 10 seeds under 0.13; within the limit |
-| `relay_box` | An uplink not yet in use was guessed to be faster than its probe showed | Believe a probe that shows a thin uplink | median 1.32, worst 2.0; 1.09 and 1.12 |
-| `thin_uplinks` | Members waited up to 15 s to try outside | They step forward three times as often | worst 1.40; 1.30 |
-| `hundred_members`, copies | Sheltered members kept dialling outside | One contact outside is enough | median 1.144; 1.125 |
-
-Our guesses that beats, or the bonus for hearing well, caused the site's misses were wrong: removing either changed nothing.
-Wishing only of near neighbours undoes a change that was made for large crowds, whose channel hides how near they are. That cost is not measured.

@@ -72,21 +72,3 @@ closed the connection cannot know who holds what.
 
 With real processes, three laptops took 8.5 s from such a source, and 7.8 s from a sound one. The tests of 1 liar in 20 and 2
 in 40 pass unchanged, as did 40 seeds of the fault suite with liars.
-
-## A false holder among thin links
-
-After the changes to rates and scheduling, one false holder among 20 peers at 1 Mbit/s cost 1.75 times the clean time, where 1.5 is allowed. A list of every failed
-hash with its senders showed two things. Most failures came from honest relays' mixes, taken in the first 20 s and completed much later with a source's scarce packets.
-And peers went back to the liar when its 30 s were over.
-
-| Change. The clean fleet takes 44 to 47 s | Last peer on seeds 1 to 6, s |
-|---|---|
-| None (four seeds) | 76, 65, 55, 79 |
-| No second sender for any piece, for 30 s after a failure | 89, 60, 60, 67, 65, 71 |
-| No second sender for a piece that has failed | 80, 60, 63, 85, 65, 69 |
-| Two minutes of shunning | 76, 60, 56, 65, 57, 69 |
-| Dropping a piece once its relay has retracted it, for 30 s after a failure | 73, 60, 53, 67, 56, 62 |
-| **The last two together** | **64, 56, 54, 61, 61, 59** |
-
-Our first guess, that blame came too late, was wrong: single senders made it no better. Dropping at every retraction was about as quick, but relays also retract for innocent
-reasons, and a fleet with no liar would lose saved packets. The longer shunning is only for a sender that has never delivered a right blob. The margin under 1.5 is small.

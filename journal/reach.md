@@ -93,54 +93,3 @@ Its own copies have opened its NAT by then. The limit on how often a peer behind
   socket share a port only if every socket on it allows that.
 - Never giving up on a missing peer filled a sleeping laptop's socket with three hours of dials, and its replies took 9% of its
   uplink in place of 3%. The gap now grows with the absence.
-
-## The end of the queue
-
-The sections above used the rate control of 0.1.0. This one uses the second controller. Its fleet is the mixed one at a tenth: 200 laptops
-behind port-changing NATs, whose bound is 39.75 s, and whose target is 1.3 times that. A timeline showed where 63 s went. About 3 s are
-headers, 4 to 6 s go while the sources speed up, and 6 s are the dialable laptops' uplinks feeding peers that have other parents. The
-rest is a tail: one laptop had 8% when the mean was 63%, and then finished alone at its own link's rate.
-
-Rate control and admission changed between these runs, so the rows show the order of the work and not what each step gains alone.
-
-| Step | Last over the bound |
-|---|---|
-| Before | 1.59, and 1.68 on a later commit (one seed each) |
-| Terms say what remains, and near the end of the queue the furthest behind go first | 1.39 (one seed) |
-| Peers with other parents get a quarter of the places while anyone waits | 1.53 against 1.39 without it at first. Later 1.533 against 1.526, and 1.37 at best |
-| Places grow faster while the uplink is starting (removed) | 1.53 (two seeds). All 200 were served at once, so no queue was left to order |
-| Places shrink while the uplink is full (removed) | 1.43 and 1.47, against 1.47 and 1.52 |
-| A crowd's queue is read by its lower quartile, median (kept) or upper quartile | 1.46 to 1.54; 1.37 to 1.48; 1.57 to 1.60 (three seeds, the first with other limits on places too) |
-| As it stands, at b52bb69 | **1.37** at the median of 11 seeds, and 1.76 at worst |
-
-The target is missed. The quarter for peers with other parents has shown no gain by itself, and is the first thing to try without.
-A source still used only 23% of its link in the first 4 s.
-
-Three faults turned up on the way, none of them in the order of turns.
-
-- One laptop in about a hundred crawled at 3% of its link for good, because it took a delay of 11 ms for its own queue.
-- A source took the least queue that any child saw. A flow that begins in a standing queue cannot see it, and turns begin flows all the
-  time, so the source read none and dropped up to 65% of what it sent.
-- A handshake that loses copies overstates the round trip by seconds, and terms were repeated at twice that. One laptop of 400 waited 25 s
-  for its request for a turn to arrive, beside an idle source. They are now repeated at least every 1.5 s.
-
-## The table, at b52bb69
-
-These are from `bench/reach`. The runs had a limit of time, so the rows have different numbers of seeds.
-
-| Fleet | Peers | Seeds | Median | Worst | Limit |
-|---|--:|--:|--:|--:|--:|
-| Port-changing, over the bound | 500 | 12 | 1.193 | 1.277 | 1.20 |
-| Teams, copies for each | 500 | 4 | 1.08 | 1.08 | 1.25 |
-| Ordinary, over no NAT | 500 | 11 | 0.99 | 1.38 | 1.15 |
-| Mixed, over the bound | 500 | 11 | **1.37** | 1.76 | 1.3 |
-| Thin source, over the bound | 500 | 3 | 1.13 | 1.15 | 1.5 |
-| The same | 5,000 | 1 | 1.15 | | 1.5 |
-| Ten hops, over the bound | 42 | 15 | 1.21 | 1.38 | 1.3 |
-| An update after an idle hour, seconds to hear: port-changing; ordinary; mixed | 5,000 | 3; 3; 2 | 1.5; 1.8; 2.1 | 1.8; 2.4; 2.6 | 10 |
-| The view open, over closed: port-changing; ordinary; mixed; ten hops | 500, and 42 | 5 | 0.98; 0.93; 0.99; 1.01 | 1.00; 1.18; 1.02; 1.04 | 1.03 |
-| The same: teams | 500 | 4 | 1.00 | 1.09 | 1.03 |
-| The same: thin source | 500 | 3 | **1.035** | 1.05 | 1.03 |
-
-Everyone was counted in every watched run. The first four rows have no figure at 5,000: fifteen such runs were started together on 32
-cores, and none had ended after nine minutes. One seed at a time would have given some. The update of the teams did not end in time either.

@@ -18,9 +18,8 @@ nonces repeat, but only over the same signed bytes.
 The label has a plain checksum, because a failed tag cannot tell a flipped bit from another fleet's secret, and the first
 should be written over while the second must not.
 
-The folder at first kept its name of 0.1.0, `NAME-vNUMBER.kestrel`, for scripts and couriers. But `cholera-cases-v41` tells a
-finder plenty. A random name would make a second export write a second copy, since one that was cut short has no label to be known
-by. So the name is a keyed hash of the old one.
+The folder keeps its documented name, `NAME-vNUMBER.kestrel`. Scripts and couriers use it to import one bundle or to erase an
+old one. It does show the bundle's name, so import ignores it and it may be changed.
 
 ## What sealing broke
 

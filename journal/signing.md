@@ -18,12 +18,7 @@ after the inspection moves the file's times. Where no lease is possible, the fir
 user from publishing any file of root's or anything on a share. But what is left there is the date of the last write. Now such a
 file must have been quiet for 5 minutes, and for 2 s of watching, which needs no right clock. A copy that has stalled for longer
 cannot be told from a finished one. It goes by the time of modification, so that a moved or re-moded file does not wait.
-
-Reading `/proc/*/fd` was at first left out, since a user who may not take the lease cannot see other users' processes either.
-That missed the common case: on a share no lease is granted even for one's own stalled `cp`. So the handles and mappings of the
-visible processes are read now, and a write lock counts too, which a share's server reports for all its clients. The opposite
-mistake was there as well. On sshfs, 9p and the like the kernel grants a lease without asking the server, and that was taken for proof.
-What is left is a stalled writer on another machine that holds no lock, and `publish` says that it could not check.
+Reading `/proc/*/fd` was not built: a user who may not take the lease cannot see other users' processes either.
 
 A name that ends in `-journal` does not make a file a log, so the log's first bytes are checked. A log that `--exclude`
 leaves out still counts.

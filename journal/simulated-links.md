@@ -50,19 +50,7 @@ Three shared channels were then run on the bed with 0.1.0, `multicast=false` and
 | `beam bundle.mb=8` | 1.78 | 1.666 | -6% |
 | `teams bundle.mb=8` | 1.89 | 1.709 | -10% |
 
-One run on the bed could not say whether the last two were chance or the model, nor whether `update` was. They were chance.
-With more seeds, and the product of 087e4df on both sides, these are the medians and ranges:
-
-| Scenario | Bed | Simulated | Difference |
-|---|---|---|--:|
-| `beam multicast=false bundle.mb=8` | 1.48 (1.39 to 1.79), seven seeds | 1.55 (1.43 to 1.69), nine | +5% |
-| `teams multicast=false bundle.mb=8` | 1.73 (1.73 to 1.77), three | 1.70 (1.66 to 1.73), five | -2% |
-| `update bundle.mb=40 bundle.files=1170` | 2.71 (2.55 to 3.89), three | 2.87 (2.76 to 3.02), three | +6% |
-
-The time of `beam` and `update` is that of one unlucky camp, whose last segments wait behind another camp's thin uplink. So
-single runs differ by a quarter or more on either side. What does not depend on that luck agrees closely: `update` put 116 to
-123 MB on the bed's wire and 116 to 121 MB on the simulator's, and the median peer of `beam` took 42 s and 41 s. We compared the
-two makers of an update line by line, and found no difference that matters. Nothing in the model was changed.
+One run on the bed cannot say whether the last two are chance or the model.
 
 ## Three gaps and their causes
 

@@ -47,18 +47,8 @@ had been published. "Was superseded" is no test, since a second publisher supers
 "Taken" asked whether the version had spread. The question is whether the winner's publisher had seen it, and only the winner can
 say. A head of bounded size cannot name all its ancestors, so a peer notes for good the first head that names its publication, and
 beyond 32 the answer is no go. Two histories look the same in every message whichever came first: a blank publisher's `--number`
-against a lower publication, and a publication of unchanged files, which makes no head. A watcher
+against a lower publication, and a publication of unchanged files, which makes no head. There "taken" still decides. A watcher
 beside a stopped peer has only cards, so it asks its neighbours for the head.
-
-For those two histories "taken" at first still decided, and so kept its fault: a lagging laptop hid an ignored publication. One
-of the two answers must be wrong for one of the two orders, and only a needless no-go is allowed. So "taken" is deleted, with its
-record and the head's field for a blank publisher. The cost falls on fleets with two publishing machines. After a `--number` on a
-blank one, or a publication of unchanged files that the other machine later replaces, somebody must publish again or accept the
-fleet's version. Dates in heads would spare that, but a restored machine is just the one whose clock may be wrong.
-
-The same reading found three neighbours. Unchanged files were not recorded beside a running peer, which was assumed to have
-heard the fleet. A repeated `withdraw` was not recorded at all. And a winner with the same content hid the loss of a private
-version or a withdrawal.
 
 The audit found a mistake in it: after two quick publications the peer warned that the first had been ignored, because it
 saw the second head before it had read the second record. It now reads the records again before it believes that.
@@ -110,28 +100,6 @@ ends, after 80 s of silence.
 A source that is sending its first copy defers a crowd's dials, and that looked like silence. In one run of 20 real peers behind
 1,500 ms and 35% loss, 5 gave up after 10 s with 1 beside the live publisher. A deferral now counts as a witness on its way. In three
 more runs 4 of 60 still gave up, having heard nothing. A source deep in debt answers no dial, which is the likely cause.
-
-## A first contact inside the camp
-
-That left two ways to exit with 0 on an old version. A relay that `fleet.toml` names was an anchor, so it vouched for its camp while
-headquarters published beyond a broken link. And any relay vouched for the 80 s until its dead connection ended. Both came from
-believing a *state*, "I am in touch". The asker now needs *events* that happened after it started, which need no common clock,
-since only ages travel.
-
-| Who must have answered since the start | Fault |
-|---|---|
-| Any first contact | The camp's own relay |
-| Most of the first contacts | A publication need not have reached most of them, and a camp can hold two of three |
-| The publisher | No script could run while headquarters is off |
-| Any machine that published one of the heads | A camp that publishes its own bundle would vouch for headquarters' maps |
-| **The machine that published all the heads, or else every first contact and theirs** | One contact that is off, with the publisher off too, gives 1 on a current copy. Nothing can tell that from a cut |
-
-A flag for "one of my contacts is silent" would be smaller than a list, but three contacts that name each other hold each other's
-flag up for ever. A list of who is needed and when each was heard only grows, so rings settle. It is judged at the asker alone.
-This was reasoned, and the tests in `heads_test.cpp` have the ring, the dead connection and the camp.
-
-The ten minutes after a proper stop are the one thing still taken on trust, because publishing, waiting for a relay and closing the lid is the
-usual way to work. The farewell now carries the list, so it no longer covers a version that was published just before the stop.
 
 ## One wrong beat
 

@@ -41,13 +41,13 @@ The first plan made every field skippable, and missed that.
 |--:|---|---|
 | 1, 3, 5 | floor, withdrawn, private | Built |
 | 2 | priority | A higher one goes first |
-| 4 | patch coming | Not built, and free again: see [patches.md](patches.md) |
+| 4 | patch coming | A laptop waits a little before it starts the expensive way |
 | 6 | signer | Which publisher's key to try. Absent: the fleet's first key |
 | 7 | kind | Absent: a version. 1: a patch. 2: a policy. An unknown kind is skipped without a warning, and does not displace a version |
-| 8 | ancestors | Built |
+| 8, 10 | ancestors, unseen | Built |
 | 9 | audience | The hash of a list of machines, which travels as index pages do. Absent: everyone |
 | 11 | policy | The policies that a peer must have saved before it adopts this head |
-| 13, 15, 17 | target, base, sizes | Built, with kind 1 |
+| 13, 15 | target, base | Of a patch: the version that it makes, and the one that it needs |
 
 A head has at most 512 bytes. A bundle has several live heads, each in its own slot, and one function picks the target.
 The limit of 32 groups to a segment becomes 64 with casts: it is a bound in `code::check` and in a request's counts, and no field changes.

@@ -21,11 +21,11 @@ as_root() {
   fi
 }
 
-# packages_for PURPOSE...: their packages in packages.txt, one a line, for this machine or for $debian_arch.
+# packages_for PURPOSE...: their packages in packages.txt, one a line.
 packages_for() {
-  local purpose packages arch=${debian_arch:-$(dpkg --print-architecture 2>/dev/null || true)}
+  local purpose packages
   while read -r purpose packages; do
-    if [[ " $* " == *" ${purpose%-"$arch"} "* ]]; then tr ' ' '\n' <<<"$packages"; fi
+    if [[ " $* " == *" $purpose "* ]]; then tr ' ' '\n' <<<"$packages"; fi
   done <"$root/scripts/packages.txt"
 }
 

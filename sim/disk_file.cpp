@@ -74,13 +74,10 @@ class MemoryFile final : public disk::File {
     KESTREL_TRY(check_writable());
     return change({Edit::Kind::resize, size, {}});
   }
-  Status allocate(std::uint64_t size) override {
-    const std::uint64_t before = KESTREL_TRY(stat()).size;
-    return size > before ? write(before, Bytes(size - before)) : Status{};
-  }
+  // It gives no blocks back.
   Status punch_hole(std::uint64_t offset, std::uint64_t size) override {
     KESTREL_TRY(check_writable());
-    return change({Edit::Kind::punch, offset, {}, size});
+    return change({Edit::Kind::write, offset, Bytes(size)});
   }
   Status set_mode(std::uint32_t mode) override { return change({Edit::Kind::set_mode, mode, {}}); }
 

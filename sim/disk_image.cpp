@@ -23,7 +23,6 @@ void apply(const DiskImage::Edit& edit, DiskImage::Body& body) {
   using enum DiskImage::Edit::Kind;
   if (edit.kind == write) body.bytes.write(edit.value, edit.bytes);
   if (edit.kind == resize) body.bytes.resize(edit.value);
-  if (edit.kind == punch) body.bytes.punch(edit.value, edit.hole_bytes);
   if (edit.kind == set_modified) body.modified_ns = static_cast<std::int64_t>(edit.value);
   if (edit.kind == set_group) body.group = static_cast<std::uint32_t>(edit.value);
   if (edit.kind == set_mode) body.mode = static_cast<std::uint32_t>(edit.value);
@@ -73,13 +72,6 @@ void SparseBytes::resize(std::uint64_t size) {
     std::ranges::fill(std::span(writable(size / kBlockBytes)).subspan(size % kBlockBytes), 0);
   }
   size_ = size;
-}
-
-void SparseBytes::punch(std::uint64_t offset, std::uint64_t count) {
-  for_each_unit(kBlockBytes, offset, count, [&](auto block, auto within, auto, auto size) {
-    if (size == kBlockBytes) blocks_.erase(block);
-    if (blocks_.contains(block)) std::fill_n(writable(block).data() + within, size, 0);
-  });
 }
 
 SparseBytes::Block& SparseBytes::writable(std::uint64_t block) {

@@ -22,7 +22,6 @@ class SparseBytes {
   [[nodiscard]] std::size_t read(std::uint64_t offset, ByteSpan out) const;
   void write(std::uint64_t offset, ByteView bytes);
   void resize(std::uint64_t size);
-  void punch(std::uint64_t offset, std::uint64_t count);
 
  private:
   using Block = std::array<std::uint8_t, kBlockBytes>;
@@ -52,11 +51,10 @@ class DiskImage {
     std::int64_t modified_ns = 0, changed_ns = 0;
   };
   struct Edit {
-    enum class Kind { write, resize, punch, set_mode, set_group, set_modified };
+    enum class Kind { write, resize, set_mode, set_group, set_modified };
     Kind kind;
     std::uint64_t value;  // an offset, a size, a mode, a group or a time
     Bytes bytes;
-    std::uint64_t hole_bytes = 0;
   };
   struct Inode {
     disk::Kind kind = disk::Kind::folder;

@@ -7,8 +7,6 @@ namespace kestrel::bench {
 
 constexpr std::uint32_t kFileSymbols = 100'000;
 
-constexpr std::uint32_t kFeedbackSegmentGroups = 32;
-
 enum class Schedule {
   random,       // blind: each packet is of a group drawn from the whole file
   round_robin,  // blind: every group of the file in turn
@@ -17,7 +15,7 @@ enum class Schedule {
 
 struct Trial {
   code::Geometry geometry;
-  std::uint32_t segment_groups = kFeedbackSegmentGroups;
+  std::uint32_t segment_groups = code::kGroupsMax;
   Schedule schedule = Schedule::feedback;
   Method method = Method::joint;
   double loss = 0.3;

@@ -33,7 +33,7 @@ def on_bed(bed: Path, binary: Path, scenario: Path, settings: Sequence[str], kee
 
 
 def in_simulator(simulator: Path, scenario: Path, settings: Sequence[str]) -> Run:
-    return Run(_result_of([simulator, scenario, "--threads", "1"], settings))
+    return Run(_result_of([simulator, scenario], settings))
 
 
 def _result_of(command: list[Path | str], settings: Sequence[str]) -> Json:

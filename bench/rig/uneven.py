@@ -4,12 +4,11 @@ import math
 from dataclasses import replace
 from random import Random
 
-from . import Json
 from .fleet import Fleet, Group, Link, Site
 
 BOUND_S_MIN = 60
 HOSTS_MAX = 150
-COPIES_MB_MAX = 1000  # a simulation costs about a second for each 60 MB
+DISK_MB_MAX = 8000  # every host keeps a copy
 LOAD_MBIT_MAX = 3000  # with every class running at its own limit
 
 _OPEN = Site("field")
@@ -21,16 +20,11 @@ def generate(seed: int) -> Fleet:
     camps = [dice.choice(["plain", "plain", "relayed", "radio"]) for _ in range(dice.choice([0, 0, 1, 2, 3]))]
     open_classes = dice.randint(0, 2) if camps else dice.randint(2, 4)
     thin_source, slow_class, late_class = (dice.random() < chance for chance in (0.25, 0.3, 0.3))
-    slowest_mbit = dice.choice([0.5, 0.5, 0.064])
-    in_region = len(camps) > 1 and dice.random() < 0.4
-    # All the open classes are one site, which multicast would cross as no real network does.
-    multicast = "radio" in camps and open_classes == 0 and not slow_class
     while True:
         peers = [_open_class(dice, f"class{i}", 5, 300, 30) for i in range(open_classes)]
-        peers += [_open_class(dice, "slow", slowest_mbit, 10 * slowest_mbit, 6)] if slow_class else []
-        region = Site("valley", replace(_far_link(dice, 2, 100), nat="")) if in_region else None
-        peers += [group for i, kind in enumerate(camps) for group in _camp(dice, f"camp{i}", kind, region)]
-        fleet = Fleet(seed, _sources(dice, thin_source), peers, multicast=multicast)
+        peers += [_open_class(dice, "slow", 0.5, 5, 6)] if slow_class else []
+        peers += [group for i, kind in enumerate(camps) for group in _camp(dice, f"camp{i}", kind)]
+        fleet = Fleet(seed, _sources(dice, thin_source), peers)
         if late_class:
             like = dice.choice(peers)
             peers.append(replace(like, name="late", count=math.ceil(like.count / 4)))
@@ -45,7 +39,7 @@ def generate(seed: int) -> Fleet:
 def _fits(fleet: Fleet) -> bool:
     hosts = sum(group.count for group in (fleet.sources, *fleet.peers))
     load_mbit = sum(g.count * 8 * fleet.mb / g.link.kept / fleet.bound_s([replace(g, start_s=0)]) for g in fleet.peers)
-    return hosts <= HOSTS_MAX and hosts * fleet.mb <= COPIES_MB_MAX and load_mbit <= LOAD_MBIT_MAX
+    return hosts <= HOSTS_MAX and hosts * fleet.mb <= DISK_MB_MAX and load_mbit <= LOAD_MBIT_MAX
 
 
 def _spread(dice: Random, least: float, most: float) -> float:
@@ -55,17 +49,13 @@ def _spread(dice: Random, least: float, most: float) -> float:
 
 def _far_link(dice: Random, least_mbit: float, most_mbit: float) -> Link:
     down_mbit = _spread(dice, least_mbit, most_mbit)
-    kinds: list[Json] = [{"policer": True}, {"codel": True}, {"slot_ms": dice.choice([10, 30, 60])}]
-    kinds += [{"trace": dice.choice(["cellular", "low_orbit"])}, {}, {}, {}, {}]
     return Link(
         up_mbit=round(down_mbit * dice.choice([1, 1, 0.5, 0.1]), 3),
         down_mbit=down_mbit,
         delay_ms=dice.choice([5, 25, 25, 60, 150, 290]),
-        loss_percent=dice.choices([0, 5, 20, 25, 30, 35, 60], [4, 4, 4, 4, 8, 4, 1])[0],
+        loss_percent=dice.choice([0, 5, 20, 25, 30, 30, 35]),
         burst=dice.choice([1, 1, 4, 30]),
         queue_ms=_spread(dice, 10, 2000),
-        nat=dice.choices(["", "ordinary", "port_changing"], [16, 3, 1])[0],
-        **dice.choice(kinds),
     )
 
 
@@ -80,16 +70,11 @@ def _open_class(dice: Random, name: str, least_mbit: float, most_mbit: float, mo
     return Group(name, round(_spread(dice, 1, most_hosts)), _OPEN, link, jitter_ms=dice.choice([0, 0, 5, 30]))
 
 
-def _camp(dice: Random, name: str, kind: str, region: Site | None) -> list[Group]:
-    site = Site(name, _far_link(dice, 2, 100), region=region)
-    if kind == "radio":
-        site = replace(site, medium_mbit=_spread(dice, 20, 300), packet_us=dice.choice([0, 60, 150]))
-        site = replace(site, multicast_mbit=dice.choice([math.inf, math.inf, 6]))
+def _camp(dice: Random, name: str, kind: str) -> list[Group]:
+    site = Site(name, _far_link(dice, 2, 100), _spread(dice, 20, 300) if kind == "radio" else math.inf)
     mbit = _spread(dice, 20, 300)
     local = Link(mbit, mbit, 1.5, dice.choice([0, 0, 5, 20]), queue_ms=_spread(dice, 10, 200))
     laptops = Group(f"{name}_laptop", round(_spread(dice, 1, 100)), site, local, jitter_ms=dice.choice([0, 0, 3]))
-    if kind == "radio" and dice.random() < 0.5:
-        return [Group(f"{name}_box", 1, site, Link(300, 300, 0.5), wired=True), laptops]
     if kind != "relayed":
         return [laptops]
     relays = Group(f"{name}_relay", dice.randint(1, 3), site, Link(300, 300, 0.5))

@@ -3,10 +3,8 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "release/rollback.hpp"
+#include "release/publish.hpp"
 #include "sim/must.hpp"
-#include "store/patch_folder.hpp"
-#include "store/patch_paths.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::sim {
@@ -41,21 +39,20 @@ Release RealContent::publish(Time now, Storage& on) {
 }
 
 Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::string& name, FileTree tree,
-                                                std::optional<std::uint64_t> number, std::uint32_t priority) {
+                                                std::optional<std::uint64_t> number) {
   const release::PublishRequest request{.path = fmt::format("/source/{}", publications_++),
                                         .name = name,
                                         .state = on.config.state,
                                         .key = publisher_key(),
                                         .number = number,
                                         .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
-                                        .priority = priority,
                                         .allow_shrink = true};
   write_tree(on.disk, request.path, tree);
   bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? release::withdraw(on.disk.outside(), request)
                                                       : release::publish(on.disk.outside(), request))
                                  .signed_head;
-  bundle::Index index = KESTREL_TRY(store::read_index(on.disk.outside(), request.state, head));
-  Truth truth{head, std::move(tree), request.path, std::move(index)};
+  Truth truth{head, std::move(tree), request.path,
+              KESTREL_TRY(store::read_index(on.disk.outside(), request.state, head))};
   for (std::uint32_t i = 0; i < head->segment_count; ++i) {
     const SharedBytes plain = must(bundle::read_segment(on.disk.outside(), request.path, truth.index, i));
     truth.blobs.push_back(bundle::pack(truth.index.segments[i], plain));
@@ -63,34 +60,7 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
         std::make_shared<const Bytes>(bundle::make_chunk_list(truth.index.segments[i], *plain, *truth.blobs.back())));
   }
   truths_.insert_or_assign(head.id(), std::move(truth));
-  note_patches(on, name);
   return head;
-}
-
-Result<bundle::SignedHead> RealContent::roll_back(DiskStorage& on, const std::string& name) {
-  const release::PublishRequest request{.name = name, .state = on.config.state, .key = publisher_key()};
-  const auto done = KESTREL_TRY(release::roll_back(on.disk.outside(), request, {}));
-  const bundle::SignedHead& head = *done.published.signed_head;
-  const auto earlier = std::ranges::find_if(truths_, [&](const auto& it) {
-    const bundle::Head& known = *it.second.head;
-    return known.name == name && known.number == done.content_of && known.root == head->root;
-  });
-  if (earlier == truths_.end()) throw std::logic_error("it went back to what was never published");
-  Truth truth = earlier->second;
-  truth.head = head;
-  truths_.insert_or_assign(head.id(), std::move(truth));
-  return head;
-}
-
-void RealContent::note_patches(DiskStorage& on, const std::string& name) {
-  disk::FileSystem& disk = on.disk.outside();
-  for (auto& [head, index] : store::read_patch_indexes(disk, on.config.state, name, on.config.publisher)) {
-    const std::string path = store::paths::patch_data(store::paths::patch(on.config.state, head));
-    const auto [patch, is_new] = patches_.try_emplace(head.id(), Truth{head, {}, path, std::move(index)});
-    for (std::uint32_t i = 0; is_new && i < head->segment_count; ++i) {
-      patch->second.blobs.push_back(must(bundle::read_segment(disk, path, patch->second.index, i)));
-    }
-  }
 }
 
 const RealContent::Truth& RealContent::newest(const std::string& name) const {

@@ -29,27 +29,19 @@ class RealContent final : public Content {
   // Writes the tree to a new path and publishes that, as the next number that the host knows unless one is given.
   // An empty tree withdraws the name.
   Result<bundle::SignedHead> publish(DiskStorage& on, const std::string& name, FileTree tree,
-                                     std::optional<std::uint64_t> number = {}, std::uint32_t priority = 0);
-  // Has that host go back to the previous content.
-  Result<bundle::SignedHead> roll_back(DiskStorage& on, const std::string& name);
+                                     std::optional<std::uint64_t> number = {});
 
   [[nodiscard]] const std::map<bundle::VersionId, Truth>& truths() const { return truths_; }
-  // Of a version or a patch. A patch has no tree and no lists of chunks.
-  [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const {
-    return (patches_.contains(id) ? patches_ : truths_).at(id);
-  }
   [[nodiscard]] const FileTree& first() const { return first_; }
   // The version of a name that the fleet must settle on.
   [[nodiscard]] const Truth& newest(const std::string& name) const;
 
  private:
-  void note_patches(DiskStorage& on, const std::string& name);
-
   BundleSpec spec_;
   Random random_;
   FileTree first_;
   std::uint32_t sources_ = 0, publications_ = 0;
-  std::map<bundle::VersionId, Truth> truths_, patches_;
+  std::map<bundle::VersionId, Truth> truths_;
 };
 
 }  // namespace kestrel::sim

@@ -58,8 +58,6 @@ std::string check_recovery(DiskStorage& copy, const RealContent::Truth& truth, c
     if (opened.target && opened.head->name == truth.head->name && opened.head.supersedes(truth.head)) return "";
   }
   probe.supply_pages(truth);
-  probe.submit(store::ForgoPatches{reported.version});  // as a peer would, since none can be had here
-  probe.settle();
   for (const auto& discarded : probe.all<store::Discarded>()) {
     if (discarded.version == reported.version) return "it discards: " + discarded.reason;
   }

@@ -40,8 +40,6 @@ std::span<const Faults::Kind> Faults::kinds() {
       {"publish", true, &Faults::publish},
       {"quick_versions", true, &Faults::quick_versions},
       {"orphan_head", true, &Faults::orphan_head},
-      {"power_cut_in_update", true, &Faults::power_cut_in_update},
-      {"go_back", true, &Faults::go_back},
       {"withdraw", true, &Faults::withdraw},
       {"publisher_power_cut", true, &Faults::publisher_power_cut},
       {"twin_heads", true, &Faults::twin_heads},
@@ -325,18 +323,6 @@ std::optional<bundle::SignedHead> Faults::publish_changed(std::uint32_t host, co
 
 void Faults::publish(Host& /*host*/) { publish_changed(sources_.front(), RealContent::kName, {}); }
 
-void Faults::publish_sprinkled() {
-  FileTree tree = trial_.content.newest(RealContent::kName).tree;
-  const std::uint64_t gap = 100 + random_.below(1000);
-  for (auto& [path, file] : tree) {
-    for (std::uint64_t at = random_.below(gap); at < file.bytes.size(); at += gap / 2 + random_.below(gap)) {
-      for (std::uint8_t& byte : std::span(file.bytes).subspan(at, std::min<std::size_t>(24, file.bytes.size() - at)))
-        byte = random_.next();
-    }
-  }
-  trial_.publish(sources_.front(), RealContent::kName, std::move(tree));
-}
-
 void Faults::quick_versions(Host& host) {
   const Duration period = draw_time(3s);
   for (int left = 2 + static_cast<int>(random_.below(4)); left >= 0; --left) {
@@ -351,26 +337,6 @@ void Faults::orphan_head(Host& host) {
   publish(host);
   fleet_.at(now() + 1s + draw_time(1s), [this] {
     if (!calm_) restart(fleet_.host(sources_.front()), 1h);
-  });
-}
-
-// A laptop that has finished makes no disk call before the update's, so each cut falls in its linking, switch or
-// pruning.
-void Faults::power_cut_in_update(Host& host) {
-  publish(host);
-  for (const std::uint32_t each : trial_.honest()) {
-    if (fleet_.host(each).spec().role != Role::source) disk(fleet_.host(each)).cut_power_after(random_.below(200));
-  }
-}
-
-// The power fails on one laptop as it links and switches, and perhaps on the publisher too.
-void Faults::go_back(Host& host) {
-  publish(host);
-  fleet_.at(now() + draw_time(), [this, &host] {
-    if (calm_) return;
-    trial_.roll_back(sources_.front(), RealContent::kName);
-    if (random_.chance(0.3)) restart(fleet_.host(sources_.front()), draw_time(), true);
-    power_cut_in_call(host);
   });
 }
 

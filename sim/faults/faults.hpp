@@ -21,8 +21,6 @@ class Faults {
 
   // Strikes a random honest host now.
   void strike(const Kind& kind);
-  // Publishes a version with small edits all over, so that its patch has many segments.
-  void publish_sprinkled();
   // Ends every fault. Does what an operator would, too: publishes again if the newest version may be lost for good.
   void calm();
   // Once the fleet has settled: that all which programs wrote is still there.
@@ -61,8 +59,6 @@ class Faults {
   void publish(Host& host);
   void quick_versions(Host& host);
   void orphan_head(Host& host);
-  void power_cut_in_update(Host& host);
-  void go_back(Host& host);
   void withdraw(Host& host);
   void publisher_power_cut(Host& host);
   void twin_heads(Host& host);

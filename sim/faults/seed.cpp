@@ -10,7 +10,6 @@ namespace {
 
 // Far more than any of these fleets needs, and than any time for which a peer is shunned by mistake.
 constexpr Duration kCalmTimeMax = 15min;
-constexpr std::uint64_t kProbesMax = 64;  // packets. More show that a cast has run
 
 class Dice : public Random {
  public:
@@ -79,26 +78,6 @@ void add_nats(Scenario& scenario, Dice& dice) {
   scenario.add_hosts(1, roamer);
 }
 
-// Each site's hosts are close together on one channel, which is too slow for a copy each.
-void add_channels(Scenario& scenario, Dice& dice) {
-  HostSpec member = scenario.hosts[scenario.hosts_with(Role::peer).front()];
-  member.group = "member";
-  constexpr int kScale = 4;  // so that there is time to try a cast
-  scenario.bundle.bytes *= kScale;
-  member.link.down_mbit = std::max(2.0, kScale * member.link.down_mbit);
-  scenario.add_hosts(dice.from(1, 3), member);
-  scenario.multicast = dice.chance(0.3) ? Multicast::routed : Multicast::site;
-  for (SiteSpec& site : scenario.sites) {
-    site.link.medium_mbit = member.link.down_mbit * dice.log_between(0.7, 1.5);
-    site.link.multicast_loss_percent = dice.one_of({0, 0, 10});
-  }
-  for (HostSpec& host : scenario.hosts) {
-    host.link.up_mbit = host.link.down_mbit = 10 * member.link.down_mbit;
-    host.link.delay_ms = dice.log_between(1, 4);
-    host.link.jitter_ms = 0;
-  }
-}
-
 // The clocks part meanwhile.
 void add_idle_hours(Scenario& scenario, Dice& dice) {
   scenario.idle_hours = dice.log_between(0.5, 4);
@@ -126,27 +105,19 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   const bool no_holder = arises("no_holder", 0.08);
   const bool liars = arises("liars", 0.15) && !no_holder;
   const bool idle = arises("idle_hours", 0.05) && !no_holder;
-  const bool patches =
-      (options.only.empty() ? seed % 5 == 2 : std::ranges::count(options.only, "patches") > 0) && !no_holder;
-  const bool update = (arises("update", 0.25) || idle || patches) && !no_holder;
+  const bool update = (arises("update", 0.25) || idle) && !no_holder;
   const bool nats = arises("nats", 0.3) || arises("nat_forgets", 0) || arises("nat_rebinds", 0);
-  const auto is_named = [&](std::string_view situation) { return std::ranges::count(options.only, situation) > 0; };
-  const bool on_channel = options.on_channel || is_named("casts") || is_named("forged_casts");
-  const bool forger = (is_named("forged_casts") || (on_channel && liars && seed % 2 == 0)) && !no_holder;
-  outcome.struck = {{"no_holder", no_holder}, {"liars", liars}, {"idle_hours", idle},
-                    {"update", update},       {"nats", nats},   {"patches", patches}};
+  outcome.struck = {
+      {"no_holder", no_holder}, {"liars", liars}, {"idle_hours", idle}, {"update", update}, {"nats", nats}};
 
   const double seconds = dice.log_between(3, 15);
   Scenario scenario = draw_fleet(seed, seconds, dice);
   if (update) scenario.bundle.changed_percent = dice.log_between(2, 50);
   if (idle) add_idle_hours(scenario, dice);
-  if (on_channel) add_channels(scenario, dice);
   if (nats) add_nats(scenario, dice);
   Trial trial(scenario, options.history);
   vary_disks(trial, dice);
-  if (forger) trial.forge_casts(scenario.hosts_with(Role::peer).front(), dice.log_between(0.005, 0.5));
-  if (liars && !forger)
-    trial.make_liar(scenario.hosts_with(Role::peer).front(), static_cast<Lie>(dice.below(kLieNames.size())));
+  if (liars) trial.make_liar(scenario.hosts_with(Role::peer).front(), static_cast<Lie>(dice.below(kLieNames.size())));
   no_holder ? trial.begin_with_no_holder(dice.uniform()) : trial.begin();
 
   // Each seed has only some kinds of fault, so that the harsh ones do not always hide what the mild ones would show.
@@ -156,7 +127,6 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
     if (arises(kind.name, variety) && !(no_holder && kind.destroys)) kinds.push_back(&kind);
   }
   Faults faults(trial, dice.next());
-  for (std::uint64_t left = patches ? 1 + seed / 5 % 3 : 0; left > 0; --left) faults.publish_sprinkled();
   const Duration storm = from_seconds(seconds * dice.log_between(0.7, 2));
   for (std::uint32_t i = kinds.empty() ? 0 : dice.from(4, 24); i > 0; --i) {
     const Faults::Kind* kind = kinds[dice.below(kinds.size())];
@@ -172,16 +142,13 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   }
   outcome.calm_s = to_seconds(trial.fleet.now() - end);
   if (trial.history.violations().empty()) faults.check_writes();
-  outcome.struck["casts"] = trial.casts().sent > kProbesMax ? 1 : 0;
-  outcome.struck["forged_casts"] = trial.casts().forged > 0 ? 1 : 0;
   outcome.violations = trial.history.violations();
 }
 
 }  // namespace
 
 std::vector<std::string> situations() {
-  std::vector<std::string> names{"liars", "no_holder", "update", "idle_hours",
-                                 "nats",  "patches",   "casts",  "forged_casts"};
+  std::vector<std::string> names{"liars", "no_holder", "update", "idle_hours", "nats"};
   for (const Faults::Kind& kind : Faults::kinds()) names.emplace_back(kind.name);
   return names;
 }

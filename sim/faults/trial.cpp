@@ -40,7 +40,6 @@ Trial::Trial(Scenario scenario, std::ostream* history_out)
       random_(Random::mix(fleet.scenario().seed + 3)) {
   for (Host& host : fleet.hosts()) {
     checkers_.emplace_back(record, host, random_.next());
-    host.taps.push_back(&casts_);
     storage(host.index()).config.publish_poll = 1s;
     if (host.spec().role != Role::bystander) honest_.push_back(host.index());
   }
@@ -50,11 +49,6 @@ const Liar& Trial::make_liar(std::uint32_t host, Lie lie) {
   for (Host& each : fleet.hosts()) each.config.link.cryptography = kNullCipher;
   std::erase(honest_, host);
   return liars_.emplace_back(record, fleet.host(host), lie);
-}
-
-void Trial::forge_casts(std::uint32_t host, double share) {
-  make_liar(host, Lie::wrong_mixes);
-  casts_.forged_share = share;
 }
 
 void Trial::begin() {
@@ -102,15 +96,7 @@ void Trial::deal(const RealContent::Truth& truth, double overlap) {
 std::optional<bundle::SignedHead> Trial::publish(std::uint32_t host, const std::string& name, FileTree tree,
                                                  std::optional<std::uint64_t> number) {
   storage(host).set_time(fleet.now());
-  return note_signed(host, content.publish(storage(host), name, std::move(tree), number));
-}
-
-void Trial::roll_back(std::uint32_t host, const std::string& name) {
-  storage(host).set_time(fleet.now());
-  note_signed(host, content.roll_back(storage(host), name));
-}
-
-std::optional<bundle::SignedHead> Trial::note_signed(std::uint32_t host, const Result<bundle::SignedHead>& head) {
+  const Result<bundle::SignedHead> head = content.publish(storage(host), name, std::move(tree), number);
   if (!head) {
     history.record(fleet.now(), fleet.host(host), "publish_refused", {{"reason", head.error().message}});
     return std::nullopt;

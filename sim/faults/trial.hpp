@@ -12,9 +12,6 @@ class Trial {
 
   // Before begin(). The host must be a peer, and is honest while the fleet is primed.
   const Liar& make_liar(std::uint32_t host, Lie lie);
-  // As make_liar, for a member that also forges this share of the packets that anyone casts.
-  void forge_casts(std::uint32_t host, double share);
-  [[nodiscard]] const CastTap& casts() const { return casts_; }
   // Primes the fleet, and starts the peers.
   void begin();
   // In place of begin(): the sources publish and are gone for good. They leave each peer the index and packets of every
@@ -25,7 +22,6 @@ class Trial {
   // Nothing if the product refuses, as it does a number that the host knows to be taken.
   std::optional<bundle::SignedHead> publish(std::uint32_t host, const std::string& name, FileTree tree,
                                             std::optional<std::uint64_t> number = {});
-  void roll_back(std::uint32_t host, const std::string& name);
   // A host whose own copy was harmed cannot be asked to repair it, since it may not write there.
   void excuse_from_finishing(std::uint32_t host) { excused_.insert(host); }
   // Runs until every honest host holds the newest version of each name, and checks all that is left to check.
@@ -45,14 +41,12 @@ class Trial {
   Record record;
 
  private:
-  std::optional<bundle::SignedHead> note_signed(std::uint32_t host, const Result<bundle::SignedHead>& head);
   void deal(const RealContent::Truth& truth, double overlap);
   void check_untouched(std::uint32_t host);
 
   Random random_;
   std::deque<Checker> checkers_;
   std::deque<Liar> liars_;
-  CastTap casts_{record};
   std::vector<std::uint32_t> honest_;
   std::set<std::uint32_t> excused_;
 };

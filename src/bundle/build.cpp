@@ -109,32 +109,17 @@ Status check_same_first_bytes(disk::FileSystem& disk, const std::string& top, co
   });
 }
 
-// How many times smaller packing makes a few samples of the stream. A small bundle needs all its segments to spread.
-std::uint32_t sample_shrinkage(disk::FileSystem& disk, const std::string& top, const Tree& tree) {
-  constexpr std::uint64_t kTotalBytesMin = 16 << 20, kSamples = 32, kSampleBytes = 16 << 10, kShrinkageMax = 4;
-  if (tree.total_bytes() < kTotalBytesMin) return 1;
-  std::uint64_t packed_bytes = 0;
-  Bytes sample(kSampleBytes);
-  for (std::uint64_t i = 0; i < kSamples; ++i) {
-    read_what_is_there(disk, top, tree, tree.total_bytes() / kSamples * i, sample);
-    packed_bytes += frame_chunks(sample, {}).size();
-  }
-  return std::clamp<std::uint64_t>(kSamples * kSampleBytes / packed_bytes, 1, kShrinkageMax);
-}
-
 }  // namespace
 
-std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous,
-                             std::uint32_t shrinkage) {
-  // Enough segments to spread well, and each as long as that allows: a cast wastes what its unluckiest member lacks of
-  // each, which is a smaller share of a longer one (journal/casts.md).
+std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous) {
+  // Enough segments to spread well, but few enough for one index page up to 512 MiB.
   constexpr std::array<std::pair<std::uint64_t, std::uint32_t>, 5> kGroupsUpToMiB{
-      {{32, 4}, {48, 6}, {96, 12}, {128, 20}, {UINT64_MAX, 44}}};
+      {{32, 4}, {128, 6}, {256, 8}, {1024, 12}, {UINT64_MAX, 20}}};
   const auto step = std::ranges::find_if(
       kGroupsUpToMiB, [&](const auto& row) { return divide_up(total_bytes, std::uint64_t{1} << 20) <= row.first; });
-  const std::uint32_t target = fit(std::min(step->second * shrinkage, kGroupsUpToMiB.back().second), geometry);
+  const std::uint32_t target = fit(step->second, geometry);
   // A new target moves every cut, so that an update must fetch every list of chunks.
-  const bool keep = previous >= target / 8 && previous <= target * 2 && previous <= fit(code::kGroupsMax, geometry);
+  const bool keep = previous >= target / 2 && previous <= target * 2 && previous <= fit(code::kGroupsMax, geometry);
   return keep && previous != 0 ? previous : target;
 }
 
@@ -147,10 +132,8 @@ Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Sca
   Built built{.index = {.tree = std::move(found.tree)}, .stats = std::move(found.stats)};
   Index& index = built.index;
   const std::uint64_t total = index.tree.total_bytes();
-  const std::uint32_t shrinkage = options.compress ? sample_shrinkage(disk, path, index.tree) : 1;
-  index.segment_target = options.segment_groups != 0
-                             ? fit(options.segment_groups, options.geometry)
-                             : segment_target(total, options.geometry, options.previous_target, shrinkage);
+  index.segment_target = options.segment_groups != 0 ? fit(options.segment_groups, options.geometry)
+                                                     : segment_target(total, options.geometry, options.previous_target);
   if (total / index.segment_target > kSegmentsMax) {
     return failure(Error::Kind::bad_input, "that would be more than {} segments: use larger ones", kSegmentsMax);
   }

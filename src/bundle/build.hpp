@@ -41,9 +41,7 @@ Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Sca
 // A version that is an empty folder.
 Result<Built> build_empty();
 
-// The size in bytes that a version's segments aim for. `previous` is the last version's, or 0. Content that packing
-// makes `shrinkage` times smaller gets longer ones, so that it has blobs of the usual size and a shorter index.
-std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous,
-                             std::uint32_t shrinkage = 1);
+// The size in bytes that a version's segments aim for. `previous` is the last version's, or 0.
+std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous);
 
 }  // namespace kestrel::bundle

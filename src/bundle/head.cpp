@@ -12,42 +12,13 @@ constexpr std::uint8_t kFormat = 2;                                 // format 1 
 constexpr std::uint64_t kNumberMax = (std::uint64_t{1} << 53) - 1;  // exact in any reader of JSON
 
 // A reader may skip an even tag that it does not know. An odd one changes what the head means.
-enum class Tag : std::uint8_t {
-  floor = 1,
-  priority = 2,
-  withdrawn = 3,
-  is_private = 5,
-  kind = 7,
-  ancestors = 8,
-  target = 13,
-  base = 15,
-  sizes = 17
-};
-constexpr std::uint64_t kPatchKind = 1;
+enum class Tag : std::uint8_t { floor = 1, withdrawn = 3, is_private = 5, ancestors = 8, unseen = 10 };
 
 struct Decoded {
   Head head;
   bool later = false;  // only a later release can tell what it means
   bool well_formed = false;
 };
-
-void read_patch_field(Tag tag, Reader& value, PatchHead& patch) {
-  if (tag == Tag::sizes) {
-    patch.table_bytes = value.varint();
-    patch.spared_bytes = value.varint(2 * kBundleBytesMax);
-  } else {
-    (tag == Tag::target ? patch.target : patch.base) = value.array<sizeof(VersionId)>();
-  }
-}
-
-void write_patch_fields(Writer& out, const PatchHead& patch) {
-  write_field(out, Tag::target, patch.target);
-  write_field(out, Tag::base, patch.base);
-  Bytes sizes;
-  Writer(sizes).varint(patch.table_bytes);
-  Writer(sizes).varint(patch.spared_bytes);
-  write_field(out, Tag::sizes, sizes);
-}
 
 // Reads the bytes before the signature.
 Decoded decode(ByteView bytes) {
@@ -73,9 +44,6 @@ Decoded decode(ByteView bytes) {
         case Tag::floor:
           head.floor = value.varint();
           break;
-        case Tag::priority:
-          head.priority = value.varint32();
-          break;
         case Tag::withdrawn:
           head.withdrawn = true;
           break;
@@ -85,14 +53,8 @@ Decoded decode(ByteView bytes) {
         case Tag::ancestors:
           while (value.left() > 0) head.ancestry.marks.push_back(value.array<sizeof(Ancestry::Mark)>());
           break;
-        case Tag::kind:
-          decoded.later |= value.varint() != kPatchKind;
-          head.patch.emplace();
-          break;
-        case Tag::target:
-        case Tag::base:
-        case Tag::sizes:
-          head.patch ? read_patch_field(tag, value, *head.patch) : value.fail();
+        case Tag::unseen:
+          head.ancestry.unseen_up_to = value.varint();
           break;
         default:
           decoded.later |= static_cast<unsigned>(tag) % 2 == 1;
@@ -122,8 +84,7 @@ Status check(const Head& head) {
       head.root.bytes > kPageBytesMax) {
     return failure(Error::Kind::bad_input, "the sizes in the head of {} contradict each other", head.name);
   }
-  const bool bad_patch = head.patch && (head.patch->table_bytes == 0 || head.patch->table_bytes > head.total_bytes);
-  if (bad_patch || head.floor > head.number || (head.withdrawn && head.total_bytes > 0)) {
+  if (head.floor > head.number || (head.withdrawn && head.total_bytes > 0)) {
     return failure(Error::Kind::bad_input, "the fields in the head of {} contradict each other", head.name);
   }
   return {};
@@ -183,14 +144,12 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   out.raw(head.root.hash);
   out.varint(head.root.bytes);
   write_number_field(out, Tag::floor, head.floor);
-  write_number_field(out, Tag::priority, head.priority);
   if (head.withdrawn) write_field(out, Tag::withdrawn);
   if (head.is_private) write_field(out, Tag::is_private);
-  if (head.patch) write_number_field(out, Tag::kind, kPatchKind);
   Bytes marks;
   for (const Ancestry::Mark& mark : head.ancestry.marks) Writer(marks).raw(mark);
   if (!marks.empty()) write_field(out, Tag::ancestors, marks);
-  if (head.patch) write_patch_fields(out, *head.patch);
+  write_number_field(out, Tag::unseen, head.ancestry.unseen_up_to);
   out.raw(crypto::sign(publisher_key, made.bytes_));
   made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <tuple>
 
 #include "base/result.hpp"
@@ -40,19 +39,12 @@ struct Ancestry {
   using Mark = std::array<std::uint8_t, 4>;
   static Mark mark_of(const VersionId& id) { return Reader(id).array<sizeof(Mark)>(); }
 
-  std::vector<Mark> marks;  // of the version before this one, of the one before that, and so on
+  std::vector<Mark> marks;         // of the version before this one, of the one before that, and so on
+  std::uint64_t unseen_up_to = 0;  // the line began with a publisher that knew no version, and passed these numbers
 
   [[nodiscard]] bool has(const VersionId& id) const { return std::ranges::count(marks, mark_of(id)) > 0; }
   // That of a version which replaces the one that has this ancestry and this id.
   [[nodiscard]] Ancestry after(const VersionId& id) const;
-};
-
-// A head that has this names no version, but a patch that turns one into another. Its name and number are the target's,
-// and its content is one file. See docs/formats/patch.md.
-struct PatchHead {
-  VersionId target{}, base{};
-  std::uint64_t table_bytes = 0;   // at the file's end
-  std::uint64_t spared_bytes = 0;  // what a holder of the base would fetch in its place
 };
 
 struct Head {
@@ -67,8 +59,6 @@ struct Head {
   bool withdrawn = false;   // the bundle ends here. Its content is an empty folder
   bool is_private = false;  // only one group of a machine's users may read it
   Ancestry ancestry;
-  std::uint32_t priority = 0;  // of the versions that share a link or a disk, the highest goes first
-  std::optional<PatchHead> patch;
 };
 
 // A bundle's name is also a file name on every peer: letters, digits, '.', '_' and '-', from a letter or digit.

@@ -74,12 +74,9 @@ Status Tree::add(Entry entry) {
 std::uint64_t Tree::total_bytes() const { return entries_.empty() ? 0 : entries_.back().offset + entries_.back().size; }
 
 std::string Tree::path(std::uint32_t entry) const {
-  std::size_t end = 0;
-  for (std::uint32_t at = entry; at != 0; at = entries_[at].parent) end += entries_[at].name.size() + 1;
-  std::string joined(std::max<std::size_t>(end, 1) - 1, '/');
-  for (std::uint32_t at = entry; at != 0; at = entries_[at].parent) {
-    end -= entries_[at].name.size() + 1;
-    entries_[at].name.copy(&joined[end], std::string::npos);
+  std::string joined = entries_[entry].name;
+  for (std::uint32_t above = entries_[entry].parent; above != 0; above = entries_[above].parent) {
+    joined.insert(0, entries_[above].name + '/');
   }
   return joined;
 }

@@ -25,9 +25,8 @@ inline bool may_precede(const SignedHead& head, const SignedHead& later) {
 // unfinished since it last had a whole one. Each doubles its resolve, so no pace of new versions can starve it.
 bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up);
 
-// The machine's target: the newest version that it can get, unless the current one is worth finishing first and
-// no newer one has a higher priority. It is never below a floor, a withdrawal or a whole version. Requires a candidate,
-// and each head at most once.
+// The machine's target: the newest version that it can get, unless the current one is worth finishing first. It is
+// never below a floor, a withdrawal or a whole version. Requires a candidate, and each head at most once.
 const SignedHead& choose_target(std::span<const Candidate> candidates);
 
 }  // namespace kestrel::bundle

@@ -15,7 +15,7 @@ constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + 4 + 10 + kSign
 constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 
 // A holding's last byte.
-constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kHasSaving = 0x80;
+constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2;
 
 // No field has a tag yet. docs/formats/census.md has those that are set aside.
 enum class Tag : std::uint8_t {};
@@ -49,9 +49,7 @@ void write_holding(Writer& out, const Holding& holding) {
   out.fixed(holding.version_id);
   out.varint(holding.total_bytes);
   out.u8(static_cast<std::uint8_t>((holding.verified ? kVerified : 0) | (holding.withdrawn ? kWithdrawn : 0) |
-                                   static_cast<unsigned>(holding.obstacle) << kObstacleShift |
-                                   (holding.saving > 0 ? kHasSaving : 0)));
-  if (holding.saving > 0) out.u8(holding.saving);
+                                   static_cast<unsigned>(holding.obstacle) << kObstacleShift));
 }
 
 Holding read_holding(Reader& in) {
@@ -62,8 +60,7 @@ Holding read_holding(Reader& in) {
   const unsigned standing = in.u8();
   holding.verified = (standing & kVerified) != 0;
   holding.withdrawn = (standing & kWithdrawn) != 0;
-  holding.obstacle = static_cast<Obstacle>((standing & ~kHasSaving) >> kObstacleShift);
-  if ((standing & kHasSaving) != 0) holding.saving = in.u8();
+  holding.obstacle = static_cast<Obstacle>(standing >> kObstacleShift);
   holding.progress = holding.verified ? 1 : 0;
   return holding;
 }

@@ -7,7 +7,7 @@ namespace kestrel::census {
 namespace {
 
 constexpr Duration kSampleEvery = 1s;
-constexpr Duration kEvictableAfter = 5s;  // adrift
+constexpr Duration kEvictableAfter = 5s;  // without a beat
 constexpr std::size_t kFelledMax = 4 * kWatchersMax, kFetchedListsMax = 4, kHeadsHeardMax = 4096;
 constexpr Duration kEchoesFor = 30s;  // every peer's tree has withered by then
 // The first wave has passed when the list has not grown for this long plus some round trips.
@@ -40,15 +40,9 @@ void Census::on_connected(Time /*now*/, link::ConnectionId connection) {
 }
 
 void Census::on_closed(Time now, link::ConnectionId connection) {
-  on_dormant(now, connection, true);
-  touch_.on_closed(connection);
-}
-
-void Census::on_dormant(Time now, link::ConnectionId connection, bool is_dormant) {
-  if (!is_dormant) return on_connected(now, connection);
   if (!neighbours_.remove(connection)) return;
   keepers_.on_closed(now, connection);
-  touch_.on_dormant(connection);
+  touch_.on_closed(connection);
   witnesses_.on_closed(connection);
   for (auto& [watch, tree] : trees_) tree.on_closed(now, connection);
 }
@@ -73,16 +67,6 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                         [&](const Offer& offer) {
                           if (Tree* tree = admit(now, offer)) tree->on(now, connection, offer);
                         },
-                        [&](const Dismissal& dismissal) {
-                          const auto tree = trees_.find(dismissal.watch);
-                          if (tree != trees_.end() && tree->second.on(connection, dismissal))
-                            fell(now, dismissal.watch, true);
-                        },
-                        [&](const Ack& ack) {
-                          const auto tree = trees_.find(ack.watch);
-                          if (tree != trees_.end()) return tree->second.on(now, connection, ack);
-                          neighbours_.send(now, connection, Dismissal{ack.watch, ack.epoch});
-                        },
                         [&](const auto& other) {
                           const auto tree = trees_.find(other.watch);
                           if (tree != trees_.end()) tree->second.on(now, connection, other);
@@ -92,7 +76,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
 
 Time Census::poll(Time now) {
   if (sampler_ && now - sampled_at_ >= kSampleEvery) sample(now);
-  if (watching_ && now >= watching_->until) fell(now, watching_->watch, true);
+  if (watching_ && now >= watching_->until) fell(now, watching_->watch);
   if (watching_ && now - list_asked_at_ >= kHeartbeat) fetch_list(now);
   if (watching_ && !watching_->settled) settle(now);
 
@@ -100,7 +84,7 @@ Time Census::poll(Time now) {
   for (auto rest = trees_.begin(); rest != trees_.end();) {
     auto& [watch, tree] = *rest++;
     if (tree.withered(now)) {
-      fell(now, watch, false);
+      fell(now, watch);
     } else {
       next = std::min(next, tree.poll(now));
     }
@@ -125,8 +109,7 @@ void Census::sample(Time now) {
 void Census::leave(Time now) {
   if (sampler_) sample(now);
   keepers_.leave(now);
-  if (sampler_) witnesses_.leave(now);
-  if (watching_) fell(now, watching_->watch, true);
+  touch_.leave(now);
   for (auto& [watch, tree] : trees_) {
     if (!tree.withered(now)) tree.poll(now);
   }
@@ -153,9 +136,9 @@ Tree* Census::admit(Time now, const Offer& offer) {
   if (std::ranges::any_of(felled_, is_echo)) return nullptr;
   if (trees_.size() >= kWatchersMax) {
     const auto stalest =
-        std::ranges::max_element(trees_, {}, [&](const auto& pair) { return pair.second.adrift_for(now); });
-    if (stalest->second.adrift_for(now) < kEvictableAfter) return nullptr;
-    fell(now, stalest->first, false);
+        std::ranges::max_element(trees_, {}, [&](const auto& pair) { return pair.second.beatless_for(now); });
+    if (stalest->second.beatless_for(now) < kEvictableAfter) return nullptr;
+    fell(now, stalest->first);
   }
   return &plant(now, offer.watch, nullptr);
 }
@@ -168,16 +151,16 @@ Tree& Census::plant(Time now, WatchId watch, Roster* roster) {
   return tree;
 }
 
-void Census::fell(Time now, WatchId watch, bool ended) {
+void Census::fell(Time now, WatchId watch) {
   auto felled = trees_.extract(watch);
-  felled.mapped().close(now, ended);
+  felled.mapped().close(now);
   if (felled_.size() == kFelledMax) felled_.pop_front();
-  felled_.push_back({watch, ended ? UINT32_MAX : felled.mapped().beat(), now});
+  felled_.push_back({watch, felled.mapped().beat(), now});
   if (watching_ && watching_->watch == watch) watching_.reset();
 }
 
 void Census::watch(Time now) {
-  if (watching_ && now >= watching_->until) fell(now, watching_->watch, true);  // as after a closed lid
+  if (watching_ && now >= watching_->until) fell(now, watching_->watch);  // as after a closed lid
   while (!watching_) {
     const WatchId watch{static_cast<std::uint32_t>(neighbours_.random().next())};
     if (trees_.contains(watch)) continue;

@@ -33,25 +33,16 @@ class Census {
   void on_connected(Time now, link::ConnectionId connection);
   void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::census
   void on_closed(Time now, link::ConnectionId connection);
-  // A dormant connection is not used.
-  void on_dormant(Time now, link::ConnectionId connection, bool is_dormant);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time poll(Time now);
 
   // Makes the next poll sample the status and send it. Call when a copy becomes verified, or stops being so.
   void status_changed();
-  // Puts off the next sample, unless status_changed has asked for one.
-  void status_unchanged(Time now) {
-    if (sampled_at_ != kLongAgo) sampled_at_ = now;
-  }
   // Call before stopping, ahead of closing the connections, so that this peer stays on the list.
   void leave(Time now);
   // Whether a tree uses this connection. Closing it costs some resending, and nothing worse.
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
 
-  [[nodiscard]] const Touch& touch() const { return touch_; }
-  // Whether it watches, and the first wave of answers has yet to pass.
-  [[nodiscard]] bool is_counting() const { return watching_ && !watching_->settled; }
   Witnesses& witnesses() { return witnesses_; }
   // When a neighbour last sent anything. kLongAgo if this peer is cut off from the fleet, with or without neighbours.
   [[nodiscard]] Time heard_at() const;
@@ -72,7 +63,7 @@ class Census {
   void sample(Time now);
   Tree* admit(Time now, const Offer& offer);
   Tree& plant(Time now, WatchId watch, Roster* roster);
-  void fell(Time now, WatchId watch, bool ended);
+  void fell(Time now, WatchId watch);
   void settle(Time now);
   void fetch_list(Time now);
   void on(link::ConnectionId from, const ListPage& page);

@@ -21,12 +21,17 @@ void ListDigest::write(Writer& out) const {
 
 ListDigest ListDigest::read(Reader& in) { return {.hash = in.array<kHashBytes>(), .height = in.varint()}; }
 
-HeadList::HeadList(std::vector<bundle::Summary> heads) : heads_(std::move(heads)) {
-  std::ranges::sort(heads_, {}, &bundle::Summary::bundle);
+HeadList::HeadList(std::vector<ListedHead> heads) : heads_(std::move(heads)) {
+  std::ranges::sort(heads_, {}, &ListedHead::bundle);
   Writer out(bytes_);
   out.u8(kListVersion);
-  for (const bundle::Summary& head : heads_) {
-    head.write(out);
+  for (const ListedHead& head : heads_) {
+    out.sized(as_bytes(head.bundle));
+    out.varint(head.number);
+    out.varint(head.total_bytes);
+    out.raw(head.id);
+    out.raw(head.content_hash);
+    out.u8(head.withdrawn ? 1 : 0);
     digest_.height += head.number;
   }
   digest_.hash = crypto::sha256(bytes_);
@@ -35,9 +40,14 @@ HeadList::HeadList(std::vector<bundle::Summary> heads) : heads_(std::move(heads)
 std::optional<HeadList> HeadList::parse(ByteView bytes) {
   Reader in(bytes);
   if (in.u8() != kListVersion) return std::nullopt;
-  std::vector<bundle::Summary> heads;
+  std::vector<ListedHead> heads;
   while (in.left() > 0) {
-    bundle::Summary head = bundle::Summary::read(in);
+    ListedHead head{.bundle = std::string(as_text(in.sized(kLabelBytesMax))),
+                    .number = in.varint(),
+                    .total_bytes = in.varint(),
+                    .id = in.array<kHashBytes>(),
+                    .content_hash = in.array<kHashBytes>(),
+                    .withdrawn = in.varint(1) == 1};
     if (!in.ok() || (!heads.empty() && head.bundle <= heads.back().bundle)) return std::nullopt;
     heads.push_back(std::move(head));
   }

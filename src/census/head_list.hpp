@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "bundle/summary.hpp"
+#include "crypto/hash.hpp"
 
 namespace kestrel::census {
 
@@ -12,6 +12,15 @@ constexpr std::size_t kListBytesMax = 16 << 20;
 
 // The start of a version's id, which stands for it on a card. Big-endian, so that it sorts as the whole id does.
 std::uint64_t short_id(const crypto::Hash& id);
+
+struct ListedHead {
+  std::string bundle;
+  std::uint64_t number = 0, total_bytes = 0;
+  crypto::Hash id{}, content_hash{};
+  bool withdrawn = false;
+
+  bool operator==(const ListedHead&) const = default;
+};
 
 struct ListDigest {
   crypto::Hash hash{};
@@ -25,15 +34,15 @@ struct ListDigest {
 class HeadList {
  public:
   // One head for each name, in any order.
-  explicit HeadList(std::vector<bundle::Summary> heads);
+  explicit HeadList(std::vector<ListedHead> heads);
   static std::optional<HeadList> parse(ByteView bytes);
 
-  [[nodiscard]] const std::vector<bundle::Summary>& heads() const { return heads_; }  // in order of name
+  [[nodiscard]] const std::vector<ListedHead>& heads() const { return heads_; }  // in order of name
   [[nodiscard]] ByteView bytes() const { return bytes_; }
   [[nodiscard]] const ListDigest& digest() const { return digest_; }
 
  private:
-  std::vector<bundle::Summary> heads_;
+  std::vector<ListedHead> heads_;
   Bytes bytes_;
   ListDigest digest_;
 };

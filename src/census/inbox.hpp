@@ -17,23 +17,16 @@ class Inbox {
   // Passes on the records that no later report has overtaken.
   void on_report(Time now, const Report& report, const Put& put);
   // Marks every entry as gone since the child was last heard.
-  // `link_heard_at` counts too, if the child has since had no need to report.
-  void close(const Put& put, Time link_heard_at);
-  // Call at each tick. On a quiet connection a child need not speak, and hears only of a signal that it lacks.
-  void review(Time now, bool quiet, const Signal& signal);
-  // The child has another parent, so no quiet excuses it.
-  void on_dismissal() { dismissed_ = true; }
+  void close(const Put& put);
 
   // Whether to answer a report now, or to speak unasked.
   [[nodiscard]] bool owes_answer(Time now) const;
   [[nodiscard]] bool owes_heartbeat(Time now) const;
-  Ack acknowledge(Time now, WatchId watch, Route route, Grant grant, Signal signal);
+  Ack acknowledge(Time now, WatchId watch, Route route, Grant grant);
 
   [[nodiscard]] std::uint32_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t entries() const { return entries_; }
-  [[nodiscard]] Duration overdue_for(Time now) const { return now - std::max(heard_at_, excused_at_); }
-  [[nodiscard]] bool at_rest() const { return excused_ && !dismissed_ && signalled_since_ == kNever; }
-  [[nodiscard]] bool wants_beat() const { return wants_beat_; }
+  [[nodiscard]] Time heard_at() const { return heard_at_; }
 
  private:
   struct Place {
@@ -44,10 +37,7 @@ class Inbox {
   std::uint32_t epoch_, entries_ = 0, highest_ = 0, acknowledged_ = 0;
   std::uint64_t seen_ = ~std::uint64_t{0};  // bit i: highest_ - i has come
   std::vector<Place> places_;               // by the child's slot, so 1.5 MB at most
-  Time heard_at_{}, answered_at_ = kLongAgo, excused_at_ = kLongAgo;
-  Time signalled_since_ = kNever;  // while the child lacks the signal
-  Signal heard_;
-  bool wants_beat_ = false, excused_ = false, dismissed_ = false;
+  Time heard_at_{}, answered_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::census

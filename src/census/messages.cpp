@@ -67,20 +67,10 @@ Route read_route(Reader& in) { return {.beat = in.varint32(), .cost = in.varint3
 void write_watch(Writer& out, WatchId watch) { out.fixed(static_cast<std::uint32_t>(watch)); }
 WatchId read_watch(Reader& in) { return WatchId{in.fixed<std::uint32_t>()}; }
 
-void write_signal(Writer& out, const Signal& signal) {
-  out.u8(static_cast<std::uint8_t>(signal.wave << 2U | (signal.muster ? 2U : 0U) | (signal.adrift ? 1U : 0U)));
-}
-Signal read_signal(Reader& in) {
-  const std::uint8_t byte = in.u8();
-  return {static_cast<std::uint8_t>(byte >> 2U), (byte & 2U) != 0, (byte & 1U) != 0};
-}
-
 Report read_report(Time now, Reader& in) {
   Report report{.watch = read_watch(in), .epoch = in.varint32(), .sequence = in.varint32()};
-  const std::uint32_t word = in.varint32(kSlotsMax << 3 | 7);
-  report.entries = word >> 3;
-  report.wants_beat = (word & 4) != 0;
-  report.heard = read_signal(in);
+  const std::uint32_t word = in.varint32(kSlotsMax << 2 | 3);
+  report.entries = word >> 2;
   report.established = (word & 1) != 0;
   report.urgent = (word & 2) != 0;
   report.records = read_records(now, in);
@@ -101,26 +91,27 @@ ListPage read_list_page(Reader& in) {
   return page;
 }
 
-void write_testimony(Time now, Writer& out, const Testimony& testimony) {
+void write_testimony(Writer& out, const Testimony& testimony) {
   testimony.digest.write(out);
-  for (const bool flag : {testimony.met_blank, testimony.learning, testimony.asking, testimony.leaving})
+  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning, testimony.cut_off})
     out.u8(flag ? 1 : 0);
-  testimony.backing.write(now, out);
+  for (const link::Address& backer : testimony.backers) backer.write(out);
 }
 
-Testimony read_testimony(Time now, Reader& in) {
-  return {ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1,
-          in.varint(1) == 1,    in.varint(1) == 1, Backing::read(now, in)};
+Testimony read_testimony(Reader& in) {
+  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
+  while (in.left() > 0 && testimony.backers.size() < kBackersMax) testimony.backers.push_back(link::Address::read(in));
+  return testimony;
 }
 
 void write_bearing(Writer& out, const Bearing& bearing) {
   for (const std::uint32_t number : {bearing.serial, bearing.heard, bearing.hops}) out.varint(number);
-  out.u8(bearing.unconfirmed ? 1 : 0);
+  for (const bool flag : {bearing.unconfirmed, bearing.leaving}) out.u8(flag ? 1 : 0);
   if (bearing.as_contact) bearing.as_contact->write(out);
 }
 
 Bearing read_bearing(Reader& in) {
-  Bearing bearing{in.varint32(), in.varint32(), in.varint32(Bearing::kCutOff), in.varint(1) == 1};
+  Bearing bearing{in.varint32(), in.varint32(), in.varint32(Bearing::kCutOff), in.varint(1) == 1, in.varint(1) == 1};
   if (in.left() > 0) bearing.as_contact = link::Address::read(in);
   return bearing;
 }
@@ -136,7 +127,7 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
       return read_report(now, in);
     case 3:
       return Ack{read_watch(in), in.varint32(), read_route(in), {in.varint32(), in.varint32()},
-                 in.varint32(),  in.varint(),   read_signal(in)};
+                 in.varint32(),  in.varint()};
     case 4:
       return Deposit{read_card(in), in.varint(1) == 1};
     case 5:
@@ -148,17 +139,15 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
     case 8:
       return read_list_page(in);
     case 9:
-      return Question{in.varint32(Question::kDepthMax)};
+      return Question{in.varint(1) == 1};
     case 10:
-      return read_testimony(now, in);
+      return read_testimony(in);
     case 11:
       return HeadRequest{std::string(as_text(in.sized(kLabelBytesMax)))};
     case 12:
       return HeadReply{to_bytes(in.rest())};
     case 13:
       return read_bearing(in);
-    case 14:
-      return Dismissal{read_watch(in), in.varint32(), in.varint(1) == 1};
     default:
       return std::nullopt;
   }
@@ -180,9 +169,7 @@ Bytes encode(Time now, const Message& message) {
                           write_watch(out, report.watch);
                           out.varint(report.epoch);
                           out.varint(report.sequence);
-                          out.varint(report.entries << 3 | (report.wants_beat ? 4U : 0U) | (report.urgent ? 2U : 0U) |
-                                     (report.established ? 1U : 0U));
-                          write_signal(out, report.heard);
+                          out.varint(report.entries << 2 | (report.urgent ? 2U : 0U) | (report.established ? 1U : 0U));
                           write_records(now, out, report.records);
                         },
                         [&](const Ack& ack) {
@@ -193,12 +180,6 @@ Bytes encode(Time now, const Message& message) {
                           out.varint(ack.grant.burst);
                           out.varint(ack.highest);
                           out.varint(ack.missing);
-                          write_signal(out, ack.signal);
-                        },
-                        [&](const Dismissal& dismissal) {
-                          write_watch(out, dismissal.watch);
-                          out.varint(dismissal.epoch);
-                          out.u8(dismissal.from_parent ? 1 : 0);
                         },
                         [&](const Deposit& deposit) {
                           out.sized(*deposit.card);
@@ -215,8 +196,8 @@ Bytes encode(Time now, const Message& message) {
                           out.varint(page.count);
                           out.sized(page.bytes);
                         },
-                        [&](const Question& question) { out.varint(question.depth); },
-                        [&](const Testimony& testimony) { write_testimony(now, out, testimony); },
+                        [&](const Question& question) { out.u8(question.relay ? 1 : 0); },
+                        [&](const Testimony& testimony) { write_testimony(out, testimony); },
                         [&](const HeadRequest& request) { out.sized(as_bytes(request.bundle)); },
                         [&](const HeadReply& reply) { out.raw(reply.head); },
                         [&](const Bearing& bearing) { write_bearing(out, bearing); }},

@@ -3,7 +3,6 @@
 
 #include <variant>
 
-#include "census/backing.hpp"
 #include "census/card.hpp"
 
 namespace kestrel::census {
@@ -18,17 +17,6 @@ constexpr Slot kSlotsMax = 1 << 17;
 struct Route {
   std::uint32_t beat = 0;  // the watcher counts these, one a second, and they pass down the tree
   std::uint32_t cost = 0;
-};
-
-// What passes down the tree even where nothing else does. A child repeats it, to show that it has it.
-struct Signal {
-  static constexpr std::uint8_t kWaves = 64;
-
-  std::uint8_t wave = 0;  // the watcher changes it now and then, to show that it is still there
-  bool muster = false;    // a child that does not answer this wave at once is taken to be gone
-  bool adrift = false;    // the way to the watcher is broken further up
-
-  bool operator==(const Signal&) const = default;
 };
 
 // Bytes a second that a child may send, besides the headers of its heartbeats.
@@ -57,11 +45,9 @@ struct Report {
   WatchId watch{};
   std::uint32_t epoch = 0;  // rises whenever the child starts again from nothing
   std::uint32_t sequence = 0;
-  std::uint32_t entries = 0;  // in the child's whole branch, sent or not
-  bool established = false;   // the child has had an Ack in this epoch
-  bool urgent = false;        // answer at once
-  bool wants_beat = false;    // this branch needs a recent one
-  Signal heard;
+  std::uint32_t entries = 0;    // in the child's whole branch, sent or not
+  bool established = false;     // the child has had an Ack in this epoch
+  bool urgent = false;          // answer at once
   std::vector<Record> records;  // in order of slot
 };
 // From parent to child.
@@ -72,13 +58,6 @@ struct Ack {
   Grant grant;
   std::uint32_t highest = 0;  // the highest sequence seen, or zero for "I have nothing of this epoch"
   std::uint64_t missing = 0;  // bit i: highest - 1 - i has not come
-  Signal signal;
-};
-// From a child: "I am no longer your child of this epoch." From a parent: "The watch has ended."
-struct Dismissal {
-  WatchId watch{};
-  std::uint32_t epoch = 0;
-  bool from_parent = false;
 };
 // "Keep my card, and speak for me if I fall silent."
 struct Deposit {
@@ -102,17 +81,15 @@ struct ListPage {
 };
 // "Which heads do you know?"
 struct Question {
-  static constexpr std::uint32_t kDepthMax = 15;
-
-  std::uint32_t depth = 0;  // "and ask your first contacts the same, through so many more peers"
+  bool relay = false;  // "and ask your first contacts the same"
 };
 struct Testimony {
   ListDigest digest;
-  bool met_blank = false;  // it knew of no bundle when this connection began, and no other first contact backs it
-  bool learning = false;   // it is about to know more, from its disk or from a first contact
-  bool asking = false;     // more backing may be on its way
-  bool leaving = false;    // it is stopping, and says so unasked
-  Backing backing;
+  bool publisher = false;              // one of the heads was published on this machine
+  bool met_blank = false;              // it knew of no bundle when this connection began
+  bool learning = false;               // it may be about to know more, from its disk or from a first contact
+  bool cut_off = false;                // from its first contacts, so that it may have missed versions
+  std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
 };
 // "Send me your newest signed head of this name."
 struct HeadRequest {
@@ -129,16 +106,17 @@ struct Bearing {
   std::uint32_t heard = 0;   // the receiver's serial, as the sender last had it
   std::uint32_t hops = kCutOff;
   bool unconfirmed = false;                 // answer it
+  bool leaving = false;                     // the sender is stopping
   std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
 };
 
 using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, Call, ListRequest, ListPage, Question,
-                             Testimony, HeadRequest, HeadReply, Bearing, Dismissal>;
+                             Testimony, HeadRequest, HeadReply, Bearing>;
 
-constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48;
+constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4;
 
 constexpr std::uint32_t kAckWindow = 32;
-constexpr std::size_t kReportHeaderBytesMax = 25;
+constexpr std::size_t kReportHeaderBytesMax = 24;
 constexpr std::size_t kRecordOverheadBytesMax = 10;
 // What a small message takes on the network besides its own bytes, over IPv4.
 constexpr std::size_t kPacketOverheadBytes = link::kOverheadBytes + 28;

@@ -64,10 +64,6 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
     add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at}
                           : Rival{entry.card, card->run, card->serial, heard_at});
   }
-  if (wins && !same_run && !entry.gone_since && latest_named_.size() <= 2 * known_.size()) {
-    link::PeerId& latest = latest_named_.try_emplace({card->status.name, card->status.site}, card->id).first->second;
-    namesake_ |= std::exchange(latest, card->id) != card->id;
-  }
   if (wins) {
     bytes_ += entry.card->size() - (known.card ? known.card->size() : 0);
     known.card = entry.card;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <utility>
 
 #include "census/table.hpp"
 
@@ -24,10 +23,6 @@ class Roster {
   [[nodiscard]] std::optional<crypto::Hash> list_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
-
-  // Whether, since the last call, a new peer has come with another's name and site. If it is that machine after a wipe,
-  // the two would count twice for as long as the old one seems to be there.
-  bool take_namesake() { return std::exchange(namesake_, false); }
 
   [[nodiscard]] Bytes save(Time now) const;
   void restore(Time now, ByteView saved, Duration elapsed);
@@ -60,8 +55,6 @@ class Roster {
 
   link::Cryptography cryptography_;
   std::map<link::PeerId, Known> known_;
-  std::map<std::pair<std::string, std::string>, link::PeerId> latest_named_;  // by name and site
-  bool namesake_ = false;
   std::size_t bytes_ = 0;
   Time grew_at_ = kLongAgo;
 };

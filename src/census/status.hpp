@@ -1,7 +1,6 @@
 // What a peer says of itself, and what a watcher learns of the fleet.
 #pragma once
 
-#include <cmath>
 #include <map>
 #include <string>
 #include <vector>
@@ -19,10 +18,6 @@ enum class Obstacle : std::uint8_t {
   publication_ignored,  // this version has overridden one that was published here, and that the fleet never took
 };
 
-// The bytes that travel for each byte of a version that is still missing. Compression and patches make it less than 1.
-constexpr double kSavingStepsPerHalving = 4;
-inline double cost_of(std::uint8_t saving) { return std::exp2(-saving / kSavingStepsPerHalving); }
-
 // One version of one bundle on one machine.
 struct Holding {
   // Signed by the peer.
@@ -37,9 +32,8 @@ struct Holding {
   std::uint8_t phase = 0;  // a node::Phase; below 16
   double progress = 0;     // from 0 to 1
   double bytes_per_second = 0;
-  std::uint8_t saving = 0;  // signed, since it seldom changes. See cost_of()
 
-  static Holding ready_copy(const bundle::Summary& head) {
+  static Holding ready_copy(const ListedHead& head) {
     return {.bundle = head.bundle,
             .number = head.number,
             .version_id = short_id(head.id),
@@ -60,7 +54,6 @@ struct PeerStatus {
   // Not on the card.
   SharedList list;                                                   // the one that has this digest, where it is known
   bool publisher = false;                                            // one of those heads was published on this machine
-  bool published_all = false;                                        // every one was
   std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 
   [[nodiscard]] bool all_ready() const {
@@ -78,9 +71,8 @@ struct PeerStatus {
 // Whether a peer knows the newest heads. See witnesses.hpp.
 enum class Currency : std::uint8_t {
   unknown,    // no witness is in reach
-  doubted,    // it has no first contacts, and one of a neighbour's is silent
-  awaited,    // a witness is in reach, or a neighbour knows more, and heads or an answer are on their way
-  confirmed,  // since it started, it has known all that the publisher, or every first contact, knew
+  awaited,    // one is, or a neighbour knows more, and heads or an answer are on their way
+  confirmed,  // since it started, it has known all that a witness knew
 };
 
 // A peer is called silent when there has been no news of it for this long.

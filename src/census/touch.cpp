@@ -5,7 +5,8 @@ namespace {
 
 constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
 constexpr Duration kGapMin = 300ms, kGapMax = 10s;
-constexpr std::size_t kAliasesMax = 16;
+// Long enough for the laptops that were being served to finish by way of a relay.
+constexpr Duration kFarewellLasts = 10min;
 
 }  // namespace
 
@@ -18,28 +19,24 @@ void Touch::set_contacts(std::vector<link::Address> contacts) {
 void Touch::become_anchor() { changed_ |= !std::exchange(anchor_, true); }
 
 void Touch::on_connected(link::ConnectionId connection) {
-  Known& known = known_[connection];
-  known.woken = std::exchange(known.dormant, false);
+  known_.try_emplace(connection);
   changed_ = true;
 }
 
-void Touch::on_dormant(link::ConnectionId connection) {
-  Known& known = known_.at(connection);
-  set_hops(known, Bearing::kCutOff);
-  known.dormant = true;
+void Touch::on_closed(link::ConnectionId connection) {
+  set_hops(known_.at(connection), Bearing::kCutOff);
+  known_.erase(connection);
 }
-
-void Touch::on_closed(link::ConnectionId connection) { known_.erase(connection); }
 
 void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   Known& known = known_.at(from);
-  if (bearing.serial >= known.own.heard) {
+  if (bearing.serial > known.own.heard) {
     known.own.heard = bearing.serial;
     set_hops(known, bearing.hops);
   }
+  if (bearing.leaving && known.hops < hops()) farewell_at_ = now;
   // A machine may know its own name by another address than others do.
-  if (bearing.as_contact && aliases_.size() < kAliasesMax) aliases_.insert(*bearing.as_contact);
-  const auto is_this_peer = [&](const link::Address& it) { return is_own(it); };
+  const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
   if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) become_anchor();
   if (bearing.heard == known.own.serial) {
     known.own.unconfirmed = false;
@@ -59,10 +56,9 @@ Time Touch::poll(Time now) {
   repeat_at_ = kNever;
   const std::uint32_t own_hops = hops();
   for (auto& [connection, known] : known_) {
-    if (known.dormant) continue;
     const link::Remote& remote = neighbours_.remote(connection);
     const auto as_contact = is_contact(connection) ? std::optional(remote.address) : std::nullopt;
-    if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact) {
+    if (known.own.hops != own_hops || known.own.as_contact != as_contact) {
       known.own.hops = own_hops;
       known.own.as_contact = as_contact;
       tell(now, connection, known);
@@ -86,8 +82,17 @@ void Touch::tell(Time now, link::ConnectionId connection, Known& known) {
   neighbours_.send(now, connection, known.own);
 }
 
-bool Touch::is_own(const link::Address& address) const {
-  return neighbours_.is_own(address) || aliases_.contains(address);
+void Touch::leave(Time now) {
+  for (auto& [connection, known] : known_) {
+    if (known.hops <= hops()) continue;  // it is not in touch through this peer
+    known.own.hops = hops();             // of which a new neighbour has not heard yet
+    known.own.leaving = true;
+    tell(now, connection, known);
+  }
+}
+
+bool Touch::may_have_missed_news(Time now) const {
+  return has_contacts_ && !in_touch() && now >= farewell_at_ + kFarewellLasts;
 }
 
 bool Touch::is_contact(link::ConnectionId connection) const {

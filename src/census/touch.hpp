@@ -7,7 +7,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <utility>
 
 #include "census/neighbours.hpp"
@@ -24,19 +23,15 @@ class Touch {
   void become_anchor();
 
   void on_connected(link::ConnectionId connection);
-  // It counts for nothing until on_connected is called again. Call this before on_closed too.
-  void on_dormant(link::ConnectionId connection);
   void on_closed(link::ConnectionId connection);
   void on(Time now, link::ConnectionId from, const Bearing& bearing);
   // A peer that is never polled only answers, and nobody is in touch through it.
   Time poll(Time now);
+  void leave(Time now);
 
-  [[nodiscard]] std::uint32_t hops() const;
-  // Whether some peer has had this one as a first contact.
-  [[nodiscard]] bool is_named() const { return !aliases_.empty(); }
   [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
-  [[nodiscard]] bool is_anchor(link::ConnectionId connection) const { return known_.at(connection).hops == 0; }
-  [[nodiscard]] bool is_own(const link::Address& address) const;
+  // It has first contacts and no way to an anchor, and that is not because one has just said that it is stopping.
+  [[nodiscard]] bool may_have_missed_news(Time now) const;
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
   [[nodiscard]] bool is_contact(link::ConnectionId connection) const;
 
@@ -46,20 +41,20 @@ class Touch {
     std::uint32_t hops = Bearing::kCutOff;
     Time repeat_at = kNever;
     Duration gap{};
-    bool dormant = false, woken = false;
   };
 
+  [[nodiscard]] std::uint32_t hops() const;
   void set_hops(Known& known, std::uint32_t hops);
   void tell(Time now, link::ConnectionId connection, Known& known);
 
   Neighbours& neighbours_;
   std::vector<link::Address> contacts_;
-  std::set<link::Address> aliases_;  // by which others have this peer as a first contact
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
   bool has_contacts_ = false, anchor_ = false;
   bool changed_ = false;  // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;
+  Time farewell_at_ = kLongAgo;  // of a neighbour through which it was in touch
 };
 
 }  // namespace kestrel::census

@@ -6,12 +6,8 @@ namespace kestrel::census {
 namespace {
 
 constexpr Duration kTick = kHeartbeat / 2;
-constexpr Duration kStillTick = 10s;
 constexpr Duration kEdgeTimeout = 6s;
 constexpr Duration kWitherAfter = 25s;
-constexpr Duration kWaveGapMin = 40s, kWaveEvery = 10min, kWaveOverdue = 22min, kMusterGap = 10s;
-constexpr Duration kAdriftAfter = 3s, kSeekAfter = 5s, kBeatWantedFor = 1500ms;
-constexpr int kDismissals = 4;
 constexpr std::uint32_t kBeatsBehindMax = 10;  // a parent that lags more has been cut off
 // Beats come one a second, so a sound one cannot be far from the last. One that is wrong by less than this is soon
 // overtaken, and draws no peer away from its parent.
@@ -19,7 +15,7 @@ constexpr std::uint32_t kBeatsSlack = kBeatsBehindMax - 2;
 
 // What all of a peer's children may send it together. 0.5% of 10 Mbit/s is 6,250 bytes a second.
 constexpr Grant kIntake{.steady = 5'400, .burst = 96'000};
-constexpr std::uint32_t kSteadyMin = 6, kHeartbeatBytes = kPacketOverheadBytes + 15 + kSteadyMin;
+constexpr std::uint32_t kSteadyMin = 6, kHeartbeatBytes = kPacketOverheadBytes + 14 + kSteadyMin;
 
 // A hop costs 2. Leaving the site costs more, so that few edges share a site's link.
 constexpr std::uint32_t kHopCost = 2, kSiteCost = 5, kDelayCostMax = 6;
@@ -39,15 +35,11 @@ Tree::Tree(Time now, WatchId watch, Neighbours& neighbours, Roster* roster)
       epoch_(static_cast<std::uint32_t>(now.time_since_epoch() / kTick)),
       started_at_(now),
       beat_at_(now),
-      assured_at_(now),
-      wave_at_(now),
-      quiet_offers_at_(now + kTicksPerLateOffer * kTick),
       tick_at_(roster != nullptr ? now : now + Duration(neighbours.random().below(kTick.count() / 2)) + kTick / 4) {
   for (const link::ConnectionId connection : neighbours.all()) on_connected(connection);
 }
 
 void Tree::set_own(Time now, const Entry& entry, bool at_once) {
-  if (own_slot_ && table_.cells()[*own_slot_].entry.card == entry.card && entry.pulse.empty() && !at_once) return;
   put(now)(own_slot_, entry);
   send_at_once_ |= at_once;
 }
@@ -64,31 +56,22 @@ void Tree::on_connected(link::ConnectionId connection) { offers_left_[connection
 void Tree::on_closed(Time now, link::ConnectionId connection) {
   offers_left_.erase(connection);
   drop_child(now, connection);
-  if (uplink_ && uplink_->parent() == connection) {
-    if (uplink_->at_rest() && !signal_.adrift) assured_at_ = now;  // its last tick may be long ago
-    uplink_.reset();
-  }
+  if (uplink_ && uplink_->parent() == connection) uplink_.reset();
   if (candidate_ && candidate_->connection == connection) candidate_.reset();
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
   // Twice the time, so that a peer which has fallen behind comes to believe the others.
-  const Duration beatless = roster_ != nullptr ? 0s : now - beat_at_;
-  // A beat that came over a quiet connection may have been old already.
-  const bool may_lag = neighbours_.remote(from).is_quiet() && seeks(now);
-  if (route_.beat > 0 && !may_lag && offer.route.beat > route_.beat + kBeatsSlack + 2 * (beatless / kHeartbeat)) return;
-  if (uplink_ && uplink_->parent() == from) uplink_->stir(now);  // it may have dropped this peer
+  if (route_.beat > 0 && offer.route.beat > route_.beat + kBeatsSlack + 2 * (beatless_for(now) / kHeartbeat)) return;
   const Route route = through(from, offer.route);
   // A neighbour with a much worse way than through this peer should still hear of it.
   if (!rooted() || offer.route.cost < through(from, route_).cost + kSwitchGain) offers_left_.erase(from);
-  if (roster_ != nullptr || (uplink_ && uplink_->parent() == from) || !improves(now, route)) return;
+  if (roster_ != nullptr || (uplink_ && uplink_->parent() == from) || !improves(route)) return;
   if (!candidate_ || route.cost < candidate_->route.cost) candidate_ = {from, route};
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Seek& /*seek*/) {
-  if (seeks(now)) return;
-  neighbours_.send(now, from, Offer{watch_, route_});
-  if (now - beat_at_ > 2 * kHeartbeat) beat_wanted_at_ = now;
+  if (rooted()) neighbours_.send(now, from, Offer{watch_, route_});
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Report& report) {
@@ -103,40 +86,18 @@ void Tree::on(Time now, link::ConnectionId from, const Report& report) {
   }
   Inbox& inbox = children_.try_emplace(from, report.epoch).first->second;
   inbox.on_report(now, report, put(now));
-  // A beat that has just come may be an old one, so the wish goes all the way up.
-  if (report.wants_beat)
-    send_at_once_ |= now - std::exchange(beat_wanted_at_, now) > kBeatWantedFor && uplink_ &&
-                     neighbours_.remote(uplink_->parent()).is_quiet();
   if (report.urgent || inbox.owes_answer(now)) answer(now, from, inbox);
   if (report.urgent) answer(now, from, inbox);  // twice: if the child gives up, its whole branch is sent again
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Ack& ack) {
-  if (!uplink_ || uplink_->parent() != from) {
-    if (ack.highest > 0) neighbours_.send(now, from, Dismissal{watch_, ack.epoch});
-    return;
-  }
-  if (uplink_->epoch() != ack.epoch) return;
+  if (!uplink_ || uplink_->parent() != from || uplink_->epoch() != ack.epoch) return;
   // The parent has lost this peer's reports, or has taken one for a later one and would ignore the rest.
   if (ack.highest == 0 || ack.highest > uplink_->sequence()) return attach(now, from);
   uplink_->on_ack(now, ack, table_);
   // A parent's beat cannot be far behind its child's, unless one of them is wrong. The next ack mends the parent's.
   const bool mends = ack.route.beat > 0 && std::uint64_t{ack.route.beat} + kBeatsSlack < route_.beat;
-  if (ack.route.beat <= route_.beat && !mends) return;
-  proven_ |= !mends;
-  advance(now, through(from, ack.route));
-  if (now - beat_wanted_at_ > kBeatWantedFor) return;
-  for (auto& [child, inbox] : children_) {
-    if (inbox.wants_beat() && neighbours_.remote(child).is_quiet() && inbox.owes_answer(now + kTick))
-      answer(now, child, inbox);
-  }
-}
-
-bool Tree::on(link::ConnectionId from, const Dismissal& dismissal) {
-  if (dismissal.from_parent) return uplink_ && uplink_->parent() == from;
-  const auto child = children_.find(from);
-  if (child != children_.end() && child->second.epoch() == dismissal.epoch) child->second.on_dismissal();
-  return false;
+  if (ack.route.beat > route_.beat || mends) advance(now, through(from, ack.route));
 }
 
 Time Tree::poll(Time now) {
@@ -146,28 +107,15 @@ Time Tree::poll(Time now) {
   } else if (send_at_once_ && uplink_) {
     send_up(now);
   }
-  return is_still(now) ? tick_at_ + kStillTick : tick_at_;
-}
-
-// Then it ticks only when something else wakes the peer, or seldom.
-bool Tree::is_still(Time now) const {
-  if (!uplink_ || !uplink_->at_rest() || !offers_left_.empty() || candidate_ || stirred_ || adrift_for(now) > kTick ||
-      now - beat_wanted_at_ < kBeatWantedFor)
-    return false;
-  return children_.size() <= kNeighboursUsual &&
-         std::ranges::all_of(children_, [](const auto& pair) { return pair.second.at_rest(); });
+  return tick_at_;
 }
 
 void Tree::tick(Time now) {
   ++ticks_;
-  stirred_ = false;
   count_entries();
-  take_signal(now);
   for (auto next = children_.begin(); next != children_.end();) {
     auto& [child, inbox] = *next++;
-    inbox.review(now, neighbours_.remote(child).is_quiet(), signal_);
-    if (inbox.overdue_for(now) > kEdgeTimeout) {
-      if (neighbours_.remote(child).is_quiet()) on_connected(child);  // or it would not learn of this
+    if (now - inbox.heard_at() > kEdgeTimeout) {
       drop_child(now, child);
     } else if (inbox.owes_heartbeat(now)) {
       answer(now, child, inbox);
@@ -182,59 +130,32 @@ void Tree::tick(Time now) {
   }
   if (uplink_) send_up(now);
   if (neighbours_.all().empty()) return;
-  if (!seeks(now)) return spread_offers(now);
+  if (rooted()) return spread_offers(now);
   for (std::size_t i = 0; i < std::min<std::size_t>(kSeeksPerTick, neighbours_.all().size()); ++i) {
     neighbours_.send(now, neighbours_.any(), Seek{watch_});
   }
 }
 
-void Tree::take_signal(Time now) {
-  if (roster_ != nullptr) {
-    const bool muster = now - wave_at_ > kMusterGap && roster_->take_namesake();
-    if (!muster && now - wave_at_ < std::clamp(wave_at_ - started_at_, kWaveGapMin, kWaveEvery)) return;
-    wave_at_ = now;
-    signal_ = {.wave = static_cast<std::uint8_t>((signal_.wave + 1) % Signal::kWaves), .muster = muster};
-    return;
-  }
-  if (uplink_ && proven_ && std::exchange(signal_, uplink_->signal()).wave != signal_.wave) quiet_offers_at_ = now;
-  if (uplink_ && proven_ && !signal_.adrift && now - beat_at_ < kWaveOverdue) assured_at_ = now;
-  signal_.adrift |= !uplink_ && adrift_for(now) > kAdriftAfter;
-}
-
-bool Tree::seeks(Time now) const {
-  return !rooted() || (uplink_ && uplink_->signal().adrift && adrift_for(now) > kSeekAfter);
-}
-
 void Tree::send_up(Time now) {
-  uplink_->announce(now, branch_size(), !proven_ || now - beat_wanted_at_ < kBeatWantedFor);
+  uplink_->announce(branch_size());
   uplink_->send(now, table_, neighbours_, std::exchange(send_at_once_, false));
 }
 
 void Tree::choose_parent(Time now) {
-  if (uplink_ && uplink_->unheard_for(now) > kEdgeTimeout) detach(now);
+  if (uplink_ && now - uplink_->heard_at() > kEdgeTimeout) uplink_.reset();
   const auto candidate = std::exchange(candidate_, std::nullopt);
-  if (!candidate || !improves(now, candidate->route)) return;
+  if (!candidate || !improves(candidate->route)) return;
   advance(now, candidate->route);
   attach(now, candidate->connection);
 }
 
-bool Tree::improves(Time now, const Route& route) const {
-  if (!uplink_ || seeks(now)) return route.beat > route_.beat;
-  if (route.beat < route_.beat) return false;
-  const bool lags = route.beat - route_.beat > kBeatsBehindMax && !neighbours_.remote(uplink_->parent()).is_quiet();
-  return lags || route.cost + kSwitchGain <= route_.cost;
+bool Tree::improves(const Route& route) const {
+  if (!uplink_) return route.beat > route_.beat;
+  return route.beat >= route_.beat &&
+         (route.cost + kSwitchGain <= route_.cost || route.beat - route_.beat > kBeatsBehindMax);
 }
 
-void Tree::attach(Time now, link::ConnectionId parent) {
-  if (uplink_ && uplink_->parent() != parent) detach(now);
-  uplink_.emplace(now, watch_, parent, ++epoch_);
-  proven_ = false;
-}
-
-void Tree::detach(Time now) {
-  for (int i = 0; i < kDismissals; ++i) neighbours_.send(now, uplink_->parent(), Dismissal{watch_, uplink_->epoch()});
-  uplink_.reset();
-}
+void Tree::attach(Time now, link::ConnectionId parent) { uplink_.emplace(now, watch_, parent, ++epoch_); }
 
 void Tree::advance(Time now, Route route) {
   if (route.beat > route_.beat) beat_at_ = now;
@@ -248,20 +169,13 @@ Route Tree::through(link::ConnectionId connection, Route theirs) const {
 }
 
 void Tree::spread_offers(Time now) {
-  // Quiet connections get late offers ever more seldom, and with each wave, when the beat is fresh.
-  const bool to_quiet = now >= quiet_offers_at_;
-  if (to_quiet)
-    quiet_offers_at_ =
-        now + (now - started_at_ < kWaveGapMin / 2 || roster_ != nullptr ? std::min(now - started_at_, kWaveEvery)
-                                                                         : kWaveOverdue);
-  if (to_quiet || ticks_ % kTicksPerLateOffer == 0) {
+  if (ticks_ % kTicksPerLateOffer == 0 && neighbours_.all().size() > kNeighboursUsual) {
     // For most of a first contact's crowd, this is the only way to hear of the watch.
-    const bool to_all = neighbours_.all().size() > kNeighboursUsual;
-    const link::ConnectionId chosen = neighbours_.any();
     for (const link::ConnectionId connection : neighbours_.all()) {
-      const bool due = neighbours_.remote(connection).is_quiet() ? to_quiet : to_all || connection == chosen;
-      if (due && !uses(connection)) offers_left_.emplace(connection, 1);
+      if (!uses(connection)) offers_left_.emplace(connection, 1);
     }
+  } else if (ticks_ % kTicksPerLateOffer == 0) {
+    if (const link::ConnectionId connection = neighbours_.any(); !uses(connection)) offers_left_.emplace(connection, 1);
   }
   if (ticks_ % 2 == 0 && !offers_left_.empty() && roster_ == nullptr) return;
   for (auto& [connection, left] : offers_left_) {
@@ -284,25 +198,20 @@ void Tree::answer(Time now, link::ConnectionId child, Inbox& inbox) {
       std::max(kIntake.steady - static_cast<double>(children_.size() * kHeartbeatBytes), kIntake.steady / 2.0);
   const Grant grant{.steady = kSteadyMin + static_cast<std::uint32_t>(spare * share),
                     .burst = kHeartbeatBytes + static_cast<std::uint32_t>(kIntake.burst * share)};
-  neighbours_.send(now, child, inbox.acknowledge(now, watch_, route_, grant, signal_));
+  neighbours_.send(now, child, inbox.acknowledge(now, watch_, route_, grant));
 }
 
 void Tree::drop_child(Time now, link::ConnectionId child) {
-  if (auto dropped = children_.extract(child)) dropped.mapped().close(put(now), neighbours_.remote(child).heard_at);
+  if (auto dropped = children_.extract(child)) dropped.mapped().close(put(now));
 }
 
-void Tree::close(Time now, bool ended) {
-  if (uplink_ && !ended) detach(now);
-  for (const auto& [child, inbox] : children_) {
-    for (int i = 0; ended && i < kDismissals; ++i) neighbours_.send(now, child, Dismissal{watch_, inbox.epoch(), true});
-  }
+void Tree::close(Time now) {
   while (!children_.empty()) drop_child(now, children_.begin()->first);
   put(now)(own_slot_, {.gone_since = now});
 }
 
 Inbox::Put Tree::put(Time now) {
   return [this, now](std::optional<Slot>& slot, const Entry& change) {
-    stirred_ |= change.card || change.gone_since || !change.pulse.empty();
     if (roster_ != nullptr) return roster_->put(now, table_, slot, change);
     table_.put(slot, change);
   };
@@ -322,6 +231,6 @@ bool Tree::caught_up() const {
   return branch_size() <= table_.size() + table_.size() / 1000;  // a large fleet always has a few on the move
 }
 
-bool Tree::withered(Time now) const { return adrift_for(now) > kWitherAfter; }
+bool Tree::withered(Time now) const { return beatless_for(now) > kWitherAfter; }
 
 }  // namespace kestrel::census

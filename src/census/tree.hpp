@@ -1,11 +1,9 @@
 // One peer's place in the tree that carries the fleet's statuses to one watcher.
 //
 // A peer takes as its parent only a neighbour with a later beat than its own, or the same beat at a lower cost. Beats
-// come only from parents, so no descendant qualifies, and there are no loops. A wrong beat must not outrank the
-// true ones for good, so an offer from the future is ignored, and a parent corrects it.
-//
-// On a quiet connection only changes are sent, so there the beats stand still until a peer that seeks a parent asks for
-// one. A branch that has lost its way is told that it is *adrift*, and withers unless it finds another.
+// come only from parents, so no descendant qualifies, and there are no loops. When the beats stop, the tree withers.
+// A wrong beat must not outrank the true ones for good, so an offer from the future is ignored, and a parent corrects
+// it.
 #pragma once
 
 #include "census/inbox.hpp"
@@ -32,18 +30,15 @@ class Tree {
   void on(Time now, link::ConnectionId from, const Ack& ack);
   // Requires !withered(now).
   Time poll(Time now);
-  // Returns whether the watch has ended.
-  [[nodiscard]] bool on(link::ConnectionId from, const Dismissal& dismissal);
-  // Marks every entry as gone. If the watch has `ended`, the children are told.
-  void close(Time now, bool ended);
+  // Marks every entry as gone.
+  void close(Time now);
 
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
   // Whether nearly all the entries that the children say they have are here.
   [[nodiscard]] bool caught_up() const;
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }
-  // Since it last knew that it had a way to the watcher.
-  [[nodiscard]] Duration adrift_for(Time now) const { return roster_ != nullptr ? 0s : now - assured_at_; }
+  [[nodiscard]] Duration beatless_for(Time now) const { return roster_ != nullptr ? 0s : now - beat_at_; }
   [[nodiscard]] bool withered(Time now) const;
 
  private:
@@ -56,8 +51,6 @@ class Tree {
   void send_up(Time now);
   void choose_parent(Time now);
   void attach(Time now, link::ConnectionId parent);
-  void detach(Time now);
-  void take_signal(Time now);
   void advance(Time now, Route route);
   void spread_offers(Time now);
   void count_entries();
@@ -67,9 +60,7 @@ class Tree {
   [[nodiscard]] Route through(link::ConnectionId connection, Route theirs) const;
   // Entries here, or still on their way from below.
   [[nodiscard]] std::uint32_t branch_size() const;
-  [[nodiscard]] bool improves(Time now, const Route& route) const;
-  [[nodiscard]] bool is_still(Time now) const;
-  [[nodiscard]] bool seeks(Time now) const;
+  [[nodiscard]] bool improves(const Route& route) const;
   [[nodiscard]] bool rooted() const { return roster_ != nullptr || uplink_.has_value(); }
 
   WatchId watch_;
@@ -84,12 +75,8 @@ class Tree {
   std::map<link::ConnectionId, unsigned> offers_left_;  // to neighbours who may not know of this watcher
   Route route_;
   std::uint32_t epoch_, ticks_ = 0;
-  Signal signal_;  // as the children should have it
-  Time started_at_, beat_at_, assured_at_, wave_at_, quiet_offers_at_, tick_at_;
-  Time beat_wanted_at_ = kLongAgo;  // by a neighbour or a child
-  bool proven_ = false;             // a new beat has come through this parent, so it is no loop
+  Time started_at_, beat_at_, tick_at_;
   bool send_at_once_ = false;
-  bool stirred_ = false;  // the table has changed since the last tick
 };
 
 }  // namespace kestrel::census

@@ -12,7 +12,7 @@ constexpr std::size_t kFlightsMax = 256;
 constexpr Duration kAnswerSlack = 300ms;
 constexpr Duration kDoubtAfter = 2200ms,
                    kDesperateAfter = 4200ms;  // since the last report that is known to have arrived
-constexpr double kEmptyReportBytes = kPacketOverheadBytes + 13;
+constexpr double kEmptyReportBytes = kPacketOverheadBytes + 12;
 
 std::size_t content_bytes(const Entry& entry) { return (entry.card ? entry.card->size() : 0) + entry.pulse.size(); }
 
@@ -37,24 +37,13 @@ Uplink::Uplink(Time now, WatchId watch, link::ConnectionId parent, std::uint32_t
       grant_(kFirstGrant),
       heard_at_(now),
       confirmed_at_(now),
-      refilled_at_(now - 1s),
-      stirred_at_(now) {}
-
-void Uplink::announce(Time now, std::uint32_t entries, bool wants_beat) {
-  if (std::exchange(entries_, entries) != entries || wants_beat) stir(now);
-  wants_beat_ = wants_beat;
-}
+      refilled_at_(now - 1s) {}
 
 void Uplink::send(Time now, const Table& table, Neighbours& neighbours, bool at_once) {
   const double seconds = to_seconds(now - std::exchange(refilled_at_, now));
   steady_tokens_ = std::min(steady_tokens_ + seconds * grant_.steady, 1.5 * grant_.steady + kPulseBytesMax);
   burst_tokens_ = std::min(burst_tokens_ + seconds * grant_.burst, 1.0 * grant_.burst);
   copies_.resize(table.cells().size());
-  // The link's keepalives show that both ends of a quiet connection live, so only changes are reported.
-  const bool rests = established_ && confirmed_at_ >= stirred_at_ && neighbours.remote(parent_).is_quiet() &&
-                     unconfirmed(now, table).empty();
-  if (std::exchange(at_rest_, rests) || rests) heard_at_ = rested_at_ = now;
-  if (rests) return;
 
   // A report between heartbeats pays for its own headers, so it is worth sending only if it carries all that waits.
   const bool due = at_once || now - sent_at_ > kHeartbeat * 3 / 4 || in_doubt(now);
@@ -77,10 +66,10 @@ void Uplink::send(Time now, const Table& table, Neighbours& neighbours, bool at_
   }
   sent_at_ = now;
   // To be taken for dead would mean sending every card again.
-  if (unconfirmed_for(now) > kDesperateAfter) transmit(now, table, neighbours, {});
+  if (now - confirmed_at_ > kDesperateAfter) transmit(now, table, neighbours, {});
 }
 
-bool Uplink::in_doubt(Time now) const { return unconfirmed_for(now) > kDoubtAfter + rtt_; }
+bool Uplink::in_doubt(Time now) const { return now - confirmed_at_ > kDoubtAfter + rtt_; }
 
 // In the order of sending: the living before the gone, and what is still on its way last.
 std::vector<Slot> Uplink::unconfirmed(Time now, const Table& table) const {
@@ -140,8 +129,6 @@ std::size_t Uplink::transmit(Time now, const Table& table, Neighbours& neighbour
                       .entries = entries_,
                       .established = established_,
                       .urgent = in_doubt(now),
-                      .wants_beat = wants_beat_,
-                      .heard = signal_,
                       .records = {records.begin(), records.end()}};
   return neighbours.send(now, parent_, report);
 }
@@ -149,7 +136,6 @@ std::size_t Uplink::transmit(Time now, const Table& table, Neighbours& neighbour
 void Uplink::on_ack(Time now, const Ack& ack, Table& table) {
   heard_at_ = now;
   established_ = true;
-  if (std::exchange(signal_, ack.signal) != signal_) stir(now);
   grant_ = {std::min(ack.grant.steady, kGrantMax.steady), std::min(ack.grant.burst, kGrantMax.burst)};
   const auto latest = std::ranges::find(flights_, ack.highest, &Flight::sequence);
   if (latest != flights_.end()) {

@@ -11,7 +11,7 @@
 
 namespace kestrel::census {
 
-// Each end of a tree's edge speaks at least this often, unless its connection is quiet.
+// Each end of a tree's edge speaks at least this often.
 constexpr Duration kHeartbeat = 1s;
 
 class Uplink {
@@ -20,9 +20,7 @@ class Uplink {
   Uplink(Time now, WatchId watch, link::ConnectionId parent, std::uint32_t epoch);
 
   // Sets Report::entries.
-  void announce(Time now, std::uint32_t entries, bool wants_beat);
-  // Has a report delivered even if the connection is quiet and nothing has changed.
-  void stir(Time now) { stirred_at_ = now; }
+  void announce(std::uint32_t entries) { entries_ = entries; }
   // Sends what is due and affordable. With `at_once`, does not wait for the next heartbeat.
   void send(Time now, const Table& table, Neighbours& neighbours, bool at_once);
   // Releases the gone entries that the parent now has.
@@ -31,10 +29,7 @@ class Uplink {
   [[nodiscard]] link::ConnectionId parent() const { return parent_; }
   [[nodiscard]] std::uint32_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t sequence() const { return sequence_; }  // of the latest report
-  // While it had need of an answer.
-  [[nodiscard]] Duration unheard_for(Time now) const { return at_rest_ ? 0s : now - heard_at_; }
-  [[nodiscard]] bool at_rest() const { return at_rest_ && confirmed_at_ >= stirred_at_; }
-  [[nodiscard]] const Signal& signal() const { return signal_; }
+  [[nodiscard]] Time heard_at() const { return heard_at_; }
 
  private:
   struct Copy {                     // the parent's, of one slot
@@ -54,7 +49,6 @@ class Uplink {
     bool cut_short = false;  // by the steady grant
   };
 
-  [[nodiscard]] Duration unconfirmed_for(Time now) const { return now - std::max(confirmed_at_, rested_at_); }
   [[nodiscard]] bool in_doubt(Time now) const;
   [[nodiscard]] std::vector<Slot> unconfirmed(Time now, const Table& table) const;
   [[nodiscard]] Choice choose(Time now, const Table& table, double header_bytes) const;
@@ -68,10 +62,9 @@ class Uplink {
   std::deque<Flight> flights_;
   Grant grant_;
   double steady_tokens_ = 0, burst_tokens_ = 0;  // bytes
-  bool established_ = false, wants_beat_ = false, at_rest_ = false;
-  Signal signal_;
+  bool established_ = false;
   Duration rtt_ = kHeartbeat;
-  Time heard_at_, confirmed_at_, refilled_at_, stirred_at_, rested_at_ = kLongAgo, sent_at_ = kLongAgo;
+  Time heard_at_, confirmed_at_, refilled_at_, sent_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::census

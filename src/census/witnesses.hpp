@@ -1,9 +1,10 @@
-// Whether this peer knows the newest heads. It asks its neighbours for the digests of their lists, and they ask on.
+// Whether this peer knows the newest heads. It asks its neighbours for the digests of their lists, and believes a
+// *witness* that has the same one.
 //
-// Any neighbour soon has the same list, if only because this peer has told it, and a machine that is off looks just
-// like one beyond a broken link. So only two things confirm a list, and both must have happened since this peer
-// started: the machine that published all of it has given it, or *every* first contact has, and every first contact of
-// theirs. With no first contacts, any neighbour stands in for one.
+// Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
+// whose own publication is among the heads; a first contact, unless it is cut off itself, or was blank when they met
+// and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
+// contacts, every neighbour stands in for one.
 #pragma once
 
 #include <map>
@@ -23,10 +24,11 @@ class Witnesses {
 
   Witnesses(Neighbours& neighbours, Touch& touch) : neighbours_(neighbours), touch_(touch) {}
 
-  void set_role(Role role);
-  void set_contacts(std::vector<link::Address> contacts);
-  // The same addresses, by the name that gave them. Any one of a name's answers for it, and a name with none is silent.
-  void set_names(std::vector<std::vector<link::Address>> names) { names_ = std::move(names); }
+  void set_role(Role role) {
+    role_ = role;
+    if (role.has_contacts) touch_.expect_contacts();
+  }
+  void set_contacts(std::vector<link::Address> contacts) { touch_.set_contacts(std::move(contacts)); }
   void set_own(const PeerStatus& status);
 
   void on_connected(link::ConnectionId connection);
@@ -35,50 +37,34 @@ class Witnesses {
   void on(Time now, link::ConnectionId from, const Question& question);
   void on(Time now, link::ConnectionId from, const Testimony& testimony);
   Time poll(Time now);
-  void leave(Time now);
 
   [[nodiscard]] Currency currency(Time now) const;
-  // Whether it should be connected to all its first contacts, to ask them for itself or for a neighbour.
-  [[nodiscard]] bool needs_contacts(Time now) const { return now < relays_until_ || seeks(now); }
 
  private:
-  struct Word {
-    Testimony testimony;
-    Time at;
-    link::Address from;
-    bool independent = false;  // it cannot be merely repeating this peer
-  };
   struct Known {
     bool met_blank = false;  // this peer knew of no bundle then
-    std::optional<Word> word;
+    std::optional<Testimony> word;
+    Time word_at = kLongAgo;
   };
 
-  [[nodiscard]] bool seeks(Time now) const;
-  [[nodiscard]] bool is_contact(const link::Address& address) const;
-  [[nodiscard]] Testimony testify(Time now, link::ConnectionId asker) const;
-  // Those that bear out this list, as of now.
-  [[nodiscard]] std::vector<Word> words_for(Time now, const ListDigest& digest) const;
-  [[nodiscard]] Backing backing(Time now, const std::vector<Word>& words) const;
-  [[nodiscard]] bool confirms(Time now, const ListDigest& digest) const;
+  [[nodiscard]] bool stands_for_contact(link::ConnectionId connection) const;
+  [[nodiscard]] bool is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const;
   // Its latest testimony, if that is recent.
   [[nodiscard]] const Testimony* recent_word(Time now, link::ConnectionId connection) const;
+  [[nodiscard]] Duration patience(link::ConnectionId connection) const;
 
   Neighbours& neighbours_;
   Touch& touch_;
   Role role_;
-  std::vector<std::vector<link::Address>> names_;
   std::map<link::ConnectionId, Known> known_;
-  std::map<link::Address, Word> farewells_;  // the last words of first contacts and publishers that have stopped
   ListDigest own_;
   std::size_t own_bundles_ = 0;
   bool publisher_ = false, complete_ = false;
-  std::set<crypto::Hash> attested_;  // lists that have been confirmed since the start
-  bool confirmed_ = false;           // this peer has had one of those. It has only learnt more since
-  Time started_at_ = kNever, asked_at_ = kLongAgo;
-  Time complete_at_ = kNever;
+  std::set<crypto::Hash> attested_;  // by witnesses, since the start
+  bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
+  Time asked_at_ = kLongAgo;
   Time deferred_until_ = kLongAgo;                          // a first contact is there, and has said to come back
-  Time relays_since_ = kLongAgo, relays_until_ = kLongAgo;  // it asks on a neighbour's behalf
-  std::uint32_t relay_depth_ = 0;
+  Time relays_since_ = kLongAgo, relays_until_ = kLongAgo;  // it asks its contacts on a neighbour's behalf
 };
 
 }  // namespace kestrel::census

@@ -31,7 +31,6 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
       return fmt::format("is slowed by wrong data from a peer: {} failed the check, and will be fetched again",
                          counted(peer.segments_failed, "segment"));
     case Phase::receiving:
-    case Phase::on_cast:
       return peer.loss < kHeavyLoss
                  ? ""
                  : fmt::format("is slowed by the link, which loses {:.0f}% of packets", peer.loss * 100);
@@ -43,21 +42,10 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
 }  // namespace
 
 std::string_view phase_text(Phase phase) {
-  constexpr std::array kTexts{"complete",
-                              "receiving",
-                              "fetching the index",
-                              "checking files",
-                              "no peer in reach",
-                              "no peer has it",
-                              "slow disk",
-                              "disk full",
-                              "disk error",
-                              "bad data",
-                              "modified",
-                              "waiting for a turn",
-                              "waiting for a program",
-                              "on a cast"};
-  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::on_cast) + 1);
+  constexpr std::array kTexts{"complete",         "receiving",      "fetching the index", "checking files",
+                              "no peer in reach", "no peer has it", "slow disk",          "disk full",
+                              "disk error",       "bad data",       "modified",           "waiting for a turn"};
+  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::waiting) + 1);
   return kTexts.at(static_cast<std::size_t>(phase));
 }
 

@@ -18,9 +18,6 @@ class Export final : public Command {
   void describe(Options& options) override {
     options.path("DIR", "DIR", request_.to, "Where to write. FAT32 and exFAT will do").required = true;
     options.value("name", "NAME", request_.name, parse_text, "Only this bundle");
-    options.flag("update", request_.update, "Only what machines that have the version before need");
-    options.value("since", "N", request_.since, parse_version_number,
-                  "Only what machines that have version N or a later one need");
     options.fleet(fleet_path_);
     options.state(request_.state);
     options.json(json_);
@@ -38,12 +35,9 @@ class Export final : public Command {
     request_.checking = screen.progress_bar("Reading back");
     const release::Outcome outcome = KESTREL_TRY(release::export_bundles(disk, request_));
     for (const release::Carried& one : outcome.carried) {
-      screen.result(version_event("exported", *one.head,
-                                  {{"content_hash", content_hash(*one.head)},
-                                   {"path", one.path},
-                                   {"since", one.since ? JsonValue(*one.since) : JsonValue()}}),
-                    fmt::format("Exported {}{} to {}", version_text(*one.head),
-                                one.since ? fmt::format(", as an update to v{},", *one.since) : "", one.path));
+      screen.result(
+          version_event("exported", *one.head, {{"content_hash", content_hash(*one.head)}, {"path", one.path}}),
+          fmt::format("Exported {} to {}", version_text(*one.head), one.path));
     }
     const Exit exit = report_failures(screen, outcome);
     if (exit == Exit::done)

@@ -40,10 +40,8 @@ class FinishLine {
   // Empty if a witness has confirmed the versions.
   [[nodiscard]] std::string_view doubt() const {
     if (currency_ == census::Currency::confirmed) return "";
-    return heard_
-               ? "neither the publisher nor every first contact confirmed these versions. One is off or out of reach, "
-                 "so the fleet may have newer ones"
-               : "no peer answered, so the fleet may have newer versions than these";
+    return heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
+                  : "no peer answered, so the fleet may have newer versions than these";
   }
 
  private:

@@ -60,7 +60,6 @@ Cells site_cells(const console::Site& site) {
 Cells peer_cells(const console::Peer& peer) {
   const census::Row& row = peer.row;
   std::string state = words_for(peer.state);
-  if (console::is_on_cast(row)) state += ", on a cast";
   if (row.silent()) {
     state += fmt::format("{} for {}", peer.state == console::State::silent ? "" : ", silent",
                          duration_text(row.unheard_for));

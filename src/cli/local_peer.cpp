@@ -64,11 +64,6 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
   return failure(Error::Kind::busy, "the peer has not taken up {}", bundle::shown(top));
 }
 
-// One that does not answer reads the record when it next hears of a head.
-void LocalPeer::tell_of(const store::Publication& publication) {
-  if (answers_) std::ignore = control::ask(state_, control::Published{publication.record()}, kAnswerPatience);
-}
-
 // One that is starting or stopping has no socket for a moment.
 Status LocalPeer::check_answers_or_sees_the_same(const std::string& top) {
   host::PosixFileSystem disk;

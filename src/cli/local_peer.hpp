@@ -13,7 +13,6 @@ class LocalPeer final : public release::RunningPeer {
 
   std::vector<bundle::SignedHead> heads(const std::string& name) override;
   Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
-  void tell_of(const store::Publication& publication) override;
 
   // The peer may be another user, or have other mounts, than this command. Fails too if that leaves it in doubt.
   Status check_can_read(const release::Input& input);

@@ -14,8 +14,7 @@ constexpr Duration kRepeatWarningEvery = 10min;
 std::string bundle_line(const node::BundleStatus& bundle, std::size_t bar_columns) {
   const bool receiving = bundle.phase == node::Phase::receiving;
   return fmt::format("{} {}{}{}", version_text(*bundle.head),
-                     progress_text(bundle.saved_bytes, bundle.head->total_bytes, bundle.bytes_per_second, bar_columns,
-                                   census::cost_of(bundle.saving)),
+                     progress_text(bundle.saved_bytes, bundle.head->total_bytes, bundle.bytes_per_second, bar_columns),
                      receiving ? "" : ", ", receiving ? "" : phase_text(bundle.phase));
 }
 
@@ -86,28 +85,28 @@ void PeerReport::on_progress(Time now, const node::BundleStatus& bundle, const n
 }
 
 void PeerReport::on_tick(Time now, const host::Health& health) {
-  const auto sent_bytes =
-      static_cast<double>(health.node.data_bytes_sent - std::exchange(sent_bytes_, health.node.data_bytes_sent));
+  const auto sent_bytes = static_cast<double>(health.node.data_bytes_sent - status_.data_bytes_sent);
   sent_bytes_per_second_ = sent_bytes / std::max(to_seconds(now - std::exchange(ticked_at_, now)), 1e-3);
-  last_contact_ = contact_->on_tick(now, health.node);
+  status_ = health.node;
+  last_contact_ = contact_->on_tick(now, status_);
   for (const node::LogEvent& note : diagnosis_.review(now, health, last_contact_)) log(note);
-  draw(now, health.node);
+  draw(now);
 }
 
-void PeerReport::draw(Time now, const node::NodeStatus& peer) {
+void PeerReport::draw(Time now) {
   if (screen_.room()) {
     std::vector<std::string> lines;
-    for (const node::BundleStatus& bundle : peer.bundles) {
+    for (const node::BundleStatus& bundle : status_.bundles) {
       if (bundle.phase != node::Phase::complete) lines.push_back(bundle_line(bundle, 20));
     }
-    lines.push_back(links_line(peer));
+    lines.push_back(links_line(status_));
     if (!last_contact_.in_touch && last_contact_.unix_s > 0) lines.back() += ", cut off " + last_contact_.since_text();
     if (sent_bytes_per_second_ > 0) lines.back() += fmt::format(", sending {}", rate_text(sent_bytes_per_second_));
     screen_.show(lines);
   } else if (now >= logged_at_ + kLogProgressEvery) {
-    for (const node::BundleStatus& bundle : peer.bundles) {
-      if (bundle.phase != node::Phase::receiving && bundle.phase != node::Phase::on_cast) continue;
-      screen_.inform(fmt::format("{}; {}", bundle_line(bundle, 0), links_line(peer)));
+    for (const node::BundleStatus& bundle : status_.bundles) {
+      if (bundle.phase != node::Phase::receiving) continue;
+      screen_.inform(fmt::format("{}; {}", bundle_line(bundle, 0), links_line(status_)));
       logged_at_ = now;
     }
   }

@@ -28,7 +28,7 @@ class PeerReport final : public host::Observer {
   void announce_loss(Time now, const JsonFields& event);
   void log_unless_repeated(Time now, const node::LogEvent& note);
   void log(const node::LogEvent& note);
-  void draw(Time now, const node::NodeStatus& peer);
+  void draw(Time now);
   [[nodiscard]] JsonFields stamped(Time now, JsonFields fields) const;
 
   Screen& screen_;
@@ -40,7 +40,7 @@ class PeerReport final : public host::Observer {
   Time started_at_, ticked_at_ = kLongAgo, logged_at_ = kLongAgo;
   std::string last_message_;  // of the node's own
   Time last_message_at_ = kLongAgo;
-  std::uint64_t sent_bytes_ = 0;  // as of the last tick
+  node::NodeStatus status_;  // as of the last tick
   double sent_bytes_per_second_ = 0;
 };
 

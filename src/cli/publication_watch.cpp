@@ -1,7 +1,5 @@
 #include "cli/publication_watch.hpp"
 
-#include <set>
-
 #include "cli/text.hpp"
 
 namespace kestrel::cli {
@@ -13,32 +11,32 @@ PublicationWatch::PublicationWatch(std::string state, const crypto::PublicKey& p
 }
 
 bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
-  std::vector<bundle::SignedHead> overriding;
+  std::vector<bundle::VersionId> heads;
+  std::vector<bundle::SignedHead> overriding, successors;
   for (const node::BundleStatus& bundle : peer.bundles) {
+    heads.push_back(bundle.head.id());
+    if (!std::ranges::binary_search(heads_, heads.back())) successors.push_back(bundle.head);
     if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.head);
   }
-  const auto id_of = [](const node::BundleStatus& bundle) -> auto& { return bundle.head.id(); };
+  std::ranges::sort(heads);
   // A new record comes with a new head, and one that blocks a go may be deleted at any time.
-  const bool stale = !std::ranges::equal(peer.bundles, heads_, {}, id_of) || !overriding.empty();
-  if (stale && queued_ < 2) {
-    const std::set<bundle::VersionId> before(heads_.begin(), heads_.end());
-    std::vector<bundle::SignedHead> successors;
-    heads_.clear();
-    for (const node::BundleStatus& bundle : peer.bundles) {
-      heads_.push_back(id_of(bundle));
-      if (!before.contains(heads_.back())) successors.push_back(bundle.head);
-    }
+  const bool stale = heads != heads_ || !overriding.empty();
+  if ((stale && queued_ < 2) || !peer.newly_taken.empty()) {
+    heads_ = std::move(heads);
     ++queued_;
-    worker_.post([this, overriding, successors] {
-      reread(overriding, successors);
+    worker_.post([this, taken = peer.newly_taken, overriding, successors] {
+      reread(taken, overriding, successors);
       --queued_;
     });
   }
   return overriding.empty() || any_ignored_;
 }
 
-void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
+void PublicationWatch::reread(const std::vector<store::Publication>& taken,
+                              const std::vector<bundle::SignedHead>& overriding,
                               const std::vector<bundle::SignedHead>& successors) {
+  // One that fails comes again with the next tick, and the store reports a full or failing disk.
+  for (const store::Publication& publication : taken) std::ignore = store::note_taken(disk_, state_, publication);
   std::vector<store::Publication> publications = store::read_publications(disk_, state_, publisher_);
   for (const bundle::SignedHead& head : successors) {
     const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
@@ -51,10 +49,11 @@ void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
     if (own == publications.end() || !own->ignored_for(head)) continue;
     confirmed.push_back(head.id());
     if (std::ranges::count(warned_of_, head.id()) > 0) continue;
-    screen_.warn(fmt::format(
-        "the fleet ignored what was last published here, since it has {}, which may have been signed "
-        "without knowledge of it. There is no go until you publish again, or delete {} to accept the fleet's version",
-        version_text(*head), store::publication_path(state_, head->name)));
+    screen_.warn(
+        fmt::format("the fleet ignored what was last published here, since it has {}, which does not follow from it. "
+                    "There is no go until you publish again, or "
+                    "delete {} to accept the fleet's version",
+                    version_text(*head), store::publication_path(state_, head->name)));
   }
   any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);

@@ -7,7 +7,6 @@
 #include "host/posix_file_system.hpp"
 #include "host/worker.hpp"
 #include "node/events.hpp"
-#include "store/publications.hpp"
 
 namespace kestrel::cli {
 
@@ -22,13 +21,14 @@ class PublicationWatch {
   bool on_tick(const node::NodeStatus& peer);
 
  private:
-  void reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
+  void reread(const std::vector<store::Publication>& taken, const std::vector<bundle::SignedHead>& overriding,
+              const std::vector<bundle::SignedHead>& successors);
 
   std::string state_;
   crypto::PublicKey publisher_;
   Screen& screen_;
   Deliver deliver_;
-  std::vector<bundle::VersionId> heads_;      // at the last reading, in the bundles' order
+  std::vector<bundle::VersionId> heads_;      // at the last tick, sorted
   std::vector<bundle::VersionId> warned_of_;  // for the worker alone
   std::atomic<bool> any_ignored_ = false;     // by the records as last read
   host::PosixFileSystem disk_;

@@ -4,13 +4,10 @@
 
 #include "bundle/names.hpp"
 #include "cli/commands.hpp"
-#include "cli/cost.hpp"
 #include "cli/signing.hpp"
 #include "cli/text.hpp"
 #include "host/clock.hpp"
 #include "host/mounts.hpp"
-#include "host/open_files.hpp"
-#include "host/parallel.hpp"
 #include "host/system.hpp"
 #include "store/paths.hpp"
 
@@ -25,9 +22,7 @@ class Publish final : public Command {
   Publish() : Command("publish", "Sign a file or folder as the next version of a bundle") {}
 
   void describe(Options& options) override {
-    options
-        .path("PATH", "PATH", request_.path,
-              "The file or folder. It is served from there, or from a copy if it changes")
+    options.path("PATH", "PATH", request_.path, "The file or folder. It is served from there, so leave it unchanged")
         .required = true;
     options.value("name", "NAME", request_.name, parse_text, "The bundle's name, which is also its name on every peer")
         .required = true;
@@ -49,24 +44,10 @@ class Publish final : public Command {
     Screen screen(signing_.json);
     warn_about(screen, input);
     std::vector<std::string> sentences = remarks_on(input);
-    JsonFields fields{{"links_left_out", input.scan.left_out.size()},
-                      {"excluded", input.scan.excluded.size()},
-                      {"writers_unchecked", input.unproven.size()}};
+    JsonFields fields{{"links_left_out", input.scan.left_out.size()}, {"excluded", input.scan.excluded.size()}};
     request_.build.compress = !no_compress_;
     request_.build.progress = screen.progress_bar("Reading");
-    request_.on_all_cores = host::parallel_for_on_all_cores;
-    request_.cores = host::core_count();
-    request_.patching = screen.progress_bar("Making the patch");
-    request_.keeping = screen.progress_bar("Keeping a copy");
     const release::Published published = KESTREL_TRY(release::publish(signing_.disk, request_, std::move(input)));
-
-    for (const std::string& warning : published.warnings) screen.warn(warning);
-    if (published.patch) {
-      sentences.push_back(fmt::format("A patch of {} takes the place of {}, for machines that have v{}.",
-                                      size_text(published.patch->bytes), size_text(published.patch->spared_bytes),
-                                      *published.compared_number));
-    }
-    fields.emplace_back("patch_bytes", published.patch ? JsonValue(published.patch->bytes) : JsonValue());
 
     const bundle::Head& head = published.head;
     sentences.insert(sentences.begin(), {headline(published), fmt::format("Content hash: {}", content_hash(head))});
@@ -76,7 +57,6 @@ class Publish final : public Command {
                                    {"wire_bytes", published.wire_bytes},
                                    {"new_bytes", published.new_bytes},
                                    {"private", head.is_private}});
-    describe_cost(published, fields, sentences);
     return signing_.report(screen, "published", published, fields, sentences);
   }
 
@@ -106,16 +86,9 @@ class Publish final : public Command {
     for (const std::string& other : host::other_paths_of(mounts, input.top)) {
       KESTREL_TRY(release::check_outside_output(signing_.disk, input.top, other));
     }
-    for (const host::Mount& mount : mounts) {
-      const bool overlaps =
-          store::paths::within(input.top, mount.point) || store::paths::within(mount.point, input.top);
-      if (overlaps && mount.hides_other_machines()) release::distrust_leases(input, mount.point);
-    }
-    if (input.unproven.empty()) return input;
-    KESTREL_TRY(release::check_unproven_are_closed(input, host::files_being_written()));
     KESTREL_TRY(release::check_unproven_are_quiet(input, host::calendar_seconds()));
     // The build fails on any change since the scan. That finds a writer whose clock is wrong, given a little time.
-    std::this_thread::sleep_for(kWatchUnprovenFor);
+    if (!input.unproven.empty()) std::this_thread::sleep_for(kWatchUnprovenFor);
     return input;
   }
 
@@ -130,15 +103,6 @@ class Publish final : public Command {
   }
 
   void warn_about(Screen& screen, const release::Input& input) const {
-    if (!input.unproven.empty()) {
-      screen.warn(fmt::format(
-          "cannot check whether another machine or user is still writing {}, such as {}. None has changed for {} "
-          "minutes, but a copy that has stalled looks the same. To be sure, publish on the machine that has the "
-          "disk, as root or as the files' owner",
-          counted(input.unproven.size(), "file"),
-          bundle::shown(disk::join(input.top, input.scan.tree.path(input.unproven.front()))),
-          release::kQuietTime / 1min));
-    }
     for (const std::string& pattern : patterns_) {
       if (std::ranges::count(input.scan.excluded, pattern, &bundle::Scan::Excluded::pattern) > 0) continue;
       screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));
@@ -168,8 +132,9 @@ class Publish final : public Command {
   [[nodiscard]] std::string headline(const release::Published& published) const {
     const bundle::Head& head = published.head;
     if (published.unchanged) return fmt::format("Nothing has changed: {} has these very files.", version_text(head));
-    return fmt::format("{} {}: {}, {}.", request_.dry_run ? "Would publish" : "Published", version_text(head),
-                       counted(published.files, "file"), size_text(head.total_bytes));
+    return fmt::format("{} {}: {}, {} ({} to send).", request_.dry_run ? "Would publish" : "Published",
+                       version_text(head), counted(published.files, "file"), size_text(head.total_bytes),
+                       size_text(published.wire_bytes));
   }
 
   Signing signing_;

@@ -21,10 +21,10 @@ void say_changes(Screen& screen, const release::Published& published, bool all) 
   if (published.previous_number != published.compared_number) {
     screen.say(fmt::format("This machine has no list of the files of v{}.", *published.previous_number));
   }
-  screen.say(
-      fmt::format("{}: {} added, {} changed, {} removed.",
-                  published.compared_number ? fmt::format("Files since v{}", *published.compared_number) : "Files",
-                  changes.added.size(), changes.changed.size(), changes.removed.size()));
+  screen.say(fmt::format(
+      "{}: {} added, {} changed, {} removed. New content: {}.",
+      published.compared_number ? fmt::format("Files since v{}", *published.compared_number) : "Files",
+      changes.added.size(), changes.changed.size(), changes.removed.size(), size_text(published.new_bytes)));
   for (const auto& [verb, paths] : {std::pair{"added", &changes.added}, std::pair{"changed", &changes.changed},
                                     std::pair{"removed", &changes.removed}}) {
     const std::size_t shown = all ? paths->size() : std::min(paths->size(), kPathsShownMax);
@@ -43,8 +43,6 @@ void Signing::describe(Options& options) {
   options.state(request.state);
   options.value("number", "N", request.number, parse_version_number,
                 "The version's number (default: one more than the newest that this machine knows)");
-  options.value("priority", "N", request.priority, parse_count,
-                "Where bundles share a link or a disk, the one with the highest N goes first (default: 0)");
   options.flag("dry-run", request.dry_run, "Show what would change, and sign nothing");
   options.json(json);
 }
@@ -76,8 +74,7 @@ Exit Signing::report(Screen& screen, const std::string& event, const release::Pu
 
   JsonFields fields = version_event(request.dry_run ? "dry_run" : event, published.head, more);
   fields.insert(fields.end(),
-                {{"priority", published.head.priority},
-                 {"unchanged", published.unchanged},
+                {{"unchanged", published.unchanged},
                  {"serving", serving},
                  {"compared_with", published.compared_number ? JsonValue(*published.compared_number) : JsonValue()},
                  {"added", published.changes.added},

@@ -7,7 +7,6 @@
 #include "cli/last_contact.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
-#include "host/control_socket.hpp"
 #include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
 #include "store/aside.hpp"
@@ -28,13 +27,7 @@ JsonValue or_null(const std::string& text) { return text.empty() ? JsonValue{} :
 struct Peer {
   bool running = false;
   LastContact contact;
-  host::control::PeerStatus live;  // empty unless it is running and answers
 
-  [[nodiscard]] host::control::PeerStatus::Version live_version(const bundle::SignedHead& head) const {
-    const auto found =
-        std::ranges::find(live.versions, to_bytes(head.bytes()), &decltype(live.versions)::value_type::head);
-    return found == live.versions.end() ? host::control::PeerStatus::Version{} : *found;
-  }
   [[nodiscard]] bool in_touch() const { return running && contact.in_touch; }
   [[nodiscard]] JsonFields after(JsonFields fields) const {
     const bool dated = !in_touch() && contact.unix_s > 0;
@@ -51,13 +44,6 @@ struct Peer {
                        running ? "cut off from" : "out of touch with", contact.since_text());
   }
 };
-
-host::control::PeerStatus ask_peer(const std::string& state) {
-  constexpr Duration kPatience = 1s;
-  const auto answer = host::control::ask(state, host::control::AskStatus{}, kPatience);
-  const auto* status = answer ? std::get_if<host::control::PeerStatus>(&*answer) : nullptr;
-  return status != nullptr ? *status : host::control::PeerStatus{};
-}
 
 // Why a complete copy does not count for a go. Empty if nothing is known against it.
 std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
@@ -99,7 +85,6 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
   const std::string path = head.withdrawn ? "" : newest.path;
   const std::string& problem = newest.problem.empty() && bundle.fetching ? bundle.fetching->problem : newest.problem;
   const std::string& modified = bundle.installed ? bundle.installed->modified : newest.modified;
-  const auto live = peer.live_version(newest.head);
   const JsonFields fields{{"content_hash", content_hash(head)},
                           {"complete", newest.complete},
                           {"saved_bytes", newest.saved_bytes},
@@ -114,14 +99,10 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
                           {"modified", or_null(modified)},
                           {"aside", or_null(aside.empty() ? "" : aside.back())},
                           {"aside_folders", std::uint64_t{aside.size()}},
-                          {"obstacle", or_null(obstacle)},
-                          {"on_cast", live.phase == node::Phase::on_cast},
-                          {"cast_members", std::uint64_t{live.cast_members}}};
+                          {"obstacle", or_null(obstacle)}};
   screen.result(version_event("status", head, peer.after(fields)),
                 fmt::format("{}: {}", version_text(head), state_text(newest)));
   if (!path.empty()) screen.say(fmt::format("  {}: {}", place_text(newest.place), path));
-  if (live.phase == node::Phase::on_cast) screen.say("  on a cast");
-  if (live.cast_members > 0) screen.say(fmt::format("  casting to {}", counted(live.cast_members, "machine")));
   if (!problem.empty()) screen.say(fmt::format("  problem: {}", problem));
   if (!modified.empty()) screen.say(fmt::format("  modified: {}", modified));
   if (!obstacle.empty()) screen.say(fmt::format("  no go: {}", obstacle));
@@ -136,8 +117,8 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
 
 void show(Screen& screen, const store::DamagedRecord& record, const Peer& peer) {
   const bundle::Head head{.name = record.name, .number = record.number};
-  JsonFields fields{{"complete", false}, {"problem", record.problem}, {"withdrawn", false}, {"on_cast", false}};
-  for (const char* count : {"saved_bytes", "decoded_bytes", "total_bytes", "aside_folders", "cast_members"}) {
+  JsonFields fields{{"complete", false}, {"problem", record.problem}, {"withdrawn", false}};
+  for (const char* count : {"saved_bytes", "decoded_bytes", "total_bytes", "aside_folders"}) {
     fields.emplace_back(count, std::uint64_t{0});
   }
   for (const char* unknown :
@@ -166,8 +147,7 @@ class ShowStatus final : public Command {
     }
     const auto publisher = KESTREL_TRY(choose_publisher(disk));
     const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher));
-    Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_)};
-    if (peer.running) peer.live = ask_peer(state_);
+    const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_)};
     Screen screen(json_);
     std::set<std::string> hung;
     for (store::BundleStatus bundle : report.bundles) {

@@ -26,7 +26,7 @@ Peer assess_peer(census::Row row, bool replaced, const Targets& targets) {
     tally.verified = 1;
   } else if (rate > 0 && (state == State::bad_data || state > State::no_source)) {
     tally.bytes_per_second = rate;
-    tally.seconds_left = std::max(targets.bytes() - standing.done_bytes - standing.spared_bytes, 0.0) / rate;
+    tally.seconds_left = std::max(targets.bytes() - standing.done_bytes, 0.0) / rate;
   } else if (straggles(state)) {
     tally.stalled = 1;
   }
@@ -162,8 +162,6 @@ State state_of(node::Phase phase, census::Obstacle obstacle) {
       return State::disk_error;
     case node::Phase::modified:
       return State::modified;
-    case node::Phase::in_use:
-      return State::in_use;
     case node::Phase::bad_data:
       return State::bad_data;
     default:
@@ -177,18 +175,13 @@ State state_of(const census::Holding& holding) {
   return std::min(state_of(static_cast<node::Phase>(holding.phase), census::Obstacle::none), State::checking);
 }
 
-bool is_on_cast(const census::Row& row) {
-  return !row.silent() && std::ranges::any_of(row.status.holdings, [](const census::Holding& holding) {
-    return !holding.verified && static_cast<node::Phase>(holding.phase) == node::Phase::on_cast;
-  });
-}
-
 std::string_view name_of(State state) {
   constexpr std::array<std::string_view, kStateCount> kNames{
-      "silent",      "disk_full", "disk_error",  "publication_ignored", "modified", "in_use",
-      "hook_failed", "bad_data",  "old_version", "no_bundle",           "unlisted", "no_source",
-      "slow_disk",   "slow_link", "indexing",    "receiving",           "checking", "hook_running",
-      "verified"};
+      "silent",       "disk_full",   "disk_error", "publication_ignored",
+      "modified",     "hook_failed", "bad_data",   "old_version",
+      "no_bundle",    "unlisted",    "no_source",  "slow_disk",
+      "slow_link",    "indexing",    "receiving",  "checking",
+      "hook_running", "verified"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 

@@ -49,7 +49,6 @@ enum class State : std::uint8_t {
   disk_error,
   publication_ignored,
   modified,
-  in_use,
   hook_failed,
   bad_data,
   old_version,
@@ -68,8 +67,6 @@ constexpr std::size_t kStateCount = static_cast<std::size_t>(State::verified) + 
 constexpr bool straggles(State state) { return state < State::indexing; }
 State state_of(node::Phase phase, census::Obstacle obstacle);
 State state_of(const census::Holding& holding);
-// Whether it is heard now, and takes some version from a cast.
-bool is_on_cast(const census::Row& row);
 // In snake case, as JSON and metrics have them.
 std::string_view name_of(State state);
 std::string_view name_of(Verdict verdict);

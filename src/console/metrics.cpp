@@ -86,8 +86,6 @@ std::string peer_metrics(const node::NodeStatus& status) {
   out.single("control_sent_bytes_total", "Everything else sent, with all headers.", status.control_bytes_sent);
   out.single("received_bytes_total", "Everything received, with all headers.", status.bytes_received);
   out.single("datagrams_dropped_total", "Datagrams that were not authentic, or malformed.", status.datagrams_dropped);
-  out.single("socket_overflows_total", "Times that the system dropped datagrams because this peer's buffer was full.",
-             status.socket_overflows);
   out.single("segments_failed_total", "Segments that failed their hash and were fetched again.",
              status.segments_failed);
   out.single("peers_shunned_total", "Times that a peer was shunned for sending wrong data.", status.peers_shunned);
@@ -104,8 +102,6 @@ std::string fleet_metrics(const Assessment& assessment) {
     out.sample(label("reason", name_of(reason)), std::ranges::count(assessment.reasons, reason));
   }
   out.single("fleet_lacking_peers", "Peers that are answering, and do not count for a go.", assessment.lacking);
-  out.single("fleet_cast_peers", "Peers that are on a cast.",
-             std::ranges::count_if(assessment.peers, is_on_cast, &Peer::row));
   out.family("fleet_peers", "Known peers, by state.");
   for (std::size_t i = 0; i < kStateCount; ++i) {
     out.sample(label("state", name_of(static_cast<State>(i))), assessment.states.at(i));

@@ -25,7 +25,6 @@ Onlooker::Onlooker(host::UdpSocket socket, const crypto::Secret& fleet_secret,
       now_(host::now()) {}
 
 Onlooker::~Onlooker() {
-  census_.leave(now_);
   membership_.leave(now_);
   endpoint_.poll(now_);
   network_.flush(now_);
@@ -54,8 +53,6 @@ Time Onlooker::take_turn() {
   mailbox_->run();
   if (resolver_.take_change()) membership_.set_contacts(now_, resolver_.addresses());
   endpoint_.poll(now_);
-  // As the root of its tree, it needs a first contact as much as a publisher does.
-  membership_.set_activity(now_, {.busy = census_.is_counting(), .hops = 0});
   return std::min({membership_.poll(now_), census_.poll(now_), endpoint_.due(), network_.flush(now_)});
 }
 

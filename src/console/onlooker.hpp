@@ -29,9 +29,6 @@ class Onlooker final : private link::Wire, private link::Listener, private membe
   void on_message(Time now, link::ConnectionId connection, ByteView message) override;
   void on_closed(Time now, link::ConnectionId connection) override;
   void on_staying(Time now, link::ConnectionId connection) override { census_.on_connected(now, connection); }
-  void on_dormant(Time now, link::ConnectionId connection, bool is_dormant) override {
-    census_.on_dormant(now, connection, is_dormant);
-  }
   [[nodiscard]] bool carries_status(link::ConnectionId connection) const override { return census_.uses(connection); }
 
   link::EndpointConfig config_;

@@ -48,7 +48,7 @@ struct Unlisted {
 std::vector<census::Holding> as_holdings(const census::HeadList& list) {
   std::vector<census::Holding> holdings;
   holdings.reserve(list.heads().size());
-  for (const bundle::Summary& head : list.heads()) holdings.push_back(census::Holding::ready_copy(head));
+  for (const census::ListedHead& head : list.heads()) holdings.push_back(census::Holding::ready_copy(head));
   return holdings;
 }
 

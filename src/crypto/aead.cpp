@@ -3,15 +3,15 @@
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
 
-#include "crypto/instructions.hpp"
-#include "crypto/ipsec_mb.hpp"
+#if defined(__aarch64__)
+#include <sys/auxv.h>
+#endif
 
 namespace kestrel::crypto {
 namespace {
 
 const EVP_CIPHER* algorithm(Cipher cipher) {
-  static const EVP_CIPHER* const aes =
-      ipsec_mb_aes256_gcm() != nullptr ? ipsec_mb_aes256_gcm() : EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);
+  static const EVP_CIPHER* const aes = EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);
   static const EVP_CIPHER* const chacha = EVP_CIPHER_fetch(nullptr, "ChaCha20-Poly1305", nullptr);
   return cipher == Cipher::aes256_gcm ? aes : chacha;
 }
@@ -23,7 +23,15 @@ std::array<OSSL_PARAM, 2> tag_at_end_of(ByteSpan sealed) {
 
 }  // namespace
 
-bool has_aes_instructions() { return aes_instructions() != AesInstructions::none; }
+bool has_aes_instructions() {
+#if defined(__x86_64__)
+  return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
+#elif defined(__aarch64__)
+  return (~getauxval(AT_HWCAP) & (HWCAP_AES | HWCAP_PMULL)) == 0;
+#else
+  return false;
+#endif
+}
 
 Aead::Aead(Cipher cipher, const Secret& key) : cipher_(cipher), context_(own(EVP_CIPHER_CTX_new())) {
   require(EVP_EncryptInit_ex2(context_.get(), algorithm(cipher), key.data(), nullptr, nullptr) == 1);

@@ -7,15 +7,6 @@ constexpr std::array<std::string_view, 2> kSuffixes{"-wal", "-journal"};
 
 }  // namespace
 
-std::optional<Journal> journal_of_database(FileSystem& disk, const std::string& path) {
-  constexpr std::string_view kMagic = "SQLite format 3";
-  constexpr std::uint8_t kReadVersionAt = 19, kWriteAhead = 2;
-  std::array<std::uint8_t, kReadVersionAt + 1> header{};
-  const auto file = disk.open(path, Access::read);
-  if (!file || !(*file)->read(0, header) || !as_text(header).starts_with(kMagic)) return std::nullopt;
-  return header[kReadVersionAt] == kWriteAhead ? Journal::write_ahead : Journal::rollback;
-}
-
 std::optional<std::string> logged_file(std::string_view name) {
   for (const std::string_view suffix : kSuffixes) {
     if (name.size() > suffix.size() && name.ends_with(suffix)) {

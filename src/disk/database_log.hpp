@@ -8,11 +8,6 @@
 
 namespace kestrel::disk {
 
-enum class Journal : std::uint8_t { rollback, write_ahead };
-
-// Nothing unless the file begins as an SQLite database does.
-std::optional<Journal> journal_of_database(FileSystem& disk, const std::string& path);
-
 // The name or path of the file that `name` would be the log of: "a.db" for "a.db-wal" and for "a.db-journal".
 std::optional<std::string> logged_file(std::string_view name);
 

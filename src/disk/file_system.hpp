@@ -19,14 +19,12 @@
 // All calls, on the file system and on one File, may come from several threads at once.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
-#include "disk/watch.hpp"
 
 namespace kestrel::disk {
 
@@ -75,11 +73,6 @@ class File {
   // Writes all of `bytes`. Writing past the end leaves a hole, which takes no space where the file system allows.
   virtual Status write(std::uint64_t offset, ByteView bytes) = 0;
   virtual Status resize(std::uint64_t size) = 0;
-  // Lengthens the file to `size`, and takes all its blocks without writing them. Fails with bad_input where the file
-  // system cannot.
-  virtual Status allocate(std::uint64_t /*size*/) {
-    return failure(Error::Kind::bad_input, "this file system cannot take blocks ahead");
-  }
   // Gives back the blocks of a range, which then reads as zeros. Fails with bad_input where the file system cannot.
   virtual Status punch_hole(std::uint64_t /*offset*/, std::uint64_t size) {
     return size == 0 ? Status{} : failure(Error::Kind::bad_input, "this file system cannot make holes");
@@ -198,11 +191,6 @@ class FileSystem {
   [[nodiscard]] virtual bool may_lack_modes(const std::string& /*path*/) { return false; }
   // Differs after each start of the machine, which no open file outlasts. Empty if the system does not say.
   [[nodiscard]] virtual std::string boot_id() { return ""; }
-  // For the resolved path `top`. `on_news` is called from any thread when take() has something, once between two
-  // takes, and must not call the Watch. Fails with bad_input where changes may go unheard, as on a share.
-  virtual Result<std::unique_ptr<Watch>> watch(const std::string& top, const std::function<void()>& /*on_news*/) {
-    return failure(Error::Kind::bad_input, "{} cannot be watched", top);
-  }
   // Of the file system that holds `folder`.
   virtual Result<Space> space(const std::string& folder) = 0;
   Result<std::uint64_t> free_bytes(const std::string& folder) { return KESTREL_TRY(space(folder)).bytes; }

@@ -32,31 +32,6 @@ std::string parent_of(std::string_view path) {
 
 std::string name_of(std::string_view path) { return std::string(path.substr(path.rfind('/') + 1)); }
 
-Result<bool> exists(FileSystem& disk, const std::string& path) {
-  const auto found = disk.stat(path);
-  if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
-  return found.has_value();
-}
-
-Result<bool> find_beneath(FileSystem& disk, const std::string& top,
-                          const std::function<Result<bool>(const std::string& path, const Stat& stat)>& visit) {
-  const auto passed_over = [](const Error& error) { return means_absent(error) || error.kind == Error::Kind::denied; };
-  for (std::vector todo{top}; !todo.empty();) {
-    const std::string path = std::move(todo.back());
-    todo.pop_back();
-    const Result<Stat> found = disk.stat(path);
-    const auto entries = found && found->kind == Kind::folder ? disk.list(path) : std::vector<Entry>{};
-    if (!found || !entries) {
-      const Error& error = found ? entries.error() : found.error();
-      if (passed_over(error)) continue;
-      return tl::unexpected(error);
-    }
-    if (KESTREL_TRY(visit(path, *found))) return true;
-    for (const Entry& entry : *entries) todo.push_back(join(path, entry.name));
-  }
-  return false;
-}
-
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out) {
   if (KESTREL_TRY(file.read(offset, out)) == out.size()) return {};
   return failure(Error::Kind::damaged, "the file is shorter than it should be");

@@ -14,18 +14,6 @@ std::string parent_of(std::string_view path);
 // All after the last '/'.
 std::string name_of(std::string_view path);
 
-// Whether an error from opening or finding an entry means that it is not there as it should be.
-inline bool means_absent(const Error& error) {
-  return error.kind == Error::Kind::not_found || error.kind == Error::Kind::bad_input;
-}
-// Fails only if the disk cannot tell.
-Result<bool> exists(FileSystem& disk, const std::string& path);
-
-// Tells `visit` of `top` and all beneath it, a folder before what is in it, until that returns true. Returns whether
-// one did. It follows no link, and passes over what is absent or closed to this user.
-Result<bool> find_beneath(FileSystem& disk, const std::string& top,
-                          const std::function<Result<bool>(const std::string& path, const Stat& stat)>& visit);
-
 // Fails with `damaged` if the file ends first.
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out);
 // Reads up to kRangesMax ranges from the medium, and tries again where that fails. A range fails with `damaged` if its

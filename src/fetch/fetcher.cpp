@@ -5,6 +5,7 @@ namespace {
 
 using Testimony = assemble::Reputation::Testimony;
 
+constexpr double kPacketsPerReport = 20;  // of a flow, and half as many when round trips set the time
 constexpr std::size_t kEagerPagesMax = 4;
 
 }  // namespace
@@ -26,15 +27,8 @@ void Fetcher::withdraw_from(const link::PeerId& peer) {
   }
 }
 
-void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Report& report,
-                        std::uint32_t packet_bytes) {
+void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Report& report) {
   Parent& parent = parents_.at(connection);
-  downlink_.on_report(parent.near, packet_bytes);
-  if (parent.path().young(now)) {
-    std::vector<const rate::Path*> others;
-    for (const Parent& other : parents_) others.push_back(&other.path());
-    parent.neighbour->path().compare(now, others);
-  }
   parent.promised_rate = report.child_rate;
   parent.busy_until = report.busy ? now + 1s + 2 * parent.path().rtt() : kLongAgo;
 }
@@ -63,10 +57,14 @@ void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::M
   if (offer == nullptr) return;
   if (note.mark == wire::Mark::held && !note.value) parent.reliability.forgive();  // it has owned up to a loss
   const catalogue::Version* version = catalogue_.find(offer->version);
-  if (version == nullptr || !note.value || note.mark == wire::Mark::given) return;
+  if (version == nullptr || !note.value) return;
   const auto& pieces = assembler_.at(version->slot).pieces;
   for (auto at = pieces.lower_bound(note.first); at != pieces.end() && at->first < note.first + note.count; ++at)
     requests_.stop_avoiding(at->second, parent);
+}
+
+void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::SuggestNote& note) {
+  parents_.at(connection).offers.on_suggestion(note);
 }
 
 void Fetcher::on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note) {
@@ -74,8 +72,6 @@ void Fetcher::on_note(Time now, link::ConnectionId connection, const wire::Refus
 }
 
 PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {
-  // The first blob may come in one batch, which must be measured before its request ends.
-  if (downlink_.through() == 0) downlink_.update_grants(now, parents_);
   watchdog_.review(now, parents_);
   requests_.estimate(now, parents_, downlink_.loss());  // to see who needs work, and which pieces are late
   const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy);
@@ -88,7 +84,9 @@ std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
   if (!parent.active()) return std::nullopt;
   const assemble::Piece& first = *parent.requests.front().piece;
   const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
-  const Duration interval = parent.inflow.report_interval() / (hurry ? 2 : 1);
+  const double packets = hurry ? kPacketsPerReport / 2 : kPacketsPerReport;
+  const Duration interval =
+      from_seconds(std::min(packets * rate::kPacketBytes / std::max(parent.inflow.expected(), 1.0), 0.25));
   return std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
 }
 
@@ -97,34 +95,20 @@ bool Fetcher::is_eager(const assemble::Piece& piece) const {
   return !piece.segment() && assembler_.at(piece.slot()).pages.size() <= kEagerPagesMax;
 }
 
-void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report) {
-  Parent& parent = parents_.at(connection);
+void Fetcher::fill(Time now, const Parent& parent, wire::Report& report) const {
   if (!parent.active()) return;
-  report.relayed = std::ranges::any_of(parents_, [&](const Parent& other) {
-    const Offer* offer = other.active() ? other.offers.find(other.requests.front().version) : nullptr;
-    return offer != nullptr && other.near == parent.near && !offer->marks[wire::Mark::held].all();
-  });
-  report.feedback = parent.inflow.feedback(now);
+  report.feedback = parent.inflow.feedback(now, parent.path());
   for (const OpenRequest& request : parent.requests)
     report.requests.push_back(statement_of(parent, request, is_eager(*request.piece)));
 }
 
-const Offer* Fetcher::offer_of(const assemble::Reputation::Case& open) const {
+Testimony Fetcher::testimony(const assemble::Reputation::Case& open) const {
   // A retraction reaches only the connection that carried the packets.
   const auto relay = std::ranges::find_if(parents_, [&](const Parent& parent) {
     return parent.remote().salt == open.relay.connection_salt && parent.remote().id == open.relay.peer;
   });
   const catalogue::Version* version = catalogue_.versions().find(open.slot);
-  return relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
-}
-
-bool Fetcher::is_retracted(const assemble::Reputation::Case& packets) const {
-  const Offer* offer = packets.relay.recoded ? offer_of(packets) : nullptr;
-  return offer != nullptr && offer->retracted.test(packets.segment);
-}
-
-Testimony Fetcher::testimony(const assemble::Reputation::Case& open) const {
-  const Offer* offer = offer_of(open);
+  const Offer* offer = relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
   if (offer == nullptr || offer->retracted.test(open.segment)) return Testimony::retracted;
   return offer->holds(open.segment) ? Testimony::held : Testimony::pending;
 }
@@ -135,6 +119,10 @@ double Fetcher::unopened_bytes() const {
     if (assembly.wanting()) bytes += 1.0 * assembly.segments.unopened().count() * assembly.segment_bytes_mean();
   }
   return bytes;
+}
+
+bool Fetcher::is_offered(const bundle::VersionId& version) const {
+  return std::ranges::any_of(parents_, [&](const Parent& parent) { return parent.offers.find(version) != nullptr; });
 }
 
 }  // namespace kestrel::fetch

@@ -5,6 +5,7 @@ namespace {
 
 using wire::Mark;
 
+constexpr std::size_t kSuggestionsKeptMax = 16;
 constexpr std::ptrdiff_t kVersionsOfNameMax = 12;  // more than an honest peer has open
 
 }  // namespace
@@ -19,9 +20,7 @@ bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first
     known->greeted = known->greeted && greeted;
     return false;
   }
-  const auto of_name = [&](const Offer& offer) {
-    return offer.head->name == head->name && offer.head->patch.has_value() == head->patch.has_value();
-  };
+  const auto of_name = [&](const Offer& offer) { return offer.head->name == head->name; };
   std::erase_if(offers_, [&](const Offer& offer) {
     return offer.slot == slot || offer.version == head.id() ||
            (offer.greeted && of_name(offer) && head.supersedes(offer.head));
@@ -53,6 +52,19 @@ const Offer* Offers::on_marks(const wire::MarkNote& note) {
     offer->retracted.set_range(note.first, note.first + note.count, true);
   }
   return offer;
+}
+
+void Offers::on_suggestion(const wire::SuggestNote& note) {
+  Offer* offer = in_slot(note.slot);
+  if (offer != nullptr && offer->suggested.size() < kSuggestionsKeptMax) offer->suggested.push_back(note.segment);
+}
+
+std::optional<std::uint32_t> Offers::take_suggestion(wire::Slot slot) {
+  Offer* offer = in_slot(slot);
+  if (offer == nullptr || offer->suggested.empty()) return std::nullopt;
+  const std::uint32_t segment = offer->suggested.back();
+  offer->suggested.pop_back();
+  return segment;
 }
 
 bool Offers::hold_anything() const {

@@ -32,8 +32,7 @@ CheckReadable read_check(Reader& in) {
 PeerStatus read_status(Reader& in) {
   PeerStatus status{in.varint32()};
   for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
-    status.versions.push_back(
-        {to_bytes(in.sized()), static_cast<node::Phase>(in.u8()), in.varint(), in.varint(), in.varint32()});
+    status.versions.push_back({to_bytes(in.sized()), static_cast<node::Phase>(in.u8()), in.varint(), in.varint()});
   }
   return status;
 }
@@ -55,7 +54,6 @@ Bytes encode_request(const Request& request) {
   Bytes bytes{kFormat, static_cast<std::uint8_t>(request.index())};
   Writer out(bytes);
   std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); },
-                        [&](const Published& published) { out.sized(published.record); },
                         [&](const ServeFrom& move) {
                           out.sized(move.head);
                           out.sized(as_bytes(move.top));
@@ -86,9 +84,6 @@ Result<Request> parse_request(ByteView bytes) {
     case kPlace<ServeFrom, Request>:
       request = ServeFrom{to_bytes(in.sized()), read_text(in)};
       break;
-    case kPlace<Published, Request>:
-      request = Published{to_bytes(in.sized())};
-      break;
     default:
       return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");
   }
@@ -110,7 +105,6 @@ Bytes encode_answer(const Result<Answer>& answer) {
       out.u8(static_cast<std::uint8_t>(version.phase));
       out.varint(version.saved_bytes);
       out.varint(version.decoded_bytes);
-      out.varint(version.cast_members);
     }
   }
   return bytes;

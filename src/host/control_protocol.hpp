@@ -35,12 +35,7 @@ struct ServeFrom {
   std::string top;
   bool operator==(const ServeFrom&) const = default;
 };
-// A publication has been recorded that made no new version. Answered by Done.
-struct Published {
-  Bytes record;
-  bool operator==(const Published&) const = default;
-};
-using Request = std::variant<AskStatus, CheckReadable, ServeFrom, Published>;
+using Request = std::variant<AskStatus, CheckReadable, ServeFrom>;
 
 // Any user may ask for the status. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) { return std::holds_alternative<AskStatus>(request); }
@@ -54,7 +49,6 @@ struct PeerStatus {
     Bytes head;  // as signed
     node::Phase phase = node::Phase::indexing;
     std::uint64_t saved_bytes = 0, decoded_bytes = 0;
-    std::uint32_t cast_members = 0;  // if this peer casts it
     bool operator==(const Version&) const = default;
   };
   std::uint32_t neighbours = 0;

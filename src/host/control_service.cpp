@@ -25,8 +25,7 @@ Answer status_of(const std::string& name, node::Node& node, Time now) {
   PeerStatus answer{status.neighbours};
   for (const node::BundleStatus& bundle : status.bundles) {
     if (!name.empty() && bundle.head->name != name) continue;
-    answer.versions.push_back(
-        {to_bytes(bundle.head.bytes()), bundle.phase, bundle.saved_bytes, bundle.decoded_bytes, bundle.cast_members});
+    answer.versions.push_back({to_bytes(bundle.head.bytes()), bundle.phase, bundle.saved_bytes, bundle.decoded_bytes});
   }
   return answer;
 }
@@ -36,11 +35,6 @@ Answer serve_from(const ServeFrom& move, const std::function<void(store::Request
   for (const node::BundleStatus& bundle : node.status(now).bundles) {
     if (std::ranges::equal(bundle.head.bytes(), move.head)) submit(store::ServeFrom{bundle.head, move.top});
   }
-  return Done{};
-}
-
-Answer take_note(const Published& published, node::Node& node, Time /*now*/) {
-  if (const auto publication = store::Publication::parse(published.record)) node.set_publication(*publication);
   return Done{};
 }
 
@@ -65,7 +59,6 @@ Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)
     return std::visit(
         Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
                    [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
-                   [&](const Published& published) { return on_loop(loop, std::bind_front(take_note, published)); },
                    [](const CheckReadable& check) { return check_readable(check); }},
         request);
   };

@@ -15,9 +15,9 @@ class Mailbox {
 
   // From any thread.
   void post(std::function<void()> task);
-  // Readable while there are tasks.
+  // Readable while there may be tasks.
   [[nodiscard]] int fd() const { return bell_.get(); }
-  // Runs the tasks that are waiting, in order. Cheap when there are none.
+  // Runs the tasks that are waiting, in order.
   void run();
 
  private:

@@ -11,9 +11,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cassert>
-#include <list>
-#include <mutex>
 #include <optional>
 
 #include "disk/files.hpp"
@@ -64,6 +63,7 @@ class ReadQueue {
   ReadQueue() { ::syscall(SYS_io_setup, disk::kRangesMax, &context_); }
   ReadQueue(const ReadQueue&) = delete;
   ReadQueue& operator=(const ReadQueue&) = delete;
+  ~ReadQueue() { ::syscall(SYS_io_destroy, context_); }
 
   // The outcomes of the first reads, as many as the kernel took: none if it has no such queues.
   [[nodiscard]] std::vector<std::int64_t> run(std::vector<iocb>& reads) const {
@@ -90,16 +90,8 @@ class ReadQueue {
 std::vector<std::int64_t> run(std::vector<iocb>& reads) {
   std::vector<std::int64_t> outcomes;
   if (reads.size() >= kJoinedReadsMin) {
-    // Ending a queue takes the kernel tens of milliseconds, so they outlast their threads.
-    static std::mutex mutex;
-    static auto& idle = *new std::list<ReadQueue>;
-    std::list<ReadQueue> own;
-    std::unique_lock lock(mutex);
-    if (!idle.empty()) own.splice(own.end(), idle, idle.begin());
-    lock.unlock();
-    outcomes = (own.empty() ? own.emplace_back() : own.front()).run(reads);
-    lock.lock();
-    idle.splice(idle.end(), own);
+    thread_local const ReadQueue queue;
+    outcomes = queue.run(reads);
   }
   for (const iocb& read : std::span(reads).subspan(outcomes.size())) {
     const ssize_t count = uninterrupted([&] {
@@ -113,21 +105,16 @@ std::vector<std::int64_t> run(std::vector<iocb>& reads) {
 
 // One buffer for each thread: aligned blocks of every size would fragment the heap, by several MB.
 std::uint8_t* aligned_buffer(std::size_t size) {
-  constexpr std::size_t kGrowthBytes = 256 << 10;
   thread_local Bytes buffer;
   std::size_t room = size + kBlockBytes;
-  if (buffer.size() < room) {
-    buffer = Bytes();  // first, so that the two never coexist
-    buffer.resize(round_up(room, kGrowthBytes));
-  }
+  if (buffer.size() < room) buffer = Bytes(std::bit_ceil(room));
   void* memory = buffer.data();
   return static_cast<std::uint8_t*>(std::align(kBlockBytes, size, memory, room));
 }
 
-// A new time of access would have the inode written. Only a file's owner may forgo that.
 void set_direct(int fd, bool direct) {
-  const int flags = O_NONBLOCK | (direct ? O_DIRECT : 0);
-  if (::fcntl(fd, F_SETFL, flags | O_NOATIME) < 0) ::fcntl(fd, F_SETFL, flags);
+  const int flags = ::fcntl(fd, F_GETFL);
+  ::fcntl(fd, F_SETFL, direct ? flags | O_DIRECT : flags & ~O_DIRECT);
 }
 
 // Leaves the cache as it is, for serving.

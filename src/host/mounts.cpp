@@ -40,13 +40,6 @@ bool Mount::is_local_disk() const {
   return !device.starts_with("0:") || source.starts_with("/dev/") || std::ranges::count(kWithoutDevice, type) > 0;
 }
 
-bool Mount::hides_other_machines() const {
-  constexpr std::array kShared{"9p",   "afs",    "beegfs", "ceph",   "drvfs",    "fuse.ceph-fuse", "fuse.gvfsd-fuse",
-                               "gfs2", "lustre", "ocfs2",  "vboxsf", "virtiofs", "fuse.s3fs",      "fuse.vmhgfs-fuse"};
-  const bool names_a_server = type.starts_with("fuse") && source.find(':') != std::string::npos;  // as sshfs does
-  return names_a_server || std::ranges::count(kShared, type) > 0;
-}
-
 std::vector<Mount> parse_mounts(std::string_view text) {
   std::vector<Mount> mounts;
   std::istringstream lines{std::string(text)};

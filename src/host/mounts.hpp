@@ -16,8 +16,6 @@ struct Mount {
 
   // Of a disk of this machine's own, as opposed to a share, memory or the kernel's tables.
   [[nodiscard]] bool is_local_disk() const;
-  // Other machines can write there, and this one's kernel grants a lease without asking them. NFS and SMB do ask.
-  [[nodiscard]] bool hides_other_machines() const;
 };
 
 // Of /proc/PID/mountinfo. Lines that make no sense are left out.

@@ -11,7 +11,6 @@
 
 #include "host/fd.hpp"
 #include "host/system.hpp"
-#include "host/worker.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -46,15 +45,12 @@ std::optional<TerminalSize> terminal_size(Stream stream) {
 }
 
 // Outlives its owner if the thread is stuck in a write.
-struct BackgroundOutput::Shared : std::enable_shared_from_this<Shared> {
-  explicit Shared(Stream own_stream) : stream(own_stream) {}
-
-  const Stream stream;
+struct BackgroundOutput::Shared {
   std::mutex mutex;
   std::condition_variable changed;
   std::deque<std::string> texts;  // the first stays until it is written
   std::size_t bytes = 0;
-  bool closing = false, running = false;
+  bool closing = false;
 
   bool push(std::string text, std::size_t bytes_max) {
     const std::lock_guard lock(mutex);
@@ -62,20 +58,14 @@ struct BackgroundOutput::Shared : std::enable_shared_from_this<Shared> {
     bytes += text.size();
     texts.push_back(std::move(text));
     changed.notify_all();
-    try {
-      if (!running) std::thread([self = shared_from_this()] { self->run(); }).detach();
-      running = true;
-    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): out of threads, so the next text tries again
-    }
     return true;
   }
 
-  void run() {
+  void run(Stream stream) {
     std::unique_lock lock(mutex);
     while (true) {
-      changed.wait_for(lock, kIdleThreadLife, [&] { return closing || !texts.empty(); });
-      running = !texts.empty();
-      if (!running) return;
+      changed.wait(lock, [&] { return closing || !texts.empty(); });
+      if (texts.empty()) return;
       const std::string text = std::move(texts.front());
       lock.unlock();
       std::ignore = write_to(stream, text);  // with nobody to tell, the peer's work goes on
@@ -87,7 +77,9 @@ struct BackgroundOutput::Shared : std::enable_shared_from_this<Shared> {
   }
 };
 
-BackgroundOutput::BackgroundOutput(Stream stream) : shared_(std::make_shared<Shared>(stream)) {}
+BackgroundOutput::BackgroundOutput(Stream stream) : shared_(std::make_shared<Shared>()) {
+  std::thread([shared = shared_, stream] { shared->run(stream); }).detach();
+}
 
 BackgroundOutput::~BackgroundOutput() {
   drain();

@@ -12,19 +12,6 @@ namespace kestrel::host {
 namespace {
 
 constexpr std::size_t kThreadsMax = 16;  // no disk feeds more
-constexpr std::size_t kCoresMax = 32;
-
-void run_on(std::size_t threads_max, std::size_t count, const std::function<void(std::size_t)>& task) {
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t i = next++; i < count; i = next++) task(i);
-  };
-  const std::size_t threads = std::min({count, threads_max, core_count()});
-  std::vector<std::future<void>> helpers;
-  for (std::size_t i = 1; i < threads; ++i) helpers.push_back(std::async(std::launch::async, work));
-  work();
-  for (auto& helper : helpers) helper.get();
-}
 
 }  // namespace
 
@@ -34,10 +21,16 @@ std::size_t core_count() {
   return known ? static_cast<std::size_t>(CPU_COUNT(&allowed)) : std::thread::hardware_concurrency();
 }
 
-void parallel_for(std::size_t count, const std::function<void(std::size_t)>& task) { run_on(kThreadsMax, count, task); }
-
-void parallel_for_on_all_cores(std::size_t count, const std::function<void(std::size_t)>& task) {
-  run_on(kCoresMax, count, task);
+void parallel_for(std::size_t count, const std::function<void(std::size_t)>& task) {
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t i = next++; i < count; i = next++) task(i);
+  };
+  const std::size_t threads = std::min({count, kThreadsMax, core_count()});
+  std::vector<std::future<void>> helpers;
+  for (std::size_t i = 1; i < threads; ++i) helpers.push_back(std::async(std::launch::async, work));
+  work();
+  for (auto& helper : helpers) helper.get();
 }
 
 }  // namespace kestrel::host

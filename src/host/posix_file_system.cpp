@@ -91,9 +91,6 @@ class PosixFile final : public disk::File {
   Status resize(std::uint64_t size) override {
     return check(uninterrupted([&] { return ::ftruncate(fd_.get(), as_offset(size)); }), "resize", path_);
   }
-  Status allocate(std::uint64_t size) override {
-    return check(uninterrupted([&] { return ::fallocate(fd_.get(), 0, 0, as_offset(size)); }), "make room for", path_);
-  }
   Status punch_hole(std::uint64_t offset, std::uint64_t size) override {
     if (size == 0) return {};
     return check(::fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, as_offset(offset), as_offset(size)),
@@ -145,7 +142,7 @@ class PosixFile final : public disk::File {
       const bool refused = errno == EAGAIN;
       constexpr std::array<std::uint32_t, 3> kShares{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
       const bool shared = std::ranges::count(kShares, file_system_type(fd_.get())) > 0;
-      return (refused && !shared) || has_write_lock() ? disk::Writers::some : disk::Writers::unknown;
+      return refused && !shared ? disk::Writers::some : disk::Writers::unknown;
     }
     ::fcntl(fd_.get(), F_SETLEASE, F_UNLCK);
     return disk::Writers::none;
@@ -173,13 +170,6 @@ class PosixFile final : public disk::File {
   }
 
  private:
-  // Anyone may ask, and on a share the server answers for all its clients. Databases take such locks.
-  bool has_write_lock() {
-    struct flock lock {};
-    lock.l_type = F_RDLCK;
-    return ::fcntl(fd_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK;
-  }
-
   Fd fd_;
   std::string path_;
 };
@@ -373,20 +363,6 @@ bool PosixFileSystem::may_lack_modes(const std::string& path) {
 }
 
 std::string PosixFileSystem::boot_id() { return host::boot_id(); }
-
-Result<std::unique_ptr<disk::Watch>> PosixFileSystem::watch(const std::string& top,
-                                                            const std::function<void()>& on_news) {
-  // A share, a FUSE driver or an overlay's layers can change without this kernel's knowledge.
-  constexpr std::uint32_t kZfs = 0x2fc12fc1;
-  constexpr std::array<std::uint32_t, 8> kLocal{
-      EXT4_SUPER_MAGIC,  XFS_SUPER_MAGIC,   BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
-      MSDOS_SUPER_MAGIC, EXFAT_SUPER_MAGIC, TMPFS_MAGIC,       kZfs};
-  if (!lies_on(top, kLocal)) return FileSystem::watch(top, on_news);
-  std::unique_lock lock(mutex_);
-  if (!inotify_) inotify_ = KESTREL_TRY(Inotify::open());
-  lock.unlock();
-  return inotify_->watch(top, on_news);
-}
 
 Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {
   SystemStat found{};

@@ -6,7 +6,6 @@
 
 #include "disk/file_system.hpp"
 #include "host/fd.hpp"
-#include "host/inotify.hpp"
 
 namespace kestrel::host {
 
@@ -35,7 +34,6 @@ class PosixFileSystem final : public disk::FileSystem {
   std::uint32_t creation_mask() override;
   bool may_lack_modes(const std::string& path) override;
   std::string boot_id() override;
-  Result<std::unique_ptr<disk::Watch>> watch(const std::string& top, const std::function<void()>& on_news) override;
   Result<disk::Space> space(const std::string& folder) override;
 
  private:
@@ -45,7 +43,6 @@ class PosixFileSystem final : public disk::FileSystem {
 
   std::mutex mutex_;
   std::map<std::uint64_t, Fd> sync_handles_;
-  std::unique_ptr<Inotify> inotify_;  // from the first watch on
 };
 
 }  // namespace kestrel::host

@@ -46,11 +46,4 @@ std::vector<link::Address> Resolver::addresses() const {
   return all;
 }
 
-std::vector<std::vector<link::Address>> Resolver::by_name() const {
-  std::vector<std::vector<link::Address>> all;
-  all.reserve(contacts_.size());
-  for (const auto& [place, contact] : contacts_) all.push_back(contact.addresses);
-  return all;
-}
-
 }  // namespace kestrel::host

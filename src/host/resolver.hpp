@@ -23,8 +23,6 @@ class Resolver {
   bool take_change() { return std::exchange(changed_, false); }
   // A name that stops resolving keeps its last addresses.
   [[nodiscard]] std::vector<link::Address> addresses() const;
-  // The same, for each name.
-  [[nodiscard]] std::vector<std::vector<link::Address>> by_name() const;
 
  private:
   struct Contact {

@@ -1,16 +1,13 @@
 #include "host/store_threads.hpp"
 
-#include <malloc.h>
 #include <pthread.h>
 
-#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <set>
 #include <shared_mutex>
 
 #include "host/clock.hpp"
-#include "host/parallel.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -30,13 +27,6 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
       : disk_(std::move(disk)), on_notice_(std::move(on_notice)) {}
 
   Status open(store::Config config) {
-    config.parallel = [this](std::size_t count, const std::function<void(std::size_t)>& task) {
-      // One step at a time, which bounds the memory and the open files. That one may hang, so the others do not wait.
-      const std::unique_lock lending(lending_, std::try_to_lock);
-      for (std::size_t i = 0; i < count && !lending; ++i) task(i);
-      if (lending) parallel_for(count, task);
-      lent_threads_ = lent_threads_ || count > 1;
-    };
     store_ = KESTREL_TRY(store::Store::open(*disk_, std::move(config), *this));
     return {};
   }
@@ -48,16 +38,6 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
     std::unique_lock lock(mutex_);
     for (const store::Lane lane : store::kLanes) hire(lane);
     for (Duration patience = kHeldUpAfter; !changed_.wait_for(lock, patience, [&] { return stopping_; });) {
-      // An idle store has nothing that could be held up.
-      if (steps_.empty()) {
-        parked_ = true;
-        if (lent_threads_.exchange(false)) {
-          lock.unlock();
-          ::malloc_trim(0);  // each has left its buffers in a heap of its own
-          lock.lock();
-        }
-        changed_.wait(lock, [&] { return !parked_ || stopping_; });
-      }
       bool held_up = false;
       for (const store::Lane lane : store::kLanes) {
         if (post(lane).stepping_since > now() - patience) continue;
@@ -117,10 +97,9 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
     std::unique_lock lock(mutex_);
     while (!stopping_) {
       own.woken = false;
-      if (std::exchange(parked_, false)) changed_.notify_all();
       const auto step = steps_.insert(own.stepping_since = now());
       lock.unlock();
-      const Time next = store_->step(lane, *step);
+      const Duration sleep = sleep_towards(store_->step(lane, *step));
       lock.lock();
       steps_.erase(step);
       if (own.holder != holder) {
@@ -129,9 +108,7 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
         break;
       }
       own.stepping_since = kNever;
-      const auto called = [&] { return own.woken || stopping_; };
-      if (next == kNever) own.changed.wait(lock, called);
-      while (!called() && now() < next) own.changed.wait_for(lock, sleep_towards(next), called);
+      if (sleep > 0us) own.changed.wait_for(lock, sleep, [&] { return own.woken || stopping_; });
     }
     if (stopping_) changed_.notify_all();
   }
@@ -144,9 +121,6 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
   std::array<Post, store::kLanes.size()> posts_;
   std::multiset<Time> steps_;  // that are under way, by when they began
   bool recovered_ = false;     // a thread that was held up has come back, so the disk is only slow
-  bool parked_ = false;        // the watch waits for the next step
-  std::mutex lending_;
-  std::atomic<bool> lent_threads_ = false;
   bool stopping_ = false;
   std::unique_ptr<store::Store> store_;
 };

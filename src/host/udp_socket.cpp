@@ -1,6 +1,5 @@
 #include "host/udp_socket.hpp"
 
-#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -62,29 +61,14 @@ Fd open_udp(int family) {
   return fd;
 }
 
-// Connecting a UDP socket sends nothing. It has the system choose a route and a source.
-bool connect_to(const Fd& fd, int family, const link::Address& to) {
-  const SocketAddress raw = SocketAddress::of(to, family);
-  return ::connect(fd.get(), &raw.any, raw.size()) == 0;
-}
-
-std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family) {
-  const Fd probe = open_udp(family);
-  SocketAddress source;
-  socklen_t size = sizeof source;
-  if (!connect_to(probe, family, to) || ::getsockname(probe.get(), &source.any, &size) < 0) return std::nullopt;
-  return source.address().ip;
-}
-
-Result<UdpSocket> UdpSocket::open(const link::Address& address, Sharing sharing) {
+Result<UdpSocket> UdpSocket::open(const link::Address& address) {
   UdpSocket socket{.family = address.is_v4() ? AF_INET : AF_INET6};
   socket.fd = open_udp(socket.family);
   if (!socket.fd && errno == EAFNOSUPPORT && socket.family == AF_INET6 && is_wildcard(address)) {
-    return open(link::Address::v4(INADDR_ANY, address.port), sharing);
+    return open(link::Address::v4(INADDR_ANY, address.port));
   }
   if (!socket.fd) return bind_failure(address, errno);
   tune(socket, is_wildcard(address));
-  if (sharing == Sharing::shared) set_option(socket.fd, SOL_SOCKET, SO_REUSEADDR, 1);
 
   SocketAddress raw = SocketAddress::of(address, socket.family);
   socklen_t size = raw.size();
@@ -93,13 +77,6 @@ Result<UdpSocket> UdpSocket::open(const link::Address& address, Sharing sharing)
   }
   socket.address = raw.address();
   return socket;
-}
-
-std::uint32_t UdpSocket::overflows() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> figures{};
-  socklen_t size = sizeof figures;
-  ::getsockopt(fd.get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &size);
-  return figures[SK_MEMINFO_DROPS];
 }
 
 std::optional<std::string> UdpSocket::buffer_advice() const {

@@ -20,11 +20,6 @@ using Warn = std::function<void(std::string message)>;
 // Non-blocking, not bound, and set up for sending. With AF_INET6 it takes IPv4 too.
 Fd open_udp(int family);
 bool set_option(const Fd& fd, int level, int name, int value);
-bool connect_to(const Fd& fd, int family, const link::Address& to);
-// The address of this machine that the system's routes choose for sending there.
-std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family);
-
-enum class Sharing : std::uint8_t { exclusive, shared };  // of a port, with other programs
 
 // A bound, non-blocking socket.
 struct UdpSocket {
@@ -35,9 +30,7 @@ struct UdpSocket {
   std::size_t buffer_bytes{};  // for receiving, as the system's settings count it
 
   // The address :: takes IPv4 too, or only IPv4 on a system without IPv6.
-  static Result<UdpSocket> open(const link::Address& address, Sharing sharing = Sharing::exclusive);
-  // How many reads' worth the system has dropped because the buffer was full. One read may hold several datagrams.
-  [[nodiscard]] std::uint32_t overflows() const;
+  static Result<UdpSocket> open(const link::Address& address);
   // What to tell the user if the system's limit on buffers may cost speed.
   [[nodiscard]] std::optional<std::string> buffer_advice() const;
 };

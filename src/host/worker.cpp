@@ -15,11 +15,7 @@ void Worker::post(std::function<void()> task) {
   {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
-    if (!running_) {
-      if (thread_.joinable()) thread_.join();  // it has let go of the lock for good
-      thread_ = std::thread([this] { run(); });
-      running_ = true;
-    }
+    if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
   }
   changed_.notify_one();
 }
@@ -27,9 +23,8 @@ void Worker::post(std::function<void()> task) {
 void Worker::run() {
   while (true) {
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, kIdleThreadLife, [&] { return closing_ || !tasks_.empty(); });
-    running_ = !tasks_.empty();
-    if (!running_) return;
+    changed_.wait(lock, [&] { return closing_ || !tasks_.empty(); });
+    if (tasks_.empty()) return;
     const auto task = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();

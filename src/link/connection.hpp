@@ -32,7 +32,7 @@ class Connection {
   void challenge_identity(Time now);
   // Shows the other end that this one is alive.
   void reassure();
-  void set_vigil(Time now, Vigil vigil);
+  void set_passive(Time now, bool passive);
   void start_afresh(std::uint32_t round);
 
   [[nodiscard]] Time due() const;
@@ -61,8 +61,6 @@ class Connection {
     Address to;
     std::uint64_t token;
     Time asked_at = kLongAgo;
-    Local at;
-    unsigned repeats = 0;  // that are left
   };
 
   void transmit(const Local& from, const Address& to, ByteView message);
@@ -72,11 +70,8 @@ class Connection {
   void signal_both_ways(Signal kind);
   static std::optional<std::uint64_t> validation_token(ByteView message);
   void on_heard(Time now);
-  void expect_from(Time since);
   std::optional<Trouble> on_signal(ByteView message);
   void validate(Time now, const Address& from, const Local& at);
-  [[nodiscard]] Time validation_due() const;
-  void ask_new_address(Time now);
   void ping(Time now);
   void say_goodbye(Time now);
 
@@ -92,14 +87,13 @@ class Connection {
   Time signal_at_;          // the next ping or goodbye
   Time ends_at_;            // unless something is heard
   Time doubt_at_ = kNever;  // the next dial that asks whether the other end still knows this connection
-  Time keepalive_at_ = kNever, repeated_at_ = kLongAgo;  // the second is of a validation
   Time armed_at_ = kNever;
   SizeCheck size_check_;
   std::unique_ptr<Move> move_;         // an address that has yet to prove that it receives
   std::uint16_t largest_arrived_ = 0;  // since the other end last asked
   State state_;
   std::uint8_t goodbyes_ = 0;
-  bool ever_heard_ = false, challenged_ = false, doubting_ = false, waking_ = false;
+  bool ever_heard_ = false, challenged_ = false, doubting_ = false, passive_ = false;
 };
 
 }  // namespace kestrel::link

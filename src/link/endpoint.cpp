@@ -68,8 +68,6 @@ void Endpoint::dial(Time now, const Address& address, const DialOptions& options
   handshaker_->dial(now, address, fresh_id(), options);
 }
 
-void Endpoint::set_link_rate(double rate) { handshaker_->set_link_rate(rate); }
-
 void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
   if (message.empty() || message.size() > kMessageBytesMax) throw std::length_error("a message must fit a datagram");
   if (Connection* found = find(connection)) {
@@ -85,16 +83,9 @@ void Endpoint::close(Time now, ConnectionId connection) {
   }
 }
 
-void Endpoint::check(Time now, ConnectionId connection) {
+void Endpoint::set_passive(Time now, ConnectionId connection, bool passive) {
   if (Connection* found = find(connection)) {
-    found->check(now);
-    schedule(*found);
-  }
-}
-
-void Endpoint::set_vigil(Time now, ConnectionId connection, Vigil vigil) {
-  if (Connection* found = find(connection)) {
-    found->set_vigil(now, vigil);
+    found->set_passive(now, passive);
     schedule(*found);
   }
 }

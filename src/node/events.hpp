@@ -4,8 +4,8 @@
 #include <variant>
 
 #include "bundle/head.hpp"
-#include "cast/settings.hpp"
 #include "census/status.hpp"
+#include "store/publications.hpp"
 
 namespace kestrel::node {
 
@@ -31,8 +31,6 @@ enum class Phase : std::uint8_t {
   bad_data,  // segments have lately failed their hash
   modified,  // a program has changed the installed files, and they are left as they are
   waiting,   // for its turn at the only peers that it can reach
-  in_use,    // a program holds a file that the next step needs
-  on_cast,   // receiving, as a member of a cast
 };
 
 struct BundleStatus {
@@ -42,9 +40,6 @@ struct BundleStatus {
   double bytes_per_second = 0;  // useful bytes, over the last few seconds
   PacketCounts packets;
   census::Obstacle obstacle = census::Obstacle::none;  // to counting it for a go, once it is complete
-  std::uint8_t saving = 0;                             // as in census::Holding
-  cast::Part cast = cast::Part::none;
-  std::uint32_t cast_members = 0;  // if it is the caster
 };
 
 struct NodeStatus {
@@ -53,10 +48,10 @@ struct NodeStatus {
   std::uint32_t neighbours = 0, parents = 0, children = 0;  // the first counts all contacts
   Time heard_at = kLongAgo;  // from any of them. kLongAgo while it is cut off from the fleet
   census::Currency currency = census::Currency::unknown;  // confirmed only with Role::enquires
+  std::vector<store::Publication> newly_taken;            // by other peers, although their records do not say so yet
   double loss = 0;                                        // share of data packets lost on their way here
   std::uint64_t data_bytes_sent = 0, control_bytes_sent = 0, bytes_received = 0;  // with IP and UDP headers
   std::uint64_t datagrams_dropped = 0;                                            // not authentic, or malformed
-  std::uint64_t socket_overflows = 0;                                             // reads that the system dropped
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret
   std::uint64_t segments_failed = 0, peers_shunned = 0;
 };

@@ -3,7 +3,11 @@
 namespace kestrel::node {
 namespace {
 
-census::Holding holding_of(const bundle::Summary& head, const BundleStatus& status) {
+census::ListedHead listed(const bundle::SignedHead& head) {
+  return {head->name, head->number, head->total_bytes, head.id(), head->root.hash, head->withdrawn};
+}
+
+census::Holding holding_of(const census::ListedHead& head, const BundleStatus& status) {
   census::Holding holding = census::Holding::ready_copy(head);
   if (status.phase == Phase::complete) {
     holding.obstacle = status.obstacle;
@@ -13,7 +17,6 @@ census::Holding holding_of(const bundle::Summary& head, const BundleStatus& stat
   holding.phase = static_cast<std::uint8_t>(status.phase);
   holding.progress =
       static_cast<double>(status.saved_bytes) / static_cast<double>(std::max<std::uint64_t>(head.total_bytes, 1));
-  holding.saving = status.saving;
   holding.bytes_per_second = status.bytes_per_second;
   return holding;
 }
@@ -22,12 +25,25 @@ census::Holding holding_of(const bundle::Summary& head, const BundleStatus& stat
 
 void Holdings::set_publications(const std::vector<store::Publication>& publications) {
   publications_.clear();
-  for (const store::Publication& publication : publications) set_publication(publication);
+  for (const store::Publication& publication : publications) publications_[publication.bundle] = publication;
+}
+
+std::vector<store::Publication> Holdings::newly_taken() const {
+  std::vector<store::Publication> found;
+  for (const auto& [name, publication] : publications_) {
+    if (!publication.taken && taken(publication.id)) found.push_back(publication);
+  }
+  return found;
 }
 
 census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
-  const auto last = publications_.find(head->name);
-  if (last != publications_.end() && last->second.ignored_for(head)) return census::Obstacle::publication_ignored;
+  if (const auto last = publications_.find(head->name); last != publications_.end()) {
+    store::Publication publication = last->second;
+    publication.taken |= taken(publication.id);
+    if (publication.ignored_for(head)) {
+      return census::Obstacle::publication_ignored;
+    }
+  }
   if (!has_hook_ || head->withdrawn) return census::Obstacle::none;
   const auto hook = hooks_.find(head->name);
   const bool ended = hook != hooks_.end() && hook->second.version == head.id();
@@ -35,16 +51,14 @@ census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
 }
 
 census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) {
-  std::vector<bundle::Summary> heads;
-  census::PeerStatus status{.published_all = !bundles.empty()};
+  census::PeerStatus status;
+  std::vector<census::ListedHead> heads;
   std::vector<census::Holding> older;
   for (const BundleStatus& bundle : bundles) {
     const census::Holding& newest =
-        status.holdings.emplace_back(holding_of(heads.emplace_back(bundle::Summary::of(bundle.head)), bundle));
+        status.holdings.emplace_back(holding_of(heads.emplace_back(listed(bundle.head)), bundle));
     const auto published = publications_.find(newest.bundle);
-    const bool is_own = published != publications_.end() && published->second.id == bundle.head.id();
-    status.publisher |= is_own;
-    status.published_all &= is_own;
+    status.publisher |= published != publications_.end() && published->second.id == bundle.head.id();
     if (newest.verified) {
       verified_[newest.bundle] = newest;
     } else if (const auto before = verified_.find(newest.bundle); before == verified_.end()) {

@@ -11,7 +11,7 @@
 namespace kestrel::node {
 namespace {
 
-constexpr Duration kReviewEvery = 250ms, kStillReviewEvery = 10s, kTradingLasts = 3s, kStarvedAfter = 2s;
+constexpr Duration kReviewEvery = 250ms, kTradingLasts = 3s, kStarvedAfter = 2s;
 
 Swarm::Settings settings_of(const Config& config) {
   const auto cap = [](double bits) { return bits > 0 ? bits / 8 : rate::kUnlimited; };
@@ -19,9 +19,7 @@ Swarm::Settings settings_of(const Config& config) {
           .site = config.link.site.substr(0, link::kSiteBytesMax),
           .seed = Random::mix(config.seed + 1),
           .caps = {cap(config.up_bits_per_second), cap(config.down_bits_per_second), config.caps_exempt_site},
-          .coding = {config.recode, config.coder, config.offload},
-          .casts = config.casts,
-          .link = config.link};
+          .coding = {config.recode, config.coder}};
 }
 
 membership::Post post_of(const site::Site& site, Time now) {
@@ -40,7 +38,6 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
         swarm_(settings_of(config), endpoint_, timers_, *this),
         progress_(swarm_, ports),
         holdings_(config.has_hook),
-        enquires_(config.witness_role.enquires),
         census_(
             endpoint_, config.link,
             [this, name = config.name, site = config.link.site](Time now) {
@@ -66,19 +63,16 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   }
 
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {
-    settled_.reset();
     const bool stays = membership_.on_connected(now, connection);
     swarm_.on_connected(now, connection, greeting, stays);
     if (stays) census_.on_connected(now, connection);
   }
 
   void on_message(Time now, link::ConnectionId connection, ByteView message) override {
-    if (link::channel_of(message[0]) != link::Channel::census) settled_.reset();
     switch (link::channel_of(message[0])) {
       case link::Channel::data:
       case link::Channel::report:
       case link::Channel::site:
-      case link::Channel::cast:
         return swarm_.on_message(now, connection, message);
       case link::Channel::membership:
         return membership_.on_message(now, connection, message);
@@ -115,11 +109,6 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   void on_staying(Time now, link::ConnectionId connection) override { census_.on_connected(now, connection); }
 
-  void on_dormant(Time now, link::ConnectionId connection, bool is_dormant) override {
-    census_.on_dormant(now, connection, is_dormant);
-    if (!is_dormant) timers_.set(Timer::upkeep, now);  // reports have been waiting
-  }
-
   [[nodiscard]] bool carries_status(link::ConnectionId connection) const override { return census_.uses(connection); }
 
   membership::Enclosures::News news(std::uint64_t first, std::size_t bytes_max) override {
@@ -129,24 +118,10 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   bool on_news(Time now, link::ConnectionId connection, ByteView news) override {
     bool any_new = false;
     for (const ByteView head : News::parse(news)) any_new |= swarm_.on_news(now, endpoint_.remote(connection), head);
-    if (any_new) timers_.set(Timer::standing, now);
     return any_new;
   }
 
   void submit(store::Request request) override { ports_.submit(std::move(request)); }
-
-  void unicast(const link::Address& to, ByteView datagram) override {
-    cast_.control_bytes_sent += link::Sender::ip_bytes(to, datagram);
-    ports_.send(to, datagram);
-  }
-
-  void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override {
-    (link::Kind{datagram[0]} == link::Kind::cast_data ? cast_.data_bytes_sent : cast_.control_bytes_sent) +=
-        link::Sender::ip_bytes(towards, datagram);
-    ports_.multicast(scope, towards, datagram);
-  }
-
-  void listen(const std::optional<link::Address>& towards) override { ports_.listen(towards); }
 
   void accuse(Time /*now*/, const link::PeerId& peer, const link::Address& address, std::string reason) override {
     ports_.emit(CulpritEvent{peer, address, std::move(reason)});
@@ -159,7 +134,6 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   void warn(std::string message) override { ports_.emit(LogEvent{LogEvent::Level::warning, std::move(message)}); }
 
   [[nodiscard]] std::vector<BundleStatus> bundles(Time now) const {
-    if (settled_) return *settled_;
     std::vector<BundleStatus> all = progress_.statuses(now);
     for (BundleStatus& bundle : all) {
       if (bundle.phase == Phase::complete) bundle.obstacle = holdings_.obstacle(bundle.head);
@@ -168,23 +142,17 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     return all;
   }
 
-  // Tells membership which neighbours matter, and whether it should look for others.
-  void review(Time now) {
-    if (!settled_) review_transfers(now);
-    const bool has_news = std::exchange(news_end_, news_.end()) != news_.end();
-    const census::Touch& touch = census_.touch();
-    membership_.set_activity(now, {.busy = has_news || (!settled_ && swarm_.assembler().wanting()) || enquires_,
-                                   .is_first_contact = touch.is_named(),
-                                   .hops = touch.in_touch() ? std::optional(touch.hops()) : std::nullopt});
-    if (settled_ || !membership_.is_still()) return;
-    std::vector<BundleStatus> all = bundles(now);
-    if (std::ranges::count(all, Phase::complete, &BundleStatus::phase) != std::ssize(all)) return;
-    settled_ = std::move(all);
-    ++times_settled_;
-    census_.status_changed();
+  void note_taken() {
+    for (const catalogue::Version& version : swarm_.catalogue().versions()) {
+      const bundle::VersionId& id = version.head.id();
+      if (holdings_.taken(id)) continue;
+      if (swarm_.uploader().packets_sent(version.slot) > 0 || swarm_.fetcher().is_offered(id)) holdings_.note_taken(id);
+    }
   }
 
-  void review_transfers(Time now) {
+  // Tells membership which neighbours matter, and whether it should look for others.
+  void review(Time now) {
+    note_taken();
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
       const Time traded_at =
@@ -192,16 +160,13 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       const bool trading = now - traded_at < kTradingLasts + 2 * neighbour->remote().rtt ||
                            swarm_.site().is_candidate(neighbour->remote().id);
       membership_.set_standing(now, connection, {.near = swarm_.site().is_near(connection), .trading = trading});
-      swarm_.uploader().set_dependent(connection, membership_.is_dependent(connection));
     }
-    swarm_.uploader().set_queue(membership_.has_queue());
     fed_at_ = std::max(fed_at_, swarm_.assembler().gained_at());
     if (!swarm_.assembler().wanting() || fed_at_ == kLongAgo) fed_at_ = now;
     using membership::Need;
     membership_.set_need(!swarm_.assembler().wanting()   ? Need::none
                          : now - fed_at_ > kStarvedAfter ? Need::starved
-                                                         : Need::more,
-                         swarm_.fetcher().unopened_bytes());
+                                                         : Need::more);
     membership_.set_upload(now, upload());
     for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
     membership_.set_news_end(news_.end());
@@ -210,16 +175,14 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   [[nodiscard]] membership::Upload upload() const {
     const serve::Admission& admission = swarm_.uploader().admission();
     membership::Upload upload{.serving = admission.children() > 0,
-                              .full = admission.children() > 0 && admission.is_sought_after(false),
+                              .full = admission.busy(false),
                               .saturated = admission.children() > 0 && admission.saturated(false),
-                              .starting = !admission.has_met_limit(false),
-                              .child_link = admission.child_link(false),
                               .delivered = swarm_.uploader().delivered()};
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
       const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);
       const bool is_latest = &swarm_.catalogue().latest_of(version) == &version;
-      if (!is_latest || assembly.head->patch || !assembly.is_source()) continue;
+      if (!is_latest || assembly.lacking() || assembly.useful_packets > 0) continue;
       upload.source_bytes += assembly.head->total_bytes;
       upload.source_edition = assembly.slot + 1;
     }
@@ -233,14 +196,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   Swarm swarm_;
   Progress progress_;
   Holdings holdings_;
-  // While it is idle and complete, nothing about its bundles changes without a message or a notice.
-  std::optional<std::vector<BundleStatus>> settled_;
-  std::uint64_t times_settled_ = 0;
-  bool enquires_, still_ = false;
   News news_;
-  std::uint64_t news_end_ = 0;
   census::Census census_;
-  link::Counters cast_;  // of the datagrams that belong to no connection
   Time fed_at_ = kLongAgo;
 };
 
@@ -266,33 +223,21 @@ census::Census& Node::census() { return parts_->census_; }
 
 void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
   parts_->holdings_.set_hook(head, outcome);
-  parts_->settled_.reset();
   parts_->census_.status_changed();
 }
 
 void Node::set_publications(const std::vector<store::Publication>& publications) {
   parts_->holdings_.set_publications(publications);
-  parts_->settled_.reset();
-  parts_->census_.status_changed();
-}
-
-void Node::set_publication(const store::Publication& publication) {
-  parts_->holdings_.set_publication(publication);
-  parts_->settled_.reset();
   parts_->census_.status_changed();
 }
 
 void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
-  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes());
-  if (!link::is_of_cast(datagram)) return parts_->endpoint_.receive(now, from, datagram, at);
-  parts_->cast_.bytes_received += link::Sender::ip_bytes(from, datagram);
-  parts_->swarm_.on_cast_datagram(now, from, datagram);
+  parts_->endpoint_.receive(now, from, datagram, at);
 }
 
 void Node::notify(Time now, const store::Notice& notice) {
-  parts_->settled_.reset();
+  if (std::holds_alternative<store::Opened>(notice)) parts_->note_taken();  // before the earlier version is forgotten
   parts_->swarm_.notify(now, notice);
-  if (parts_->still_) parts_->timers_.set(Timer::standing, now);
   if (!parts_->progress_.notify(now, notice)) return;
   parts_->census_.status_changed();
   parts_->timers_.set(Timer::standing, now);
@@ -302,56 +247,38 @@ Time Node::poll(Time now) {
   Parts& parts = *parts_;
   Timers& timers = parts.timers_;
   parts.endpoint_.poll(now);
-  const bool still = parts.membership_.is_still();
-  if (std::exchange(parts.still_, still) && !still) timers.set(Timer::standing, now);
-  if (timers.repeat(Timer::standing, now, still ? kStillReviewEvery : kReviewEvery)) parts.review(now);
+  if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
   parts.swarm_.poll(now);
-  if (parts.settled_) parts.census_.status_unchanged(now);
-  timers.set(Timer::census, parts.census_.poll(now));
-  parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().link_rate().proven());
-  parts.membership_.set_on_cast(parts.swarm_.casts().fills_channel(now));
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));
-  parts.membership_.set_enquiring(now, parts.census_.witnesses().needs_contacts(now));
   timers.set(Timer::membership, parts.membership_.poll(now));
-  timers.set(Timer::progress, parts.settled_ ? kNever : parts.progress_.poll(now));
+  timers.set(Timer::census, parts.census_.poll(now));
+  timers.set(Timer::progress, parts.progress_.poll(now));
   timers.set(Timer::link, parts.endpoint_.due());
   return timers.next_wake();
 }
 
 void Node::leave(Time now) {
-  parts_->swarm_.leave(now);
+  parts_->note_taken();
   parts_->membership_.leave(now);
 }
 
-void Node::add_busy_time(Time now, Duration busy) { parts_->swarm_.add_busy_time(now, busy); }
-
-Time Node::next_beat() const { return parts_->swarm_.next_beat(); }
-
-NodeStatus Node::status(Time now) const { return status_with(now, parts_->bundles(now)); }
-
-void Node::refresh(Time now, NodeStatus& status, std::uint64_t& mark) const {
-  const bool same = parts_->settled_ && mark == parts_->times_settled_;
-  mark = parts_->settled_ ? parts_->times_settled_ : 0;
-  status = status_with(now, same ? std::move(status.bundles) : parts_->bundles(now));
-}
-
-NodeStatus Node::status_with(Time now, std::vector<BundleStatus> bundles) const {
+NodeStatus Node::status(Time now) const {
   const Swarm& swarm = parts_->swarm_;
   const fetch::Downlink& downlink = swarm.fetcher().downlink();
   const link::Counters& counters = parts_->endpoint_.counters();
   return {.id = parts_->endpoint_.id(),
-          .bundles = std::move(bundles),
+          .bundles = parts_->bundles(now),
           .neighbours = static_cast<std::uint32_t>(parts_->membership_.contacts()),
           .parents = swarm.fetcher().active_parents(),
           .children = swarm.uploader().admission().children(),
           .heard_at = parts_->census_.heard_at(),
           .currency = parts_->census_.witnesses().currency(now),
+          .newly_taken = parts_->holdings_.newly_taken(),
           .loss = downlink.bytes_received() > 0 ? downlink.loss().share : 0,
-          .data_bytes_sent = counters.data_bytes_sent + parts_->cast_.data_bytes_sent,
-          .control_bytes_sent = counters.control_bytes_sent + parts_->cast_.control_bytes_sent,
-          .bytes_received = counters.bytes_received + parts_->cast_.bytes_received,
+          .data_bytes_sent = counters.data_bytes_sent,
+          .control_bytes_sent = counters.control_bytes_sent,
+          .bytes_received = counters.bytes_received,
           .datagrams_dropped = counters.datagrams_dropped + swarm.malformed(),
-          .socket_overflows = socket_overflows_,
           .foreign_initiations = counters.foreign_initiations,
           .segments_failed = swarm.assembler().failures(),
           .peers_shunned = swarm.reputation().convictions()};

@@ -2,12 +2,10 @@
 // deadline come out. The daemon and the simulator drive this same class, from one thread.
 #pragma once
 
-#include "assemble/second_core.hpp"
-#include "cast/settings.hpp"
+#include "assemble/coder.hpp"
 #include "census/witnesses.hpp"
 #include "node/events.hpp"
 #include "store/messages.hpp"
-#include "store/publications.hpp"
 
 namespace kestrel::census {
 class Census;
@@ -16,7 +14,7 @@ class Census;
 namespace kestrel::node {
 
 // A peer's outputs. They must not call back into the Node.
-class Ports : public link::Wire, public cast::Medium {
+class Ports : public link::Wire {
  public:
   virtual void submit(store::Request request) = 0;
   virtual void emit(Event event) = 0;
@@ -31,9 +29,7 @@ struct Config {
   bool caps_exempt_site = false;                            // traffic inside the site does not count against them
   bool recode = true;                                       // false only to measure what recoding gains
   std::shared_ptr<const assemble::Coder> coder = std::make_shared<assemble::Coder>();
-  cast::Settings casts;
-  assemble::SecondCore::Offload offload;  // empty if there is no other core
-  bool has_hook = false;                  // a copy counts for a go only after set_hook
+  bool has_hook = false;  // a copy counts for a go only after set_hook
   census::Witnesses::Role witness_role;
 };
 
@@ -48,40 +44,28 @@ class Node {
   void add_saved(Time now, const std::vector<link::Address>& addresses);
   void add_nearby(const link::Address& address);
   void set_own_addresses(std::vector<link::Address> addresses);  // on its LANs
-  void set_socket_overflows(std::uint64_t count) { socket_overflows_ = count; }
 
   // The outcome of the latest run of the --on-complete command for this version.
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome);
   // All that were made on this machine.
   void set_publications(const std::vector<store::Publication>& publications);
-  // One that has just been made.
-  void set_publication(const store::Publication& publication);
 
   // May decrypt in place.
   void receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at = {});
   void notify(Time now, const store::Notice& notice);
   // Call after each batch of inputs, and at the time that it last returned. Cheap when nothing is due.
   Time poll(Time now);
-  // After each turn: for how long it was at work, or ready to be and kept waiting.
-  void add_busy_time(Time now, Duration busy);
-  // While data flows, inputs may wait until this time, or until poll is due. Otherwise it has come.
-  [[nodiscard]] Time next_beat() const;
 
   // Tells the neighbours that this peer is stopping.
   void leave(Time now);
 
   [[nodiscard]] NodeStatus status(Time now) const;
-  // The same, but an idle peer's bundles are not copied again. `mark` is 0 at first, and then goes with `status`.
-  void refresh(Time now, NodeStatus& status, std::uint64_t& mark) const;
   // Poll after changing it.
   census::Census& census();
 
  private:
-  [[nodiscard]] NodeStatus status_with(Time now, std::vector<BundleStatus> bundles) const;
-
   class Parts;
   std::unique_ptr<Parts> parts_;
-  std::uint64_t socket_overflows_ = 0;
 };
 
 }  // namespace kestrel::node

@@ -6,14 +6,12 @@ namespace kestrel::node {
 namespace {
 
 constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s, kBadDataShownFor = 10s;
-constexpr double kSavingStepsKept = 1.5;
 
 }  // namespace
 
 bool Progress::notify(Time now, const store::Notice& notice) {
   return std::visit(Overloaded{
                         [&](const store::Opened& opened) {
-                          if (opened.head->patch) return false;
                           forget_closed();
                           records_[swarm_.catalogue().find(opened.head.id())->slot] = {.opened_at = now};
                           return true;
@@ -34,8 +32,7 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                         },
                         [&](const auto& about) {
                           const catalogue::Version* version = swarm_.catalogue().find(about.version);
-                          return version != nullptr && !version->head->patch &&
-                                 take(now, swarm_.assembler().at(version->slot), notice);
+                          return version != nullptr && take(now, swarm_.assembler().at(version->slot), notice);
                         },
                     },
                     notice);
@@ -50,11 +47,6 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
   const bool was_complete = record.complete;
   std::visit(Overloaded{
                  [&](const store::Progress& progress) { record.durable = progress; },
-                 [&](const store::Planned& planned) {
-                   double bytes = 1;
-                   for (const bundle::BlobRef& blob : *planned.segments) bytes += blob.bytes;
-                   record.packed_share = bytes / static_cast<double>(assembly.head->total_bytes + 1);
-                 },
                  [&](const store::Lost&) { record.complete = false; },
                  [&](const store::Modified&) { record.modified = true; },
                  [&](const store::Discarded& discarded) {
@@ -76,17 +68,6 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
   return record.complete != was_complete;
 }
 
-// A new value takes a new signed card, so it follows only large changes.
-void Progress::weigh_saving(Record& record, const assemble::Assembly& assembly) {
-  const std::uint64_t left = assembly.head->total_bytes - record.durable.value_or(store::Progress{}).saved_bytes;
-  const std::optional<std::uint64_t> to_fetch = assembly.deferral.bytes_to_fetch;
-  if (left == 0 || to_fetch == 0U) return;
-  const double cost = to_fetch ? static_cast<double>(*to_fetch) / static_cast<double>(left) : record.packed_share;
-  const double saving = std::clamp(-std::log2(cost) * census::kSavingStepsPerHalving, 0.0, 1.0 * UINT8_MAX);
-  if (std::abs(saving - record.saving) > kSavingStepsKept)
-    record.saving = static_cast<std::uint8_t>(std::lround(saving));
-}
-
 Time Progress::poll(Time now) {
   const auto under_way = [&](const auto& r) { return !r.second.complete && swarm_.assembler().at(r.first).fetched; };
   if (std::ranges::none_of(records_, under_way)) return kNever;
@@ -94,10 +75,8 @@ Time Progress::poll(Time now) {
   const double elapsed = to_seconds(now - std::exchange(ticked_at_, now));
   for (auto& [slot, record] : records_) {
     const assemble::Assembly& assembly = swarm_.assembler().at(slot);
-    const std::uint64_t innovative = std::max(count_packets(assembly).innovative, record.innovative);
-    const std::uint64_t packets = innovative - std::exchange(record.innovative, innovative);
+    const std::uint64_t packets = assembly.useful_packets - std::exchange(record.innovative, assembly.useful_packets);
     const auto bytes = static_cast<double>(packets * assembly.head->geometry.symbol_bytes);
-    weigh_saving(record, assembly);
     rate::smooth(record.bytes_per_second, bytes / elapsed, elapsed, 1.5);
     if (!record.complete && record.durable && assembly.fetched && !assembly.head->withdrawn)
       ports_.emit(ProgressEvent{status(now, assembly)});
@@ -110,11 +89,9 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (hung_.contains(assembly.head->name)) return Phase::disk_error;
   if (record.complete) return Phase::complete;
   if (record.modified) return Phase::modified;
-  if (assembly.blocked && assembly.blocked->kind == Error::Kind::busy) return Phase::in_use;
   if (assembly.blocked) return assembly.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
   if (!assembly.lacking()) return Phase::checking;
-  if (swarm_.neighbours().empty() && swarm_.casts().tally(assembly.slot).part == cast::Part::none)
-    return Phase::no_peers;
+  if (swarm_.neighbours().empty()) return Phase::no_peers;
   if (swarm_.catalogue().versions().at(assembly.slot).stage == wire::Stage::head) {
     const Duration quiet = now - std::max(record.opened_at, assembly.gained_at);
     return !assembly.pages.empty() && quiet >= kParentsTrustedFor ? Phase::no_holder : Phase::indexing;
@@ -122,49 +99,23 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (!assembly.blobs) return Phase::checking;
   if (now - swarm_.assembler().failed_at() < kBadDataShownFor) return Phase::bad_data;
   if (swarm_.assembler().disk_behind()) return Phase::disk_slow;
-  const Activity activity = activity_of(assembly, swarm_.catalogue(), swarm_.assembler());
-  if (!activity.wanting && assembly.deferral.deferred) return Phase::checking;
-  if (now - activity.gained_at < kStalledAfter) {
-    return swarm_.casts().tally(assembly.slot).part == cast::Part::member ? Phase::on_cast : Phase::receiving;
-  }
+  if (now - assembly.gained_at < kStalledAfter) return Phase::receiving;
   // It may be waiting its turn. But having parents proves little: they may be dead, or as stuck as this peer.
   const bool any_gains = now - swarm_.assembler().gained_at() < kParentsTrustedFor;
   return any_gains && swarm_.fetcher().active_parents() > 0 ? Phase::receiving : Phase::no_holder;
 }
 
-// With those of its own patch, and of the earlier ones that have been opened for its sake.
-PacketCounts Progress::count_packets(const assemble::Assembly& version) const {
-  PacketCounts counts;
-  const auto add = [&](const assemble::Assembly& assembly) {
-    const fetch::Transfer& fetched = swarm_.fetcher().transfer(assembly.slot);
-    const cast::Casts::Tally cast = swarm_.casts().tally(assembly.slot);
-    counts.received += fetched.received + cast.received;
-    counts.innovative += assembly.useful_packets;
-    counts.recoded += fetched.recoded;
-    counts.sent += swarm_.uploader().packets_sent(assembly.slot) + cast.sent;
-  };
-  add(version);
-  for (const wire::Slot slot : swarm_.catalogue().patches_of(version.head->name)) {
-    const assemble::Assembly& patch = swarm_.assembler().at(slot);
-    const bool on_the_way = patch.slot > version.slot && patch.head->number <= version.head->number;
-    if (on_the_way || patch.head->patch->target == version.head.id()) add(patch);
-  }
-  return counts;
-}
-
 BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
-  const cast::Casts::Tally cast = swarm_.casts().tally(assembly.slot);
+  const fetch::Transfer& fetched = swarm_.fetcher().transfer(assembly.slot);
   const store::Progress durable = record.durable.value_or(store::Progress{});
   return {.head = assembly.head,
           .phase = phase(now, assembly),
           .saved_bytes = durable.saved_bytes,
           .decoded_bytes = durable.decoded_bytes,
           .bytes_per_second = record.complete ? 0 : record.bytes_per_second,
-          .packets = count_packets(assembly),
-          .saving = record.saving,
-          .cast = cast.part,
-          .cast_members = cast.members};
+          .packets = {fetched.received, assembly.useful_packets, fetched.recoded,
+                      swarm_.uploader().packets_sent(assembly.slot)}};
 }
 
 // While an older version is fetched first, its phase says what holds the newest up.

@@ -27,15 +27,11 @@ class Progress {
     bool modified = false;  // since it was last complete
     double bytes_per_second = 0;
     std::uint64_t innovative = 0;  // at the last tick
-    double packed_share = 1;       // of its blobs in its bytes
-    std::uint8_t saving = 0;
   };
 
   [[nodiscard]] BundleStatus status(Time now, const assemble::Assembly& assembly) const;
   [[nodiscard]] Phase phase(Time now, const assemble::Assembly& assembly) const;
   void forget_closed();
-  static void weigh_saving(Record& record, const assemble::Assembly& assembly);
-  [[nodiscard]] PacketCounts count_packets(const assemble::Assembly& version) const;
   bool take(Time now, const assemble::Assembly& assembly, const store::Notice& notice);
 
   const Swarm& swarm_;

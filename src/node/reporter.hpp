@@ -9,40 +9,34 @@ namespace kestrel::node {
 
 class Reporter {
  public:
-  Reporter(fetch::Fetcher& fetcher, serve::Uploader& uploader, serve::Announcer& announcer)
+  Reporter(const fetch::Fetcher& fetcher, serve::Uploader& uploader, serve::Announcer& announcer)
       : fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
 
-  // The Fetcher must have it for as long as this does.
-  void add(const std::shared_ptr<wire::Neighbour>& neighbour) {
-    recipients_.add(neighbour->connection(), {neighbour, &fetcher_.parents().at(neighbour->connection())});
-  }
+  void add(const std::shared_ptr<wire::Neighbour>& neighbour) { recipients_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection) { recipients_.remove(connection); }
-  // `wants_news` says from which neighbours this peer could use news of holdings. Returns when to call again,
-  // which is `next` at the latest.
-  Time poll(Time now, const site::Sides<bool>& wants_news, Time next = kNever);
+  // `wants_news` says from which neighbours this peer could use news of holdings. Returns when to call again.
+  Time poll(Time now, const site::Sides<bool>& wants_news);
 
  private:
   struct Recipient {
     std::shared_ptr<wire::Neighbour> neighbour;
-    const fetch::Parent* parent;
     bool news_requested = true;
   };
 
   // For the sake of this peer's requests, or of something urgent.
   [[nodiscard]] Time flow_due(const wire::Neighbour& neighbour, const fetch::Parent& parent) const;
   [[nodiscard]] Time news_due(Time now, const Recipient& to, const fetch::Parent& parent, Duration interval) const;
-  // Each side of the site's link pays for its own news.
-  Duration news_interval(Time now, bool near);
+  Duration news_interval(Time now);
   // Sends a report if one is due. Returns when the next one is.
   Time attend(Time now, Recipient& to, const fetch::Parent& parent, Duration interval);
   // Returns its size on the wire.
-  std::uint32_t send(Time now, Recipient& to);
+  std::uint32_t send(Time now, Recipient& to, const fetch::Parent& parent);
 
-  fetch::Fetcher& fetcher_;
+  const fetch::Fetcher& fetcher_;
   serve::Uploader& uploader_;
   serve::Announcer& announcer_;
   wire::PerNeighbour<Recipient> recipients_;
-  site::Sides<rate::Bucket> news_buckets_;
+  rate::Bucket news_bucket_;
 };
 
 }  // namespace kestrel::node

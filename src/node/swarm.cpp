@@ -24,10 +24,7 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       uploader_(settings.caps, catalogue_, assembler_, random_, *this),
       announcer_(catalogue_, assembler_),
       reporter_(fetcher_, uploader_, announcer_),
-      beat_(assembler_, fetcher_, uploader_),
-      targets_(catalogue_, assembler_, fetcher_, uploader_, *this),
-      casts_(settings.casts, settings.caps, settings.link, endpoint.id(), {catalogue_, fetcher_, site_}, assembler_,
-             Random::mix(settings.seed), *this) {
+      targets_(catalogue_, assembler_, fetcher_, uploader_, *this) {
   timers_.set(Timer::upkeep, kNever);
 }
 
@@ -69,27 +66,6 @@ void Swarm::on_spoilt(wire::Slot slot, std::uint32_t segment) {
 
 void Swarm::on_paused(wire::Slot slot, std::uint32_t segment) { announcer_.repeat(slot, segment); }
 
-void Swarm::tell(Time now, link::ConnectionId connection, const cast::Notice& notice) {
-  endpoint_.send(now, connection, cast::encode(notice));
-}
-
-void Swarm::multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) {
-  charge_cast(towards, datagram);
-  surroundings_.multicast(scope, towards, datagram);
-}
-
-void Swarm::unicast(const link::Address& to, ByteView datagram) {
-  charge_cast(to, datagram);
-  surroundings_.unicast(to, datagram);
-}
-
-// A cast keeps under --up by itself, and uploads get what it leaves.
-void Swarm::charge_cast(const link::Address& to, ByteView datagram) {
-  const auto envelope = cast::Envelope::of(datagram);
-  uploader_.charge_side(envelope && cast::scope_of(envelope->id) == cast::Scope::lan,
-                        datagram.size() + to.header_bytes());
-}
-
 // ---- Neighbours ----
 
 void Swarm::on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays) {
@@ -115,7 +91,6 @@ void Swarm::on_closed(link::ConnectionId connection) {
   uploader_.remove(connection);
   announcer_.remove(connection);
   reporter_.remove(connection);
-  casts_.remove(connection);
   assert(neighbours_.at(connection).use_count() == 1);  // its link::Remote is about to go
   neighbours_.remove(connection);
   stirred_ = replan_ = true;
@@ -126,34 +101,21 @@ void Swarm::on_message(Time now, link::ConnectionId connection, ByteView message
   if (neighbour == nullptr) return;
   const link::Channel channel = link::channel_of(message[0]);
   if (channel == link::Channel::data) return on_data(now, connection, message);
-  if (channel == link::Channel::cast) {
-    malformed_ += casts_.on_message(now, connection, message) ? 0 : 1;
-    return;
-  }
   stirred_ = true;
   if (channel != link::Channel::site) return on_report(now, **neighbour, message);
   if (!site_.on_message(now, connection, message)) ++malformed_;
-}
-
-void Swarm::on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram) {
-  if (!casts_.receive(now, from, datagram)) ++malformed_;
 }
 
 void Swarm::on_data(Time now, link::ConnectionId connection, ByteView message) {
   using Outcome = assemble::Assembler::Outcome;
   const Outcome outcome = fetcher_.on_data(now, connection, message);
   if (outcome == Outcome::malformed) ++malformed_;
-  if (outcome == Outcome::unwanted && casts_.holds_back() && !fetcher_.parents().at(connection).active()) {
-    // The reports that ended its requests may all have been lost, on a channel that it is helping to fill.
-    wire::Neighbour& neighbour = *neighbours_.at(connection);
-    if (now - neighbour.reported_at() > 10ms + 3 * neighbour.path().rtt_min() / 2)
-      neighbour.report_soon(1), stirred_ = true;
-  }
   if (outcome == Outcome::gained || outcome == Outcome::finished) uploader_.on_holdings_changed();
   if (outcome == Outcome::finished) stirred_ = replan_ = true;
 }
 
 void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
+  fetcher_.on_report_bytes(neighbour.connection(), neighbour.packet_bytes(message.size()));
   auto heard = neighbour.receive_report(now, message);
   if (!heard) {
     if (heard.error() == wire::Neighbour::Rejection::malformed) ++malformed_;
@@ -161,7 +123,7 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
   }
   const link::ConnectionId connection = neighbour.connection();
   site_.on_report(connection);
-  fetcher_.on_report(now, connection, heard->report, neighbour.packet_bytes(message.size()));
+  fetcher_.on_report(now, connection, heard->report);
   for (const wire::Note& note : heard->notes) on_note(now, neighbour, note);
   malformed_ += uploader_.on_report(now, connection, heard->report);
 }
@@ -182,7 +144,6 @@ void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note
 void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted) {
   if (const auto verified = catalogue_.verify(note.head)) {
     fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new, greeted);
-    if (verified->head->patch) patching_.on_head(now, verified->head);
     if (catalogue_.hear(verified->head)) targets_.on_newest(now, verified->head);
     return;
   }
@@ -209,22 +170,21 @@ void Swarm::reject_head(const link::Remote& from, ByteView head) {
 
 void Swarm::open_version(Time now, const store::Opened& opened) {
   const bundle::SignedHead& head = opened.head;
-  if (const catalogue::Version* same = catalogue_.find(head.id())) close_version(now, same->slot);
+  if (const catalogue::Version* same = catalogue_.find(head.id())) close_version(same->slot);
   const catalogue::Version* last = opened.target ? catalogue_.target_of(head->name) : nullptr;
-  if (last != nullptr) close_version(now, last->slot);
+  if (last != nullptr) close_version(last->slot);
   const wire::Slot slot = catalogue_.open(head, opened.target);
   if (opened.whole) catalogue_.set_whole(slot);
   assembler_.open(slot, head);
   if (const auto hung = hung_.find(head->name); hung != hung_.end()) assembler_.on_hung(slot, hung->second);
   fetcher_.open(slot, head);
-  uploader_.open(slot);
-  if (!head->patch) opened.target ? targets_.on_target_opened(now, head) : assembler_.stop_fetching(slot);
+  uploader_.open(slot, head);
+  opened.target ? targets_.on_target_opened(now, head) : assembler_.stop_fetching(slot);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }
 
-void Swarm::close_version(Time now, wire::Slot slot) {
-  casts_.close(now, slot);
+void Swarm::close_version(wire::Slot slot) {
   fetcher_.close(slot);
   uploader_.close(slot);
   announcer_.close(slot);
@@ -263,7 +223,6 @@ void Swarm::notify(Time now, const store::Notice& notice) {
                  },
              },
              notice);
-  casts_.notify(now, notice);
 }
 
 void Swarm::notify_version(Time now, const catalogue::Version& version, const store::Notice& notice) {
@@ -281,14 +240,13 @@ void Swarm::notify_version(Time now, const catalogue::Version& version, const st
                    if (lent.whole) catalogue_.set_whole(slot);
                    assembler_.stop_fetching(slot);
                  },
-                 [&](const store::Closed&) { close_version(now, slot); },
+                 [&](const store::Closed&) { close_version(slot); },
                  [&](const store::Progress& progress) { targets_.on_progress(version, progress.saved_bytes); },
                  [&](const store::Completed&) {
                    catalogue_.set_whole(slot);
                    targets_.on_completed(now, version.head);
                  },
                  [&](const store::Planned& planned) { assembler_.on_planned(slot, planned); },
-                 [&](const store::Deferred& deferred) { patching_.on_deferred(now, slot, deferred); },
                  [&](const store::Held& held) { assembler_.on_held(slot, held); },
                  [&](const store::Lost& lost) { assembler_.on_lost(slot, lost); },
                  [&](const store::Recalled& recalled) { assembler_.on_recalled(now, slot, recalled); },
@@ -313,44 +271,17 @@ Time Swarm::plan(Time now) {
   return planned_at_ + (replan_ ? kPlanWhileFetching : pace);
 }
 
-site::Sides<std::uint64_t> Swarm::useful_packets() const {
-  const auto &fetched = fetcher_.useful_packets(), &cast = casts_.useful_packets();
-  return {.far = fetched.far + cast.far, .near = fetched.near + cast.near};
-}
-
-bool Swarm::needs_way_in() const {
-  return std::ranges::any_of(assembler_.assemblies(), [&](const assemble::Assembly& assembly) {
-    return assembly.wanting() && !casts_.feeds_inside(assembly.slot);
-  });
-}
-
-// On a shared channel, news of what each member holds would take more of it than a cast's reports do.
-site::Sides<bool> Swarm::wants_news(Time now) const {
-  const auto wants = [&](bool near) {
-    return catalogue_.versions().empty() || std::ranges::any_of(assembler_.assemblies(), [&](const auto& assembly) {
-             return assembly.lacking() && !assembly.on_cast[near];
-           });
-  };
-  const bool outside = site_.may_fetch_outside(now);
-  // Whoever fetches for the site must know what is in it.
-  return {.far = outside && wants(false), .near = wants(true) || (outside && site_.shares_link() && wants(false))};
-}
-
 void Swarm::keep_house(Time now) {
-  site_.add_hearing(casts_.take_hearing());
   timers_.set(Timer::site, site_.poll(now, {.lacking = assembler_.lacking(),
-                                            .wanting = needs_way_in(),
+                                            .wanting = assembler_.wanting(),
                                             .unopened_bytes = fetcher_.unopened_bytes(),
-                                            .useful = useful_packets(),
+                                            .useful = fetcher_.useful_packets(),
                                             .uplink = uploader_.admission().capacity(true),
                                             .loss = fetcher_.downlink().loss().share,
-                                            .uplink_found = uploader_.admission().has_met_limit(true),
-                                            .cast = casts_.part_inside(now)}));
-  if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now), patching_.review(now);
-  timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);
+                                            .uplink_found = uploader_.admission().has_met_limit(true)}));
+  if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now);
+  timers_.set(Timer::target, targets_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   timers_.set(Timer::plan, plan(now));
-  // The site waits for its gateway, so that serves on.
-  uploader_.set_strained(strain_.strained() && assembler_.wanting() && !site_.represents(now));
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {
     if (assembly.fetches_lists && !assembly.wants_pages())
       set_stage(catalogue_.versions().at(assembly.slot), wire::Stage::listed);
@@ -360,34 +291,23 @@ void Swarm::keep_house(Time now) {
     fetcher_.withdraw_from(convict);
     assembler_.drop_tainted(convict);
   }
-  // A relay retracts for innocent reasons too. But where wrong data is about, its mixes were most likely wrong.
-  if (assembler_.wary(now))
-    assembler_.drop_tainted([&](const auto& packets) { return fetcher_.is_retracted(packets); });
   if (timers_.repeat(Timer::save, now, kSaveEvery)) assembler_.save(now);
   stirred_ = replan_ = false;
   kept_at_ = now;
 
-  timers_.set(Timer::report, reporter_.poll(now, wants_news(now), timers_[Timer::plan]));
+  const bool wants_news = assembler_.lacking() || catalogue_.versions().empty();
+  timers_.set(Timer::report,
+              reporter_.poll(now, {.far = wants_news && site_.may_fetch_outside(now), .near = wants_news}));
   timers_.set(Timer::cache, uploader_.trim_cache(now));
 }
 
 void Swarm::poll(Time now) {
-  timers_.set(Timer::cast, casts_.poll(now));
-  if (const bool collected = assembler_.collect(now); casts_.take_change() || collected) {
-    uploader_.on_holdings_changed();
-    stirred_ = replan_ = true;
-  }
-  if (now < beat_.next()) return timers_.set(Timer::upload, beat_.next());
+  timers_.set(Timer::upload, uploader_.poll(now));
   if (stirred_) timers_.set(Timer::upkeep, kept_at_ + kUpkeepSpacing);
-  if (now >= timers_[Timer::upkeep]) {
-    keep_house(now);
-    const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::report, Timer::cache});
-    timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
-  }
-  const Time upload_at = uploader_.poll(now);  // after the reports, which must not wait behind a batch
-  beat_.rest(now);
-  timers_.set(Timer::upload, std::max(upload_at, beat_.next()));
-  timers_.set(Timer::upkeep, std::max(timers_[Timer::upkeep], beat_.next()));
+  if (now < timers_[Timer::upkeep]) return;
+  keep_house(now);
+  const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::report, Timer::cache});
+  timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
 }
 
 }  // namespace kestrel::node

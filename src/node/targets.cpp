@@ -1,7 +1,5 @@
 #include "node/targets.hpp"
 
-#include "node/patching.hpp"
-
 namespace kestrel::node {
 namespace {
 
@@ -54,7 +52,6 @@ std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::str
   std::map<std::string, Supplies> all;
   for (const fetch::Parent& parent : fetcher_.parents()) {
     for (const fetch::Offer& offer : parent.offers.all()) {
-      if (offer.head->patch) continue;
       if (name != nullptr ? offer.head->name != *name : !pursuits_.contains(offer.head->name)) continue;
       Supply& supply = all[offer.head->name].try_emplace(offer.version, Supply{&offer.head}).first->second;
       supply.whole |= offer.whole() && parent.reliability.dependable();
@@ -67,9 +64,8 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
                                         const Supplies& supplies) const {
   const assemble::Assembly& assembly = assembler_.at(target.slot);
   const bool planning = target.stage != wire::Stage::head && !assembly.blobs;
-  const Activity activity = activity_of(assembly, catalogue_, assembler_);
-  const bool excused = !activity.wanting || planning || assembler_.disk_behind() || fetcher_.parents().empty();
-  pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, activity.gained_at);
+  const bool excused = !assembly.wanting() || planning || assembler_.disk_behind() || fetcher_.parents().empty();
+  pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, assembly.gained_at);
   const Duration quiet = now - pursuit.quiet_since;
 
   const auto supply = supplies.find(target.head.id());

@@ -17,7 +17,6 @@ enum class Timer : std::uint8_t {
   census,      // this peer's status, and passing on that of others
   progress,    // the progress events, once a second while a bundle is incomplete
   upload,      // the next burst of data that pacing allows
-  cast,        // the same for casts, and their probes, ticks and reports
   upkeep,      // the earliest of the next five, or just after any input but a data packet. At most every 2 ms
 
   // These set the time of the upkeep, which runs them all.
@@ -52,8 +51,7 @@ class Timers {
     return time;
   }
   [[nodiscard]] Time next_wake() const {
-    return earliest(
-        {Timer::link, Timer::membership, Timer::census, Timer::progress, Timer::upload, Timer::cast, Timer::upkeep});
+    return earliest({Timer::link, Timer::membership, Timer::census, Timer::progress, Timer::upload, Timer::upkeep});
   }
 
  private:

@@ -6,8 +6,6 @@
 #include "release/parcel.hpp"
 #include "release/select.hpp"
 #include "release/stick.hpp"
-#include "release/update.hpp"
-#include "store/patch_paths.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -61,144 +59,42 @@ class PartWriter {
   std::uint64_t written_ = 0;
 };
 
-// What goes into one folder: a version, an update or a patch.
-struct Written {
-  std::string folder;
-  Label label;
-  std::string top;  // of its files on this machine
-  bundle::Index index;
-
-  [[nodiscard]] std::vector<std::uint32_t> segments() const {
-    std::vector<std::uint32_t> all;
-    for (std::uint32_t at = 0; at < index.segments.size(); ++at) {
-      if (!label.update || label.update->segments.test(at)) all.push_back(at);
-    }
-    return all;
-  }
-};
-// The first is the version's own, and its patches follow.
-using Export = std::vector<Written>;
-
-Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const Written& written) {
-  PartWriter writer(disk, written.folder, stored_bytes(written.label));
-  const std::vector<std::uint32_t> segments = written.segments();
-  for (std::size_t first = 0; first < segments.size(); first += kSegmentsPerBatch) {
-    std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, segments.size() - first));
+Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const std::string& top,
+                   const bundle::Index& index, const crypto::Secret& key, PartWriter& writer) {
+  for (std::uint32_t first = 0; first < index.segments.size(); first += kSegmentsPerBatch) {
+    std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
-      const std::uint32_t segment = segments[first + i];
-      batch[i] = seal(written.label.key.value(), segment,
-                      *KESTREL_TRY(bundle::read_segment(disk, written.top, written.index, segment)));
+      const auto segment = static_cast<std::uint32_t>(first + i);
+      batch[i] = seal(key, segment, *KESTREL_TRY(bundle::read_segment(disk, top, index, segment)));
       return {};
     };
     KESTREL_TRY(bundle::for_each(request.parallel, batch.size(), read));
     for (const Bytes& sealed : batch) KESTREL_TRY(writer.append(sealed));
-    if (request.writing)
-      request.writing(written.index.segments[segments[first + batch.size() - 1]].end(),
-                      written.index.tree.total_bytes());
+    if (request.writing) request.writing(index.segments[first + batch.size() - 1].end(), index.tree.total_bytes());
   }
   return {};
 }
+
+struct Written {
+  std::string folder;
+  Label label;
+};
 
 // An earlier export of the same version keeps its key, so it is written over with the same bytes, which can only mend
 // it.
 Result<Label> choose_label(disk::FileSystem& disk, const ExportRequest& request, const std::string& folder,
-                           const bundle::SignedHead& head, const std::optional<Label::Update>& update = {}) {
+                           const bundle::SignedHead& head) {
   Result<Label> there = read_label(disk, folder, request.fleet);
   if (there ? there->head.id() != head.id() : there.error().kind == Error::Kind::denied) {
     return failure(Error::Kind::exists, "{} holds another export: remove it, or choose another folder", shown(folder));
   }
-  if (there && there->key && there->update == update) return there;
-  return Label{head, crypto::hmac(request.entropy, head.id()), update};
+  if (there && there->key) return there;
+  return Label{head, crypto::hmac(request.entropy, head.id())};
 }
 
-// Release 0.1.0 named the folder for its version, and sealed nothing. Exporting that version again mends both.
-Status take_over_named_export(disk::FileSystem& disk, const ExportRequest& request, const bundle::SignedHead& head,
-                              const std::string& folder) {
-  const std::string named = disk::join(request.to, fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix));
-  const Result<Label> there = read_label(disk, named, request.fleet);
-  if (!there || there->head.id() != head.id() || disk.stat(folder)) return {};
-  KESTREL_TRY(disk.rename(named, folder));
-  return disk.sync_folder(request.to);
-}
-
-Result<Export> lay_out_update(disk::FileSystem& disk, const ExportRequest& request, const Written& whole) {
-  const bundle::SignedHead& head = whole.label.head;
-  PlannedUpdate planned =
-      KESTREL_TRY(plan_update(disk, request.state, request.fleet.publisher, head, whole.index, request.since));
-  const std::string name = fmt::format("{} since {}", head->name, planned.update.since);
-  const std::string folder = disk::join(request.to, parcel_name(request.fleet.secret, name, head->number));
-  Export all{{folder, KESTREL_TRY(choose_label(disk, request, folder, head, planned.update)), whole.top, whole.index}};
-  for (store::PatchIndex& patch : planned.patches) {
-    const std::string inner = disk::join(folder, patch_name(all.size() - 1));
-    all.push_back({inner, KESTREL_TRY(choose_label(disk, request, inner, patch.head)),
-                   store::paths::patch_data(store::paths::patch(request.state, patch.head)), std::move(patch.index)});
-  }
-  return all;
-}
-
-// The exports that `head` replaces, oldest first.
-std::vector<Written> find_older_exports(disk::FileSystem& disk, const ExportRequest& request,
-                                        const bundle::SignedHead& head) {
-  std::vector<Written> older;
-  for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
-    if (entry.kind != disk::Kind::folder || !entry.name.ends_with(kParcelSuffix)) continue;
-    const std::string folder = disk::join(request.to, entry.name);
-    const Result<Label> label = read_label(disk, folder, request.fleet);
-    if (label && !label->update && label->head->name == head->name && label->head->number < head->number)
-      older.push_back({folder, *label});
-  }
-  std::ranges::sort(older, {}, [](const Written& one) { return one.label.head->number; });
-  return older;
-}
-
-// Its label goes first. Whatever else somebody has put in its folder stays.
-Status remove_export(disk::FileSystem& disk, const Written& old) {
-  KESTREL_TRY(disk.remove(disk::join(old.folder, kLabelFile)));
-  KESTREL_TRY(disk::remove_tree(disk, disk::join(old.folder, kIndexFile)));
-  for (const bundle::Slice& part : parts_of(0, stored_bytes(old.label))) {
-    KESTREL_TRY(disk::remove_tree(disk, disk::join(old.folder, part_name(part.entry))));
-  }
-  std::ignore = disk.remove(old.folder);
-  return disk.sync_folder(disk::parent_of(old.folder));
-}
-
-// Older exports of the bundle give way to a whole one, but only if that is enough, and this machine's copy is sound.
-Status make_room(disk::FileSystem& disk, const ExportRequest& request, const Export& all, Outcome& outcome) {
-  const Written& version = all.front();
-  const bundle::SignedHead& head = version.label.head;
-  std::uint64_t needed = kSpareBytes;
-  for (const Written& written : all) {
-    needed += PartWriter(disk, written.folder, stored_bytes(written.label)).bytes_needed();
-    for (const auto& [page, bytes] : written.index.pages) needed += page.bytes;
-  }
-  const std::uint64_t free = KESTREL_TRY(disk.free_bytes(request.to));
-  if (free >= needed) return {};
-  const std::vector<Written> older =
-      version.label.update ? std::vector<Written>{} : find_older_exports(disk, request, head);
-  std::uint64_t room = free;
-  std::size_t count = 0;
-  while (room < needed && count < older.size()) room += stored_bytes(older[count++].label);
-  if (room < needed) {
-    return failure(Error::Kind::no_space, "{} needs {} bytes, and {} has {} free: free {} more, or use a larger disk",
-                   head->name, needed, shown(request.to), free, needed - room);
-  }
-  const auto check = [&](std::size_t segment) -> Status {
-    KESTREL_TRY(bundle::read_segment(disk, version.top, version.index, static_cast<std::uint32_t>(segment)));
-    return {};
-  };
-  KESTREL_TRY(bundle::for_each(request.parallel, version.index.segments.size(), check));
-  for (const Written& old : std::span(older).first(count)) {
-    KESTREL_TRY(remove_export(disk, old));
-    outcome.outdated.push_back(
-        {Error::Kind::no_space, fmt::format("removed the export of {} version {}, to make room for version {}",
-                                            head->name, old.label.head->number, head->number)});
-  }
-  return {};
-}
-
-// All but the labels.
-Result<Export> write_contents(disk::FileSystem& disk, const ExportRequest& request, const store::BundleStatus& status,
-                              Outcome& outcome) {
+// All but the label.
+Result<Written> write_contents(disk::FileSystem& disk, const ExportRequest& request,
+                               const store::BundleStatus& status) {
   const bool staged = status.newest.place == store::VersionStatus::Place::staged && !status.newest.head->withdrawn;
   if (staged && !status.installed) {
     return failure(Error::Kind::not_found, "no version of {} is complete on this machine: let it finish first",
@@ -206,31 +102,30 @@ Result<Export> write_contents(disk::FileSystem& disk, const ExportRequest& reque
   }
   const store::VersionStatus& version = staged ? *status.installed : status.newest;
   const bundle::SignedHead& head = version.head;
-  const std::string folder = disk::join(request.to, parcel_name(request.fleet.secret, head->name, head->number));
-  const bool alone = (request.update || request.since) && !head->withdrawn;
-  if (!alone) KESTREL_TRY(take_over_named_export(disk, request, head, folder));
-  const Written whole{folder, KESTREL_TRY(choose_label(disk, request, folder, head)), version.path,
-                      head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
-                                      : KESTREL_TRY(store::read_index(disk, request.state, head))};
+  const std::string folder = disk::join(request.to, fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix));
+  const Label label = KESTREL_TRY(choose_label(disk, request, folder, head));
+  const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
+                                              : KESTREL_TRY(store::read_index(disk, request.state, head));
+  const Bytes pages = seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
 
   KESTREL_TRY(disk::make_folders(disk, request.to));
-  Export all = alone ? KESTREL_TRY(lay_out_update(disk, request, whole)) : Export{whole};
-  KESTREL_TRY(make_room(disk, request, all, outcome));
-  for (const Written& written : all) {
-    KESTREL_TRY(disk::make_folders(disk, written.folder));
-    KESTREL_TRY(copy_stream(disk, request, written));
-    const Bytes pages = seal(written.label.key.value(), Label::kIndexNonce, bundle::join_pages(written.index.pages));
-    KESTREL_TRY(
-        disk::replace_file(disk, disk::join(written.folder, kIndexFile), pages));  // it also syncs the parts' names
+  PartWriter writer(disk, folder, stored_bytes(label));
+  const std::uint64_t needed = writer.bytes_needed() + pages.size() + kSpareBytes;
+  if (const std::uint64_t free = KESTREL_TRY(disk.free_bytes(request.to)); free < needed) {
+    return failure(Error::Kind::no_space, "{} needs {} bytes, and {} has {} free: free {} more, or use a larger disk",
+                   head->name, needed, shown(request.to), free, needed - free);
   }
-  return all;
+  KESTREL_TRY(disk::make_folders(disk, folder));
+  KESTREL_TRY(copy_stream(disk, request, version.path, index, *label.key, writer));
+  KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
+  return Written{folder, label};
 }
 
 // Reads it as an import would, but from the medium, and then writes the label that vouches for it.
 Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Written& written) {
   Parcel parcel(disk, written.folder, written.label, Parcel::Reading::from_medium);
   const bundle::Index index = KESTREL_TRY(parcel.read_index());
-  for (const std::uint32_t segment : written.segments()) {
+  for (std::uint32_t segment = 0; segment < index.segments.size(); ++segment) {
     KESTREL_TRY(parcel.read_segment(index, segment));
     if (request.checking) request.checking(index.segments[segment].end(), index.tree.total_bytes());
   }
@@ -248,21 +143,17 @@ Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request,
 
 Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request) {
   Outcome outcome;
-  std::vector<Export> all;
+  std::vector<Written> all;
   for (const auto& status : KESTREL_TRY(select(disk, request.state, request.fleet.publisher, request.name))) {
-    Result<Export> written = write_contents(disk, request, status, outcome);
+    Result<Written> written = write_contents(disk, request, status);
     if (written) all.push_back(std::move(*written));
     if (!written) outcome.failed.push_back(written.error());
   }
   // Only now, since a stick that claims more room than it has writes the last bytes over the first.
-  for (const Export& one : all) {
-    Status checked;
-    for (auto next = one.rbegin(); next != one.rend() && checked; ++next)
-      checked = read_back_and_label(disk, request, *next);
+  for (const Written& written : all) {
+    const Status checked = read_back_and_label(disk, request, written);
     if (checked) {
-      const Label& label = one.front().label;
-      outcome.carried.push_back(
-          {label.head, one.front().folder, label.update ? std::optional(label.update->since) : std::nullopt});
+      outcome.carried.push_back({written.label.head, written.folder});
     } else if (checked.error().kind == Error::Kind::damaged) {
       outcome.failed.push_back(
           {Error::Kind::damaged,

@@ -7,7 +7,6 @@
 #include "disk/files.hpp"
 #include "release/parcel.hpp"
 #include "release/stick.hpp"
-#include "release/update.hpp"
 #include "store/state_folder.hpp"
 #include "store/store.hpp"
 
@@ -33,42 +32,27 @@ Result<std::vector<std::string>> find_folders(disk::FileSystem& disk, const Impo
   }
   if (from.ends_with(kParcelSuffix) || disk.stat(disk::join(from, kLabelFile))) folders = {from};
   if (folders.empty()) {
-    return failure(Error::Kind::not_found,
-                   "{} holds no export: give a folder whose name ends in {}, or the one above it", shown(from),
-                   kParcelSuffix);
+    return failure(Error::Kind::not_found, "{} holds no export: give the folder NAME-vNUMBER{}, or the one above it",
+                   shown(from), kParcelSuffix);
   }
   std::ranges::sort(folders);
   return folders;
 }
 
-Result<std::optional<store::BundleStatus>> find_bundle(disk::FileSystem& disk, const ImportRequest& request,
-                                                       const std::string& name) {
-  KESTREL_TRY(store::check_state_format(disk, request.state));
-  const auto bundles = store::read_bundles(disk, request.state, request.fleet.publisher, name);
-  for (const store::BundleStatus& here : bundles.value_or(std::vector<store::BundleStatus>{})) {
-    if (here.newest.head->name == name) return std::optional(here);
-  }
-  return std::nullopt;
-}
-
 Result<Known> find_known(disk::FileSystem& disk, const ImportRequest& request, const std::string& name) {
-  const std::optional<store::BundleStatus> here = KESTREL_TRY(find_bundle(disk, request, name));
-  return here ? Known(here->newest) : Known();
-}
-
-// The version that an update would be applied to.
-Result<Known> find_whole(disk::FileSystem& disk, const ImportRequest& request, const std::string& name) {
-  const std::optional<store::BundleStatus> here = KESTREL_TRY(find_bundle(disk, request, name));
-  if (!here) return Known();
-  return here->newest.place == store::VersionStatus::Place::staged ? here->installed : Known(here->newest);
+  KESTREL_TRY(store::check_state_format(disk, request.state));
+  const auto bundles = store::read_bundles(disk, request.state, request.fleet.publisher);
+  for (const store::BundleStatus& here : bundles.value_or(std::vector<store::BundleStatus>{})) {
+    if (here.newest.head->name == name) return Known(here.newest);
+  }
+  return Known();
 }
 
 Error outdated(const Parcel& parcel, const bundle::Head& newer) {
-  return {
-      Error::Kind::bad_input,
-      fmt::format("this machine already knows version {} of {}, which replaces version {} in {}. To reuse what they "
-                  "share, give that folder to the peer with --seed-from",
-                  newer.number, newer.name, parcel.head()->number, shown(parcel.folder()))};
+  return {Error::Kind::bad_input,
+          fmt::format("this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
+                      "that folder to the peer with --seed-from",
+                      newer.number, newer.name, shown(parcel.folder()))};
 }
 
 // Where the peer was serving this very version from, by --seed-from. A store that is not told of it takes that copy for
@@ -83,13 +67,12 @@ std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const Parcel& parc
 class Importer {
  public:
   Importer(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const bundle::Index& contents,
-           Known known, UpdateReader* update)
+           Known known)
       : disk_(disk),
         request_(request),
         parcel_(parcel),
         contents_(contents),
         known_(std::move(known)),
-        update_(update),
         inbox_(request),
         puts_(contents_.segments.size()) {}
 
@@ -194,9 +177,7 @@ class Importer {
     if (++puts_[segment] > kPutsMax) {
       return failure(Error::Kind::io, "this machine's disk does not keep what is written to it. {}", remark_);
     }
-    const Result<SharedBytes> plain = parcel_.has(segment) || update_ == nullptr
-                                          ? parcel_.read_segment(contents_, segment)
-                                          : update_->read(segment, wanted_);
+    const Result<SharedBytes> plain = parcel_.read_segment(contents_, segment);
     if (plain) {
       store_->submit(store::PutSegment{parcel_.head().id(), segment, *plain});
       storing_ = true;
@@ -219,7 +200,6 @@ class Importer {
   Parcel& parcel_;
   const bundle::Index& contents_;
   Known known_;
-  UpdateReader* update_;  // null unless the parcel needs one
   Inbox inbox_;
   std::unique_ptr<store::Store> store_;
   Time now_{};
@@ -235,28 +215,7 @@ class Importer {
 
 Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const Known& known) {
   const bundle::Index contents = KESTREL_TRY(parcel.read_index());
-  std::unique_ptr<UpdateReader> update;
-  const Known base = parcel.update() ? KESTREL_TRY(find_whole(disk, request, parcel.head()->name)) : Known();
-  if (parcel.update() && !(base && base->head.id() == parcel.head().id()))
-    update = KESTREL_TRY(UpdateReader::open(disk, request.state, base, parcel, contents));
-  return Importer(disk, request, parcel, contents, known, update.get()).run();
-}
-
-// An update may lie beside the export that it starts from. If that fails to install, the update then says what it
-// needs.
-Status install_base(disk::FileSystem& disk, const ImportRequest& request, const Parcel& update,
-                    std::span<Parcel> parcels) {
-  const std::string& name = update.head()->name;
-  const Known whole = KESTREL_TRY(find_whole(disk, request, name));
-  if (whole && starts_from(update, whole->head.id())) return {};
-  for (Parcel& parcel : parcels) {
-    if (parcel.update() || !starts_from(update, parcel.head().id()) ||
-        (whole && !parcel.head().supersedes(whole->head)))
-      continue;
-    const Known known = KESTREL_TRY(find_known(disk, request, name));
-    if ((!known || bundle::may_precede(parcel.head(), known->head)) && install(disk, request, parcel, known)) break;
-  }
-  return {};
+  return Importer(disk, request, parcel, contents, known).run();
 }
 
 // `parcels` are of one bundle, newest first. A damaged one leaves its head on record, which must not outdate the next.
@@ -274,10 +233,6 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
       continue;
     }
     if (installed) continue;  // a second copy
-    if (parcel.update()) {
-      KESTREL_TRY(install_base(disk, request, parcel, parcels));
-      known = KESTREL_TRY(find_known(disk, request, name));
-    }
     Result<Carried> carried = install(disk, request, parcel, known);
     installed = carried.has_value();
     if (installed) {
@@ -298,10 +253,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& requ
   std::vector<Parcel> parcels;
   for (const std::string& folder : KESTREL_TRY(find_folders(disk, request))) {
     Result<Label> label = read_label(disk, folder, request.fleet);
-    if (label && label->head->patch)
-      label =
-          failure(Error::Kind::bad_input, "{} is only a part of an update: give the folder above it", shown(folder));
-    if (label) parcels.emplace_back(disk, folder, std::move(*label)).open_patches(request.fleet);
+    if (label) parcels.emplace_back(disk, folder, std::move(*label));
     if (!label) outcome.failed.push_back(label.error());
   }
   if (request.opened) KESTREL_TRY(request.opened());

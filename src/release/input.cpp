@@ -71,14 +71,7 @@ Status check_logs_folded(disk::FileSystem& disk, const Input& input) {
   return {};
 }
 
-Status refuse_written(const Input& input, std::uint32_t entry) {
-  return failure(Error::Kind::busy,
-                 "another program has {} open for writing, so it may not be whole: publish again once that program "
-                 "has closed it",
-                 shown(path_of(input, entry)));
-}
-
-// Gives the files that could not be judged, in order.
+// Gives the files that could not be judged.
 Result<std::vector<std::uint32_t>> check_no_writers(disk::FileSystem& disk, const Input& input) {
   std::mutex mutex;
   std::vector<std::uint32_t> unproven;
@@ -90,10 +83,13 @@ Result<std::vector<std::uint32_t>> check_no_writers(disk::FileSystem& disk, cons
       const std::scoped_lock lock(mutex);
       unproven.push_back(i);
     }
-    return writers == disk::Writers::some ? refuse_written(input, i) : Status{};
+    if (writers != disk::Writers::some) return {};
+    return failure(Error::Kind::busy,
+                   "another program has {} open for writing, so it may not be whole: publish again once that program "
+                   "has closed it",
+                   shown(path_of(input, i)));
   };
   KESTREL_TRY(for_each_entry(input, check));
-  std::ranges::sort(unproven);
   return unproven;
 }
 
@@ -140,24 +136,6 @@ Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bun
   input.unproven = KESTREL_TRY(check_no_writers(disk, input));
   KESTREL_TRY(check_logs_folded(disk, input));
   return input;
-}
-
-void distrust_leases(Input& input, const std::string& share) {
-  std::set<std::uint32_t> unproven(input.unproven.begin(), input.unproven.end());
-  for (std::uint32_t i = 0; i < input.scan.stats.size(); ++i) {
-    if (input.scan.stats[i].kind == disk::Kind::file && store::paths::within(path_of(input, i), share)) {
-      unproven.insert(i);
-    }
-  }
-  input.unproven.assign(unproven.begin(), unproven.end());
-}
-
-Status check_unproven_are_closed(const Input& input, const std::set<std::pair<std::uint64_t, std::uint64_t>>& written) {
-  for (const std::uint32_t entry : input.unproven) {
-    const disk::Stat& stat = input.scan.stats[entry];
-    if (written.contains({stat.device, stat.inode})) return refuse_written(input, entry);
-  }
-  return {};
 }
 
 Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s) {

@@ -1,8 +1,6 @@
 // Decides whether a file or folder is fit to be signed: whole, durable, and the operator's own.
 #pragma once
 
-#include <set>
-
 #include "base/time.hpp"
 #include "bundle/build.hpp"
 
@@ -21,11 +19,7 @@ struct Input {
 // before dropping root. A later write moves the file's times, which the build then finds changed.
 Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bundle::ScanOptions options);
 
-// A lease proves nothing where other machines write unasked. This counts the files beneath such a folder as unproven.
-void distrust_leases(Input& input, const std::string& share);
-// Refuses an unproven file that a program on this machine is known to be writing, by its device and inode.
-Status check_unproven_are_closed(const Input& input, const std::set<std::pair<std::uint64_t, std::uint64_t>>& written);
-// Another machine's copy shows only in its file's date, so this refuses an unproven file that was written lately.
+// A copy that has stalled shows only in its file's date, so this refuses an unproven file that was written lately.
 constexpr Duration kQuietTime = 5min;
 Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s);
 

@@ -1,14 +1,12 @@
 #include "release/label.hpp"
 
 #include "crypto/aead.hpp"
-#include "patch/range.hpp"
 
 namespace kestrel::release {
 namespace {
 
-constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'E', 'X'}, kUpdateMagic{'K', 'S', 'U', 'P'};
+constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'E', 'X'};
 constexpr std::uint8_t kFormat = 2, kClearFormat = 1;
-constexpr std::uint32_t kPatchesMax = 8;
 constexpr std::uint8_t kForFleetSecret = 0;  // the one kind of recipient so far. Others are skipped
 // A stick is read on another machine, whose processor may lack AES.
 constexpr crypto::Cipher kCipher = crypto::Cipher::chacha20_poly1305;
@@ -29,33 +27,6 @@ std::optional<crypto::Secret> unwrap(ByteView recipient, const crypto::Secret& f
 
 tl::unexpected<Error> damaged() { return failure(Error::Kind::damaged, "its label is damaged"); }
 
-Bytes encode_update(const bundle::SignedHead& head, const Label::Update& update) {
-  std::vector<patch::Range> runs;
-  for (auto at = update.segments.find(true); at < update.segments.size();
-       at = update.segments.find(true, runs.back().end()))
-    runs.push_back(patch::Range::between(at, update.segments.find(false, at)));
-  Bytes bytes = to_bytes(kUpdateMagic);
-  Writer out(bytes);
-  out.sized(head.bytes());
-  out.varint(update.since);
-  out.varint(update.bytes);
-  out.varint(update.patches);
-  patch::write_ranges(out, runs);
-  return bytes;
-}
-
-Result<Label> parse_update(ByteView bytes, const crypto::Secret& key, const FleetKeys& fleet) {
-  Reader in(bytes.subspan(kUpdateMagic.size()));
-  Label label{KESTREL_TRY(bundle::SignedHead::parse(in.sized(), fleet.publisher)), key};
-  Label::Update& update = label.update.emplace(in.varint(), Bitmap(label.head->segment_count));
-  update.bytes = in.varint(label.head->total_bytes);
-  update.patches = in.varint32(kPatchesMax);
-  for (const patch::Range& run : patch::read_ranges(in, update.segments.size()))
-    update.segments.set_range(run.offset, run.end(), true);
-  if (!in.done()) return damaged();
-  return label;
-}
-
 // The checksum at its end tells damage from another fleet's secret.
 Result<Label> parse_sealed(ByteView bytes, Reader& in, const FleetKeys& fleet) {
   std::optional<crypto::Secret> key;
@@ -70,7 +41,6 @@ Result<Label> parse_sealed(ByteView bytes, Reader& in, const FleetKeys& fleet) {
   if (!key) return failure(Error::Kind::denied, "it is sealed for another fleet than that of the fleet file");
   const std::optional<Bytes> head = unseal(*key, Label::kHeadNonce, to_bytes(sealed_head));
   if (!head) return damaged();
-  if (Reader(*head).array<kUpdateMagic.size()>() == kUpdateMagic) return parse_update(*head, *key, fleet);
   return Label{KESTREL_TRY(bundle::SignedHead::parse(*head, fleet.publisher)), key};
 }
 
@@ -112,7 +82,7 @@ Bytes Label::encode(const crypto::Secret& fleet_secret) const {
   out.varint(1);
   out.u8(kForFleetSecret);
   out.sized(recipient);
-  out.sized(seal(*key, kHeadNonce, update ? encode_update(head, *update) : to_bytes(head.bytes())));
+  out.sized(seal(*key, kHeadNonce, to_bytes(head.bytes())));
   out.raw(crypto::sha256(bytes));
   return bytes;
 }

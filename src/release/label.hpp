@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "base/bitmap.hpp"
 #include "bundle/head.hpp"
 
 namespace kestrel::release {
@@ -16,16 +15,6 @@ struct FleetKeys {
 struct Label {
   bundle::SignedHead head;
   std::optional<crypto::Secret> key;  // format 1 has none, and is in the clear
-
-  // An update has only some of the segments. Its importer finds the rest in an earlier version, or makes them.
-  struct Update {
-    std::uint64_t since = 0;  // the number of the oldest version that will do
-    Bitmap segments;
-    std::uint64_t bytes = 0;    // of those
-    std::uint32_t patches = 0;  // each is an export of its own, in a folder within this one
-    bool operator==(const Update&) const = default;
-  };
-  std::optional<Update> update;
 
   // A key belongs to one version, so each of these nonces only ever seals one text. A segment's nonce is its number.
   static constexpr std::uint64_t kIndexNonce = std::uint64_t{1} << 63, kHeadNonce = kIndexNonce + 1;

@@ -3,7 +3,6 @@
 #include <cctype>
 
 #include "disk/files.hpp"
-#include "release/past.hpp"
 #include "store/publications.hpp"
 
 namespace kestrel::release {
@@ -32,7 +31,7 @@ Status Lineage::lock() {
 Status Lineage::refresh() {
   std::vector<store::BundleStatus> bundles;
   if (!request_.dry_run || disk_.stat(request_.state)) {
-    bundles = KESTREL_TRY(store::read_bundles(disk_, request_.state, crypto::public_key(request_.key), request_.name));
+    bundles = KESTREL_TRY(store::read_bundles(disk_, request_.state, crypto::public_key(request_.key)));
   }
   const auto name_of = [](const store::BundleStatus& bundle) { return bundle.newest.head->name; };
   if (const auto known = std::ranges::find(bundles, request_.name, name_of); known != bundles.end()) recorded_ = *known;
@@ -75,46 +74,31 @@ std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
 Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   const std::uint64_t next = newest_ ? (*newest_)->number + 1 : 1;
   head.name = request_.name;
-  head.priority = request_.priority;
   head.number = request_.number.value_or(next);
   if (head.number < next) {
     return failure(Error::Kind::bad_input, "the next version of {} must have the number {} or a higher one",
                    request_.name, next);
   }
-  if (newest_) {
-    head.floor = (*newest_)->floor;
-    head.ancestry = (*newest_)->ancestry.after(newest_->id());
-  }
+  if (newest_) head.floor = (*newest_)->floor;
+  head.ancestry = newest_ ? (*newest_)->ancestry.after(newest_->id()) : bundle::Ancestry{{}, head.number - 1};
   if (head.withdrawn) head.floor = head.number;
   return head;
 }
 
 Status Lineage::reaffirm() {
-  if (request_.dry_run) return {};
+  // A running peer has heard the fleet already, and reads the note again only while that blocks a go.
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  if (request_.dry_run || (request_.peer != nullptr && !(last && last->ignored_for(*newest_)))) return {};
   auto publication = store::Publication::of(crypto::public_key(request_.key), *newest_);
   publication.repeated = true;
-  KESTREL_TRY(store::note_publication(disk_, request_.state, publication));
-  if (request_.peer != nullptr) request_.peer->tell_of(publication);
-  return {};
+  return store::note_publication(disk_, request_.state, publication);
 }
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
   // First, since a peer looks once it sees the head.
   KESTREL_TRY(store::note_publication(disk_, request_.state, store::Publication::of(publisher, head)));
-  // Without these there is only no going back. The one before may have been signed elsewhere, or by 0.1.0.
-  Past past(disk_, request_);
-  if (!head->withdrawn) past.keep_recorded();
-  KESTREL_TRY(store::record_publication(disk_, request_.state, publisher, head, index, top));
-  std::ignore = past.keep({head, top}, index);
-  return {};
-}
-
-tl::unexpected<Error> Lineage::unknown() const {
-  return failure(Error::Kind::not_found,
-                 "this machine knows no bundle named {}: check the name with kestrel status. If the state folder "
-                 "was lost, let its peer hear from the fleet first",
-                 request_.name);
+  return store::record_publication(disk_, request_.state, publisher, head, index, top);
 }
 
 }  // namespace kestrel::release

@@ -33,9 +33,6 @@ class Lineage {
   // publication then counts as ignored, as a new version would.
   Status reaffirm();
 
-  // What to say if there is no newest version.
-  [[nodiscard]] tl::unexpected<Error> unknown() const;
-
   // A file of the publisher's own, such as "maps.chunks".
   [[nodiscard]] std::string own_file(std::string_view name) const;
 

@@ -15,20 +15,12 @@ using bundle::shown;
 
 constexpr std::size_t kLabelBytesMax = 16 << 20;  // leaves room for a recipient for each machine of a large fleet
 constexpr std::uint64_t kIndexFileBytesMax = INT_MAX;
-constexpr std::size_t kNameBytes = 8;
 constexpr std::size_t kReadBytes = 1 << 20;
 
 std::uint64_t tag_bytes(const Label& label) { return label.key ? crypto::kTagBytes : 0; }
 
 }  // namespace
 
-std::string parcel_name(const crypto::Secret& fleet_secret, std::string_view bundle, std::uint64_t number) {
-  const crypto::Hash name =
-      crypto::hmac(fleet_secret, as_bytes(fmt::format("kestrel export name {} {}", bundle, number)));
-  return to_hex(ByteView(name).first(kNameBytes)) + std::string(kParcelSuffix);
-}
-
-std::string patch_name(std::uint32_t patch) { return fmt::format("patch{}", patch); }
 std::string part_name(std::uint32_t part) { return fmt::format("data{:04}", part); }
 
 std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size) {
@@ -41,7 +33,6 @@ std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size) {
 }
 
 std::uint64_t stored_bytes(const Label& label) {
-  if (label.update) return label.update->bytes + label.update->segments.count() * tag_bytes(label);
   return label.head->total_bytes + label.head->segment_count * tag_bytes(label);
 }
 
@@ -66,17 +57,6 @@ Parcel::Parcel(disk::FileSystem& disk, std::string folder, Label label, Reading 
   }
 }
 
-void Parcel::open_patches(const FleetKeys& fleet) {
-  for (std::uint32_t i = 0; update() && i < update()->patches; ++i) {
-    const std::string folder = disk::join(folder_, patch_name(i));
-    patches_.push_back([&]() -> Result<Parcel> {
-      Label label = KESTREL_TRY(read_label(*disk_, folder, fleet));
-      if (!label.head->patch || label.update) return damage_in(patch_name(i));
-      return Parcel(*disk_, folder, std::move(label));
-    }());
-  }
-}
-
 Result<bundle::Index> Parcel::read_index() {
   if (head()->withdrawn) return KESTREL_TRY(bundle::build_empty()).index;
   const std::uint64_t size = index_ ? KESTREL_TRY((*index_)->stat()).size : 0;
@@ -92,17 +72,8 @@ Result<bundle::Index> Parcel::read_index() {
 
 Result<SharedBytes> Parcel::read_segment(const bundle::Index& index, std::uint32_t segment) {
   const bundle::Segment& wanted = index.segments[segment];
-  if (update() && places_.empty()) {
-    std::uint64_t end = 0;
-    for (std::uint32_t at = 0; at < index.segments.size(); ++at) {
-      if (has(at)) places_[at] = std::exchange(end, end + index.segments[at].plain.bytes + tag_bytes(label_));
-    }
-  }
-  if (!has(segment)) return damage_in(kLabelFile);
   Bytes stored(wanted.plain.bytes + tag_bytes(label_));
-  const std::uint64_t place = update() ? places_.at(segment) : wanted.offset + segment * tag_bytes(label_);
-  if (place + stored.size() > stored_bytes(label_)) return damage_in(kLabelFile);
-  const std::vector<bundle::Slice> slices = parts_of(place, stored.size());
+  const std::vector<bundle::Slice> slices = parts_of(wanted.offset + segment * tag_bytes(label_), stored.size());
   for (const bundle::Slice& slice : slices) {
     const ByteSpan out = ByteSpan(stored).subspan(slice.range_offset, slice.size);
     KESTREL_TRY(read(parts_[slice.entry], part_name(slice.entry), slice.file_offset, out));
@@ -134,22 +105,6 @@ std::optional<Bytes> Parcel::plain_of(std::uint64_t nonce, Bytes stored) const {
 
 tl::unexpected<Error> Parcel::damage_in(std::string_view name) const {
   return failure(Error::Kind::damaged, "{} is damaged or cut short", shown(disk::join(folder_, name)));
-}
-
-Status PlainStream::operator()(std::uint64_t offset, ByteSpan out) {
-  if (offset + out.size() > index_->tree.total_bytes()) return failure(Error::Kind::damaged, "an export is too short");
-  Status all;
-  while (!out.empty()) {
-    const std::uint32_t at = index_->segment_at(offset);
-    if (std::exchange(segment_, at) != at) plain_ = read_(at);
-    const bundle::Segment& segment = index_->segments[at];
-    const std::size_t count = std::min<std::uint64_t>(out.size(), segment.end() - offset);
-    if (plain_) std::ranges::copy(ByteView(**plain_).subspan(offset - segment.offset, count), out.begin());
-    if (!plain_) all = tl::unexpected(plain_.error());
-    offset += count;
-    out = out.subspan(count);
-  }
-  return all;
 }
 
 }  // namespace kestrel::release

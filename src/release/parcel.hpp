@@ -1,8 +1,6 @@
 // One exported version: a folder of a few plain files with plain names. See docs/formats/export.md.
 #pragma once
 
-#include <functional>
-
 #include "bundle/index.hpp"
 #include "disk/file_system.hpp"
 #include "release/label.hpp"
@@ -14,9 +12,6 @@ constexpr std::string_view kLabelFile = "head";  // written last, so it vouches 
 constexpr std::string_view kIndexFile = "index";
 constexpr std::uint64_t kPartBytes = 1 << 30;  // FAT32 holds no file of 4 GiB
 
-// Of its folder. The same version always gets the same name, which tells nothing without the secret.
-std::string parcel_name(const crypto::Secret& fleet_secret, std::string_view bundle, std::uint64_t number);
-std::string patch_name(std::uint32_t patch);
 std::string part_name(std::uint32_t part);
 // Where a range of the stored stream lies. Each slice's entry is the number of a part.
 std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size);
@@ -36,13 +31,6 @@ class Parcel {
   [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] const bundle::SignedHead& head() const { return label_.head; }
 
-  [[nodiscard]] const std::optional<Label::Update>& update() const { return label_.update; }
-  [[nodiscard]] bool has(std::uint32_t segment) const { return !update() || update()->segments.test(segment); }
-  // Opens an update's patches, which patches() then gives in order.
-  void open_patches(const FleetKeys& fleet);
-  [[nodiscard]] std::span<const Result<Parcel>> patches() const { return patches_; }
-  std::span<Result<Parcel>> patches() { return patches_; }
-
   Result<bundle::Index> read_index();
   Result<SharedBytes> read_segment(const bundle::Index& index, std::uint32_t segment);
 
@@ -58,24 +46,6 @@ class Parcel {
   Reading reading_;
   Opened index_;
   std::vector<Opened> parts_;
-  std::map<std::uint32_t, std::uint64_t> places_;  // of an update's segments, in the stored stream
-  std::vector<Result<Parcel>> patches_;
-};
-
-// Reads a version's stream by way of its segments, and remembers the last. What fails is left as it was.
-class PlainStream {
- public:
-  using ReadSegment = std::function<Result<SharedBytes>(std::uint32_t)>;
-  PlainStream(std::shared_ptr<const bundle::Index> index, ReadSegment read)
-      : index_(std::move(index)), read_(std::move(read)) {}
-
-  Status operator()(std::uint64_t offset, ByteSpan out);
-
- private:
-  std::shared_ptr<const bundle::Index> index_;
-  ReadSegment read_;
-  std::optional<std::uint32_t> segment_;
-  Result<SharedBytes> plain_;
 };
 
 }  // namespace kestrel::release

@@ -4,7 +4,6 @@
 #include "disk/files.hpp"
 #include "release/lineage.hpp"
 #include "release/novelty.hpp"
-#include "release/patching.hpp"
 #include "release/secrets.hpp"
 
 namespace kestrel::release {
@@ -27,9 +26,7 @@ Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request
                            const bundle::Index& index, const std::optional<Lineage::Indexed>& old) {
   Published published;
   published.files = std::ranges::count(index.tree.entries(), bundle::Entry::Kind::file, &bundle::Entry::kind);
-  std::set<bundle::BlobRef> blobs;
-  for (const bundle::Segment& segment : index.segments)
-    published.wire_bytes += blobs.insert(segment.blob).second ? segment.blob.bytes : 0;
+  for (const bundle::Segment& segment : index.segments) published.wire_bytes += segment.blob.bytes;
   for (const auto& [page, bytes] : index.pages) published.wire_bytes += page.bytes;
   const bundle::Index none;
   published.changes = KESTREL_TRY(find_changes(disk, top, index, old ? old->index : none, request.build.parallel));
@@ -77,7 +74,7 @@ Published as_unchanged(Published published, const bundle::SignedHead& newest) {
   published.head = *newest;
   published.signed_head = newest;
   published.unchanged = true;
-  published.new_bytes = published.update_bytes = 0;
+  published.new_bytes = 0;
   return published;
 }
 
@@ -106,11 +103,11 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   const std::string memo = memo_path(lineage, request.name);
   bundle::BuildOptions options = request.build;
   options.exclusions = input.options.exclusions;
-  Novelty novelty(options.geometry.symbol_bytes);
+  Novelty novelty;
   if (old) {
     options.previous_target = old->index.segment_target;
-    novelty = Novelty(options.geometry.symbol_bytes, old->index, old->head.id(),
-                      disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
+    novelty =
+        Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
   }
   options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
   options.inspect = std::bind_front(check_no_copy_of_a_secret, request.key, request.fleet_secret, top);
@@ -119,19 +116,15 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
 
   Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
   published.new_bytes = novelty.new_bytes();
-  published.update_bytes = old ? novelty.update_bytes(built.index.pages) : published.wire_bytes;
-  published.archives = find_rewritten_archives(disk, top, built.index.tree, published.changes, novelty);
   KESTREL_TRY(lineage.refresh());
   published.head = KESTREL_TRY(lineage.as_next(built.head));
   if (const std::optional<bundle::SignedHead>& newest = lineage.newest()) {
     published.previous_number = (*newest)->number;
     const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
-                      old->head->is_private == built.head.is_private && old->head->priority == request.priority;
+                      old->head->is_private == built.head.is_private;
     if (same && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
-      published = as_unchanged(std::move(published), *newest);
-      if (!request.dry_run) keep_files(disk, {request, old, lineage.record(), old->index, top}, published);
-      return published;
+      return as_unchanged(std::move(published), *newest);
     }
     if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, **newest, old));
   } else if (published.files == 0 && published.head.number > 1 && !request.allow_shrink) {
@@ -140,32 +133,31 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                    "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
                    bundle::shown(top), request.name);
   }
-  const PatchRequest patching{request, old, lineage.record(), built.index, top};
-  if (request.dry_run) return add_patch(disk, patching, published), published;
+  if (request.dry_run) return published;
 
   KESTREL_TRY(sign_and_record(lineage, request, built.index, top, published));
   const bundle::VersionId id = published.signed_head->id();
   std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
   const std::string spare = lineage.own_file(kSpareFile);
   if (!disk.stat(spare)) std::ignore = disk::replace_file(disk, spare, Bytes(kSpareBytes));
-  add_patch(disk, patching, published);
-  keep_files(disk, patching, published);
   return published;
 }
 
 Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request) {
   Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
   const std::optional<bundle::SignedHead>& newest = lineage.newest();
-  if (!newest && !request.number) return lineage.unknown();
+  if (!newest && !request.number) {
+    return failure(Error::Kind::not_found,
+                   "this machine knows no bundle named {}: check the name with kestrel status. If the state folder "
+                   "was lost, let its peer hear from the fleet first",
+                   request.name);
+  }
   bundle::Built empty = KESTREL_TRY(bundle::build_empty());
   empty.head.withdrawn = true;
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
   Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
   if (newest) published.previous_number = (*newest)->number;
-  if (newest && (*newest)->withdrawn && !request.number) {
-    KESTREL_TRY(lineage.reaffirm());
-    return as_unchanged(std::move(published), *newest);
-  }
+  if (newest && (*newest)->withdrawn && !request.number) return as_unchanged(std::move(published), *newest);
   published.head = KESTREL_TRY(lineage.as_next(empty.head));
   if (request.dry_run) return published;
 
@@ -175,7 +167,6 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   }
   KESTREL_TRY(recorded);
   std::ignore = disk.remove(memo_path(lineage, request.name));
-  remove_outdated_patches(disk, request, published.head);
   return published;
 }
 

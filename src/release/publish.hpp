@@ -1,9 +1,8 @@
 // Signs a file or folder as the next version of a bundle, or signs the bundle's end.
 #pragma once
 
-#include "release/archives.hpp"
+#include "release/changes.hpp"
 #include "release/input.hpp"
-#include "store/publications.hpp"
 
 namespace kestrel::release {
 
@@ -15,8 +14,6 @@ class RunningPeer {
   virtual std::vector<bundle::SignedHead> heads(const std::string& name) = 0;
   // Has it serve a version that it knows from these files. While it runs, that version's record is its alone.
   virtual Status serve_from(const bundle::SignedHead& head, const std::string& top) = 0;
-  // It reads the record of a publication when it sees a new head, so it must be told of one that made none.
-  virtual void tell_of(const store::Publication& publication) = 0;
 };
 
 struct PublishRequest {
@@ -32,20 +29,9 @@ struct PublishRequest {
   // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
   std::optional<crypto::Secret> fleet_secret;
   bundle::BuildOptions build;  // `previous_target`, `on_segment` and `inspect` are set by publish()
-  std::uint32_t priority = 0;
-  bool allow_shrink = false;  // signs even a version that drops most of the one before
-  bool dry_run = false;       // finds out all that can be said of the version, but signs and writes nothing
+  bool allow_shrink = false;   // signs even a version that drops most of the one before
+  bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
   RunningPeer* peer = nullptr;
-  // After the version is on record, its patch is made, and its files are kept for the next one.
-  bundle::OnProgress patching, keeping;
-  bundle::ParallelFor on_all_cores;  // for the patch
-  std::size_t cores = 1;
-};
-
-struct PatchSize {
-  std::uint64_t bytes = 0;         // with its index
-  std::uint64_t spared_bytes = 0;  // what a holder of the version before would fetch in its place
-  [[nodiscard]] bool pays() const { return bytes < spared_bytes; }
 };
 
 struct Published {
@@ -62,10 +48,6 @@ struct Published {
   // Bytes of the files, in chunks that that version lacks. If it was published on another machine, whole segments are
   // counted, which gives more.
   std::uint64_t new_bytes = 0;
-  std::uint64_t update_bytes = 0;     // what a holder of that version must fetch, in the measure of `wire_bytes`
-  std::vector<Archive> archives;      // those that are much of that
-  std::optional<PatchSize> patch;     // from that version, if one spares anything
-  std::vector<std::string> warnings;  // why there is no patch, or why the next version will have none
 };
 
 // All three are safe while a peer runs on the same state folder. A failure records nothing. On success, the files and

@@ -14,12 +14,10 @@ struct ExportRequest {
   std::string state;
   FleetKeys fleet;
   std::string name;          // only this bundle. Empty for all
-  std::string to;            // a folder, made if missing. Each bundle becomes a folder in it: see parcel_name()
+  std::string to;            // a folder, made if missing. Each bundle becomes a folder NAME-vNUMBER.kestrel in it
   crypto::Secret entropy{};  // random bytes, from which the keys are made
   bundle::ParallelFor parallel;
   bundle::OnProgress writing, checking;  // each starts again for each bundle
-  bool update = false;                   // only what a holder of the version before needs
-  std::optional<std::uint64_t> since;    // or of any version from this one on
 };
 
 struct ImportRequest {
@@ -37,8 +35,7 @@ struct ImportRequest {
 
 struct Carried {
   bundle::SignedHead head;
-  std::string path;                    // the export's folder, or the installed bundle
-  std::optional<std::uint64_t> since;  // of an update that was exported
+  std::string path;  // the export's folder, or the installed bundle
 };
 
 // One bad bundle or export stops only itself.

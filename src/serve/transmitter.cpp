@@ -5,54 +5,54 @@
 namespace kestrel::serve {
 namespace {
 
-constexpr double kCappedBatchSecondsMax = 0.1;  // at the --up rate, which a batch overdraws
-constexpr double kCapBucketSeconds = 0.02;
+constexpr double kBurstSecondsMax = 0.012;      // at the child's grant
+constexpr double kCappedBurstSecondsMax = 0.1;  // at the --up rate, which a burst overdraws. Trains count too
+// How much of their rates the buckets hold. A child's is deep enough to ride out the loop's rest and waiting for a
+// turn.
+constexpr double kChildBucketSeconds = 0.006, kCapBucketSeconds = 0.02;
+constexpr Duration kSpareLasts = 20ms;
 
 }  // namespace
 
-rate::Outlet::Batch Transmitter::next_batch(Time now, Child& child) {
-  const rate::Outlet::Batch batch = admission_.outlet(child.near).next_batch(now, child.outflow);
-  const double cap = caps_.up;
-  if (cap == rate::kUnlimited || !caps_.apply(child.near)) return batch;
-  cap_bucket_.fill(now, cap, kCapBucketSeconds * cap);
-  return {std::max(batch.ready_at, cap_bucket_.ready_at(cap)),
-          static_cast<int>(std::clamp<double>(kCappedBatchSecondsMax * cap / rate::kPacketBytes, 1, batch.packets))};
+Transmitter::Burst Transmitter::next_burst(Time now, Child& child) {
+  rate::Outlet& outlet = admission_.outlet(child.near);
+  const double grant = child.feedback.grant, cap = caps_.up;
+  int packets = std::clamp(static_cast<int>(kBurstSecondsMax * grant / rate::kPacketBytes), 1, outlet.burst_packets());
+  if (child.trains.due(now, child.feedback, outlet.rate())) packets = std::max(packets, rate::kTrainPackets);
+  const bool capped = cap != rate::kUnlimited && caps_.apply(child.near);
+  if (capped)
+    packets = static_cast<int>(std::clamp<double>(kCappedBurstSecondsMax * cap / rate::kPacketBytes, 1, packets));
+
+  // If the bucket spills, the grant is not what limits this flow.
+  const double depth = std::max(kChildBucketSeconds * grant, 2 * packets * rate::kPacketBytes);
+  if (child.bucket.fill(now, grant, depth)) child.spilled_at = now;
+  Time ready_at = outlet.ready_at(now);
+  if (child.bucket.credit() < 0) ready_at = std::max(ready_at, child.bucket.reaches(0, grant));
+  if (capped) {
+    cap_bucket_.fill(now, cap, kCapBucketSeconds * cap);
+    if (cap_bucket_.credit() < 0) ready_at = std::max(ready_at, cap_bucket_.reaches(0, cap));
+  }
+  return {ready_at, packets};
 }
 
 void Transmitter::charge(bool near, double bytes) {
   if (caps_.apply(near)) cap_bucket_.spend(bytes);
 }
 
-int Transmitter::add(const Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {
+int Transmitter::send(Time now, Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {
   if (!upload.bytes && unfinished == nullptr) return 0;
-  int added = 0;
-  while (added < packets_max) {
-    Quota quota = next_quota(upload, child.feedback().loss, unfinished);
+  int sent = 0;
+  while (sent < packets_max) {
+    Quota quota = next_quota(upload, child.feedback.loss, unfinished);
     if (quota.packets == 0) break;
-    quota.packets = std::min(quota.packets, packets_max - added);
-    added += quota.packets;
-    upload.in_flight[quota.group] += quota.packets;
-    upload.in_flight_total += quota.packets;
-    batch_.push_back({upload.request.id, quota, unfinished});
+    quota.packets = std::min(quota.packets, packets_max - sent);
+    sent += quota.packets;
+    send_mixes(now, child, upload, quota, unfinished);
   }
-  batch_packets_ += added;
-  return added;
+  return sent;
 }
 
-void Transmitter::send(Time now, Child& child) {
-  if (batch_.empty()) return;
-  for (const Run& run : batch_) send_mixes(now, child, run);
-  assert(packets_sent_ == batch_packets_);
-  child.sent_at = now;
-  admission_.outlet(child.near).on_sent(child.outflow, packets_sent_, bytes_sent_, random_);
-  charge(child.near, std::exchange(bytes_sent_, 0));
-  batch_.clear();
-  batch_packets_ = packets_sent_ = 0;
-}
-
-void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
-  const auto& [request, quota, unfinished] = run;
-  const Upload& upload = *child.upload(request);
+void Transmitter::send_mixes(Time now, Child& child, Upload& upload, Quota quota, const code::Decoder* unfinished) {
   const std::size_t width = upload.layout->members(quota.group).size();
   const std::size_t length = coder_.payload_bytes(upload.layout->symbol_bytes());
   coefficients_.resize(quota.packets * width);
@@ -73,15 +73,13 @@ void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
   }
 }
 
-void Transmitter::transmit(Time now, Child& child, const Upload& upload, code::PacketView packet) {
+void Transmitter::transmit(Time now, Child& child, Upload& upload, code::PacketView packet) {
   const wire::DataHeader header{.recoded = !packet.coefficients.empty(),
-                                .spare = child.outflow.spare(),
-                                .queued = child.outflow.queued(),
+                                .spare = now - child.spilled_at < kSpareLasts,
                                 .request = upload.request.id,
                                 .group = static_cast<std::uint8_t>(packet.group),
                                 .sequence = child.next_sequence++,
-                                .stamp = rate::stamp_of(now),
-                                .half = rate::half_of(packets_sent_++, batch_packets_)};
+                                .stamp = rate::stamp_of(now)};
   message_.clear();
   Writer out(message_);
   header.write(out);
@@ -89,9 +87,16 @@ void Transmitter::transmit(Time now, Child& child, const Upload& upload, code::P
   const std::size_t message_bytes = message_.size() + upload.layout->symbol_bytes();
   out.raw(packet.payload);
   message_.resize(message_bytes);  // whatever the Coder puts in it
-  bytes_sent_ += child.neighbour->packet_bytes(message_bytes);
+  const std::uint32_t bytes = child.neighbour->packet_bytes(message_bytes);
   child.neighbour->send(now, message_);
+
   child.in_flight.push_back({now, header.request, header.group});
+  child.sent_at = now;
+  ++upload.in_flight[packet.group];
+  ++upload.in_flight_total;
+  child.bucket.spend(bytes);
+  admission_.outlet(child.near).spend(bytes);
+  charge(child.near, bytes);
 }
 
 }  // namespace kestrel::serve

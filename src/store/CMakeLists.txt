@@ -1,1 +1,1 @@
-kestrel_library(store kestrel_patch kestrel_bundle kestrel_disk)
+kestrel_library(store kestrel_bundle kestrel_disk)

@@ -88,7 +88,6 @@ Status Account::save() {
     decoded_bytes_ = std::min(decoded_bytes_, ledger_.decoded_bytes);
   }
   KESTREL_TRY(version_.save());
-  if (ledger_.complete) version_.close();  // a thousand bundles would otherwise keep as many files open
   context_.stuck.clear(version_.head());
   saved_bytes_ = ledger_.saved_bytes;
   decoded_bytes_ = ledger_.decoded_bytes;

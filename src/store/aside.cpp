@@ -4,21 +4,13 @@
 #include <map>
 
 #include "bundle/names.hpp"
+#include "store/installer.hpp"
 
 namespace kestrel::store {
 namespace {
 
 constexpr std::uint64_t kNamedMax = 1000;
 constexpr std::uint64_t kMemoBytesMax = 1 << 10;
-
-Status sync_folders(disk::FileSystem& disk, const std::string& top) {
-  const auto sync = [&](const std::string& path, const disk::Stat& found) -> Result<bool> {
-    if (found.kind == disk::Kind::folder) KESTREL_TRY(disk.sync_folder(path));
-    return false;
-  };
-  KESTREL_TRY(disk::find_beneath(disk, top, sync));
-  return {};
-}
 
 }  // namespace
 
@@ -40,7 +32,7 @@ std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& o
 // NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path
 Status move_tree(disk::FileSystem& disk, const std::string& from, const std::string& to) {
   const disk::Stat moved = KESTREL_TRY(disk.stat(from));
-  if (KESTREL_TRY(disk::exists(disk, to))) {
+  if (KESTREL_TRY(exists(disk, to))) {
     if (moved.kind != disk::Kind::folder || KESTREL_TRY(disk.stat(to)).kind != disk::Kind::folder) {
       return failure(Error::Kind::exists, "{} already exists", bundle::shown(to));
     }
@@ -72,8 +64,14 @@ std::string Aside::name_for(const std::string& path) const {
 
 Status Aside::move(std::vector<std::string> paths) {
   disk::FileSystem& disk = context_.disk;
-  std::erase_if(paths, [&](const std::string& path) { return !disk::exists(disk, path).value_or(true); });
-  if (batch_.empty()) KESTREL_TRY(resume_batch());
+  std::erase_if(paths, [&](const std::string& path) { return !exists(disk, path).value_or(true); });
+  if (batch_.empty()) {
+    const Result<Bytes> noted = disk::read_file(disk, memo(), kMemoBytesMax);
+    if (!noted && noted.error().kind == Error::Kind::io) return tl::unexpected(noted.error());
+    for (const std::string& batch : list_aside(disk, context_.config.out, bundle_name_)) {
+      if (noted && disk::name_of(batch) == as_text(*noted)) batch_ = batch;
+    }
+  }
   if (batch_.empty() || !KESTREL_TRY(make_way(paths))) {
     KESTREL_TRY(start_batch());
     KESTREL_TRY(make_way(paths));
@@ -90,22 +88,7 @@ Status Aside::move(std::vector<std::string> paths) {
   return {};
 }
 
-// The process that began it may have been killed before it synced the memo, or its last move.
-Status Aside::resume_batch() {
-  disk::FileSystem& disk = context_.disk;
-  const Result<Bytes> noted = disk::read_file(disk, memo(), kMemoBytesMax);
-  if (!noted) return noted.error().kind == Error::Kind::io ? tl::unexpected(noted.error()) : Status{};
-  for (const std::string& batch : list_aside(disk, context_.config.out, bundle_name_)) {
-    if (disk::name_of(batch) != as_text(*noted)) continue;
-    KESTREL_TRY(disk.sync_folder(disk::parent_of(top_)));
-    if (!disk.can_sync_all(batch)) KESTREL_TRY(sync_folders(disk, batch));
-    batch_ = batch;
-  }
-  return {};
-}
-
 Status Aside::finish() {
-  if (batch_.empty()) KESTREL_TRY(resume_batch());
   batch_.clear();
   return disk::remove_tree(context_.disk, memo());
 }
@@ -142,7 +125,7 @@ Result<bool> Aside::make_way(const std::string& place) {
     // One that is there may be the work of a process that was killed before its sync.
     KESTREL_TRY(found ? context_.disk.sync_folder(disk::parent_of(folder)) : disk::make_folders(context_.disk, folder));
   }
-  return !KESTREL_TRY(disk::exists(context_.disk, place));
+  return !KESTREL_TRY(exists(context_.disk, place));
 }
 
 void Aside::announce(const std::string& path, const std::string& place) {

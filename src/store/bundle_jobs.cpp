@@ -47,15 +47,12 @@ BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Out
       server_(shared.disk, *this),
       context_{shared, *this, server_},
       versions_(context_),
-      patches_(context_, name_,
-               {[this] { return versions_.target(); }, [this](const PutSegment& put) { versions_.handle(put); }}),
       hang_job_(lanes.work.add({[this](Time) { return record_hang(); }})) {
   for (const Lane lane : kLanes) {
     jobs_[static_cast<std::size_t>(lane)] =
         lanes[lane].add({[this, lane](Time now) { return lane == Lane::serve ? serve(now) : work(now); },
                          [this, lane](bool hung) { on_hang(lane, hung); }});
   }
-  set_priorities(nullptr);
 }
 
 void BundleJobs::add(std::vector<Ledger> versions) {
@@ -70,11 +67,6 @@ void BundleJobs::submit(Request request) {
   wake(lane);
 }
 
-void BundleJobs::notify(Notice notice) {
-  patches_.observe(notice);
-  outputs_.notify(std::move(notice));
-}
-
 Time BundleJobs::serve(Time now) {
   const std::optional<Request> request = reads_.pop();
   if (!request) return kNever;
@@ -85,41 +77,26 @@ Time BundleJobs::serve(Time now) {
 
 Time BundleJobs::work(Time now) {
   for (std::vector<Ledger>& found : found_.take_all()) versions_.add(std::move(found));
-  for (const Server::Doubt& doubt : server_.take_doubts()) {
-    if (!patches_.doubt(doubt)) versions_.doubt(doubt);
-  }
+  for (const Server::Doubt& doubt : server_.take_doubts()) versions_.doubt(doubt);
   note_target();
   const std::optional<Pruning> closing = lanes_.closing;
   if (versions_.ready() && (closing || requests_in_a_row_++ < kRequestsInARowMax) && handle_request()) return now;
   requests_in_a_row_ = 0;
-  if (closing && work_.empty()) {
-    patches_.flush();
-    return versions_.close_step(now, *closing) ? now : kNever;
-  }
+  if (closing && work_.empty()) return versions_.close_step(now, *closing) ? now : kNever;
   const Time next = versions_.step(now);
-  const Time for_patches = patches_.step(now, next > now && work_.empty());
-  return work_.empty() ? std::min(next, for_patches) : now;
+  return work_.empty() ? next : now;
 }
 
 bool BundleJobs::handle_request() {
   const std::optional<Request> request = work_.pop();
-  if (request && !patches_.handle(*request) && !versions_.handle(*request)) decline(outputs_, *request);
+  if (request && !versions_.handle(*request)) decline(outputs_, *request);
   return request.has_value();
 }
 
-// The checks of a complete copy are never urgent.
-void BundleJobs::set_priorities(const Ledger* target) {
-  for (const Lane lane : kLanes) {
-    const bool counts = target != nullptr && (lane == Lane::serve || !target->complete);
-    lanes_[lane].set_priority(jobs_[static_cast<std::size_t>(lane)], counts ? target->head->priority : 0);
-  }
-}
-
 void BundleJobs::note_target() {
-  const Ledger* target = versions_.target();
-  set_priorities(target);
   const std::scoped_lock lock(mutex_);
   path_ = versions_.path();
+  const Ledger* target = versions_.target();
   if (target != nullptr && (!head_ || head_->id() != target->head.id())) head_ = target->head;
 }
 

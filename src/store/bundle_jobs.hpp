@@ -2,7 +2,6 @@
 #pragma once
 
 #include "store/inbox.hpp"
-#include "store/patches.hpp"
 #include "store/schedule.hpp"
 #include "store/succession.hpp"
 
@@ -32,10 +31,9 @@ class BundleJobs final : private Outputs {
   // Both from any thread. Versions that are found together are judged together.
   void add(std::vector<Ledger> versions);
   void submit(Request request);
-  void wake_work() { wake(Lane::work); }
 
  private:
-  void notify(Notice notice) override;
+  void notify(Notice notice) override { outputs_.notify(std::move(notice)); }
   void wake(Lane lane) override { lanes_[lane].wake(jobs_[static_cast<std::size_t>(lane)]); }
 
   Time serve(Time now);
@@ -43,7 +41,6 @@ class BundleJobs final : private Outputs {
   bool handle_request();
   void on_hang(Lane lane, bool hung);
   void decline_reads();
-  void set_priorities(const Ledger* target);
   void note_target();
   Time record_hang();
 
@@ -53,7 +50,6 @@ class BundleJobs final : private Outputs {
   Server server_;
   const Context context_;
   Succession versions_;  // the work lane's own
-  Patches patches_;      // likewise
   int requests_in_a_row_ = 0;
 
   std::array<Schedule::JobId, kLanes.size()> jobs_{};

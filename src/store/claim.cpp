@@ -125,6 +125,6 @@ bool Claim::out_is_away(disk::FileSystem& disk, const Config& config) {
   return out && DriveRecord::find_missing(disk, config.state, config.out, *out);
 }
 
-bool Claim::show_running() { return shown_ = shown_ || running_->lock(); }
+void Claim::show_running() { shown_ = shown_ || running_->lock(); }
 
 }  // namespace kestrel::store

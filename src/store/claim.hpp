@@ -19,9 +19,8 @@ class Claim {
   [[nodiscard]] disk::FileSystem& disk() const { return drive_ ? *drive_ : *disk_; }
   // It is durable.
   [[nodiscard]] const crypto::Secret& identity() const { return identity_; }
-  // Call until it returns true. A `status` command may have had the sign of life for a moment when this tried to take
-  // it.
-  bool show_running();
+  // Call now and then. A `status` command may have had the sign of life for a moment when this tried to take it.
+  void show_running();
 
  private:
   disk::FileSystem* disk_ = nullptr;

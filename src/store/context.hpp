@@ -9,7 +9,6 @@
 
 namespace kestrel::store {
 
-class InstalledCopies;
 class Server;
 
 // Among all bundles, which are stepped on several threads at once.
@@ -20,7 +19,6 @@ struct Shared {
   Originals& originals;
   Room& room;
   StuckList& stuck;
-  InstalledCopies& installed;
 };
 
 // Among the parts of one bundle.

@@ -3,14 +3,10 @@
 #include <cassert>
 
 #include "bundle/names.hpp"
-#include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
-#include "store/open_databases.hpp"
 #include "store/paths.hpp"
-#include "store/replaced.hpp"
-#include "store/staged_mark.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -21,7 +17,6 @@ constexpr std::size_t kFilesCountedMax = 1000;  // in the ledger. All others sha
 constexpr std::size_t kFilesNamedMax = 4;
 constexpr std::uint64_t kWaitingBytesMax = 64 << 20;
 constexpr Duration kSurveyDelayMax = 5s;
-constexpr Duration kStagedPauseForEntry = 2ms;
 constexpr Duration kTendSoon = 100ms;
 constexpr Duration kModifiedCheckPause = 50ms;  // a database in use would otherwise be read without end
 
@@ -46,7 +41,7 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       account_(account),
       ledger_(account.ledger()),
       location_(std::move(location)),
-      scrubber_(context, *location_),
+      scrubber_(context.disk, *location_),
       stager_(context, account, *location_, scrubber_, std::move(copies)),
       installer_(context, account, *location_),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
@@ -81,13 +76,6 @@ void Download::withdraw_completion() {
   }
   if (ledger_.complete) stager_.mark_unsaved();
   account_.set_complete(false);
-}
-
-void Download::note_unlink(const std::string& relative, const disk::Stat& before) {
-  const std::optional<std::uint32_t> entry = location_->index->tree.find(relative);
-  if (!entry || !scrubber_.proof().as_last_seen(*entry, before)) return;
-  const auto after = context_.disk.stat(disk::join(location_->top, relative));
-  if (after) scrubber_.proof().touched_by_store(*entry, before, *after);
 }
 
 Result<Time> Download::step(Time now) {
@@ -141,7 +129,6 @@ Result<Time> Download::take_turns(Time now) {
     return {};
   };
   KESTREL_TRY(take_turn([&] { return stager_.copy_local(now); }));
-  KESTREL_TRY(take_turn([&] { return scrubber_.watch(now, completed()); }));
   KESTREL_TRY(take_turn([&] { return survey(now); }));
   KESTREL_TRY(take_turn([&] { return check(now); }));
   KESTREL_TRY(take_turn([&] { return completed() ? scrubber_.scrub(now) : kNever; }));
@@ -157,7 +144,6 @@ Status Download::prepare() {
 }
 
 Status Download::recover() {
-  if (!context_.disk.stat(ledger_.path)) scrubber_.proof().stop_vouching();
   if (phase_ == Phase::linking) KESTREL_TRY(linker_->step());
   if (phase_ == Phase::linking || phase_ == Phase::planning) return {};
   if (phase_ == Phase::installing) KESTREL_TRY(undo_install());
@@ -177,30 +163,20 @@ Status Download::recover() {
   }
   KESTREL_TRY(std::move(ready));
   if (installed()) return watcher_.run();
-  if (stager_.whole()) KESTREL_TRY(OpenDatabases(context_.disk, ledger_.path).allow_move());
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
   return scrubber_.retry_cached();
 }
 
 Result<Time> Download::survey(Time now) {
-  // finish_staged is about to make its own. Only files that this process has not seen yet need one before their reads.
-  if (!installed() && held().all() && (began_empty_ || scrubber_.surveyed_once())) return kNever;
   // More findings would only put the suspects' checks off. But a copy that counts as complete cannot wait long.
   const bool overdue = completed() && now - kSurveyDelayMax > scrubber_.survey_at();
   if (scrubber_.surveyed_once() && scrubber_.proof().has_suspects() && !overdue) return kNever;
   if (now < scrubber_.survey_at()) return scrubber_.survey_at();
-  scrubber_.go_on_surveying();
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
-  // The last look before a switch finds whatever the surveys of a staged tree have not, so a large one needs few.
-  const Duration pause = watcher_.pause();
-  scrubber_.end_survey(
-      now,
-      installed() ? pause : std::max<Duration>(pause, kStagedPauseForEntry * location_->index->tree.entries().size()));
+  scrubber_.end_survey(now + watcher_.pause());
   // Pruning moves the time of change of each file that an earlier tree shared.
-  if (completed() && !damaged() && stager_.whole()) {
-    scrubber_.proof().vouch();
-    if (account_.note_proven(watcher_.changed_ns())) stager_.mark_unsaved();
-  }
+  if (completed() && !damaged() && stager_.whole() && account_.note_proven(watcher_.changed_ns()))
+    stager_.mark_unsaved();
   return now;
 }
 
@@ -219,11 +195,6 @@ Status Download::finish_staged() {
   KESTREL_TRY(files.survey_run());
   KESTREL_TRY(scrubber_.retry_cached());
   if (!stager_.whole()) return {};
-  const OpenDatabases databases(context_.disk, ledger_.path, context_.config.parallel);
-  if (Status allowed = databases.allow_move(); !allowed) {
-    KESTREL_TRY(commit());
-    return allowed;
-  }
   // This commit also tells a restart that an install may follow. Later ones do not, unless it has been tried.
   const bool tried = ledger_.switching;
   stager_.mark_unsaved();
@@ -234,9 +205,7 @@ Status Download::finish_staged() {
   stager_.mark_unsaved();
 
   // Nothing slow may come between this last look and the switch.
-  if (done) files.find_writers();
   if (done) done = files.survey_run();
-  if (done) done = databases.allow_move();
   const bool ready = done && !files.dirty() && stager_.whole();
   if (ready) done = install();
   if (!installed() && !ledger_.switching && !unmark_switch(context_, ledger_.head)) account_.set_switching(true);
@@ -276,52 +245,15 @@ Status Download::announce_complete(std::int64_t changed_ns) {
   stager_.mark_unsaved();
   KESTREL_TRY(installer_.settle());
   account_.note_proven(changed_ns);
-  scrubber_.proof().vouch();
-  // Without them, more than the changed files may be set aside.
-  std::ignore = scrubber_.proof().slice_hashes().save(context_.disk, context_.config.state, account_.id());
   return commit();
 }
 
 Status Download::install() {
-  std::erase_if(decayed_, [&](const auto& file) {
-    const auto found = context_.disk.stat(disk::join(ledger_.path, location_->index->tree.path(file.first)));
-    return found != file.second;
-  });
   Status switched = installer_.install();
-  if (switched) remove_decayed();
   stager_.files().follow_move();
   watcher_.forget();
   if (installed()) phase_ = switched ? Phase::verifying : Phase::installing;
   return switched;
-}
-
-// A power cut can keep a write and lose its times, so those count only since this process has read the file right.
-bool Download::has_only_decayed(std::uint32_t entry, const disk::Stat& stat) const {
-  if (!scrubber_.proof().vouches(entry, stat) || watcher_.faults().contains(entry) || coarsely_dated(stat) ||
-      context_.disk.may_lack_modes(ledger_.path)) {
-    return false;
-  }
-  const auto file = bundle::open_entry(context_.disk, ledger_.path, location_->index->tree, entry, disk::Access::read);
-  return file && !(*file)->hides_mapped_writes() && (*file)->writers() == disk::Writers::none;
-}
-
-void Download::remove_decayed() {
-  disk::FileSystem& disk = context_.disk;
-  for (const auto& [entry, was] : std::exchange(decayed_, {})) {
-    const std::string path =
-        disk::join(paths::staged(context_.config.out, ledger_.head), location_->index->tree.path(entry));
-    // The switch has moved a lone file's time of change, and left its logs behind.
-    auto found = disk.stat(path);
-    if (found && entry == 0) found->changed_ns = was.changed_ns;
-    const auto log = disk::unfolded_log(disk, entry == 0 ? ledger_.path : path);
-    if (found != was || !log || *log || in_use(disk, path)) continue;
-    // The previous version may have another name for it.
-    for (const Replaced& tree : list_replaced(context_, ledger_.head->name).value_or(std::vector<Replaced>{})) {
-      const std::string twin = disk::join(tree.top, location_->index->tree.path(entry));
-      if (same_file(disk, was, twin) && !disk::unfolded_log(disk, twin).value_or(twin)) std::ignore = disk.remove(twin);
-    }
-    std::ignore = disk.remove(path);
-  }
 }
 
 Status Download::undo_install() {
@@ -348,10 +280,7 @@ Download::Damage Download::assess() const {
     const auto found = context_.disk.stat(path);
     if (!found) continue;
     if (in_use(context_.disk, path)) open.push_back(path);
-    if (has_only_decayed(entry, *found)) {
-      damage.decayed[entry] = *found;
-      continue;
-    }
+    if (untouched(*found, ledger_.stamps, ledger_.proven_ns) && !watcher_.faults().contains(entry)) continue;
     damage.changed.push_back(entry);
     const auto restored = ledger_.restored.find(counted_as(ledger_, entry));
     if (restored != ledger_.restored.end() && restored->second >= kRestoresMax) given_up.push_back(path);
@@ -377,7 +306,11 @@ Result<Time> Download::tend(Time now) {
   tend_at_ = now + (settled || phase_ == Phase::modified ? watcher_.pause() : kTendSoon);
   // A repair needs bytes that only a neighbour can give, unless every segment is still here.
   const bool can_begin = settled && (held().all() || !waiting_.empty());
-  if (can_begin && phase_ != Phase::modified) KESTREL_TRY(watcher_.run());
+  bool tidied = false;
+  for (const std::uint32_t entry : watcher_.faults()) {
+    tidied |= KESTREL_TRY(return_stray_log(context_, ledger_.head, location_->index->tree.path(entry)));
+  }
+  if (tidied || (can_begin && phase_ != Phase::modified)) KESTREL_TRY(watcher_.run());
   Damage damage = assess();
   if (!damage.left.empty()) {
     leave_modified(damage.left);
@@ -430,13 +363,12 @@ Status Download::begin_repair(Damage damage) {
   account_.set_repair(Repair::linking);
   stager_.mark_unsaved();
   KESTREL_TRY(commit());  // first, so that a restart does not take the new tree for one that was replaced
-  KESTREL_TRY(mark_staged(context_, ledger_));
+  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
   Earlier damaged = Earlier::of(context_.disk, ledger_.path, ledger_, location_->index);
   stager_.files().begin(&damaged);
   linker_.emplace(context_, *location_->index, stager_.files(), paths::staged(context_.config.out, ledger_.head),
                   std::move(damaged), std::move(damage.entries));
   restoring_ = std::move(damage.changed);
-  decayed_ = std::move(damage.decayed);
   phase_ = Phase::relinking;
   return {};
 }

@@ -36,8 +36,6 @@ class Download final : public Holding {
   [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
   void withdraw_completion() override;
 
-  // Pruning has taken another name from this file. That need not have it read again.
-  void note_unlink(const std::string& relative, const disk::Stat& before);
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
   // Durable or not.
@@ -69,16 +67,12 @@ class Download final : public Holding {
   Status announce_complete(std::int64_t changed_ns);
   Status install();
   Status undo_install();
-  [[nodiscard]] bool has_only_decayed(std::uint32_t entry, const disk::Stat& stat) const;
-  // Right after a repair's switch.
-  void remove_decayed();
 
   // What is wrong with the installed tree.
   struct Damage {
     std::set<std::uint32_t> entries;
-    std::vector<std::uint32_t> changed;           // those that a program has written, or may have
-    std::map<std::uint32_t, disk::Stat> decayed;  // those that surely no program has
-    std::string left;                             // why they are to be left so, if they are
+    std::vector<std::uint32_t> changed;  // those that a program has written
+    std::string left;                    // why they are to be left so, if they are
   };
   [[nodiscard]] bool damaged() const { return !held().all() || !watcher_.faults().empty() || unread(); }
   // A mapping keeps it from being proven, so a copy must take that file's place.
@@ -109,12 +103,10 @@ class Download final : public Holding {
   PutBack put_back_;
   std::optional<Linker> linker_;
   Phase phase_ = Phase::planning;
-  bool began_empty_ = held().count() == 0;
 
   std::deque<PutSegment> waiting_;  // for a repair to have somewhere to write them
   std::uint64_t waiting_bytes_ = 0;
-  std::vector<std::uint32_t> restoring_;         // entries, while relinking
-  std::map<std::uint32_t, disk::Stat> decayed_;  // by entry: installed files that the repair need not set aside
+  std::vector<std::uint32_t> restoring_;  // entries, while relinking
   Time tend_at_ = kLongAgo;
   Time check_at_ = kLongAgo;
 };

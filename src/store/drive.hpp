@@ -64,9 +64,6 @@ class Drive final : public disk::FileSystem {
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
   bool may_lack_modes(const std::string& path) override { return disk_.may_lack_modes(path); }
   std::string boot_id() override { return disk_.boot_id(); }
-  Result<std::unique_ptr<disk::Watch>> watch(const std::string& top, const std::function<void()>& on_news) override {
-    return disk_.watch(top, on_news);
-  }
   Result<disk::Space> space(const std::string& folder) override;
 
  private:

@@ -9,7 +9,6 @@ struct Earlier {
   std::string top;
   // The rest comes from the record of the version that it holds, and is empty if there is none.
   std::shared_ptr<const bundle::Index> index;
-  std::optional<bundle::VersionId> version;
   bool is_private = false;
   std::int64_t stamp_ns = 0;
   Stamps stamps;
@@ -18,8 +17,7 @@ struct Earlier {
   static Earlier of(disk::FileSystem& disk, std::string top, const Ledger& ledger,
                     std::shared_ptr<const bundle::Index> index) {
     const std::int64_t proven_ns = disk.may_lack_modes(top) ? 0 : ledger.proven_ns;
-    return {std::move(top),  std::move(index), ledger.head.id(), ledger.head->is_private,
-            ledger.stamp_ns, ledger.stamps,    proven_ns};
+    return {std::move(top), std::move(index), ledger.head->is_private, ledger.stamp_ns, ledger.stamps, proven_ns};
   }
 };
 

@@ -1,6 +1,7 @@
 #include "store/footprint.hpp"
 
 #include "disk/files.hpp"
+#include "store/proof.hpp"
 #include "store/sharing.hpp"
 
 namespace kestrel::store {
@@ -9,29 +10,12 @@ namespace {
 // Besides the name itself, in a folder whose blocks are only partly full.
 constexpr std::uint64_t kEntryBytes = 32;
 
-// A long run of zeros is cut into equal segments, so only those that repeat need a look.
-Bitmap find_zeros(const bundle::Index& index) {
-  Bitmap zeros(static_cast<std::uint32_t>(index.segments.size()));
-  std::map<std::uint32_t, BlobRef> by_size;
-  for (std::uint32_t at = 1; at < zeros.size(); ++at) {
-    const BlobRef& plain = index.segments[at].plain;
-    if (plain != index.segments[at - 1].plain || !index.segments[at].slice_checks.empty()) continue;
-    if (!by_size.contains(plain.bytes)) by_size[plain.bytes] = BlobRef::of(Bytes(plain.bytes));
-    zeros.set(at, plain == by_size[plain.bytes]);
-  }
-  return zeros;
-}
-
 }  // namespace
-
-Footprint::Footprint(const Context& context, const bundle::Index& index, const TreeWriter& files, std::string probe)
-    : context_(context), index_(index), files_(files), probe_(std::move(probe)), zeros_(find_zeros(index)) {}
 
 Status Footprint::measure(const std::string& top) {
   const disk::Space space = KESTREL_TRY(context_.disk.space(context_.config.out));
   names_ = KESTREL_TRY(missing_names(top, space));
   block_bytes_ = space.block_bytes;
-  if (context_.disk.may_lack_modes(context_.config.out)) zeros_ = Bitmap(zeros_.size());  // such disks lack holes too
   return {};
 }
 
@@ -41,10 +25,9 @@ Result<Need> Footprint::missing_names(const std::string& top, const disk::Space&
   Need need;
   for (std::uint32_t at = 0; at < entries.size(); ++at) {
     const bundle::Entry& entry = entries[at];
-    if (files_.linked(at)) continue;
     if (at == 0 || present.test(entry.parent)) {
       const auto found = context_.disk.stat(disk::join(top, index_.tree.path(at)));
-      if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
+      if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
       present.set(at, found.has_value());
     }
     if (present.test(at)) continue;
@@ -56,7 +39,6 @@ Result<Need> Footprint::missing_names(const std::string& top, const disk::Space&
 
 Need Footprint::need_of(std::uint32_t segment) const {
   Need need;
-  if (zeros_.test(segment)) return need;
   for (const bundle::Slice& slice : index_.slices(segment)) {
     if (files_.linked(slice.entry)) continue;
     const std::uint64_t end = slice.file_offset + slice.size;
@@ -69,7 +51,7 @@ Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) 
   const bool sharing = salvage && shares_blocks(*salvage);
   Need need = names_;
   for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
-    if (!sharing || !salvage->origin_of(at)) need += need_of(at);
+    if (!sharing || !salvage->local().test(at)) need += need_of(at);
   }
   return need;
 }
@@ -77,8 +59,10 @@ Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) 
 bool Footprint::shares_blocks(const Salvage& salvage) {
   const Bitmap& local = salvage.local();
   for (auto at = local.find(true); !shares_blocks_ && at < local.size(); at = local.find(true, at + 1)) {
-    const std::optional<Origin> origin = salvage.origin_of(at);
-    if (origin && salvage.read_whole(at)) shares_blocks_ = can_share(context_.disk, probe_, *origin);
+    if (const auto whole = salvage.read_whole(at)) {
+      const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
+      shares_blocks_ = can_share(context_.disk, probe_, origin);
+    }
   }
   return local.count() > 0 && shares_blocks_.value_or(false);
 }

@@ -10,7 +10,8 @@ namespace kestrel::store {
 class Footprint {
  public:
   // `probe` is a free name in the output folder, for a scratch file.
-  Footprint(const Context& context, const bundle::Index& index, const TreeWriter& files, std::string probe);
+  Footprint(const Context& context, const bundle::Index& index, const TreeWriter& files, std::string probe)
+      : context_(context), index_(index), files_(files), probe_(std::move(probe)) {}
 
   // Looks at the disk, and at which of the tree's names `top` has already. Call it before the others.
   Status measure(const std::string& top);
@@ -35,7 +36,6 @@ class Footprint {
   const TreeWriter& files_;
   std::string probe_;
   std::uint64_t block_bytes_ = 1;
-  Bitmap zeros_;  // segments that will be holes
   Need names_;
   std::optional<bool> shares_blocks_;  // once it has been tried
 };

@@ -1,15 +1,34 @@
 #include "store/history.hpp"
 
 #include "store/installer.hpp"
-#include "store/patch_paths.hpp"
 #include "store/paths.hpp"
-#include "store/staged_mark.hpp"
 
 namespace kestrel::store {
 namespace {
 
 bool may_foretell_switch(const Ledger& ledger) {
   return ledger.switching || (ledger.place == Place::staged && ledger.held.all());
+}
+
+// Whether a tree without a record can only be a staged one. Release 0.1.0 marked no switch, so each file with content
+// must also be read-only and have a stamp.
+bool only_staged(disk::FileSystem& disk, const std::string& top) {
+  if (exists(disk, top + std::string(paths::kSwitchingSuffix)).value_or(true)) return false;
+  const bool has_modes = !disk.may_lack_modes(top);
+  for (std::vector todo{top}; !todo.empty();) {
+    const std::string path = std::move(todo.back());
+    todo.pop_back();
+    const auto found = disk.stat(path);
+    if (!found) return false;
+    if (found->kind == disk::Kind::folder) {
+      const auto entries = disk.list(path);
+      if (!entries) return false;
+      for (const disk::Entry& entry : *entries) todo.push_back(disk::join(path, entry.name));
+    } else if (found->kind == disk::Kind::file && found->size > 0) {
+      if (!is_stamped(*found) || (has_modes && (found->mode & 0222) != 0)) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -63,12 +82,8 @@ const Ledger* History::held_by(const Replaced& tree, const Ledger& newest) const
 }
 
 std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) const {
-  std::erase_if(indexes_, [](const auto& it) { return it.second.expired(); });
-  if (auto in_use = indexes_[ledger.head.id()].lock()) return in_use;
   auto index = read_index(context_.disk, context_.config.state, ledger.head);
-  auto shared = index ? std::make_shared<const bundle::Index>(std::move(*index)) : nullptr;
-  indexes_[ledger.head.id()] = shared;
-  return shared;
+  return index ? std::make_shared<const bundle::Index>(std::move(*index)) : nullptr;
 }
 
 Earlier History::describe(const std::string& top, const Ledger* ledger, const Ledger& newest) const {
@@ -94,9 +109,6 @@ std::optional<std::string> History::top_of(const VersionId& id, const Ledger& ne
   const SavedVersion* version = find(id);
   if (version == nullptr) return std::nullopt;
   const Ledger& ledger = version->ledger();
-  // The published folder has most likely been edited, to make the next version.
-  std::string snapshot = paths::snapshot(context_.config.state, ledger.head);
-  if (ledger.place == Place::published && context_.disk.stat(snapshot)) return snapshot;
   if (ledger.place == Place::published || ledger.place == Place::seed) return ledger.path;
   if (!ledger.in_out()) return paths::staged(context_.config.out, ledger.head);
   if (!newest.in_out() && installed_before(newest.head) == &ledger) return ledger.path;
@@ -158,9 +170,7 @@ Status History::drop(std::size_t at) {
     KESTREL_TRY(context_.disk.sync_folder(disk::parent_of(version.folder())));
   }
   if (version.ledger().place == Place::staged) {
-    const std::string staged = paths::staged(context_.config.out, version.head());
-    KESTREL_TRY(disk::remove_tree(context_.disk, staged));
-    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged_mark(staged)));
+    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version.head())));
   }
   KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
   versions_.erase(versions_.begin() + static_cast<std::ptrdiff_t>(at));
@@ -222,7 +232,7 @@ Retention& History::retention(const Ledger& newest) {
     const Ledger* held = held_by(tree, *newest_);
     return held != nullptr && !tree.damaged && kept_.contains(held->head.id());
   };
-  return retention_.emplace(context_, newest.head->name, describe_tree, needed, on_unlink_);
+  return retention_.emplace(context_, newest.head->name, describe_tree, needed);
 }
 
 void History::restart_pruning() {
@@ -283,13 +293,11 @@ Status History::sweep(const Ledger& newest) {
   std::ranges::sort(entries, {}, &disk::Entry::name);  // so each tree comes before its mark
   for (const disk::Entry& entry : entries) {
     const std::string path = disk::join(paths::workshop(out), entry.name);
-    const auto owns = [&](const std::string& top) { return path.starts_with(top) || path == paths::staged_mark(top); };
-    if (std::ranges::any_of(tops, owns)) continue;
-    if (entry.name.starts_with(name + paths::kNoTreeMark)) KESTREL_TRY(context_.disk.remove(path));
-    if (!entry.name.starts_with(name + '@')) continue;
+    const auto owns = [&](const std::string& top) { return path.starts_with(top); };
+    if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
     // For a moment after an exchange, the replaced tree has the staged one's name.
     const bool has_staged_name = entry.name.find('.', name.size()) == std::string::npos;
-    if (has_staged_name ? is_marked_staged(context_.disk, path) : !path.ends_with(paths::kLeavingSuffix)) {
+    if (has_staged_name ? only_staged(context_.disk, path) : !path.ends_with(paths::kLeavingSuffix)) {
       // The last move that such a memo or mark was for may not be durable yet.
       if (path.ends_with(paths::kAsideMemoSuffix) || path.ends_with(paths::kSwitchingSuffix)) {
         KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));

@@ -17,8 +17,7 @@ class History {
   // Called just before drop_unfinished removes a version.
   using OnDrop = std::function<void(const SavedVersion&)>;
 
-  History(const Context& context, OnDrop on_drop, Pruner::OnUnlink on_unlink)
-      : context_(context), on_drop_(std::move(on_drop)), on_unlink_(std::move(on_unlink)) {}
+  History(const Context& context, OnDrop on_drop) : context_(context), on_drop_(std::move(on_drop)) {}
 
   void add(std::unique_ptr<SavedVersion> version);
   // Requires that it is here.
@@ -69,9 +68,7 @@ class History {
 
   const Context& context_;
   OnDrop on_drop_;
-  Pruner::OnUnlink on_unlink_;
-  mutable std::map<VersionId, std::weak_ptr<const bundle::Index>> indexes_;  // that are in use
-  std::vector<std::unique_ptr<SavedVersion>> versions_;                      // newest first
+  std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
   std::set<VersionId> kept_;
   const Ledger* newest_ = nullptr;  // during a call that prunes
   std::optional<Retention> retention_;

@@ -17,15 +17,20 @@ std::string_view principal_of(std::string_view path) {
 }
 
 bool has_writer(disk::FileSystem& disk, const std::string& path) {
-  const auto is_written = [&](const std::string& at, const disk::Stat& found) {
-    return found.kind == disk::Kind::file && file_has_writer(disk, at);
-  };
-  return disk::find_beneath(disk, path, is_written).value_or(false);
-}
-
-bool file_has_writer(disk::FileSystem& disk, const std::string& path) {
-  const auto file = disk.open(path, disk::Access::read);
-  return file ? (*file)->writers() == disk::Writers::some : file.error().kind == Error::Kind::busy;
+  for (std::vector todo{path}; !todo.empty();) {
+    const std::string at = std::move(todo.back());
+    todo.pop_back();
+    const disk::Kind kind = disk.stat(at).value_or(disk::Stat{}).kind;
+    if (kind == disk::Kind::folder) {
+      for (const disk::Entry& entry : disk.list(at).value_or(std::vector<disk::Entry>{})) {
+        todo.push_back(disk::join(at, entry.name));
+      }
+    } else if (kind == disk::Kind::file) {
+      const auto file = disk.open(at, disk::Access::read);
+      if (file ? (*file)->writers() == disk::Writers::some : file.error().kind == Error::Kind::busy) return true;
+    }
+  }
+  return false;
 }
 
 bool in_use(disk::FileSystem& disk, const std::string& path) {

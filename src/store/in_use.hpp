@@ -1,8 +1,6 @@
 // Files that other programs are using, which must be neither deleted nor parted from the files that go with them.
 #pragma once
 
-#include <functional>
-
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
@@ -13,9 +11,7 @@ constexpr std::array<std::string_view, 3> kCompanionSuffixes{"-wal", "-journal",
 // The path that `path` would be a companion of, or else `path` itself.
 std::string_view principal_of(std::string_view path);
 
-// Whether a program is known to have this regular file open for writing.
-bool file_has_writer(disk::FileSystem& disk, const std::string& path);
-// The same for whatever has that name, and for any file beneath it.
+// Whether a program is known to have this file open for writing, or any file beneath this folder.
 bool has_writer(disk::FileSystem& disk, const std::string& path);
 // The same, for the files that go with it too.
 bool in_use(disk::FileSystem& disk, const std::string& path);

@@ -4,7 +4,6 @@
 #include "store/aside.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
-#include "store/open_databases.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/replaced.hpp"
@@ -36,7 +35,7 @@ void close_workshop(const Context& context) {
 // `damaged` says that the tree at `from` is a damaged copy of `successor` itself.
 Status retire(const Context& context, const std::string& from, const bundle::SignedHead& successor, bool damaged) {
   const auto found = context.disk.stat(from);
-  if (!found) return disk::means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   close_workshop(context);
   const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged));
   for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
@@ -54,13 +53,19 @@ bool repairs(const Ledger& ledger) { return ledger.repair == Repair::staging; }
 // After a switch without an exchange that got only half way, what was installed goes back.
 Status bring_back(const Context& context, const Ledger& ledger) {
   const std::string leaving = paths::leaving(context.config.out, ledger.head);
-  if (!KESTREL_TRY(disk::exists(context.disk, leaving))) return {};
+  if (!KESTREL_TRY(exists(context.disk, leaving))) return {};
   Status back = move_tree(context.disk, leaving, paths::installed(context.config.out, ledger.head));
   if (back || back.error().kind != Error::Kind::exists) return back;
   return retire(context, leaving, ledger.head, repairs(ledger));
 }
 
 }  // namespace
+
+Result<bool> exists(disk::FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
+  return found.has_value();
+}
 
 Status Installer::move_top(const std::string& to, bool exchange) {
   const std::scoped_lock gate(location_.gate);
@@ -82,7 +87,7 @@ Status Installer::move_durably(bool exchange) {
 Status Installer::switch_trees() {
   const Ledger& ledger = account_.ledger();
   KESTREL_TRY(bring_back(context_, ledger));
-  if (!KESTREL_TRY(disk::exists(context_.disk, ledger.path))) return move_durably(false);
+  if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return move_durably(false);
 
   Status exchanged = move_durably(true);
   if (exchanged || exchanged.error().kind != Error::Kind::bad_input) return exchanged;
@@ -97,7 +102,7 @@ Status Installer::switch_trees() {
 
 Status Installer::mark_switch() {
   const Ledger& ledger = account_.ledger();
-  if (!KESTREL_TRY(disk::exists(context_.disk, ledger.path))) return {};
+  if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return {};
   const std::string mark = paths::switching(context_.config.out, ledger.head);
   // If an earlier one has missed its sync, only a new name can be made durable. The ledger covers the gap.
   KESTREL_TRY(disk::remove_tree(context_.disk, mark));
@@ -116,7 +121,7 @@ Status Installer::install() {
 Status Installer::undo() {
   const Ledger& ledger = account_.ledger();
   const std::string staged = paths::staged(context_.config.out, ledger.head);
-  const bool exchanged = KESTREL_TRY(disk::exists(context_.disk, staged));
+  const bool exchanged = KESTREL_TRY(exists(context_.disk, staged));
   account_.set_place(Place::staged, ledger.path);
   Status undone = account_.save();
   if (undone) undone = move_top(staged, exchanged);
@@ -132,7 +137,7 @@ Status Installer::settle() {
 
 Status unmark_switch(const Context& context, const bundle::SignedHead& head) {
   const std::string mark = paths::switching(context.config.out, head);
-  if (!KESTREL_TRY(disk::exists(context.disk, mark))) return {};
+  if (!KESTREL_TRY(exists(context.disk, mark))) return {};
   // The move that has freed the staged name must be durable first.
   KESTREL_TRY(context.disk.sync_folder(paths::workshop(context.config.out)));
   KESTREL_TRY(context.disk.remove(mark));
@@ -143,7 +148,7 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
   disk::FileSystem& disk = context.disk;
   const std::string& out = context.config.out;
   const std::string staged = paths::staged(out, ledger.head), leaving = paths::leaving(out, ledger.head);
-  const bool marked = KESTREL_TRY(disk::exists(disk, paths::switching(out, ledger.head)));
+  const bool marked = KESTREL_TRY(exists(disk, paths::switching(out, ledger.head)));
   if (ledger.place != Place::installed) {
     KESTREL_TRY(bring_back(context, ledger));
     if (!marked || ledger.switching) return {};
@@ -152,7 +157,7 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
   } else if (ledger.repair == Repair::linking && !marked) {
     KESTREL_TRY(disk::remove_tree(disk, staged));
     return disk.sync_folder(paths::workshop(out));
-  } else if (KESTREL_TRY(disk::exists(disk, staged)) || KESTREL_TRY(disk::exists(disk, leaving))) {
+  } else if (KESTREL_TRY(exists(disk, staged)) || KESTREL_TRY(exists(disk, leaving))) {
     KESTREL_TRY(disk.sync_folder(out));
     KESTREL_TRY(retire(context, staged, ledger.head, repairs(ledger)));
     KESTREL_TRY(retire(context, leaving, ledger.head, repairs(ledger)));
@@ -160,10 +165,24 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
   return unmark_switch(context, ledger.head);
 }
 
+Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& head, const std::string& relative) {
+  const std::string path = disk::join(paths::installed(context.config.out, head), relative);
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(context.disk, path));
+  if (!log || !has_writer(context.disk, *log) || has_writer(context.disk, path)) return false;
+  std::vector<std::string> open;
+  for (const Replaced& tree : KESTREL_TRY(list_replaced(context, head->name))) {
+    std::string twin = disk::join(tree.top, relative);
+    if (has_writer(context.disk, twin) && !KESTREL_TRY(exists(context.disk, twin + log->substr(path.size())))) {
+      open.push_back(std::move(twin));
+    }
+  }
+  if (open.size() != 1) return false;
+  KESTREL_TRY(move_companions(context.disk, path, open.front()));
+  return !KESTREL_TRY(exists(context.disk, *log));
+}
+
 Status uninstall(const Context& context, const bundle::SignedHead& successor) {
-  const std::string top = paths::installed(context.config.out, successor);
-  KESTREL_TRY(OpenDatabases(context.disk, top).allow_move());
-  KESTREL_TRY(retire(context, top, successor, false));
+  KESTREL_TRY(retire(context, paths::installed(context.config.out, successor), successor, false));
   return context.disk.sync_folder(context.config.out);
 }
 

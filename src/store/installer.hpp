@@ -42,4 +42,12 @@ Status settle_switch(const Context& context, const Ledger& ledger);
 // Makes OUT/NAME one of the replaced trees, with nothing in its place. `successor` is the version that ends it.
 Status uninstall(const Context& context, const bundle::SignedHead& successor);
 
+// SQLite opens a log by its path. So a program that has had a database open since before a switch may begin its log
+// beside the new file. If that is so at `relative`, this moves the log to the file that it belongs to, and returns
+// true.
+Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& head, const std::string& relative);
+
+// Fails only if the disk cannot tell.
+Result<bool> exists(disk::FileSystem& disk, const std::string& path);
+
 }  // namespace kestrel::store

@@ -2,18 +2,15 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
-#include "store/installed_copies.hpp"
 #include "store/installer.hpp"
-#include "store/patch_paths.hpp"
 #include "store/paths.hpp"
-#include "store/staged_mark.hpp"
 
 namespace kestrel::store {
 namespace {
 
 constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 8s;
-constexpr Duration kBackoffMaxForPeople = 1s;  // who free some room, or close a program, and then watch
+constexpr Duration kBackoffMaxWhenFull = 1s;
 constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
@@ -40,7 +37,6 @@ Keeper::Released Keeper::release() {
   }
   download_.reset();
   source_.reset();
-  rescue_.reset();
   removal_.reset();
   index_fetch_.reset();
   account_.reset();
@@ -77,11 +73,6 @@ void Keeper::take(const PutPage& request) {
 
 void Keeper::take(const PutSegment& request) {
   if (download_) return note(download_->put(request));
-  // The fleet has what the published files have lost, so a copy can be made whole.
-  if (source_ && rescue_) {
-    source_.reset();
-    context_.outputs.notify(Lost{request.version, {request.segment}});
-  }
   context_.outputs.notify(Stored{request.version, request.segment});
 }
 
@@ -118,8 +109,7 @@ Time Keeper::step(Time now) {
   if (!version_ || stage_ == Stage::refused) return kNever;
   if (problem_) {
     if (retry_at_ == kNever) {
-      const bool for_people = problem_->kind == Error::Kind::no_space || problem_->kind == Error::Kind::busy;
-      const Duration most = for_people ? kBackoffMaxForPeople : kBackoffMax;
+      const Duration most = problem_->kind == Error::Kind::no_space ? kBackoffMaxWhenFull : kBackoffMax;
       backoff_ = now - unblocked_at_ > kCalm + backoff_ ? kBackoffMin : std::min(2 * backoff_, most);
       retry_at_ = now + backoff_;
     }
@@ -222,7 +212,6 @@ Status Keeper::hold() {
   if (in_place) {
     const Place place = ledger.place == Place::published ? Place::published : Place::seed;
     source_.emplace(context_, *account_, offer(*in_place), place);
-    if (place == Place::published) rescue_.emplace(context_, *account_, *index_);
   } else {
     KESTREL_TRY(download());
   }
@@ -232,9 +221,7 @@ Status Keeper::hold() {
 }
 
 std::shared_ptr<Location> Keeper::offer(const std::string& top, const std::string& origin) {
-  location_ = context_.server.offer(head().id(), index_, top, version_->folder(), origin);
-  context_.installed.add(head(), location_);
-  return location_;
+  return location_ = context_.server.offer(head().id(), index_, top, version_->folder(), origin);
 }
 
 Status Keeper::check_way(bool installed) const {
@@ -278,14 +265,10 @@ Status Keeper::download() {
     KESTREL_TRY(history_.settle());
     if (ledger.place != Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
     KESTREL_TRY(drop_unfinished());
-    KESTREL_TRY(mark_staged(context_, ledger));
   }
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
-  if (!origin.empty()) {
-    copies.push_back({origin, index_, ledger.place == Place::published ? std::optional(ledger.held) : std::nullopt});
-    copies.push_back({paths::snapshot(context_.config.state, head()), index_, copies.back().held});
-  }
+  if (!origin.empty()) copies.push_back({origin, index_});
   if (ledger.place == Place::published && !origin.empty()) {
     account_->start_copy();
   } else if (!installed && ledger.place != Place::staged) {
@@ -299,21 +282,10 @@ Status Keeper::download() {
   return {};
 }
 
-bool Keeper::may_copy_to_out() const {
-  const std::string target = paths::installed(context_.config.out, head());
-  return check_way(false) && !paths::within(paths::versions(context_.config.state), target);
-}
-
-Time Keeper::rescue_publication(Time now) {
-  if (!rescue_->turn_to_snapshot())
-    return version_->ledger().held.all() || may_copy_to_out() ? rescue_->turn_to_fleet(now) : kNever;
-  source_->withdraw_completion();
-  source_.emplace(context_, *account_, offer(version_->ledger().path), Place::published);
-  return now;
-}
-
 Status Keeper::leave_place_if_out_exists() {
-  if (may_copy_to_out() && KESTREL_TRY(disk::exists(context_.disk, paths::installed(context_.config.out, head())))) {
+  const std::string target = paths::installed(context_.config.out, head());
+  const bool replaceable = check_way(false) && !paths::within(paths::versions(context_.config.state), target);
+  if (replaceable && KESTREL_TRY(exists(context_.disk, target))) {
     // Published files are served throughout. A seed's have not been checked yet.
     version_->ledger().place == Place::published ? source_.reset() : start_over();
     KESTREL_TRY(download());
@@ -339,8 +311,7 @@ Result<Time> Keeper::step_holding(Time now) {
     KESTREL_TRY(check_way(version_->ledger().in_out()));  // another bundle may have been published from there meanwhile
   const auto standing = [&] { return std::pair(version_->ledger().place, holding()->completed()); };
   const auto before = standing();
-  Result<Time> next = holding()->step(now);
-  if (next && source_ && rescue_) next = std::min(*next, rescue_publication(now));
+  const Result<Time> next = holding()->step(now);
   if (standing() != before) history_.restart_pruning();
   if (download_ && completed() && !location_->origin.empty()) {
     const std::scoped_lock gate(location_->gate);

@@ -5,7 +5,6 @@
 #include "store/history.hpp"
 #include "store/index_fetch.hpp"
 #include "store/removal.hpp"
-#include "store/rescue.hpp"
 #include "store/source.hpp"
 
 namespace kestrel::store {
@@ -35,10 +34,6 @@ class Keeper {
   // False if the request is about another version, and so has not been answered.
   bool handle(const Request& request);
   void doubt(std::uint32_t segment);
-  // See Pruner::OnUnlink.
-  void note_unlink(const std::string& relative, const disk::Stat& before) {
-    if (download_) download_->note_unlink(relative, before);
-  }
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
@@ -69,9 +64,6 @@ class Keeper {
   Status begin_removal();
   // Programs read OUT/NAME, so where that exists a version is not only served in place, but copied there.
   Status leave_place_if_out_exists();
-  [[nodiscard]] bool may_copy_to_out() const;
-  // Returns when to come back.
-  Time rescue_publication(Time now);
   void start_over();
   std::shared_ptr<Location> offer(const std::string& top, const std::string& origin = "");
   [[nodiscard]] Status check_way(bool installed) const;
@@ -102,7 +94,6 @@ class Keeper {
   std::shared_ptr<const bundle::Index> index_;
   std::optional<Download> download_;
   std::optional<Source> source_;
-  std::optional<Rescue> rescue_;  // beside a source of published files
   std::optional<Removal> removal_;
   std::shared_ptr<Location> location_;
   bool out_checked_ = false;

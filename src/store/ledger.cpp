@@ -100,8 +100,7 @@ Bytes Ledger::encode() const {
   Writer out(body);
   out.raw(publisher);
   out.sized(head.bytes());
-  // A power cut may take back a move whose sync has failed, so a reader must look for itself where the files are.
-  out.u8(static_cast<std::uint8_t>(switching && place == Place::installed ? Place::staged : place));
+  out.u8(static_cast<std::uint8_t>(place));
   out.u8(switching || complete ? 1 : 0);
   out.u8(indexed ? 1 : 0);
   out.sized(as_bytes(path));

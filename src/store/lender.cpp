@@ -1,7 +1,5 @@
 #include "store/lender.hpp"
 
-#include "store/installed_copies.hpp"
-
 namespace kestrel::store {
 namespace {
 
@@ -19,7 +17,6 @@ void Lender::lend(const SavedVersion& version, const Ledger& target) {
   const std::optional<std::string> top = index ? history_.top_of(id, target) : std::nullopt;
   if (!top) return;
   loan->second.location = context_.server.offer(id, index, *top, version.folder());
-  context_.installed.add(ledger.head, loan->second.location);
   context_.outputs.notify(only_served(id, *index, ledger.held));
 }
 

@@ -11,27 +11,23 @@ namespace {
 
 constexpr std::uint64_t kStepBytes = 4 << 20;
 constexpr std::uint64_t kEntryCostBytes = 16 << 10;
-constexpr std::uint32_t kAheadEntries = 4096;
 
 }  // namespace
 
 Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top,
                Earlier installed, std::optional<std::set<std::uint32_t>> damaged)
     : disk_(context.disk),
-      parallel_(context.config.parallel),
       index_(index),
       tree_(index.tree),
       files_(files),
       top_(std::move(top)),
       from_(std::move(installed)),
       damaged_(std::move(damaged)),
-      made_(static_cast<std::uint32_t>(tree_.entries().size())),
-      listed_(made_) {}
+      made_(static_cast<std::uint32_t>(tree_.entries().size())) {}
 
 Result<bool> Linker::step() {
-  for (cost_ = 0; entry_ < made_.size();) {
+  for (cost_ = 0; entry_ < made_.size(); cost_ += kEntryCostBytes) {
     if (cost_ >= kStepBytes) return false;
-    if (entry_ == ahead_) link_ahead();
     const Result<bool> done = try_entry();
     if (!done && candidate_ && candidate_->copy) std::ignore = disk_.remove(path_in(top_));
     if (done.value_or(true)) candidate_.reset();
@@ -40,32 +36,9 @@ Result<bool> Linker::step() {
   return true;
 }
 
-void Linker::link_ahead() {
-  ahead_ = std::min(made_.size(), entry_ + kAheadEntries);
-  std::vector<std::uint8_t> alike(ahead_ - entry_);
-  for_each_entry(parallel_, entry_, ahead_, [&](std::uint32_t entry) {
-    if (entry == 0 || tree_.entries()[entry].kind != bundle::Entry::Kind::file) return;
-    const auto [first, end] = index_.segments_of(entry);
-    alike[entry - entry_] = (damaged_ ? !damaged_->contains(entry) : signed_alike(entry, first, end)) ? 1 : 0;
-  });
-  for (std::uint32_t entry = entry_; entry < ahead_; ++entry) {
-    if (alike[entry - entry_] != 0 && !make_folders(tree_.entries()[entry].parent)) return;
-  }
-  std::vector<std::optional<Link>> links(alike.size());
-  for_each_entry(parallel_, entry_, ahead_, [&](std::uint32_t entry) {
-    if (alike[entry - entry_] != 0) links[entry - entry_] = link_unopened(entry);
-  });
-  for (std::uint32_t entry = entry_; const std::optional<Link>& made : links) {
-    if (made) files_.note_link(entry, made->before, made->after);
-    if (made) cost_ += kEntryCostBytes;
-    ++entry;
-  }
-}
-
 Result<bool> Linker::try_entry() {
   const bundle::Entry& wanted = tree_.entries()[entry_];
-  if (wanted.kind != bundle::Entry::Kind::file || files_.linked(entry_)) return true;
-  cost_ += kEntryCostBytes;
+  if (wanted.kind != bundle::Entry::Kind::file) return true;
   if (!candidate_) {
     if (const auto staged = disk_.stat(path_in(top_)); staged && !damaged_) {  // by an earlier process
       if (staged->kind == disk::Kind::file && staged->names > 1) files_.note_link(entry_, *staged, *staged);
@@ -95,17 +68,16 @@ Result<bool> Linker::pick() {
   return true;
 }
 
-bool Linker::signed_alike(std::uint32_t entry, std::uint32_t first, std::uint32_t end) const {
-  const auto twin = from_.index ? from_.index->tree.find(tree_.path(entry)) : std::nullopt;
+bool Linker::known_to_match(const bundle::Segment& segment) const {
+  if (!from_.index || !untouched(candidate_->stat, from_.stamps, from_.proven_ns)) return false;
+  const auto twin = from_.index->tree.find(tree_.path(entry_));
   if (!twin) return false;
-  const std::uint64_t shift = from_.index->tree.entries()[*twin].offset - tree_.entries()[entry].offset;
-  return std::ranges::all_of(std::span(index_.segments).subspan(first, end - first), [&](const auto& segment) {
-    // Where the same segment would start in the earlier stream. It wraps if that would be before the start.
-    const std::uint64_t offset = segment.offset + shift;
-    if (offset >= from_.index->tree.total_bytes()) return false;
-    const bundle::Segment& earlier = from_.index->segments[from_.index->segment_at(offset)];
-    return earlier.offset == offset && earlier.plain == segment.plain;
-  });
+  // Where the same segment would start in the earlier stream. It wraps if that would be before the start.
+  const std::uint64_t offset =
+      from_.index->tree.entries()[*twin].offset + segment.offset - tree_.entries()[entry_].offset;
+  if (offset >= from_.index->tree.total_bytes()) return false;
+  const bundle::Segment& earlier = from_.index->segments[from_.index->segment_at(offset)];
+  return earlier.offset == offset && earlier.plain == segment.plain;
 }
 
 Result<bool> Linker::match_more() {
@@ -114,7 +86,7 @@ Result<bool> Linker::match_more() {
   const bundle::Segment& segment = index_.segments[number];
   const std::uint64_t size =
       std::min(segment.end(), wanted.offset + wanted.size) - wanted.offset - candidate_->done_bytes;
-  bool matches = has_own_date(candidate_->stat) && signed_alike(entry_, number, number + 1);
+  bool matches = known_to_match(segment);
   if (!matches) {
     Bytes bytes(size);
     cost_ += size;
@@ -131,26 +103,15 @@ Result<bool> Linker::match_more() {
   return !matches;
 }
 
-// A file that has a writer is parted from its link by the last look before the switch.
-std::optional<Linker::Link> Linker::link_unopened(std::uint32_t entry) const {
-  const std::string relative = tree_.path(entry), source = disk::join(from_.top, relative);
-  if (!listed_.test(tree_.entries()[entry].parent) || logged_.contains(relative)) return std::nullopt;
-  const disk::Stat before = disk_.stat(source).value_or(disk::Stat{});
-  const bool fits = before.kind == disk::Kind::file && before.size == tree_.entries()[entry].size &&
-                    has_own_date(before) && files_.modes().satisfied(files_.modes().wanted(entry, before), before);
-  const std::string path = disk::join(top_, relative);
-  if (!fits || !disk_.make_hard_link(path, source)) return std::nullopt;
-  return Link{before, disk_.stat(path).value_or(disk::Stat{})};
-}
-
 Result<bool> Linker::link() {
   disk::File& file = *candidate_->file;
   const std::string source = path_in(from_.top);
   if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
+  const Modes::Wanted wanted = files_.modes().wanted(entry_);
   disk::Stat read_only = candidate_->stat;
   read_only.mode &= ~0222U;
-  if (!files_.modes().satisfied(files_.modes().wanted(entry_, candidate_->stat), read_only)) return false;
+  if (!files_.modes().satisfied(wanted, read_only)) return false;
 
   if (!from_.index) KESTREL_TRY(file.sync());  // no record says that it is durable
   const disk::Stat before = KESTREL_TRY(file.stat());
@@ -203,14 +164,6 @@ Status Linker::make_folders(std::uint32_t folder) {
   const auto found = disk_.stat(path);
   if (found && found->kind != disk::Kind::folder) KESTREL_TRY(disk_.remove(path));
   if (!found || found->kind != disk::Kind::folder) KESTREL_TRY(files_.modes().make_folder(folder, path));
-  const std::string source = disk::join(from_.top, tree_.path(folder));
-  const bool reached = (folder == 0 || listed_.test(tree_.entries()[folder].parent)) &&
-                       disk_.stat(source).value_or(disk::Stat{}).kind == disk::Kind::folder;
-  const auto listing = reached ? disk_.list(source) : failure(Error::Kind::not_found, "");
-  listed_.set(folder, listing.has_value());
-  for (const disk::Entry& entry : listing.value_or(std::vector<disk::Entry>{})) {
-    if (const auto file = disk::logged_file(entry.name)) logged_.insert(disk::join(tree_.path(folder), *file));
-  }
   made_.set(folder);
   return {};
 }

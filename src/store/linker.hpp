@@ -27,12 +27,6 @@ class Linker {
     std::uint64_t done_bytes = 0;  // matched, or copied
   };
 
-  struct Link {
-    disk::Stat before, after;
-  };
-
-  // Links, on several threads, those of the next files that need no reading. It leaves all trouble to try_entry.
-  void link_ahead();
   // Each returns whether it is done with the entry.
   Result<bool> try_entry();
   Result<bool> match_more();
@@ -42,16 +36,10 @@ class Linker {
   // False if this file must not, or cannot, have a second name.
   Result<bool> link();
   Status make_folders(std::uint32_t folder);
-
-  // These are thread-safe.
-  [[nodiscard]] std::optional<Link> link_unopened(std::uint32_t entry) const;
-  // Whether the indexes say that a file has the same bytes in these segments as the one that was installed.
-  [[nodiscard]] bool signed_alike(std::uint32_t entry, std::uint32_t first, std::uint32_t end) const;
-  [[nodiscard]] bool has_own_date(const disk::Stat& file) const { return from_.stamps.contains(file.modified_ns); }
+  [[nodiscard]] bool known_to_match(const bundle::Segment& segment) const;
   [[nodiscard]] std::string path_in(const std::string& top) const { return disk::join(top, tree_.path(entry_)); }
 
   disk::FileSystem& disk_;
-  const bundle::ParallelFor& parallel_;
   const bundle::Index& index_;
   const bundle::Tree& tree_;
   TreeWriter& files_;
@@ -59,10 +47,8 @@ class Linker {
   Earlier from_;
   std::optional<std::set<std::uint32_t>> damaged_;  // in a repair
   Bitmap made_;                                     // folders
-  Bitmap listed_;                                   // those of them that the installed tree has too, by way of no link
-  std::set<std::string> logged_;                    // paths in those that have a name like a log's beside them
 
-  std::uint32_t entry_ = 0, ahead_ = 0;  // the second is where link_ahead has got to
+  std::uint32_t entry_ = 0;
   std::optional<Candidate> candidate_;
   std::uint64_t cost_ = 0;  // of this step, in bytes
 };

@@ -9,7 +9,6 @@
 #include "base/bitmap.hpp"
 #include "bundle/head.hpp"
 #include "code/packet.hpp"
-#include "crypto/fingerprint.hpp"
 
 namespace kestrel::store {
 
@@ -35,16 +34,6 @@ struct ServeFrom {
   bundle::SignedHead head;
   std::string path;
 };
-// A neighbour has this patch. If the store wants it, that is Opened as one more version, though not as a target, and
-// fetched as far as it is Planned. The patch's target gets a Deferred, at the latest just before its own Planned.
-struct HearPatch {
-  bundle::SignedHead head;
-  std::uint64_t bytes_under_way = 0;  // of its target's own segments, which a change of course may waste
-};
-// The patches that this version waits for cannot be had. Answered by Deferred.
-struct ForgoPatches {
-  VersionId version;
-};
 // Neighbours are fetching this version, so keep serving it if it is replaced. Or they no longer are.
 struct Pin {
   VersionId version;
@@ -61,7 +50,6 @@ struct PutSegment {
   VersionId version;
   std::uint32_t segment;
   SharedBytes bytes;
-  std::optional<crypto::Fingerprint> fingerprint;  // of `bytes`, if bundle::check was what hashed them
 };
 // More packets of an unfinished segment, each of which raised its joint rank. A packed segment's plain bytes are
 // another blob, and only one of the two has saved packets.
@@ -105,8 +93,8 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, HearPatch, ForgoPatches, Pin, PutPage, PutSegment,
-                             SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
+using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, Pin, PutPage, PutSegment, SavePackets,
+                             SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
 
 // ---- Notices ----
 
@@ -148,12 +136,6 @@ struct Planned {
   Bitmap local;     // being checked or copied from local files: do not fetch. Held or Lost follows for each
   Bitmap saved;     // have saved packets: Recall before fetching
   Bitmap reusable;  // have some chunks in local files: Recall before fetching
-};
-// While this stands, patches are to bring the version, so neither its segments nor its lists of chunks are requested.
-struct Deferred {
-  VersionId version;
-  bool deferred;
-  std::optional<std::uint64_t> bytes_to_fetch;  // still, in all. Set once it is known that the patches pay
 };
 // These segments came from local files and can be served.
 struct Held {
@@ -230,7 +212,7 @@ struct Remark {
   std::string message;
 };
 
-using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored,
-                            Recalled, BlobRead, Progress, Discarded, Completed, Blocked, Hung, Remark>;
+using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Held, Lost, Modified, Stored, Recalled,
+                            BlobRead, Progress, Discarded, Completed, Blocked, Hung, Remark>;
 
 }  // namespace kestrel::store

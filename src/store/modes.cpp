@@ -34,21 +34,18 @@ void Modes::follow(const Earlier* installed) {
 }
 
 Modes::Wanted Modes::wanted(std::uint32_t entry) const {
-  if (installed_.empty()) return wanted(entry, {});
-  return wanted(entry, disk_.stat(disk::join(installed_, tree_.path(entry))).value_or(disk::Stat{}));
-}
-
-Modes::Wanted Modes::wanted(std::uint32_t entry, const disk::Stat& before) const {
   const bundle::Entry& signed_as = tree_.entries()[entry];
   const bool is_folder = signed_as.kind == bundle::Entry::Kind::folder;
   std::uint32_t open = ~disk_.creation_mask() & ~(head_->is_private ? kOthers : 0);
   std::optional<std::uint32_t> group = private_group_;
-  if (before.kind == (is_folder ? disk::Kind::folder : disk::Kind::file)) {
-    std::uint32_t was_open = before.mode;
+  const auto before =
+      installed_.empty() ? failure(Error::Kind::not_found, "") : disk_.stat(disk::join(installed_, tree_.path(entry)));
+  if (before && before->kind == (is_folder ? disk::Kind::folder : disk::Kind::file)) {
+    std::uint32_t was_open = before->mode;
     if (!is_folder && (was_open & 0100) == 0) was_open |= (was_open & kReadByOthers) >> 2;
     if (was_private_) was_open |= was_open >> 3 & kOthers;  // the publisher closed it to others, not the owner
     open &= was_open;
-    group = before.group;
+    group = before->group;
   }
   const std::uint32_t file_mode = signed_as.executable ? 0555 : 0444;
   return {(is_folder ? 0755 : file_mode) & (open | kOwner), group};

@@ -22,8 +22,6 @@ class Modes {
     std::optional<std::uint32_t> group;
   };
   [[nodiscard]] Wanted wanted(std::uint32_t entry) const;
-  // The same, given what has its path in the installed tree.
-  [[nodiscard]] Wanted wanted(std::uint32_t entry, const disk::Stat& before) const;
   // True too if the file system has turned out to have no modes.
   [[nodiscard]] bool satisfied(const Wanted& wanted, const disk::Stat& stat) const;
 

@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "store/paths.hpp"
+#include "store/proof.hpp"
 
 namespace kestrel::store {
 
@@ -46,7 +47,10 @@ std::optional<std::string> Originals::in_the_way(const std::string& target, bool
   std::unique_lock lock(mutex_);
   std::ranges::copy_if(publications_, std::back_inserter(overlapping), overlaps, &Publication::path);
   lock.unlock();
-  const auto remains = [&](const std::string& path) { return disk::exists(disk_, path).value_or(true); };
+  const auto remains = [&](const std::string& path) {
+    const auto found = disk_.stat(path);
+    return found || !means_absent(found.error());
+  };
   for (const auto& [record, path] : overlapping) {
     if (remains(record) && remains(path)) return path;
   }

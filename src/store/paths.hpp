@@ -7,7 +7,6 @@
 namespace kestrel::store::paths {
 
 constexpr char kLabelMark = '@';
-constexpr char kNoTreeMark = '~';  // in the workshop, after a bundle's name
 constexpr std::string_view kLeavingSuffix = ".leaving";
 constexpr std::string_view kSwitchingSuffix = ".switching";
 constexpr std::string_view kBootMemoSuffix = ".boot";
@@ -26,29 +25,20 @@ inline std::string version(const std::string& state, const bundle::VersionId& id
   return disk::join(versions(state), to_hex(id));
 }
 inline std::string ledger(const std::string& version_folder) { return disk::join(version_folder, "ledger"); }
-inline std::string slices(const std::string& version_folder) { return disk::join(version_folder, "slices"); }
 // An empty file, whose name says whose folder this is even when all that is written there has been destroyed.
 inline std::string label(const std::string& version_folder, const bundle::Head& head) {
   return disk::join(version_folder, fmt::format("{}{}{}", head.name, kLabelMark, head.number));
 }
 
-// No bundle's name starts with '.' or '_', or has an '@' or a '~'.
+// No bundle's name starts with '.' or '_', or has an '@'.
 inline std::string workshop(const std::string& out) { return disk::join(out, ".kestrel"); }
 inline std::string bad_blocks(const std::string& out) { return disk::join(workshop(out), "bad"); }
-inline std::string ballast(const std::string& out, const std::string& name) {
-  return disk::join(workshop(out), name + kNoTreeMark + "room");
-}
 inline std::string aside(const std::string& out) { return disk::join(out, "_aside"); }
 inline std::string installed(const std::string& out, const bundle::SignedHead& head) {
   return disk::join(out, head->name);
 }
 inline std::string staged(const std::string& out, const bundle::SignedHead& head) {
   return disk::join(workshop(out), head->name + "@" + to_hex(ByteView(head.id()).first(8)));
-}
-// An empty file, which says that the tree at `top` was begun as a staged one.
-inline std::string staged_mark(std::string top) {
-  top[top.rfind('@')] = kNoTreeMark;
-  return top;
 }
 // Where what was in the output folder lies while `head` takes its place, if the two cannot be exchanged.
 inline std::string leaving(const std::string& out, const bundle::SignedHead& head) {

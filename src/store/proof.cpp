@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/random.hpp"
-#include "store/dates.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -19,9 +18,8 @@ Proof::Proof(const bundle::Index& index)
       digests_(index.tree.entries().size()),
       proven_(static_cast<std::uint32_t>(index.segments.size())),
       suspects_(proven_),
-      from_medium_(proven_),
-      slice_hashes_(index),
-      vouched_(static_cast<std::uint32_t>(digests_.size())) {
+      passed_(proven_),
+      from_medium_(proven_) {
   for (std::uint32_t segment = 0; segment < suspects_.size(); ++segment) suspects_.set(segment);
 }
 
@@ -38,7 +36,6 @@ bool Proof::as_last_seen(std::uint32_t entry, const disk::Stat& stat) const { re
 
 void Proof::remember(std::uint32_t entry, const disk::Stat& stat) {
   digests_[entry] = digest(stat);
-  vouched_.set(entry, false);
   if (stat.size == 0) return;  // any write would show in that
   if (coarsely_dated(stat)) unsteady_for_ = kCoarseTick;
   if (stat.modified_ns != stamp_ns_) unsteady_for_ = std::max(unsteady_for_, kTick);
@@ -62,29 +59,21 @@ void Proof::changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool a
   remember(entry, stat);
   if (alone) return;
   const auto [first, end] = index_.segments_of(entry);
-  for (Bitmap* known : {&proven_, &from_medium_}) {
+  for (Bitmap* known : {&proven_, &passed_, &from_medium_}) {
     for (auto at = known->find(true, first); at < end; at = known->find(true, at)) known->set(at, false);
   }
   cached_.erase(cached_.lower_bound(first), cached_.lower_bound(end));
 }
 
-void Proof::touched_by_store(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
-  observe(entry, before);
-  // Any write would have moved its time of modification.
-  const bool alone = is_stamped(after) && after.modified_ns == before.modified_ns && after.size == before.size &&
-                     after.inode == before.inode && !coarsely_dated(after);
-  changed_by_store(entry, after, alone);
-}
-
 void Proof::settle(std::uint32_t segment, bool proven) {
   proven_.set(segment, proven);
   suspects_.set(segment, false);
+  passed_.set(segment, false);
   from_medium_.set(segment, proven);
   cached_.erase(segment);
 }
 
 void Proof::settle(std::uint32_t segment, const SegmentCheck& check) {
-  if (check.flaws.empty()) slice_hashes_.set(segment, check.slice_hashes);
   if (check.flaws.empty() && !steady()) return suspect(segment);
   const bool only_cached = check.flaws.empty() && !check.cached.empty() && !from_medium_.test(segment);
   settle(segment, check.flaws.empty());
@@ -104,12 +93,41 @@ void Proof::suspect(std::uint32_t segment) {
   suspects_.set(segment);
 }
 
+std::uint32_t Proof::end_of_suspects(std::uint32_t first) const {
+  const std::uint32_t longest = last_run_passed_ ? end_of_run(index_, first, suspects_.size()) : first + 1;
+  std::uint32_t end = first + 1;
+  while (end < longest && suspects_.test(end) && !passed_.test(end)) ++end;
+  return end;
+}
+
+void Proof::note_run(std::uint32_t first, const std::vector<SegmentCheck>& checks) {
+  last_run_passed_ = true;
+  for (std::uint32_t i = 0; i < checks.size(); ++i) {
+    const bool passed = checks[i].flaws.empty() && checks[i].cached.empty() && steady();
+    passed_.set(first + i, passed);
+    last_run_passed_ = last_run_passed_ && passed;
+  }
+}
+
 std::optional<std::uint32_t> Proof::next_suspect() {
   if (!has_suspects()) return std::nullopt;
   std::uint32_t next = suspects_.find(true, turn_);
   if (next == suspects_.size()) next = suspects_.find(true);
   turn_ = next + 1;
   return next;
+}
+
+Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                   std::uint32_t segment, Proof& proof) {
+  const auto observe = [&](std::uint32_t entry, const disk::Stat& stat) { proof.observe(entry, stat); };
+  SegmentCheck check;
+  if (!proof.has_passed(segment)) {
+    const auto checks = KESTREL_TRY(read_back(disk, top, index, segment, proof.end_of_suspects(segment), observe));
+    proof.note_run(segment, checks);
+    check = checks.front();
+  }
+  proof.settle(segment, check);
+  return check;
 }
 
 }  // namespace kestrel::store

@@ -14,7 +14,6 @@
 #include "base/bitmap.hpp"
 #include "base/time.hpp"
 #include "store/read_back.hpp"
-#include "store/slice_hashes.hpp"
 
 namespace kestrel::store {
 
@@ -37,8 +36,6 @@ class Proof {
   [[nodiscard]] bool as_last_seen(std::uint32_t entry, const disk::Stat& stat) const;
   // The store itself changed the file. Unless it was surely `alone` in that, the file's segments are no longer proven.
   void changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool alone);
-  // The store changed its mode or its names, and not its bytes.
-  void touched_by_store(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
 
   // The time from which a read can prove a segment. Ask before each.
   Time steady_at(Time now);
@@ -55,40 +52,42 @@ class Proof {
   void review(std::uint32_t segment);
   void settle(std::uint32_t segment, const SegmentCheck& check);
 
+  // One read may cover several suspects. Those after the first stay suspects, and pass at their turn with no other.
+  [[nodiscard]] std::uint32_t end_of_suspects(std::uint32_t first) const;
+  void note_run(std::uint32_t first, const std::vector<SegmentCheck>& checks);
+  [[nodiscard]] bool has_passed(std::uint32_t segment) const { return passed_.test(segment); }
+
   // Suspects should be read soon. Segments that are merely not proven need reading only before a Completed.
   // They take turns, so a file that keeps changing holds up no other.
   [[nodiscard]] std::optional<std::uint32_t> next_suspect();
   [[nodiscard]] bool has_suspects() const { return suspects_.count() > 0; }
-  [[nodiscard]] const Bitmap& suspects() const { return suspects_; }
   [[nodiscard]] const Bitmap& proven() const { return proven_; }
   // Segments that count as proven, though the medium has never given them as they are now, and the entries for which
   // the cache answered. No Completed may be sent while there are any.
   [[nodiscard]] const std::map<std::uint32_t, std::vector<std::uint32_t>>& cached() const { return cached_; }
-  // Of every segment that has ever passed.
-  [[nodiscard]] const SliceHashes& slice_hashes() const { return slice_hashes_; }
-
-  // Every segment is proven. If a file now goes wrong while it stays as last seen, no program has done that.
-  void vouch() { vouched_.set_range(0, vouched_.size(), true); }
-  // The file system may have been away, and have lost the times of a write.
-  void stop_vouching() { vouched_ = Bitmap(vouched_.size()); }
-  [[nodiscard]] bool vouches(std::uint32_t entry, const disk::Stat& stat) const {
-    return vouched_.test(entry) && as_last_seen(entry, stat);
-  }
 
  private:
   void remember(std::uint32_t entry, const disk::Stat& stat);
 
   const bundle::Index& index_;
   std::vector<std::uint64_t> digests_;  // by entry, and 0 before the first observation
-  Bitmap proven_, suspects_;
+  Bitmap proven_, suspects_, passed_;
   Bitmap from_medium_;  // segments that it has given since their files last changed
   std::map<std::uint32_t, std::vector<std::uint32_t>> cached_;
-  SliceHashes slice_hashes_;
-  Bitmap vouched_;  // by entry
+  bool last_run_passed_ = true;  // while not, reading ahead would mostly be reading twice
   std::uint32_t turn_ = 0;
   std::optional<std::int64_t> stamp_ns_;
   Duration unsteady_for_{};
   Time steady_at_ = kLongAgo;
 };
+
+// Reads back a segment of the copy at `top`, and tells `proof`.
+Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                   std::uint32_t segment, Proof& proof);
+
+// Whether an error from opening or finding an entry means that it is not there as it should be.
+inline bool means_absent(const Error& error) {
+  return error.kind == Error::Kind::not_found || error.kind == Error::Kind::bad_input;
+}
 
 }  // namespace kestrel::store

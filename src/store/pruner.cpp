@@ -17,21 +17,18 @@ constexpr std::size_t kWatchedMax = 64;
 }  // namespace
 
 Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
-               Signed signed_files, StrayLogs stray_logs, const OnUnlink& on_unlink)
+               Signed signed_files, StrayLogs stray_logs)
     : disk_(context.disk),
       tree_(std::move(tree)),
       index_(*tree_.index),
-      right_slices_(index_),
       newer_(std::move(newer)),
       signed_files_(signed_files),
       stray_logs_(stray_logs),
-      on_unlink_(on_unlink),
       survey_(disk_, index_.tree, *this),
       aside_(context, bundle_name, tree_.top),
       findings_(index_.tree.entries().size(), Finding::sound),
       digests_(findings_.size()),
       to_check_(static_cast<std::uint32_t>(index_.segments.size())) {
-  if (tree_.version) right_slices_.load(disk_, context.config.state, *tree_.version);
   // The installer puts a lone file's companions beside it.
   for (const std::string_view suffix : kCompanionSuffixes) to_set_aside_.push_back(tree_.top + std::string(suffix));
 }
@@ -127,13 +124,14 @@ Status Pruner::check(std::uint32_t segment) {
   const std::vector<bundle::Slice> slices = index_.slices(segment);
   const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
   if (std::ranges::none_of(slices, doubtful)) return {};
-  const SegmentCheck found = KESTREL_TRY(read_back(disk_, tree_.top, index_, segment));
-  for (std::size_t i = 0; i < slices.size() && !found.flaws.empty(); ++i) {
-    const bundle::Slice& slice = slices[i];
-    const auto unread = [&](const Flaw& flaw) { return flaw.entry == slice.entry && flaw.kind != Flaw::Kind::wrong; };
-    const bool right = slices.size() > 1 && std::ranges::none_of(found.flaws, unread) &&
-                       right_slices_.has(segment, slice.entry, found.slice_hashes.at(i));
-    if (doubtful(slice) && !right && !equals_installed(slice)) KESTREL_TRY(on_wrong(slice.entry));
+  const std::vector<Flaw> flaws = KESTREL_TRY(read_back(disk_, tree_.top, index_, segment)).flaws;
+  for (const bundle::Slice& slice : slices) {
+    if (flaws.empty() || !doubtful(slice) || equals_installed(slice)) continue;
+    // The checks that place the blame are short, so only a file that still has the store's date gets the benefit of
+    // them.
+    const auto found = disk_.stat(disk::join(tree_.top, index_.tree.path(slice.entry)));
+    const bool dated = found && tree_.stamps.contains(found->modified_ns);
+    if (!dated || std::ranges::count(flaws, slice.entry, &Flaw::entry) > 0) KESTREL_TRY(on_wrong(slice.entry));
   }
   return {};
 }
@@ -153,7 +151,7 @@ bool Pruner::equals_installed(const bundle::Slice& slice) const {
 
 Status Pruner::set_aside(const std::string& path) {
   const auto found = disk_.stat(path);
-  if (!found) return disk::means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   if (store::in_use(disk_, path)) {
     wait_for(path);
     return {};
@@ -168,7 +166,7 @@ Status Pruner::set_aside(const std::string& path) {
 }
 
 Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
-  if (stray_logs_ == StrayLogs::none || !disk::journal_of_database(disk_, path)) return false;
+  if (stray_logs_ == StrayLogs::none || !is_database(disk_, path)) return false;
   has_database_ = true;
   const std::string& installed = newer_.front().top;
   bool any = false;
@@ -199,7 +197,7 @@ Status Pruner::remove(std::uint32_t entry) {
   if (signed_files_ == Signed::keep && finding == Finding::shared) return {};
   const std::string path = disk::join(tree_.top, index_.tree.path(entry));
   const auto found = disk_.stat(path);
-  if (!found) return disk::means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
 
   if (found->kind == disk::Kind::file) {
     // A program that still has the old files open may write at any time, and may have since they were checked.
@@ -226,9 +224,7 @@ Status Pruner::remove(std::uint32_t entry) {
     // A move aside that has missed its sync must be durable before the folder that it left is removed.
     if (!trouble_ || !disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
   }
-  KESTREL_TRY(disk_.remove(path));
-  if (finding == Finding::shared) on_unlink_(index_.tree.path(entry), *found);
-  return {};
+  return disk_.remove(path);
 }
 
 }  // namespace kestrel::store

@@ -6,7 +6,6 @@
 #include "store/aside.hpp"
 #include "store/earlier.hpp"
 #include "store/replaced.hpp"
-#include "store/slice_hashes.hpp"
 #include "store/survey.hpp"
 
 namespace kestrel::store {
@@ -17,13 +16,10 @@ class Pruner : private Survey::Visitor {
   // `possible` unless an earlier pass has found that no program can write the tree any more.
   enum class StrayLogs : std::uint8_t { none, possible };
 
-  // Told when a file has lost its name here and has another, which moves its time of change.
-  using OnUnlink = std::function<void(const std::string& relative, const disk::Stat& before)>;
-
   // The tree's index need only be a guess at what it holds. `newer` are the tops that may have other names for its
   // files, and of those the first is OUT/NAME.
   Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
-         Signed signed_files, StrayLogs stray_logs, const OnUnlink& on_unlink);
+         Signed signed_files, StrayLogs stray_logs);
 
   // Does a little, and returns whether the pass is over.
   Result<bool> step();
@@ -64,11 +60,9 @@ class Pruner : private Survey::Visitor {
   disk::FileSystem& disk_;
   Earlier tree_;
   const bundle::Index& index_;
-  SliceHashes right_slices_;
   std::vector<Replaced> newer_;
   Signed signed_files_;
   StrayLogs stray_logs_;
-  const OnUnlink& on_unlink_;
   Survey survey_;
   Aside aside_;
 

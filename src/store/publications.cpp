@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::string_view kFirstLine = "kestrel publication 1\n", kLastEnding = ".last";
 // Such a file counts only while it has the same bytes as the record itself.
-constexpr std::string_view kReplacedEnding = ".replaced";
+constexpr std::string_view kTakenEnding = ".taken", kReplacedEnding = ".replaced";
 constexpr std::uint64_t kRecordBytesMax = 256;
 
 std::string folder_in(const std::string& state) { return disk::join(state, "publications"); }
@@ -15,25 +15,35 @@ std::string path_in(const std::string& state, const std::string& bundle, std::st
   return disk::join(folder_in(state), bundle + std::string(ending));
 }
 
+Bytes encode(const Publication& publication) {
+  Bytes record = to_bytes(as_bytes(kFirstLine));
+  Writer out(record);
+  out.raw(publication.publisher);
+  out.sized(as_bytes(publication.bundle));
+  out.varint(publication.number);
+  out.varint(publication.total_bytes);
+  out.raw(publication.id);
+  out.raw(publication.content_hash);
+  out.u8(publication.repeated ? 1 : 0);
+  return record;
+}
+
 }  // namespace
 
 Publication Publication::of(const crypto::PublicKey& publisher, const bundle::SignedHead& head) {
-  return {bundle::Summary::of(head), publisher};
-}
-
-Bytes Publication::record() const {
-  Bytes bytes = to_bytes(as_bytes(kFirstLine));
-  Writer out(bytes);
-  write(out);
-  out.raw(publisher);
-  out.u8(repeated ? 1 : 0);
-  return bytes;
+  return {publisher, head->name, head->number, head->total_bytes, head.id(), head->root.hash};
 }
 
 std::optional<Publication> Publication::parse(ByteView record) {
   Reader in(record);
   if (as_text(in.raw(kFirstLine.size())) != kFirstLine) return std::nullopt;
-  Publication publication{bundle::Summary::read(in), in.array<sizeof(crypto::PublicKey)>(), in.varint(1) == 1};
+  Publication publication{.publisher = in.array<sizeof(crypto::PublicKey)>(),
+                          .bundle = std::string(as_text(in.sized(bundle::kBundleNameBytesMax))),
+                          .number = in.varint(),
+                          .total_bytes = in.varint(),
+                          .id = in.array<sizeof(bundle::VersionId)>(),
+                          .content_hash = in.array<sizeof(crypto::Hash)>(),
+                          .repeated = in.varint(1) == 1};
   if (!in.done() || !bundle::check_bundle_name(publication.bundle)) return std::nullopt;
   return publication;
 }
@@ -43,13 +53,19 @@ std::string publication_path(const std::string& state, const std::string& bundle
 }
 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
-  KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));  // its files' names are those of the bundles
-  KESTREL_TRY(disk::remove_tree(disk, path_in(state, publication.bundle, kReplacedEnding)));
-  return disk::replace_file(disk, publication_path(state, publication.bundle), publication.record());
+  KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));          // its files' names are those of the bundles
+  for (const std::string_view ending : {kTakenEnding, kReplacedEnding}) {  // it may be the same version once more
+    KESTREL_TRY(disk::remove_tree(disk, path_in(state, publication.bundle, ending)));
+  }
+  return disk::replace_file(disk, publication_path(state, publication.bundle), encode(publication));
+}
+
+Status note_taken(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
+  return disk::replace_file(disk, path_in(state, publication.bundle, kTakenEnding), encode(publication));
 }
 
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
-  return disk::replace_file(disk, path_in(state, publication.bundle, kReplacedEnding), publication.record());
+  return disk::replace_file(disk, path_in(state, publication.bundle, kReplacedEnding), encode(publication));
 }
 
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
@@ -57,7 +73,11 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
   const Bytes record = disk::read_file(disk, publication_path(state, bundle), kRecordBytesMax).value_or(Bytes{});
   auto publication = Publication::parse(record);
   if (!publication) return std::nullopt;
-  publication->replaced = disk::read_file(disk, path_in(state, bundle, kReplacedEnding), kRecordBytesMax) == record;
+  const auto noted = [&](std::string_view ending) {
+    return disk::read_file(disk, path_in(state, bundle, ending), kRecordBytesMax) == record;
+  };
+  publication->taken = noted(kTakenEnding);
+  publication->replaced = noted(kReplacedEnding);
   return publication;
 }
 

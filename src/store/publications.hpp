@@ -6,30 +6,39 @@
 
 #include <optional>
 
-#include "bundle/summary.hpp"
+#include "bundle/head.hpp"
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
 
-struct Publication : bundle::Summary {
+struct Publication {
   crypto::PublicKey publisher{};
+  std::string bundle;
+  std::uint64_t number = 0, total_bytes = 0;
+  bundle::VersionId id{};
+  crypto::Hash content_hash{};
   bool repeated = false;  // the version was there already, so a head that names it may still be the earlier
+  bool taken = false;     // by another peer
   bool replaced = false;  // this peer has seen a head that replaces it
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static std::optional<Publication> parse(ByteView record);
-  [[nodiscard]] Bytes record() const;
 
-  // Whether that head is proved to have been signed after this was published. Nothing but its ancestors can prove it.
-  [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const { return !repeated && head.ancestry.has(id); }
+  // Whether that head is known to have been signed after this was published: it names this version among its ancestors.
+  // Where its ancestry cannot tell the order, it is enough that this version spread first.
+  [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const {
+    if (head.number <= number) return false;
+    return repeated || number <= head.ancestry.unseen_up_to ? taken : head.ancestry.has(id);
+  }
   // Given the newest head of its name.
   [[nodiscard]] bool ignored_for(const bundle::SignedHead& newest) const {
-    return newest->number >= number && !has_the_effect_of(*newest) && !replaced && !is_replaced_by(*newest);
+    return newest->number >= number && newest->root.hash != content_hash && !replaced && !is_replaced_by(*newest);
   }
 };
 
-// Both are durable. Only the command that publishes calls the first, and only the peer the second.
+// All are durable. Only the command that publishes calls the first, and only the peer the others.
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication);
+Status note_taken(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 // A head names only so many ancestors.
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 

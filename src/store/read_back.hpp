@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "bundle/index.hpp"
-#include "bundle/recogniser.hpp"
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
@@ -23,9 +22,8 @@ struct Flaw {
 };
 
 struct SegmentCheck {
-  std::vector<Flaw> flaws;                  // none if it passes
-  std::vector<std::uint32_t> cached;        // entries for which the cache had to answer. See disk::ReadBack
-  std::vector<std::uint64_t> slice_hashes;  // SliceHashes::of what was read
+  std::vector<Flaw> flaws;            // none if it passes
+  std::vector<std::uint32_t> cached;  // entries for which the cache had to answer. See disk::ReadBack
 };
 
 // Told of each file just before it is read.
@@ -38,8 +36,7 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 // Gives one check for each segment from `first` up to `end`. Thread-safe. A failure says nothing about the copy. It is
 // `busy` while another program has a lease on a file, which the kernel now asks it to give up.
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                            std::uint32_t first, std::uint32_t end, const OnOpen& on_open = {},
-                                            bundle::Recogniser* recogniser = nullptr);
+                                            std::uint32_t first, std::uint32_t end, const OnOpen& on_open = {});
 Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                std::uint32_t segment);
 

@@ -17,6 +17,10 @@ constexpr std::size_t kWindowBytes = 256 << 10;
 constexpr std::size_t kSectorBytes = 4096;
 constexpr std::uint64_t kCheckedBytesMax = 64 << 20;
 
+std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
 // The length of the whole record that starts with this header, or 0 if it is no header.
 std::size_t framed_length(ByteView header) {
   Reader in(header);
@@ -65,10 +69,6 @@ class Window {
 };
 
 }  // namespace
-
-std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
 
 Status check_format(disk::FileSystem& disk, const std::string& path) {
   auto first = kMagic;

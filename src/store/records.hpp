@@ -16,16 +16,13 @@ constexpr std::size_t kSturdyCopies = 9;
 // with `io` for a while before it settles for the rest.
 enum class Unreadable : std::uint8_t { fail, skip };
 
-// Tells bytes apart that differ by accident.
-std::uint64_t checksum(ByteView bytes, std::uint64_t seed = 0);
-
 // Fails only if a later release wrote this file, which must not be taken for damage and replaced.
 Status check_format(disk::FileSystem& disk, const std::string& path);
 
 // Frames the records of one kind and one version. Those of any other fail their checksums.
 class Records {
  public:
-  enum class Kind : std::uint8_t { identity, ledger, page, packets, page_packets, stuck, drive, slices };
+  enum class Kind : std::uint8_t { identity, ledger, page, packets, page_packets, stuck, drive };
   static constexpr std::size_t kHeaderBytes = 16;
   static constexpr std::size_t kBodyBytesMax = 16 << 20;
 

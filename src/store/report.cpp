@@ -1,5 +1,7 @@
 #include "store/report.hpp"
 
+#include <charconv>
+
 #include "bundle/names.hpp"
 #include "store/paths.hpp"
 #include "store/stuck_list.hpp"
@@ -43,8 +45,13 @@ void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle) {
 
 // Nothing for a folder that has never had a ledger, as while a publication is under way.
 std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string& folder, const Error& error) {
-  const Label label = read_label(disk, folder);
-  DamagedRecord record{label.name, label.number};
+  DamagedRecord record;
+  for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
+    const std::size_t mark = entry.name.find(paths::kLabelMark);
+    if (mark == std::string::npos) continue;
+    record.name = entry.name.substr(0, mark);
+    std::from_chars(&entry.name[mark + 1], std::to_address(entry.name.end()), record.number);
+  }
   if (error.kind == Error::Kind::not_found) {
     const bool just_saved = disk.stat(paths::ledger(folder)).has_value();
     if (record.name.empty() || just_saved) return std::nullopt;

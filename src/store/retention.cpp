@@ -2,6 +2,7 @@
 
 #include "bundle/names.hpp"
 #include "store/in_use.hpp"
+#include "store/installer.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -13,15 +14,19 @@ constexpr Duration kRetryAfterRefusal = 10min;  // only a person can mend that
 
 std::string closed_memo(const std::string& top) { return top + std::string(paths::kClosedMemoSuffix); }
 
+bool running_low(const Context& context) {
+  constexpr std::uint64_t kLowBytes = 64 << 20, kLowInodes = 1000;
+  const auto free = context.disk.space(context.config.out);
+  return free && (free->bytes < kLowBytes || free->inodes < kLowInodes);
+}
+
 }  // namespace
 
-Retention::Retention(const Context& context, std::string bundle_name, Describe describe, Needed needed,
-                     const Pruner::OnUnlink& on_unlink)
+Retention::Retention(const Context& context, std::string bundle_name, Describe describe, Needed needed)
     : context_(context),
       name_(std::move(bundle_name)),
       describe_(std::move(describe)),
       needed_(std::move(needed)),
-      on_unlink_(on_unlink),
       shortages_seen_(context.room.shortages()) {}
 
 void Retention::stop() {
@@ -47,21 +52,17 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
     return now;
   }
   if (left_.empty()) return kNever;
-  // The store wakes every bundle while room is short, so a tree that only stays needs no look of its own.
-  const auto waits = [](const auto& tree) { return !tree.second.in_use.empty() || tree.second.retry_at != kNever; };
-  const auto next_look = [&] { return std::ranges::any_of(left_, waits) ? look_at_ : kNever; };
-  if (now < look_at_ && context_.room.shortages() == shortages_seen_) return next_look();
+  if (now < look_at_) return look_at_;
   look_at_ = now + kLookEvery;
+  // Another bundle, or another program, needs the room more.
   const bool keeps_any = std::ranges::any_of(left_, [](const auto& tree) { return tree.second.whole; });
-  const std::uint64_t shortages = context_.room.shortages();
-  const bool shortage = std::exchange(shortages_seen_, shortages) != shortages;
-  if (keeps_any && (shortage || context_.room.running_low())) give_up();
+  if (keeps_any && (context_.room.shortages() != shortages_seen_ || running_low(context_))) give_up();
   const auto due = [&](const auto& tree) {
     const auto free = [&](const std::string& path) { return !in_use(context_.disk, path); };
     return now >= tree.second.retry_at || std::ranges::any_of(tree.second.in_use, free);
   };
   if (std::erase_if(left_, due) > 0) listed_ = false;
-  return listed_ ? next_look() : now;
+  return listed_ ? look_at_ : now;
 }
 
 bool Retention::stays(const std::vector<Replaced>& trees, std::size_t at) const {
@@ -83,12 +84,12 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
 
   // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
   // Where this sync promises nothing, the Pruner syncs each folder.
-  if (KESTREL_TRY(disk::exists(context_.disk, paths::aside(out)))) KESTREL_TRY(context_.whole_sync.sync(out));
+  if (KESTREL_TRY(exists(context_.disk, paths::aside(out)))) KESTREL_TRY(context_.whole_sync.sync(out));
   std::vector<Replaced> newer{{.top = disk::join(out, name_)}};
   newer.insert(newer.end(), next + 1, trees.end());
   for (std::string& folder : list_aside(context_.disk, out, name_)) newer.push_back({.top = std::move(folder)});
 
-  giving_up_ = giving_up_ || context_.room.running_low();
+  giving_up_ = giving_up_ || running_low(context_);
   Earlier tree = describe_(*next);
   const bool whole = tree.index && stays(trees, next - trees.begin());
   if (!tree.index) tree = {.top = tree.top, .index = guess};
@@ -98,7 +99,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   const bool closed = closed_.contains(top_) || context_.disk.stat(closed_memo(top_));
   pruner_.emplace(context_, name_, std::move(tree), std::move(newer),
                   whole ? Pruner::Signed::keep : Pruner::Signed::remove,
-                  closed ? Pruner::StrayLogs::none : Pruner::StrayLogs::possible, on_unlink_);
+                  closed ? Pruner::StrayLogs::none : Pruner::StrayLogs::possible);
   return true;
 }
 
@@ -112,7 +113,7 @@ void Retention::end_pass(Time now, const Status& trouble) {
       context_.outputs.notify(Remark{fmt::format("part of an earlier copy of {} stays in {} for now: {}", name_,
                                                  bundle::shown(top_), trouble.error().message)});
     }
-  } else if (left.in_use.empty() && disk::exists(context_.disk, top_).value_or(true)) {
+  } else if (left.in_use.empty() && exists(context_.disk, top_).value_or(true)) {
     closed_.insert(top_);
     // Without this, a restart would take any later log for one that may be theirs.
     if (pruner_->cleared_databases()) std::ignore = context_.disk.open(closed_memo(top_), disk::Access::create);

@@ -17,8 +17,7 @@ class Retention {
   // Whether a tree is still being served.
   using Needed = std::function<bool(const Replaced&)>;
 
-  Retention(const Context& context, std::string bundle_name, Describe describe, Needed needed,
-            const Pruner::OnUnlink& on_unlink);
+  Retention(const Context& context, std::string bundle_name, Describe describe, Needed needed);
 
   // Does a little, and returns when to come back. `guess` is the index to try for a tree that has no record.
   Result<Time> step(Time now, const std::shared_ptr<const bundle::Index>& guess);
@@ -44,7 +43,6 @@ class Retention {
   std::string name_;
   Describe describe_;
   Needed needed_;
-  const Pruner::OnUnlink& on_unlink_;
   std::optional<Pruner> pruner_;
   std::string top_;                           // of that pruner
   std::map<std::string, Left> left_;          // by top: the trees that have had a pass

@@ -1,6 +1,6 @@
 #include "store/salvage.hpp"
 
-#include "store/installed_copies.hpp"
+#include "store/server.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -8,8 +8,6 @@ namespace {
 // Only a peer that holds a segment can make its list, so a swarm that must recode a segment has none to give. When no
 // list at all has come for this long, answers go without.
 constexpr Duration kListPatience = 20s;
-// A plan that leaves nothing undecided tells truly whether a patch pays. But the link is idle until it is made.
-constexpr std::uint64_t kDecidedFirstBytesMax = 128 << 20;
 
 Bitmap complement(const Bitmap& set) {
   Bitmap others(set.size());
@@ -17,75 +15,45 @@ Bitmap complement(const Bitmap& set) {
   return others;
 }
 
-std::vector<bundle::LocalCopy> all_copies(const Context& context, const bundle::SignedHead& head,
-                                          const Location& location, const Bitmap& held,
-                                          std::vector<bundle::LocalCopy> copies) {
-  for (const bundle::LocalCopy& seed : context.config.sealed_seeds) {
+std::vector<bundle::LocalCopy> unsealed(std::vector<bundle::LocalCopy> copies, const Config& config) {
+  for (const bundle::LocalCopy& seed : config.sealed_seeds) {
     std::ranges::replace(copies, seed.top, seed, &bundle::LocalCopy::top);
   }
-  copies.push_back({.top = location.top, .index = location.index, .held = held, .kind = bundle::LocalCopy::Kind::own});
-  std::ranges::move(context.installed.of_other_bundles(head), std::back_inserter(copies));
   return copies;
 }
 
 }  // namespace
 
-Salvage::Salvage(const Context& context, const bundle::SignedHead& head, const Location& location, const Bitmap& held,
-                 std::vector<bundle::LocalCopy> copies)
+Salvage::Salvage(const Context& context, const VersionId& version, std::shared_ptr<const bundle::Index> index,
+                 const Bitmap& held, std::vector<bundle::LocalCopy> copies)
     : context_(context),
-      location_(location),
-      version_(head.id()),
-      index_(location.index),
-      reuse_(context.disk, index_, complement(held), all_copies(context, head, location, held, std::move(copies))) {}
-
-bool Salvage::planned() const {
-  return reuse_.planned() && (!reuse_.can_decide() || decided_bytes_ > kDecidedFirstBytesMax);
-}
+      version_(version),
+      index_(std::move(index)),
+      reuse_(context.disk, index_, complement(held), unsealed(std::move(copies), context.config)) {}
 
 PagesWanted Salvage::start(Planned& plan) {
-  started_ = true;
-  plan.local = reuse_.local();
-  plan.reusable = reuse_.reusable();
+  plan.local = local_ = reuse_.local();
+  plan.reusable = reusable_ = reuse_.reusable();
   PagesWanted wanted{.version = version_};
-  for (std::uint32_t segment = 0; segment < plan.local.size(); ++segment) {
-    if (reuse_.undecided().test(segment)) plan.local.set(segment);
-    want_list(segment, wanted);
+  for (auto at = reusable_.find(true); at < reusable_.size(); at = reusable_.find(true, at + 1)) {
+    const BlobRef& list = index_->segments[at].chunk_list;
+    if (lists_.try_emplace(list).second) wanted.pages.push_back({list, at});
   }
   return wanted;
 }
 
-void Salvage::want_list(std::uint32_t segment, PagesWanted& wanted) {
-  const BlobRef& list = index_->segments[segment].chunk_list;
-  if (reuse_.reusable().test(segment) && lists_.try_emplace(list).second) wanted.pages.push_back({list, segment});
-}
-
 bool Salvage::step() {
-  if (const std::optional<std::uint32_t> segment = reuse_.decide()) {
-    decided_bytes_ += index_->segments[*segment].plain.bytes;
-    if (!started_ || reuse_.local().test(*segment)) return true;
-    PagesWanted wanted{.version = version_};
-    want_list(*segment, wanted);
-    if (!wanted.pages.empty()) context_.outputs.notify(std::move(wanted));
-    context_.outputs.notify(Lost{version_, {*segment}});
-    return true;
-  }
-  if (reuse_.surveyed() || (started_ && (waiting_.empty() || location_.deferred))) return false;
+  if (reuse_.surveyed()) return false;
   reuse_.step();
   return true;
 }
 
-std::optional<Origin> Salvage::origin_of(std::uint32_t segment) const {
-  const std::optional<bundle::Reuse::Source> source = reuse_.source_of(segment);
-  if (!source) return std::nullopt;
-  return Origin{source->copy.top, source->copy.index->tree, source->offset};
+std::optional<bundle::Reuse::Whole> Salvage::read_whole(std::uint32_t segment) const {
+  return reuse_.read_whole(segment);
 }
 
-void Salvage::settle(std::uint32_t segment, bool held) {
-  reuse_.settle(segment, held);
-  std::erase_if(waiting_, [&](const Recalled& answer) {
-    if (held && answer.segment == segment) context_.outputs.notify(Recalled{version_, segment});
-    return held && answer.segment == segment;
-  });
+void Salvage::settle(std::uint32_t segment) {
+  if (local_.test(segment)) local_.set(segment, false);
 }
 
 void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes) {
@@ -97,14 +65,14 @@ void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes) {
 }
 
 void Salvage::recall(Recalled answer) {
-  if (reuse_.reusable().test(answer.segment)) return waiting_.push_back(std::move(answer));
+  if (reusable_.test(answer.segment)) return waiting_.push_back(std::move(answer));
   context_.outputs.notify(std::move(answer));
 }
 
 bool Salvage::ready(std::uint32_t segment) const { return lists_.at(index_->segments[segment].chunk_list) != nullptr; }
 
 Time Salvage::poll(Time now) {
-  if (waiting_.empty() || !reuse_.surveyed() || location_.deferred) return patience_ends_ = kNever;
+  if (waiting_.empty() || !reuse_.surveyed()) return patience_ends_ = kNever;
   auto next = std::ranges::find_if(waiting_, [&](const Recalled& answer) { return ready(answer.segment); });
   if (next == waiting_.end()) {
     if (patience_ends_ == kNever) patience_ends_ = now + kListPatience;

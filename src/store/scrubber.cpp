@@ -1,7 +1,5 @@
 #include "store/scrubber.hpp"
 
-#include <utility>
-
 #include "bundle/stream.hpp"
 
 namespace kestrel::store {
@@ -9,95 +7,23 @@ namespace {
 
 constexpr Duration kFirstRoundAfter = 10s;  // the fleet's last peers still need the disk
 constexpr Duration kRest = 24h;
-// A round begins at about a tenth of what a slow disk can do, which is all that a small copy needs. After that it goes
-// at a pace that a battery does not feel, unless it would then take too long.
+// About a tenth of what a slow disk can do.
 constexpr std::int64_t kBytesPerSecond = 4'000'000, kFilesPerSecond = 40;
-constexpr Duration kRoundTimeMax = 12h;
-constexpr std::uint64_t kHurriedBytes = 256 << 20, kHurriedEntries = 600;
-constexpr std::int64_t kSlowerBy = 20;
 constexpr Duration kRetryDelayMin = 5s;
 constexpr Duration kRetryDelayMax = 10min;
 constexpr Duration kLeasePause = 100ms;
-// A step reads twice as much as the last if that was quick, and half as much if not.
-constexpr std::uint64_t kStepBytesMin = 2 << 20, kStepBytesMax = 256 << 20;
-constexpr Duration kQuickStep = 150ms;
-constexpr std::uint64_t kParallelBytesMin = 8 << 20;  // less is not worth starting threads for
-
-struct Run {
-  std::uint32_t first, end;
-  std::vector<std::pair<std::uint32_t, disk::Stat>> seen;
-  std::vector<SegmentCheck> checks;  // none if a lease was in the way
-};
 
 }  // namespace
 
-Scrubber::Scrubber(const Context& context, Location& location)
-    : disk_(context.disk),
-      parallel_(context.config.parallel),
-      location_(location),
-      index_(*location.index),
-      proof_(index_),
-      step_bytes_(kStepBytesMin),
-      lookout_(context, location, proof_) {}
+Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
+    : disk_(disk), location_(location), index_(*location.index), proof_(index_) {}
 
-Time Scrubber::watch(Time now, bool complete) {
-  if (complete) return lookout_.step(now);
-  lookout_.stop();
-  return kNever;
-}
-
-Time Scrubber::survey_at() const { return surveyed_at_ + std::max(survey_pause_, lookout_.rest()); }
-
-void Scrubber::go_on_surveying() {
-  if (!std::exchange(surveying_, true)) lookout_.begin_survey();
-}
-
-void Scrubber::end_survey(Time now, Duration pause) {
-  surveying_ = false;
-  lookout_.end_survey();
-  surveyed_at_ = now;
-  survey_pause_ = pause;
-}
-
-Result<Scrubber::Checks> Scrubber::check(Time now, std::uint32_t first, const Next& next) {
-  const bool quick = now - kQuickStep < std::exchange(checked_at_, now);
-  if (step_bytes_ != 0)
-    step_bytes_ = std::clamp(quick ? 2 * step_bytes_ : step_bytes_ / 2, kStepBytesMin, kStepBytesMax);
-  const auto count = static_cast<std::uint32_t>(index_.segments.size());
-  std::vector<Run> runs;
-  std::uint64_t bytes = 0;
-  for (std::uint32_t at = first; at < count && bytes <= step_bytes_; at = next(at + 1)) {
-    if (runs.empty() || runs.back().end != at || end_of_run(index_, runs.back().first, at + 1) == at)
-      runs.push_back({at});
-    runs.back().end = at + 1;
-    bytes += index_.segments[at].plain.bytes;
-  }
-  // What this process has hashed before needs no more cores, and each thread has megabytes of buffers.
-  const bool alone = bytes < kParallelBytesMin || location_.recogniser.knows(first);
-  KESTREL_TRY(bundle::for_each(alone ? nullptr : parallel_, runs.size(), [&](std::size_t i) {
-    Run& run = runs[i];
-    auto checks = read_back(
-        disk_, location_.top, index_, run.first, run.end,
-        [&](std::uint32_t entry, const disk::Stat& stat) { run.seen.emplace_back(entry, stat); },
-        &location_.recogniser);
-    if (checks) run.checks = std::move(*checks);
-    return checks || checks.error().kind == Error::Kind::busy ? Status{} : tl::unexpected(checks.error());
-  }));
-
-  // Each run is settled under its own sight of the files, so one that saw another state undoes it.
-  Checks all;
-  for (Run& run : runs) {
-    for (const auto& [entry, stat] : run.seen) proof_.observe(entry, stat);
-    for (std::uint32_t at = run.first; at < run.end && run.checks.empty(); ++at) proof_.review(at);
-    if (run.checks.empty()) proof_.put_off(kLeasePause);
-    for (std::uint32_t at = run.first; SegmentCheck & check : run.checks) {
-      proof_.settle(at, check);
-      all.emplace_back(at++, std::move(check));
-    }
-  }
-  // While a file keeps changing, reading ahead would mostly be reading twice.
-  step_bytes_ = proof_.steady() ? std::max(step_bytes_, kStepBytesMin) : 0;
-  return all;
+Result<SegmentCheck> Scrubber::check(std::uint32_t segment) {
+  Result<SegmentCheck> check = check_segment(disk_, location_.top, index_, segment, proof_);
+  if (check || check.error().kind != Error::Kind::busy) return check;
+  proof_.review(segment);
+  proof_.put_off(kLeasePause);
+  return SegmentCheck{};
 }
 
 void Scrubber::doubt(std::uint32_t segment) {
@@ -141,12 +67,8 @@ Time Scrubber::scrub(Time now) {
 
   proof_.review(next_);
 
-  const Duration for_bytes = Duration(1s) * index_.segments[next_].plain.bytes / kBytesPerSecond;
-  const Duration for_files = Duration(1s) * (std::ssize(index_.slices(next_)) - 1) / kFilesPerSecond;
-  Duration pause = std::max(for_bytes, for_files);
-  const bool early =
-      index_.segments[next_].end() <= kHurriedBytes && index_.slices(next_).back().entry <= kHurriedEntries;
-  if (!early) pause = std::clamp(kRoundTimeMax / std::ssize(index_.segments), pause, kSlowerBy * pause);
+  const Duration pause = std::max(Duration(1s) * index_.segments[next_].plain.bytes / kBytesPerSecond,
+                                  Duration(1s) * (std::ssize(index_.slices(next_)) - 1) / kFilesPerSecond);
   next_ = (next_ + 1) % index_.segments.size();
   due_at_ = now + (next_ == 0 ? kRest : pause);
   return now;

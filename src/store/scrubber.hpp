@@ -5,8 +5,6 @@
 // finds what no file's times show: decay, and forged dates.
 #pragma once
 
-#include "store/context.hpp"
-#include "store/lookout.hpp"
 #include "store/proof.hpp"
 #include "store/server.hpp"
 
@@ -14,31 +12,23 @@ namespace kestrel::store {
 
 class Scrubber {
  public:
-  Scrubber(const Context& context, Location& location);
+  Scrubber(disk::FileSystem& disk, const Location& location);
 
   Proof& proof() { return proof_; }
   [[nodiscard]] const Proof& proof() const { return proof_; }
-  // Gives the first segment from there on that should be read too, or the number of segments.
-  using Next = std::function<std::uint32_t(std::uint32_t from)>;
-  using Checks = std::vector<std::pair<std::uint32_t, SegmentCheck>>;
-  // Reads back the `first` segment, and as many of the `next` as suit one step, and tells the proof. One that another
-  // program's lease keeps it from is left out, and is a suspect.
-  Result<Checks> check(Time now, std::uint32_t first, const Next& next);
+  // Reads back a segment. While another program's lease keeps it from a file, it finds nothing, and the segment stays
+  // a suspect.
+  Result<SegmentCheck> check(std::uint32_t segment);
   // A read by way of the cache has failed, so either that or the medium is wrong.
   void doubt(std::uint32_t segment);
   // Fails, and names the file, for as long as a mapping keeps one of Proof::cached from being read. After that they all
   // become suspects.
   Status retry_cached();
 
-  // Does a little to keep watch on a `complete` copy, and returns when to come back.
-  Time watch(Time now, bool complete);
   // When the next survey of names and times is due.
-  [[nodiscard]] Time survey_at() const;
-  [[nodiscard]] bool surveyed_once() const { return surveyed_at_ != kLongAgo; }
-  // Before each step of one.
-  void go_on_surveying();
-  // `pause` is the least until the next.
-  void end_survey(Time now, Duration pause);
+  [[nodiscard]] Time survey_at() const { return survey_at_; }
+  [[nodiscard]] bool surveyed_once() const { return survey_at_ != kLongAgo; }
+  void end_survey(Time next_at) { survey_at_ = next_at; }
 
   // Makes the segments that are not `held` suspects now and then, since the fault may pass. Returns when to come back.
   Time retry_failed(Time now, const Bitmap& held);
@@ -47,16 +37,10 @@ class Scrubber {
 
  private:
   disk::FileSystem& disk_;
-  const bundle::ParallelFor& parallel_;
-  Location& location_;
+  const Location& location_;
   const bundle::Index& index_;
   Proof proof_;
-  std::uint64_t step_bytes_;
-  Time checked_at_ = kLongAgo;
-  Lookout lookout_;
-  Time surveyed_at_ = kLongAgo;
-  Duration survey_pause_{};
-  bool surveying_ = false;
+  Time survey_at_ = kLongAgo;
   std::uint32_t next_ = 0;  // segment
   Time due_at_ = kNever;
   Time retry_at_ = kNever;

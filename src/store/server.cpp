@@ -72,7 +72,7 @@ SharedBytes Server::read(Location& location, std::uint32_t segment) {
     std::shared_lock gate(location.gate);
     const bool filled = !top->empty() && bundle::read_stream(disk_, *top, location.index->tree, wanted.offset, *plain);
     gate.unlock();
-    if (filled && location.recogniser.matches(segment, wanted.plain, *plain)) return plain;
+    if (filled && wanted.plain.matches(*plain)) return plain;
   }
   return nullptr;
 }

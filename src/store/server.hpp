@@ -6,7 +6,6 @@
 #include <shared_mutex>
 
 #include "bundle/index.hpp"
-#include "bundle/recogniser.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::store {
@@ -17,9 +16,7 @@ struct Location {
   std::string top;
   std::string origin;                        // the published files, while they are being copied to `top`
   std::string shelf;                         // see shelf.hpp
-  bool deferred = false;                     // patches are to bring it, so local chunks are not looked for
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
-  bundle::Recogniser recogniser;             // both lanes teach it and ask it
   // The serve lane holds this shared while it has a file open. The work lane holds it to change `top`, and for the
   // length of a lease, which no other open handle may overlap.
   std::shared_mutex gate;
@@ -43,8 +40,6 @@ class Server {
   // A list of chunks that was fetched, and so can be served before its segment is here.
   void offer_list(const VersionId& version, const BlobRef& page, SharedBytes bytes);
   void withdraw(const VersionId& version);
-  // Null unless it is offered.
-  std::shared_ptr<Location> find(const VersionId& version);
 
   void answer(const ReadSegment& request);
   void answer(const ReadPage& request);
@@ -54,6 +49,7 @@ class Server {
   std::vector<Doubt> take_doubts();
 
  private:
+  std::shared_ptr<Location> find(const VersionId& version);
   SharedBytes find_list(const VersionId& version, const BlobRef& page);
   // A failure becomes a doubt.
   SharedBytes read(const VersionId& version, Location& location, std::uint32_t segment);

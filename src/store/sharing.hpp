@@ -1,5 +1,4 @@
 // Reflinks: a new version shares the blocks that it has in common with an old one, where the file system can.
-// Runs of zeros become holes, and take no blocks at all.
 #pragma once
 
 #include "bundle/index.hpp"
@@ -19,7 +18,8 @@ struct Origin {
 Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Slice& slice, ByteView bytes,
                       const Origin* origin);
 
-// Copies a range to the same place in another file, which is empty there. What cannot be read is left as zeros.
+// Copies a range to the same place in another file, whose end it becomes. What cannot be read is left as zeros, and
+// runs of zeros take no room.
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size);
 
 // Tries it out, with a scratch file at `probe`.

@@ -47,7 +47,7 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
       location_(std::move(location)),
       index_(*location_->index),
       place_(place),
-      scrubber_(context, *location_),
+      scrubber_(context.disk, *location_),
       proof_(scrubber_.proof()),
       survey_(context.disk, index_.tree, *this),
       held_(static_cast<std::uint32_t>(index_.segments.size())),
@@ -67,14 +67,9 @@ std::string Source::find_difference(disk::FileSystem& disk, const std::string& t
 Result<Time> Source::step(Time now) {
   if (scrubber_.surveyed_once() && proof_.has_suspects()) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
-    const auto next = [&](std::uint32_t from) { return proof_.suspects().find(true, from); };
-    for (const auto& [segment, check] : KESTREL_TRY(scrubber_.check(now, *proof_.next_suspect(), next))) {
-      note(segment, check.flaws);
-    }
+    KESTREL_TRY(check(*proof_.next_suspect()));
     return now;
   }
-  const Time watch_at = scrubber_.watch(now, completed_);
-  if (watch_at <= now) return now;
   const Time finish_at = scrubber_.surveyed_once() && !completed_ && held_.all() ? finish_at_ : kNever;
   if (now >= finish_at) {
     finish_at_ = now + survey_.pause();
@@ -83,29 +78,29 @@ Result<Time> Source::step(Time now) {
     KESTREL_TRY(commit());
   } else if (now < scrubber_.survey_at()) {
     const Time scrub_at = completed_ ? scrubber_.scrub(now) : kNever;
-    return std::min({watch_at, finish_at, scrubber_.survey_at(), scrub_at, scrubber_.retry_failed(now, held_)});
-  } else {
-    scrubber_.go_on_surveying();
-    const Result<bool> round_done = survey_.step(location_->top);
+    return std::min({finish_at, scrubber_.survey_at(), scrub_at, scrubber_.retry_failed(now, held_)});
+  } else if (const Result<bool> round_done = survey_.step(location_->top); round_done.value_or(true)) {
     if (!round_done) withdraw_completion();
-    if (round_done.value_or(true)) scrubber_.end_survey(now, survey_.pause());
+    scrubber_.end_survey(now + survey_.pause());
   }
   return now;
 }
 
-void Source::note(std::uint32_t segment, const std::vector<Flaw>& flaws) {
+Status Source::check(std::uint32_t segment) {
+  const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(segment)).flaws;
   const bool right = flaws.empty();
   const bool changed = held_.set(segment, right);
-  if (!unannounced_.set(segment, false) && !changed) return;
+  if (!unannounced_.set(segment, false) && !changed) return {};
   unsaved_ = unsaved_ || (changed && account_.ledger().place == place_);
   if (right) {
     context_.outputs.notify(Held{account_.id(), {segment}});
     finish_at_ = kLongAgo;
-    return;
+    return {};
   }
   context_.outputs.notify(Lost{account_.id(), {segment}, false});
   complain(describe(context_.disk, location_->top, index_.tree, flaws));
   if (changed) account_.lose(segment, index_.segments[segment].plain.bytes, complaint_);
+  return {};
 }
 
 void Source::withdraw_completion() {

@@ -32,7 +32,7 @@ class Source final : public Holding, private Survey::Visitor {
   Status on_wrong(std::uint32_t entry) override { return on_missing(entry); }
   Status on_stranger(const std::string& /*relative*/) override { return {}; }
 
-  void note(std::uint32_t segment, const std::vector<Flaw>& flaws);
+  Status check(std::uint32_t segment);
   Status finish();
   void complain(const std::string& problem, bool is_damage = true);
 

@@ -8,10 +8,7 @@
 namespace kestrel::store {
 namespace {
 
-// Progress is reported once a second, and only after a commit. A disk that is slow to commit is asked less often.
-constexpr Duration kCommitDelayMin = 600ms, kCommitDelayMax = 2s;
-constexpr int kDelayForCommitTime = 4;
-constexpr Duration kSumNeedForSegment = 500us;
+constexpr Duration kCommitDelay = 600ms;  // progress is reported once a second, and only after a commit
 // Bounds the unwritten cache, and so how long one sync holds up a slow disk.
 constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
 
@@ -35,12 +32,11 @@ Stager::Stager(const Context& context, Account& account, Location& location, Scr
       files_(context, location, account, scrubber.proof()),
       packets_(context.disk, account.version().folder(), account.id(), index_),
       footprint_(context, index_, files_, paths::staged(context.config.out, ledger_.head) + ".probe"),
-      reservation_(context.room, ledger_.head),
-      held_(ledger_.held),
-      commit_delay_(kCommitDelayMin) {
+      reservation_(context.room),
+      held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
-  if (ledger_.place == Place::staged && !held_.all())
-    salvage_.emplace(context, ledger_.head, location_, held_, std::move(copies));
+  if (!copies.empty() && !held_.all())
+    salvage_.emplace(context, account.id(), location_.index, held_, std::move(copies));
 }
 
 // ---- Requests ----
@@ -54,10 +50,8 @@ Status Stager::put(const PutSegment& request) {
 Status Stager::store(const PutSegment& request) {
   Status stored;
   if (planned_ && request.segment < held_.size() && !held_.test(request.segment)) {
-    std::optional<crypto::Fingerprint> fingerprint = request.fingerprint;
-    const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes, fingerprint);
+    const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes);
     stored = plain ? write(request.segment, **plain, nullptr) : tl::unexpected(plain.error());
-    if (stored && fingerprint) location_.recogniser.learn(request.segment, *fingerprint);
     if (stored) shelve(context_.disk, location_.shelf, index_, request.segment, *plain, *request.bytes);
   }
   if (!held_.test(request.segment)) context_.outputs.notify(Lost{request.version, {request.segment}});
@@ -113,9 +107,9 @@ void Stager::doubt(std::uint32_t segment) {
 
 Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
-  reservation_.use(footprint_.disk_bytes_of(segment));
   KESTREL_TRY(files_.write(segment, plain, origin));
   hold(segment);
+  reservation_.use(footprint_.disk_bytes_of(segment));
   unsynced_.push_back(segment);
   unsynced_bytes_ += plain.size();
   return {};
@@ -126,30 +120,14 @@ void Stager::hold(std::uint32_t segment) {
   held_bytes_ += bytes_of(segment);
   blamed_.erase(segment);
   unsaved_ = true;
-  if (salvage_) salvage_->settle(segment, true);
+  if (salvage_) salvage_->settle(segment);
 }
 
-Result<Scrubber::Checks> Stager::check(Time now, std::uint32_t first, const Scrubber::Next& next) {
-  Scrubber::Checks checks = KESTREL_TRY(scrubber_.check(now, first, next));
-  for (const auto& [segment, found] : checks) {
-    for (const Flaw& flaw : found.flaws) files_.distrust(flaw.entry);
-    for (const std::uint32_t entry : found.cached) files_.distrust(entry);
-  }
-  return checks;
-}
-
-void Stager::hold_proven(const Scrubber::Checks& checks) {
-  Held found{account_.id()};
-  for (const auto& [segment, check] : checks) {
-    if (held_.test(segment) || !scrubber_.proof().proven().test(segment)) continue;
-    hold(segment);
-    found.segments.push_back(segment);
-  }
-  if (!found.segments.empty()) context_.outputs.notify(std::move(found));
-}
-
-bool Stager::is_linked(std::uint32_t segment) const {
-  return std::ranges::all_of(index_.slices(segment), [&](const auto& slice) { return files_.linked(slice.entry); });
+Result<std::vector<Flaw>> Stager::check(std::uint32_t segment) {
+  SegmentCheck found = KESTREL_TRY(scrubber_.check(segment));
+  for (const Flaw& flaw : found.flaws) files_.distrust(flaw.entry);
+  for (const std::uint32_t entry : found.cached) files_.distrust(entry);
+  return std::move(found.flaws);
 }
 
 void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string& reason) {
@@ -217,7 +195,7 @@ Result<bool> Stager::plan_step() {
   PagesWanted lists;
   if (salvage_) lists = salvage_->start(planned);
   if (!location_.origin.empty()) {
-    const Bitmap& local = salvage_ ? salvage_->local() : none;
+    const Bitmap& local = planned.local;
     for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) planned.held.set(at);
   }
   context_.outputs.notify(std::move(planned));
@@ -243,33 +221,25 @@ void Stager::give_up_staging() {
   unsaved_ = true;
   measured_ = false;
   salvage_.reset();
-  std::ignore = reservation_.renew({}, true);
+  std::ignore = reservation_.renew(ledger_.head, {}, true);
 }
 
 Status Stager::reserve(bool begun) {
-  KESTREL_TRY(reservation_.renew(footprint_.need(held_, salvage_), begun));
+  KESTREL_TRY(reservation_.renew(ledger_.head, footprint_.need(held_, salvage_), begun));
   measured_ = false;
   return {};
 }
 
 Result<Time> Stager::commit_step(Time now) {
-  if (const Time began_at = std::exchange(commit_began_at_, kNever); began_at != kNever) {
-    commit_delay_ = std::clamp(kDelayForCommitTime * (now - began_at), kCommitDelayMin, kCommitDelayMax);
-  }
   if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
-  if (commit_at_ == kNever && (unsaved_ || files_.dirty())) commit_at_ = now + commit_delay_;
+  if (commit_at_ == kNever && (unsaved_ || files_.dirty())) commit_at_ = now + kCommitDelay;
   if (now >= commit_at_ || unsynced_bytes_ >= kUnsyncedBytesMax) {
     commit_at_ = kNever;
     KESTREL_TRY(commit());
-    commit_began_at_ = now;
     // Other programs may have taken the room meanwhile. Stopping now leaves the rest to a version that still fits.
     if (ledger_.place != Place::staged || !scrubber_.surveyed_once()) return now;
     footprint_.names_made();
-    // Summing the need takes a look at every segment, so in between it is only counted down.
-    if (now >= sum_need_at_ || !reservation_.renew()) {
-      sum_need_at_ = now + kSumNeedForSegment * held_.size();
-      KESTREL_TRY(reserve(true));
-    }
+    KESTREL_TRY(reserve(true));
     return now;
   }
   // Reuse comes first, since the swarm's work on the changed segments waits for it.
@@ -281,23 +251,19 @@ Result<Time> Stager::copy_local(Time now) {
   if (!copying()) return kNever;
   const std::uint32_t segment = salvage_->local().find(true);
   // A segment that lies wholly in linked files is there already, and one read both finds and proves that.
-  if (is_linked(segment)) {
+  const auto linked = [&](const bundle::Slice& slice) { return files_.linked(slice.entry); };
+  if (std::ranges::all_of(index_.slices(segment), linked)) {
     if (const Time steady_at = scrubber_.proof().steady_at(now); now < steady_at) return steady_at;
-    const auto next = [&](std::uint32_t from) {
-      const Bitmap& local = salvage_->local();
-      for (from = local.find(true, from); from < local.size() && !is_linked(from);) from = local.find(true, from + 1);
-      return from;
-    };
-    hold_proven(KESTREL_TRY(check(now, segment, next)));
-    if (held_.test(segment)) return now;
+    KESTREL_TRY(check(segment));
+    if (scrubber_.proof().proven().test(segment)) hold(segment);
   }
-  if (const SharedBytes plain = salvage_->read_whole(segment)) {
-    const std::optional<Origin> origin = salvage_->origin_of(segment);
-    Status written = write(segment, *plain, origin ? &*origin : nullptr);
+  if (const auto whole = held_.test(segment) ? std::nullopt : salvage_->read_whole(segment)) {
+    const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
+    Status written = write(segment, *whole->plain, &origin);
     if (!written && written.error().kind == Error::Kind::no_space) footprint_.stop_counting_on_sharing();
     KESTREL_TRY(std::move(written));
   }
-  salvage_->settle(segment, held_.test(segment));
+  salvage_->settle(segment);
   if (held_.test(segment)) {
     context_.outputs.notify(Held{account_.id(), {segment}});
   } else {
@@ -310,32 +276,29 @@ Result<Time> Stager::copy_local(Time now) {
 Result<Time> Stager::check_suspect(Time now) {
   Proof& proof = scrubber_.proof();
   if (const Time steady_at = proof.steady_at(now); now < steady_at) return steady_at;
+  std::optional<std::uint32_t> next = proof.next_suspect();
   // An installed file may be put right by whoever changed it, so there even the lost segments are read again.
-  const auto is_read = [&](std::uint32_t segment) { return held_.test(segment) || ledger_.place != Place::staged; };
-  std::optional<std::uint32_t> first = proof.next_suspect();
-  for (; first && !is_read(*first); first = proof.next_suspect()) proof.settle(*first, false);
-  if (!first && held_.all() && !proof.proven().all()) first = proof.proven().find(false);
-  if (!first) return kNever;
-  const auto next = [&](std::uint32_t from) {
-    if (held_.all()) return proof.proven().find(false, from);
-    const Bitmap& suspects = proof.suspects();
-    for (from = suspects.find(true, from); from < held_.size() && !is_read(from);) from = suspects.find(true, from + 1);
-    return from;
-  };
-  const Scrubber::Checks checks = KESTREL_TRY(check(now, *first, next));
-  hold_proven(checks);
-  for (const auto& [segment, found] : checks) {
-    if (found.flaws.empty()) {
-      strikes_.erase(segment);
-      continue;
-    }
-    if (ledger_.place == Place::installed) {
-      std::vector<std::uint32_t>& entries = blamed_[segment] = {};
-      std::ranges::transform(found.flaws, std::back_inserter(entries), &Flaw::entry);
-    }
-    lose({segment}, describe(context_.disk, location_.top, index_.tree, found.flaws));
-    if (ledger_.place == Place::staged) strike(segment, found.flaws, now);
+  for (; next && !held_.test(*next) && ledger_.place == Place::staged; next = proof.next_suspect())
+    proof.settle(*next, false);
+  if (!next && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
+  if (!next) return kNever;
+  if (const auto gap = held_.find(false, *next); ledger_.place == Place::staged && gap < held_.size()) {
+    proof.settle(gap, false);  // where the read must stop
   }
+  const std::vector<Flaw> flaws = KESTREL_TRY(check(*next));
+  if (flaws.empty()) {
+    strikes_.erase(*next);
+    if (held_.test(*next) || !proof.proven().test(*next)) return now;
+    hold(*next);
+    context_.outputs.notify(Held{account_.id(), {*next}});
+    return now;
+  }
+  if (ledger_.place == Place::installed) {
+    std::vector<std::uint32_t>& entries = blamed_[*next] = {};
+    std::ranges::transform(flaws, std::back_inserter(entries), &Flaw::entry);
+  }
+  lose({*next}, describe(context_.disk, location_.top, index_.tree, flaws));
+  if (ledger_.place == Place::staged) strike(*next, flaws, now);
   return now;
 }
 

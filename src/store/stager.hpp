@@ -64,10 +64,7 @@ class Stager {
  private:
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
   void hold(std::uint32_t segment);
-  Result<Scrubber::Checks> check(Time now, std::uint32_t first, const Scrubber::Next& next);
-  // Holds those that are proven, and says so.
-  void hold_proven(const Scrubber::Checks& checks);
-  [[nodiscard]] bool is_linked(std::uint32_t segment) const;
+  Result<std::vector<Flaw>> check(std::uint32_t segment);
   Status commit_discards();
   void set_totals();
   Status reserve(bool begun);
@@ -104,8 +101,7 @@ class Stager {
   bool measured_ = false;  // and nothing has been reserved since, so the footprint still holds
   bool planned_ = false;
   bool unsaved_ = true;  // the ledger is behind
-  Time commit_at_ = kNever, commit_began_at_ = kNever, sum_need_at_ = kLongAgo;
-  Duration commit_delay_;
+  Time commit_at_ = kNever;
 };
 
 }  // namespace kestrel::store

@@ -17,9 +17,8 @@ Status check_state_format(disk::FileSystem& disk, const std::string& state) {
 }
 
 Result<std::vector<BundleStatus>> read_bundles(disk::FileSystem& disk, const std::string& state,
-                                               const std::optional<crypto::PublicKey>& publisher,
-                                               std::string_view name) {
-  Versions versions = KESTREL_TRY(read_versions(disk, state, publisher, name));
+                                               const std::optional<crypto::PublicKey>& publisher) {
+  Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
   for (const auto& [folder, error] : versions.without_ledger) {
     if (error.kind == Error::Kind::io) return tl::unexpected(error);
   }

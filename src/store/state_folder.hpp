@@ -34,11 +34,9 @@ struct BundleStatus {
   std::string out;                         // the output folder, if any version was meant for one
 };
 
-// In order of name. A missing folder is not_found. With `publisher`, leaves out what others have signed. With
-// `name`, it may leave out bundles whose names differ in more than letter case.
+// In order of name. A missing folder is not_found. With `publisher`, leaves out what others have signed.
 Result<std::vector<BundleStatus>> read_bundles(disk::FileSystem& disk, const std::string& state,
-                                               const std::optional<crypto::PublicKey>& publisher = std::nullopt,
-                                               std::string_view name = {});
+                                               const std::optional<crypto::PublicKey>& publisher = std::nullopt);
 
 // True of a machine that has moved to a new fleet. Numbers of different publishers cannot be compared.
 Result<bool> has_several_publishers(disk::FileSystem& disk, const std::string& state);

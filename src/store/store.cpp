@@ -5,7 +5,6 @@
 #include "base/overloaded.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
-#include "store/installed_copies.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -16,8 +15,6 @@ constexpr Duration kUnreadablePatience = 60s;
 
 // On a machine that has never published, Config::publish_poll is stretched by this much, to spare its battery.
 constexpr int kIdlePollFactor = 5;
-
-constexpr Duration kWatchedLookEvery = 1min, kRoomLookEvery = 2s;
 
 // An exit does not wait for a step that has taken this long. To leave it unfinished equals a kill.
 constexpr Duration kClosePatience = 5s;
@@ -35,12 +32,10 @@ class Store::Parts {
         originals_(disk, config_, outputs, lanes_.work),
         room_(disk, config_),
         stuck_(disk, config_.state, config_.publisher),
-        installed_(disk, config_),
-        shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
+        shared_{disk, config_, whole_sync_, originals_, room_, stuck_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
     for (const bundle::SignedHead& head : stuck_.heads()) heard_.push_back({head, Adopt{head}});
     lanes_.work.wake(look_job_);
-    lanes_.work.wake(lanes_.work.add({[this](Time now) { return look_at_room(now); }}));
   }
 
   [[nodiscard]] const crypto::Secret& identity() const { return claim_.identity(); }
@@ -74,24 +69,10 @@ class Store::Parts {
     Request request;
   };
 
-  // A bundle finds its own patches on the disk, and requests about one go to it from its Opened on.
-  struct Router final : Outputs {
-    explicit Router(Parts& all) : parts(all) {}
-    void notify(Notice notice) override {
-      if (const auto* opened = std::get_if<Opened>(&notice); opened != nullptr && opened->head->patch) {
-        const std::scoped_lock lock(parts.mutex_);
-        parts.routes_[opened->head.id()] = parts.by_name_.at(opened->head->name);
-      }
-      parts.outputs_.notify(std::move(notice));
-    }
-    void wake(Lane lane) override { parts.outputs_.wake(lane); }
-    Parts& parts;
-  };
-
   // Hands new versions to their bundles. One from the swarm must be judged against every version on the disk, even one
   // that was published a moment ago.
   Time look(Time now) {
-    const bool shown = claim_.show_running(), watched = watch_versions();
+    claim_.show_running();
     std::ranges::move(heads_.take_all(), std::back_inserter(heard_));
     const bool patient = now - kUnreadablePatience < unreadable_since_;
     const bool all_read = read_new_ledgers(patient ? Unreadable::fail : Unreadable::skip);
@@ -106,26 +87,7 @@ class Store::Parts {
       }
     }
     if (lanes_.closing.load()) return kNever;
-    if (shown && watched && all_read && !awaits_ledger_) return now + kWatchedLookEvery;
     return now + config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor);
-  }
-
-  // Returns whether a new version's folder will wake the look.
-  bool watch_versions() {
-    if (versions_watch_ && !versions_watch_->take().broken) return true;
-    const std::string folder = paths::versions(config_.state);
-    versions_watch_ = shared_.disk.watch(folder, [this] { lanes_.work.wake(look_job_); }).value_or(nullptr);
-    if (versions_watch_ && !versions_watch_->add(folder, 0)) versions_watch_.reset();
-    return versions_watch_ != nullptr;
-  }
-
-  Time look_at_room(Time now) {
-    if (lanes_.closing.load()) return kNever;
-    if (room_.is_short()) {
-      const std::scoped_lock lock(mutex_);
-      for (const auto& [version, bundle] : routes_) bundle->wake_work();
-    }
-    return now + kRoomLookEvery;
   }
 
   // Returns whether every version on the disk has been read.
@@ -133,11 +95,9 @@ class Store::Parts {
     const auto folders = shared_.disk.list(paths::versions(config_.state));
     if (!folders) return folders.error().kind == Error::Kind::not_found;
     bool all = true;
-    awaits_ledger_ = false;
     for (const disk::Entry& folder : *folders) {
       if (known_.contains(folder.name)) continue;
       auto ledger = read_ledger(shared_.disk, config_.state, folder.name, unreadable);
-      awaits_ledger_ = awaits_ledger_ || !ledger;
       if (ledger) {
         known_.insert(folder.name);
         if (ledger->publisher == config_.publisher) add(std::move(*ledger));
@@ -168,9 +128,9 @@ class Store::Parts {
   // From now on, requests about this version go to its bundle.
   BundleJobs& route(const bundle::SignedHead& head) {
     known_.insert(to_hex(head.id()));
-    BundleJobs& bundle = bundles_.try_emplace(head->name, head->name, shared_, lanes_, router_).first->second;
+    BundleJobs& bundle = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_).first->second;
     const std::scoped_lock lock(mutex_);
-    routes_[head.id()] = by_name_[head->name] = &bundle;
+    routes_[head.id()] = &bundle;
     return bundle;
   }
 
@@ -188,14 +148,11 @@ class Store::Parts {
   Originals originals_;
   Room room_;
   StuckList stuck_;
-  InstalledCopies installed_;
   Shared shared_;
   Schedule::JobId look_job_;
   Inbox<Head> heads_;
   std::mutex mutex_;
   std::map<VersionId, BundleJobs*> routes_;
-  std::map<std::string, BundleJobs*> by_name_;
-  Router router_{*this};
 
   // The look's own.
   std::map<std::string, BundleJobs> bundles_;
@@ -203,8 +160,7 @@ class Store::Parts {
   std::vector<Head> heard_;
   std::set<std::string> known_, reported_;  // folders of versions
   Time unreadable_since_ = kNever;
-  bool has_published_ = false, awaits_ledger_ = false;
-  std::unique_ptr<disk::Watch> versions_watch_;
+  bool has_published_ = false;
 };
 
 Result<std::unique_ptr<Store>> Store::open(disk::FileSystem& disk, Config config, Outputs& outputs) {

@@ -11,7 +11,6 @@
 
 #include "base/time.hpp"
 #include "bundle/reuse.hpp"
-#include "bundle/work.hpp"
 #include "disk/file_system.hpp"
 #include "store/messages.hpp"
 
@@ -44,7 +43,6 @@ struct Config {
   std::string only_name;               // if set, the records and files of all other bundles are left alone
   // How to read those seeds whose files do not hold their plain bytes.
   std::vector<bundle::LocalCopy> sealed_seeds;
-  bundle::ParallelFor parallel;  // lends a step threads, to read back or link many files
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.

@@ -18,6 +18,13 @@ Status copy_file(disk::FileSystem& disk, const std::string& from, const std::str
 
 }  // namespace
 
+bool is_database(disk::FileSystem& disk, const std::string& path) {
+  constexpr std::string_view kMagic = "SQLite format 3";
+  std::array<std::uint8_t, kMagic.size()> first{};
+  const auto file = disk.open(path, disk::Access::read);
+  return file && (*file)->read(0, first) && as_text(first) == kMagic;
+}
+
 Result<std::optional<std::string>> find_stray_log(disk::FileSystem& disk, const std::string& successor,
                                                   std::int64_t after_ns) {
   const auto found = disk.stat(successor);

@@ -1,11 +1,13 @@
 // SQLite opens a database's log by path, when it first needs one. So a program that opened the database before a switch
-// can begin its log beside the new file, where its rows make no sense. OpenDatabases prevents that, unless the
-// kernel hides the program, or it opens the file in the very moment of the switch.
+// can begin its log beside the new file, where its rows make no sense.
 #pragma once
 
 #include "store/context.hpp"
 
 namespace kestrel::store {
+
+// Whether it begins as an SQLite database does.
+bool is_database(disk::FileSystem& disk, const std::string& path);
 
 // The log beside `successor`, unless the dates show that it cannot be that of the file that this replaced. It cannot if
 // a program has written the successor itself, or if that is dated no later than `after_ns`.

@@ -10,9 +10,7 @@ class Succession {
  public:
   explicit Succession(const Context& context)
       : context_(context),
-        history_(
-            context, [this](const SavedVersion& version) { announce_drop(version); },
-            std::bind_front(&Keeper::note_unlink, &keeper_)),
+        history_(context, [this](const SavedVersion& version) { announce_drop(version); }),
         keeper_(context, history_),
         lender_(context, history_) {}
 

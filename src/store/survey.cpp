@@ -4,11 +4,12 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "store/proof.hpp"
 
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint32_t kStepEntries = 256, kAheadEntries = 4096;
+constexpr std::uint32_t kStepEntries = 256;
 constexpr Duration kPauseMin = 2s;
 constexpr Duration kPauseForEntry = 200us;
 
@@ -19,27 +20,16 @@ disk::Kind kind_on_disk(bundle::Entry::Kind kind) {
 
 }  // namespace
 
-void for_each_entry(const bundle::ParallelFor& parallel, std::uint32_t first, std::uint32_t end,
-                    const std::function<void(std::uint32_t entry)>& task) {
-  constexpr std::uint32_t kInARow = 128;
-  std::ignore = bundle::for_each(parallel, divide_up(end - first, kInARow), [&](std::size_t row) {
-    const std::uint32_t start = first + static_cast<std::uint32_t>(row) * kInARow;
-    for (std::uint32_t entry = start; entry < std::min(end, start + kInARow); ++entry) task(entry);
-    return Status{};
-  });
-}
-
 bool same_file(disk::FileSystem& disk, const disk::Stat& stat, const std::string& path) {
   if (stat.names < 2) return false;
   const auto other = disk.stat(path);
   return other && other->device == stat.device && other->inode == stat.inode;
 }
 
-Survey::Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visitor, bundle::ParallelFor parallel)
+Survey::Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visitor)
     : disk_(disk),
       tree_(tree),
       visitor_(visitor),
-      parallel_(std::move(parallel)),
       by_parent_(tree.entries().size() - 1),
       listed_(static_cast<std::uint32_t>(tree.entries().size())),
       reachable_(listed_) {
@@ -49,25 +39,8 @@ Survey::Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visito
 
 Duration Survey::pause() const { return std::max(kPauseMin, kPauseForEntry * listed_.size()); }
 
-void Survey::look_ahead(const std::string& top, std::uint32_t end) {
-  ahead_.resize(end - next_);
-  for_each_entry(parallel_, next_, end, [&](std::uint32_t entry) {
-    const std::string path = disk::join(top, tree_.path(entry));
-    Sight& sight = ahead_[entry - next_];
-    if (const auto found = disk_.stat(path)) sight.stat = *found;
-    if (!sight.stat || sight.stat->kind != disk::Kind::folder) return;
-    if (auto listing = disk_.list(path)) sight.listing = std::move(*listing);
-  });
-}
-
 Result<bool> Survey::step(const std::string& top) {
-  ahead_.clear();
-  const bool looks_ahead = parallel_ && in_place_ && listed_.size() - next_ > kAheadEntries / 4;
-  if (looks_ahead) look_ahead(top, std::min(listed_.size(), next_ + kAheadEntries));
-  in_place_ = true;
-  for (const auto end = std::min(listed_.size(), next_ + (looks_ahead ? kAheadEntries : kStepEntries)); next_ < end;
-       ++next_) {
-    if (looks_ahead && ahead_.empty()) break;
+  for (const auto end = std::min(listed_.size(), next_ + kStepEntries); next_ < end; ++next_) {
     const Status visited = visit_and_list(top, next_);
     if (visited) continue;
     KESTREL_TRY(visitor_.on_failure(next_, visited.error()));
@@ -78,13 +51,8 @@ Result<bool> Survey::step(const std::string& top) {
 }
 
 Status Survey::visit_and_list(const std::string& top, std::uint32_t entry) {
-  Sight seen;
-  if (!ahead_.empty()) {
-    seen = std::move(ahead_.front());
-    ahead_.pop_front();
-  }
-  if (!KESTREL_TRY(visit(top, entry, seen.stat))) return {};
-  for (const std::string& name : KESTREL_TRY(list(top, entry, std::move(seen.listing)))) {
+  if (!KESTREL_TRY(visit(top, entry))) return {};
+  for (const std::string& name : KESTREL_TRY(list(top, entry))) {
     KESTREL_TRY(visitor_.on_stranger(disk::join(tree_.path(entry), name)));
   }
   return {};
@@ -96,26 +64,18 @@ Status Survey::run(const std::string& top) {
   return {};
 }
 
-Status Survey::visit_path(const std::string& top, std::uint32_t entry, bool in_the_way) {
-  std::vector way{entry};
-  while (way.back() != 0) {
-    const std::uint32_t parent = tree_.entries()[way.back()].parent;
-    if (!in_the_way && parent != 0 && disk_.stat(disk::join(top, tree_.path(parent)))) {
-      reachable_.set(parent);
-      break;
-    }
-    way.push_back(parent);
-  }
-  for (; !way.empty(); way.pop_back()) KESTREL_TRY(visit(top, way.back()));
+Status Survey::visit_path(const std::string& top, std::uint32_t entry) {
+  if (entry != 0) KESTREL_TRY(visit_path(top, tree_.entries()[entry].parent));
+  KESTREL_TRY(visit(top, entry));
   return {};
 }
 
-Result<bool> Survey::visit(const std::string& top, std::uint32_t entry, const std::optional<disk::Stat>& seen) {
+Result<bool> Survey::visit(const std::string& top, std::uint32_t entry) {
   const bundle::Entry& wanted = tree_.entries()[entry];
   const std::string path = disk::join(top, tree_.path(entry));
   const bool reachable = entry == 0 || reachable_.test(wanted.parent);
-  const auto found = !reachable ? failure(Error::Kind::not_found, "") : seen ? *seen : disk_.stat(path);
-  if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
+  const auto found = reachable ? disk_.stat(path) : failure(Error::Kind::not_found, "");
+  if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
   if (found && entry != 0 && !listed_.test(entry)) {
     KESTREL_TRY(list(top, wanted.parent));
     if (!listed_.test(entry)) {
@@ -130,8 +90,6 @@ Result<bool> Survey::visit(const std::string& top, std::uint32_t entry, const st
                      (found->kind != disk::Kind::link || KESTREL_TRY(disk_.read_link(path)) == wanted.target);
   if (!right) {
     listed_.set(entry, false);
-    in_place_ = in_place_ && wanted.kind != bundle::Entry::Kind::folder;
-    if (wanted.kind == bundle::Entry::Kind::folder) ahead_.clear();  // the visitor may replace all that is beneath it
     KESTREL_TRY(found ? visitor_.on_wrong(entry) : visitor_.on_missing(entry));
   } else if (found->kind == disk::Kind::file) {
     KESTREL_TRY(visitor_.on_file(entry, *found));
@@ -142,12 +100,10 @@ Result<bool> Survey::visit(const std::string& top, std::uint32_t entry, const st
   return right && found->kind == disk::Kind::folder;
 }
 
-Result<std::vector<std::string>> Survey::list(const std::string& top, std::uint32_t folder,
-                                              std::optional<std::vector<disk::Entry>> seen) {
+Result<std::vector<std::string>> Survey::list(const std::string& top, std::uint32_t folder) {
   const auto& entries = tree_.entries();
   const auto children = std::ranges::equal_range(by_parent_, folder, {}, [&](auto at) { return entries[at].parent; });
-  std::vector<disk::Entry> present =
-      seen ? std::move(*seen) : KESTREL_TRY(disk_.list(disk::join(top, tree_.path(folder))));
+  std::vector<disk::Entry> present = KESTREL_TRY(disk_.list(disk::join(top, tree_.path(folder))));
   for (const std::uint32_t child : children) listed_.set(child, false);
   std::vector<std::string> strangers;
   for (disk::Entry& found : present) {

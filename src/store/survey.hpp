@@ -1,12 +1,9 @@
 // Compares the names, kinds and links of a copy on the disk with its index, a few entries at a time. Reads no content.
 #pragma once
 
-#include <deque>
-
 #include "base/bitmap.hpp"
 #include "base/time.hpp"
 #include "bundle/index.hpp"
-#include "bundle/work.hpp"
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
@@ -28,8 +25,7 @@ class Survey {
     virtual Status on_failure(std::uint32_t /*entry*/, const Error& error) { return tl::unexpected(error); }
   };
 
-  // With threads, each step looks at many more entries, all before the visitor hears of the first.
-  Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visitor, bundle::ParallelFor parallel = {});
+  Survey(disk::FileSystem& disk, const bundle::Tree& tree, Visitor& visitor);
 
   // Carries on, and returns whether that ended a pass, in which case the next call begins another. Fails, and names
   // the path, if this file system takes two of the tree's names for one.
@@ -37,9 +33,8 @@ class Survey {
   // One whole pass, from the start.
   Status run(const std::string& top);
   void rewind() { next_ = 0; }
-  // Visits one entry and the folders above it, out of turn. If no link or file can be `in_the_way`, it begins beneath
-  // the last folder that exists.
-  Status visit_path(const std::string& top, std::uint32_t entry, bool in_the_way = true);
+  // Visits one entry and the folders above it, out of turn.
+  Status visit_path(const std::string& top, std::uint32_t entry);
   // The visitor has made this entry.
   void made(std::uint32_t entry) { listed_.set(entry); }
 
@@ -48,34 +43,20 @@ class Survey {
   [[nodiscard]] Duration pause() const;
 
  private:
-  struct Sight {
-    std::optional<disk::Stat> stat;
-    std::optional<std::vector<disk::Entry>> listing;
-  };
-
-  void look_ahead(const std::string& top, std::uint32_t end);
   Status visit_and_list(const std::string& top, std::uint32_t entry);
   // Returns whether it is a folder that was in place.
-  Result<bool> visit(const std::string& top, std::uint32_t entry, const std::optional<disk::Stat>& seen = {});
+  Result<bool> visit(const std::string& top, std::uint32_t entry);
   // Updates listed_ for a folder's entries, and returns its other names.
-  Result<std::vector<std::string>> list(const std::string& top, std::uint32_t folder,
-                                        std::optional<std::vector<disk::Entry>> seen = {});
+  Result<std::vector<std::string>> list(const std::string& top, std::uint32_t folder);
 
   disk::FileSystem& disk_;
   const bundle::Tree& tree_;
   Visitor& visitor_;
-  bundle::ParallelFor parallel_;
-  std::deque<Sight> ahead_;               // from next_ on
   std::vector<std::uint32_t> by_parent_;  // all entries but the top, in order of parent and then of name
   Bitmap listed_;                         // entries that their folder lists under exactly their name
   Bitmap reachable_;                      // folders that this pass found to be folders, not links to some
   std::uint32_t next_ = 0;
-  bool in_place_ = true;  // the last step found no folder missing, so looking ahead is likely to pay
 };
-
-// Calls `task` for the entries from `first` up to `end`. Each thread takes many in a row, and so has its own folders.
-void for_each_entry(const bundle::ParallelFor& parallel, std::uint32_t first, std::uint32_t end,
-                    const std::function<void(std::uint32_t entry)>& task);
 
 // Whether `path` is a second name of the file that `stat` has just been taken of.
 bool same_file(disk::FileSystem& disk, const disk::Stat& stat, const std::string& path);

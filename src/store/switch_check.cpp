@@ -1,5 +1,6 @@
 #include "store/switch_check.hpp"
 
+#include "store/installer.hpp"
 #include "store/modes.hpp"
 #include "store/paths.hpp"
 #include "store/read_back.hpp"
@@ -38,9 +39,9 @@ class Comparison final : public Survey::Visitor {
 
 Result<bool> has_switched(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
   const std::string out = disk::parent_of(ledger.path), staged = paths::staged(out, ledger.head);
-  if (!KESTREL_TRY(disk::exists(disk, ledger.path))) return false;
-  if (!KESTREL_TRY(disk::exists(disk, staged))) return true;
-  if (KESTREL_TRY(disk::exists(disk, paths::leaving(out, ledger.head)))) return false;  // so it was no exchange
+  if (!KESTREL_TRY(exists(disk, ledger.path))) return false;
+  if (!KESTREL_TRY(exists(disk, staged))) return true;
+  if (KESTREL_TRY(exists(disk, paths::leaving(out, ledger.head)))) return false;  // so it was no exchange
 
   const Result<bundle::Index> index = read_index(disk, state, ledger.head);
   if (!index) return index.error().kind == Error::Kind::io ? tl::unexpected(index.error()) : Result<bool>(true);

@@ -15,11 +15,8 @@ using bundle::Entry;
 // Up to this many files or folders are synced one by one. More get one sync of the whole file system, which is far
 // cheaper for each but also waits for other programs' writes. Where that cannot be trusted, all are synced one by one.
 constexpr std::size_t kSyncsMax = 32;
-// Each sync of a file flushes the drive, so in a fast transfer far fewer are worth it.
-constexpr std::size_t kSyncsMaxInBulk = 4;
-// Writes are sent on their way in batches of this size, in which neighbours become one request.
-constexpr std::uint64_t kBulkBytes = 8 << 20;
-constexpr std::uint64_t kPresizeBytesMin = 1 << 30;  // so that a limit on the size of files shows at once
+constexpr std::size_t kWritebackBytesMin = 64 << 10;  // smaller writes are left for the sync to gather
+constexpr std::uint64_t kPresizeBytesMin = 1 << 30;   // so that a limit on the size of files shows at once
 
 }  // namespace
 
@@ -30,7 +27,7 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
       account_(account),
       ledger_(account.ledger()),
       proof_(proof),
-      survey_(context.disk, index_.tree, *this, context.config.parallel),
+      survey_(context.disk, index_.tree, *this),
       aside_(context, ledger_.head->name, paths::staged(context.config.out, ledger_.head)),
       modes_(context, ledger_.head, index_.tree),
       linked_(static_cast<std::uint32_t>(index_.tree.entries().size())),
@@ -38,7 +35,7 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
       failures_seen_(context.whole_sync.failures()) {
   proof_.set_stamp(ledger_.stamp_ns);
   if (ledger_.place != Place::staged) return;
-  if (const auto top = context.disk.stat(location.top); !top && disk::means_absent(top.error())) return;
+  if (const auto top = context.disk.stat(location.top); !top && means_absent(top.error())) return;
   // The last process may have been killed after a sync that failed, or before its first. No write will bring a sync
   // for an empty file.
   const auto& entries = index_.tree.entries();
@@ -68,11 +65,19 @@ void TreeWriter::end() {
   to_reshape_.clear();
 }
 
+void TreeWriter::note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
+  proof_.observe(entry, before);
+  // Any write would have moved its time of modification.
+  const bool alone = is_stamped(after) && after.modified_ns == before.modified_ns && after.size == before.size &&
+                     after.inode == before.inode && !coarsely_dated(after);
+  proof_.changed_by_store(entry, after, alone);
+}
+
 void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
   linked_.set(entry);
   to_reshape_.erase(entry);
   if (is_stamped(before)) account_.inherit_stamp(before.modified_ns);
-  proof_.touched_by_store(entry, before, after);
+  note_touch(entry, before, after);
 }
 
 void TreeWriter::keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns) {
@@ -136,10 +141,7 @@ Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const
   if (twin != twins_.end() && !has_bytes(*twin->second.top, slice, bytes)) twins_.erase(twin);
   disk::File& file = *KESTREL_TRY(open(slice.entry));
   KESTREL_TRY(modify(slice.entry, file, [&] { return share_or_write(context_.disk, file, slice, bytes, origin); }));
-  unsent_bytes_ += bytes.size();
-  if (unsent_bytes_ < kBulkBytes) return {};
-  too_many_ = too_many_ || (can_sync_all_ && dirty_files_.size() > kSyncsMaxInBulk);
-  start_writeback();
+  if (bytes.size() >= kWritebackBytesMin) file.start_writeback(slice.file_offset, bytes.size());
   return {};
 }
 
@@ -173,8 +175,8 @@ Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
     return bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read);
   };
   auto file = open_to_read();
-  if (!file && disk::means_absent(file.error())) {
-    KESTREL_TRY(survey_.visit_path(location_.top, entry, file.error().kind != Error::Kind::not_found));
+  if (!file && means_absent(file.error())) {
+    KESTREL_TRY(survey_.visit_path(location_.top, entry));
     if (const auto made = dirty_files_.find(entry); made != dirty_files_.end()) return made->second.get();
     file = open_to_read();
   }
@@ -197,7 +199,7 @@ Result<std::unique_ptr<disk::File>> TreeWriter::open_to_write(std::uint32_t entr
   if (!reading.set_mode(before.mode | 0200)) return file;
   file = open_once();
   KESTREL_TRY(reading.set_mode(before.mode));
-  proof_.touched_by_store(entry, before, KESTREL_TRY(reading.stat()));
+  note_touch(entry, before, KESTREL_TRY(reading.stat()));
   return file;
 }
 
@@ -234,13 +236,9 @@ void TreeWriter::close_files() {
   dirty_files_.clear();
 }
 
-void TreeWriter::start_writeback() {
-  for (const auto& [entry, file] : dirty_files_) file->start_writeback(0, index_.tree.entries()[entry].size);
-  unsent_bytes_ = 0;
-}
-
 void TreeWriter::sync_files() {
-  start_writeback();  // so the files can share one commit of the file system's journal
+  // With all their writes under way, the files can share one commit of the file system's journal.
+  for (const auto& [entry, file] : dirty_files_) file->start_writeback(0, index_.tree.entries()[entry].size);
   for (const auto& [entry, file] : dirty_files_) {
     if (files_synced_) files_synced_ = file->sync();
   }
@@ -265,7 +263,6 @@ Status TreeWriter::sync() {
   too_many_ = too_many_ || (can_sync_all_ && context_.whole_sync.failures() != failures_seen_);
   Status synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
   dirty_files_.clear();
-  unsent_bytes_ = 0;
   if (!synced) to_reshape_.merge(shaped_);
   shaped_.clear();
   if (!synced) return synced;
@@ -282,12 +279,12 @@ Status TreeWriter::sync_each() {
   KESTREL_TRY(std::exchange(files_synced_, {}));
   for (const std::uint32_t entry : replaced_) {
     const auto file = bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read);
-    if (!file && !disk::means_absent(file.error())) return tl::unexpected(file.error());
+    if (!file && !means_absent(file.error())) return tl::unexpected(file.error());
     if (file) KESTREL_TRY((*file)->sync());
   }
   for (const std::uint32_t folder : dirty_folders_) {
     Status synced = context_.disk.sync_folder(disk::join(location_.top, index_.tree.path(folder)));
-    if (!synced && !disk::means_absent(synced.error())) return synced;  // the survey deals with a folder that has gone
+    if (!synced && !means_absent(synced.error())) return synced;  // the survey deals with a folder that has gone
   }
   if (synced_once_) return {};
   return context_.disk.sync_folder(disk::parent_of(location_.top));
@@ -303,22 +300,6 @@ Status TreeWriter::survey_run() {
   return surveyed;
 }
 
-void TreeWriter::find_writers() {
-  if (linked_.count() == 0) return;
-  std::vector<std::uint8_t> written(linked_.size());
-  for_each_entry(context_.config.parallel, 0, linked_.size(), [&](std::uint32_t entry) {
-    written[entry] = linked(entry) && file_has_writer(context_.disk, path_of(entry)) ? 1 : 0;
-  });
-  for (std::uint32_t entry = 0; entry < written.size(); ++entry) {
-    if (written[entry] == 0) continue;
-    // The copy has the same bytes, if it is proven.
-    if (const auto stat = context_.disk.stat(path_of(entry)); stat && is_stamped(*stat)) {
-      keep_date(entry, ledger_.path, stat->modified_ns);
-    }
-    distrust(entry);
-  }
-}
-
 Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
   const Entry& wanted = index_.tree.entries()[entry];
   if (!proof_.as_last_seen(entry, stat) && dirty_files_.contains(entry)) {  // it may be another file
@@ -329,11 +310,12 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
   proof_.observe(entry, stat);
   changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   if (entry == 0) top_file_ = stat;
-  // A link is its own twin in the installed tree.
-  const auto has_mode = [&] {
-    return modes_.satisfied(linked(entry) ? modes_.wanted(entry, stat) : modes_.wanted(entry), stat);
-  };
-  const bool misshapen = stat.size > wanted.size || (strict_ && !has_mode());
+  if (strict_ && linked(entry) && has_writer(context_.disk, path_of(entry))) {
+    // Its program must go on with the old tree's file alone. The copy has the same bytes, if it is proven.
+    if (is_stamped(stat)) keep_date(entry, ledger_.path, stat.modified_ns);
+    distrust(entry);
+  }
+  const bool misshapen = stat.size > wanted.size || (strict_ && !modes_.satisfied(modes_.wanted(entry), stat));
   if (!misshapen && !to_reshape_.contains(entry)) return {};
   return shape(entry, *KESTREL_TRY(open(entry)));
 }

@@ -48,13 +48,10 @@ class TreeWriter : private Survey::Visitor {
   // After a failure, nothing written since the last success is durable until it is written again.
   Status sync();
 
-  // Both make what is missing and put right what is wrong. Only `run` looks at every mode, and sets aside what a
-  // user has added.
+  // Both make what is missing and put right what is wrong. Only `run` looks at every mode, sets aside what a user
+  // has added, and parts from linked files that have a writer.
   Result<bool> survey_step();
   Status survey_run();
-  // The next survey puts copies in the place of linked files that have a writer, which must go on with the old tree's
-  // file alone.
-  void find_writers();
 
   // The latest time of change of any file, in the last survey_run and the move after it.
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
@@ -77,6 +74,8 @@ class TreeWriter : private Survey::Visitor {
   Result<std::unique_ptr<disk::File>> open_to_write(std::uint32_t entry, disk::File& reading);
   // Puts a copy in the place of a file that has other names.
   Status unshare(std::uint32_t entry, disk::File& shared);
+  // The store has changed a file's mode or names, and not its bytes.
+  void note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
   [[nodiscard]] bool has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const;
   [[nodiscard]] std::string path_of(std::uint32_t entry) const;
   disk::File& keep_open(std::uint32_t entry, std::unique_ptr<disk::File> file);
@@ -84,7 +83,6 @@ class TreeWriter : private Survey::Visitor {
   Status modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change);
   // Closes the open files. What was written to them becomes durable now, or with the next sync of the file system.
   void close_files();
-  void start_writeback();
   void sync_files();
   Status sync_each();
   void mark_folder(std::uint32_t entry);
@@ -112,9 +110,8 @@ class TreeWriter : private Survey::Visitor {
 
   const bool can_sync_all_;
   bool dirty_ = false;
-  bool too_many_ = false;           // more has changed than is worth syncing one by one
-  Status files_synced_;             // the first failure of sync_files, which the next sync reports
-  std::uint64_t unsent_bytes_ = 0;  // written since the last start_writeback or sync
+  bool too_many_ = false;  // more has changed than is worth syncing one by one
+  Status files_synced_;    // the first failure of sync_files, which the next sync reports
   bool synced_once_ = false;
   std::uint64_t failures_seen_;  // of syncs of the whole file system
   std::map<std::uint32_t, std::unique_ptr<disk::File>> dirty_files_;

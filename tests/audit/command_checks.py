@@ -220,23 +220,11 @@ def hooks_run_once(history: History) -> Findings:
                 yield hook, f"ran the command again for {hook['name']} {hook['version']}"
 
 
-def _any_inside(paths: list[str], tops: list[str]) -> bool:
-    return any(f"{path}/".startswith(f"{top}/") for top in tops for path in paths)
-
-
 def _repair_must_wait(stick: Record, version: Record) -> bool:
     """That very version is installed, and the import names a changed file in it that a user's program has open."""
     tops = [known["path"] for known in stick["knew"] if _same(known, version, "version", "content_hash")]
     named = [path for path in stick.get("open", []) if f'"{path}"' in stick["log"] and "still has" in stick["log"]]
-    return _any_inside(named, tops)
-
-
-def _database_holds_it_up(history: History, stick: Record, version: Record) -> bool:
-    """The import names a database in that bundle's installed copy, to which a user's program could still add rows."""
-    claims = history.before(stick, "complete") + [c for s in history.before(stick, "stick") for c in s["claims"]]
-    tops = [claim["path"] for claim in claims if _same(claim, version, "name")]
-    named = [path for path in stick.get("databases", []) if f'database "{path}" open for writing' in stick["log"]]
-    return _any_inside(named, tops)
+    return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
 
 
 def sticks_carry_versions(history: History) -> Findings:
@@ -253,6 +241,5 @@ def sticks_carry_versions(history: History) -> Findings:
             if stick["claims"] and any(known["version"] > version["version"] for known in others):
                 yield stick, f"import took {version['name']} back to version {version['version']}"
             due = stick["sound"] and all(known["version"] < version["version"] for known in others)
-            must_wait = _repair_must_wait(stick, version) or _database_holds_it_up(history, stick, version)
-            if due and not stick["claims"] and not must_wait:
+            if due and not stick["claims"] and not _repair_must_wait(stick, version):
                 yield stick, f"import refused a sound export of {version['name']} {version['version']}"

@@ -99,15 +99,15 @@ class Siege(Storm):
         self._make_room(machine)
         knew = [event for event in fleet.ask_status(machine) if event["name"] == name]
         events = fleet.command(machine, "import", stick, *fleet.places(machine), "--out", machine.out)
-        outcome = {key: fleet.records[-1][key] for key in ("code", "log")} | self._in_use(machine)
+        outcome = {key: fleet.records[-1][key] for key in ("code", "log")} | {"open": self._open_files(machine)}
         claims = [e | {"snapshot": trees.snapshot(Path(e["path"]))} for e in events if e["event"] == "complete"]
         fleet.note("stick", machine, exported=exported, sound=sound, knew=knew, claims=claims, **outcome)
         fleet.ask_status(machine)
         self._crash(machine, random)
 
-    def _in_use(self, machine: Machine) -> dict[str, list[str]]:
-        """The files that users' programs hold open there, and the databases that a switch must wait for."""
-        return {"open": [], "databases": []}
+    def _open_files(self, machine: Machine) -> list[str]:
+        """Those that users' programs hold there."""
+        return []
 
     def _accept_the_fleets_versions(self) -> None:
         """A publication that has lost prevents a go until the operator says so. The fleet has settled."""

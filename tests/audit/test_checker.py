@@ -106,11 +106,6 @@ def busy_stick(knew=2, held="/out/maps/a", named="/out/maps/a"):
     return stick() | {"knew": [version(knew) | {"path": "/out/maps"}], "open": [held], "log": log}
 
 
-def held_up_stick(held="/peer/out/maps/a", named="/peer/out/maps/a", how="databases"):
-    log = f'a program has the database "{named}" open for writing'
-    return [complete(ONE, 1), stick() | {how: [held], "log": log}]
-
-
 def traffic(count, **fields):
     return record("traffic", None, flows=[["office", "peer", count]], **fields)
 
@@ -344,9 +339,6 @@ CASES = [
     ("sticks_carry_versions", [busy_stick()], [busy_stick(knew=1)]),
     ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps/b")]),
     ("sticks_carry_versions", [busy_stick()], [busy_stick(held="/out/maps2/a", named="/out/maps2/a")]),
-    ("sticks_carry_versions", held_up_stick(), held_up_stick(how="open")),
-    ("sticks_carry_versions", held_up_stick(), held_up_stick(named="/peer/out/maps/b")),
-    ("sticks_carry_versions", held_up_stick(), held_up_stick("/peer/out/maps2/a", "/peer/out/maps2/a")),
     ("sticks_carry_versions", [stick(knew=3)], [stick(TWO, knew=3)]),
     ("complete_is_right", [ADDED, complete({**TWO, "c": "file mine"})], [ADDED, complete({**TWO, "d": "file mine"})]),
     ("complete_is_right", [SQLITE, complete({**TWO, "a-wal": EMPTY_FILE})], [SQLITE, complete(LOGGED)]),
@@ -386,7 +378,6 @@ CASES = [
         [progress(1), stalled(paused=False)],
     ),
     ("resuming_is_cheap", resumed(690_000), resumed(710_000)),
-    ("resuming_is_cheap", resumed(690_000), resumed(690_000)[:-1]),
     ("islands_share", latecomer(9), latecomer(8)),
     ("caps_hold", metered(10_900, down=1000), metered(11_100, down=1000)),
     ("one_copy_crosses", [*metered(2_900_000), BILL], [*metered(3_100_000), BILL]),

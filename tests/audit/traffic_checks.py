@@ -48,10 +48,7 @@ def resuming_is_cheap(history: History) -> Findings:
         last = _last_report(history, stalled)
         for claim in history.after(stalled, "complete")[:1]:
             first = [r for r in history.of("traffic") if r["at"] <= stalled["at"]][-1]
-            final = next((r for r in history.of("traffic") if r["at"] >= claim["at"]), None)
-            if final is None:
-                yield claim, f"finished {claim['at'] - stalled['at']:.0f} s after its stall, when metering had ended"
-                continue
+            final = next(r for r in history.of("traffic") if r["at"] >= claim["at"])
             sent = _bytes(final, everyone, {stalled["machine"]}) - _bytes(first, everyone, {stalled["machine"]})
             arrived = round(sent * (1 - stalled["loss"] / 100))
             held = last["saved_bytes" if claim["version"] == last["version"] else "decoded_bytes"]

@@ -20,7 +20,6 @@ USES = [("append", "log.txt"), ("patch", "table.bin"), ("mapping", "mapped.bin")
 USES += [("add", "."), ("add", "tiles"), ("database", "wal.db"), ("idle database", "wal.db"), ("database", "delete.db")]
 MARK = re.compile(rb"mark-\d{8}-end")
 SLOT_BYTES, TABLE_BYTES = 32, 65536
-WAL_FLAG_AT = 18  # in a database's header
 _numbers = itertools.count()
 
 
@@ -56,12 +55,6 @@ def leave_log(path: Path) -> None:
         file.write_bytes(data)
 
 
-def in_wal_mode(database: Path) -> bool:
-    with suppress(FileNotFoundError):
-        return database.read_bytes()[WAL_FLAG_AT : WAL_FLAG_AT + 1] == b"\x02"
-    return False
-
-
 class Program:
     """It acts only when it is told to, so the history has each write in its place."""
 
@@ -72,20 +65,15 @@ class Program:
         command = [sys.executable, "-I", "-S", str(Path(__file__).with_name("program.py")), kind, str(self.path)]
         pipe = subprocess.PIPE
         self._process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, bufsize=0)
-        self.running, self.has_written, self.on_database = True, False, self._kind == "database"
+        self.running = True
         if not self._says(b"open\n"):
             self.end()
         elif kind == "database":  # which makes its log's files
             self._note_change(entry)
 
-    def holds_file(self) -> bool:
-        """An editor and a shell hold only their folder."""
-        return self.running and self._kind not in ("save", "add")
-
     def write(self) -> None:
         if not self.running:
             return
-        self.has_written = True
         assert self._process.stdin
         number = next(_numbers)
         mark = f"mark-{number:08}-end"

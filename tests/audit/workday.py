@@ -71,11 +71,8 @@ class Workday(Siege):
         self._programs.append(Program(self._fleet, machine, machine.out / name, kind, entry))
         return self._programs[-1]
 
-    def _in_use(self, machine: Machine) -> dict[str, list[str]]:
-        holders = [program for program in self._programs if program.machine is machine and program.holds_file()]
-        changed = {program.path for program in self._programs if program.has_written}
-        databases = [p for p in holders if p.on_database and (p.path in changed or users.in_wal_mode(p.path))]
-        return {"open": [str(p.path) for p in holders], "databases": [str(p.path) for p in databases]}
+    def _open_files(self, machine: Machine) -> list[str]:
+        return [str(program.path) for program in self._programs if program.machine is machine and program.running]
 
     def _cut_power(self, machine: Machine, random: Random) -> None:
         self._fleet.pause(machine)

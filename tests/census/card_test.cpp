@@ -48,7 +48,7 @@ TEST(Card, TheLargestStatusStillFitsOneMessage) {
                            .digest = {.height = UINT64_MAX}};
     const Entry entry = signer(1).describe(large);
     const Bytes bytes =
-        encode(kNow, Report{{}, UINT32_MAX, UINT32_MAX, kSlotsMax, true, true, true, {}, {{kSlotsMax - 1, entry}}});
+        encode(kNow, Report{{}, UINT32_MAX, UINT32_MAX, kSlotsMax, true, true, {{kSlotsMax - 1, entry}}});
     EXPECT_LE(bytes.size(), link::kMessageBytesMax);
     EXPECT_TRUE(decode(kNow, bytes));
     EXPECT_TRUE(signed_by_its_peer(*entry.card));

@@ -23,7 +23,7 @@ struct FleetConfig {
 
 // The heads of so many bundles, each at this version.
 inline SharedList list_of(std::size_t bundles, std::uint64_t number = 1) {
-  std::vector<bundle::Summary> heads;
+  std::vector<ListedHead> heads;
   for (std::size_t i = 0; i < bundles; ++i) {
     const std::string name = fmt::format("bundle-{:04}", i);
     heads.push_back({name, number, 1000, crypto::sha256(as_bytes(name + std::to_string(number)))});
@@ -165,14 +165,11 @@ class Fleet {
   }
 
   PeerStatus status_of(std::uint32_t index, Time now) const {
-    PeerStatus status{.name = name_of(index),
-                      .site = site_of(index),
-                      .publisher = index == publisher,
-                      .published_all = index == publisher};
+    PeerStatus status{.name = name_of(index), .site = site_of(index), .publisher = index == publisher};
     if (lists) {
       status.list = lists(index);
       status.digest = status.list->digest();
-      for (const bundle::Summary& head : status.list->heads()) status.holdings.push_back(Holding::ready_copy(head));
+      for (const ListedHead& head : status.list->heads()) status.holdings.push_back(Holding::ready_copy(head));
     } else {
       status.holdings = holdings(index, now);
     }

@@ -14,7 +14,7 @@ SharedBytes card_of(const PeerStatus& status) {
 TEST(Card, ListsWhatIsNotReadyAndCountsTheRest) {
   const SharedList list = list_of(1000);
   PeerStatus status{.digest = list->digest()};
-  for (const bundle::Summary& head : list->heads()) status.holdings.push_back(Holding::ready_copy(head));
+  for (const ListedHead& head : list->heads()) status.holdings.push_back(Holding::ready_copy(head));
   status.holdings[0].withdrawn = true;
   status.holdings[700].verified = false;
   status.holdings[900].obstacle = Obstacle::hook_failed;
@@ -162,68 +162,6 @@ TEST_P(Witness, SoIsAGatewayThatReachesTheContact) {
   set_contacts(1, {3});
   connect(0, 1);
   EXPECT_EQ(after_a_while(), Currency::unknown);
-  connect(1, 3);
-  EXPECT_EQ(after_a_while(), Currency::confirmed);
-}
-
-TEST_P(Witness, AFirstContactDoesNotSpeakForAnotherThatIsSilent) {
-  for (const std::uint32_t index : {1, 2}) set_contacts(index, {1, 2, 3});
-  start({1, 2, 3});
-  connect(0, 1);
-  connect(0, 2);
-  connect(1, 2);
-  EXPECT_EQ(after_a_while(), Currency::unknown);
-  connect(2, 3);
-  EXPECT_EQ(after_a_while(), Currency::confirmed);
-}
-
-TEST_P(Witness, FirstContactsInARingConfirmOnceAllAreHeard) {
-  for (const std::uint32_t index : {1, 2, 3}) set_contacts(index, {index % 3 + 1});
-  start({1});
-  connect(0, 1);
-  connect(1, 2);
-  EXPECT_EQ(after_a_while(), Currency::unknown);
-  connect(2, 3);
-  EXPECT_EQ(after_a_while(), Currency::confirmed);
-}
-
-TEST_P(Witness, AConnectionThatHasNotYetTimedOutProvesNothing) {
-  fleet.publisher = 2;
-  set_contacts(1, {2});
-  set_contacts(0, {1});
-  connect(0, 1);
-  connect(1, 2);
-  after_a_while();
-  fleet.kill(2);
-  start({1});
-  fleet.run_for(20s);
-  ASSERT_EQ(fleet[1].connections.size(), 2);
-  EXPECT_NE(fleet[0].census.witnesses().currency(fleet.now()), Currency::confirmed);
-}
-
-TEST_P(Witness, ThePublisherSpeaksThroughARelayThoughAContactIsOff) {
-  fleet.publisher = 2;
-  start({1, 3});
-  connect(0, 1);
-  EXPECT_EQ(after_a_while(), Currency::unknown);
-  connect(2, 1);
-  EXPECT_EQ(after_a_while(), Currency::confirmed);
-}
-
-TEST_P(Witness, OneAddressAnswersForItsNameAndANameWithNoneIsSilent) {
-  start({1, 3});
-  fleet[0].census.witnesses().set_names({{fleet.address_of(1), fleet.address_of(3)}, {}});
-  connect(0, 1);
-  EXPECT_EQ(after_a_while(), Currency::unknown);
-  fleet[0].census.witnesses().set_names({{fleet.address_of(1), fleet.address_of(3)}});
-  EXPECT_EQ(after_a_while(), Currency::confirmed);
-}
-
-TEST_P(Witness, APeerWithNoContactsDoubtsANeighbourThatHasLostItsOwn) {
-  set_contacts(1, {3});
-  start({});
-  connect(0, 1);
-  EXPECT_EQ(after_a_while(), Currency::doubted);
   connect(1, 3);
   EXPECT_EQ(after_a_while(), Currency::confirmed);
 }

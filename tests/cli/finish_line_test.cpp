@@ -36,7 +36,6 @@ TEST(FinishLine, WithNobodyToAskItGoesByWhatItKnows) {
   EXPECT_FALSE(after(Currency::unknown, false).crossed(kStart + 1s));
   EXPECT_TRUE(after(Currency::unknown, false).succeeded());
   EXPECT_FALSE(after(Currency::awaited, false).succeeded());
-  EXPECT_FALSE(after(Currency::doubted, false).succeeded());
 }
 
 TEST(FinishLine, NeedsABundleAndEveryCopyAndHook) {

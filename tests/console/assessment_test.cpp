@@ -138,12 +138,6 @@ TEST(Assessment, PutsStragglersFirstWithTheirReasons) {
   EXPECT_EQ(all.fleet.stalled, 4);
 }
 
-TEST(Assessment, TheTimeLeftCountsOnlyTheBytesThatWillTravel) {
-  census::Holding patched = fetching(0.2, 1e4);
-  patched.saving = 12;
-  EXPECT_EQ(assess(settled({peer("a", {patched})}), {}).fleet.seconds_left, 10);
-}
-
 TEST(Assessment, ASitesTimeLeftIsThatOfItsLastPeer) {
   const Assessment all =
       assess(settled({peer("a", {verified()}, 0s, "east"), peer("b", {fetching(0.5, 1e4)}, 0s, "west"),

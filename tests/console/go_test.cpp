@@ -34,7 +34,7 @@ census::Holding withdrawal(std::uint64_t number, std::string bundle) {
 
 // Of 1,000 bundles, of which the last has this number.
 census::SharedList thousand(std::uint64_t last_number = 1) {
-  std::vector<bundle::Summary> heads;
+  std::vector<census::ListedHead> heads;
   heads.reserve(1000);
   for (int i = 0; i < 1000; ++i) heads.push_back({fmt::format("b{:03}", i), i == 999 ? last_number : 1, 50});
   return std::make_shared<const census::HeadList>(std::move(heads));
@@ -120,7 +120,7 @@ TEST(Go, NoticesOneOtherHeadAmongAThousand) {
 TEST(Go, NoneAfterAPublicationThatTheFleetIgnored) {
   const std::vector rows{peer("laptop", {verified(3)})};
   const auto after = [&](std::uint64_t number) {
-    return reasons(rows, {.expected = 1, .publications = {{{.bundle = "maps", .number = number, .id = {9}}}}});
+    return reasons(rows, {.expected = 1, .publications = {{.bundle = "maps", .number = number, .id = {9}}}});
   };
   EXPECT_THAT(after(2), ElementsAre(Reason::publication_ignored));
   EXPECT_THAT(after(3), ElementsAre(Reason::publication_ignored));

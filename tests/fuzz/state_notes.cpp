@@ -1,8 +1,7 @@
-// The bodies of the state folder's `stuck`, `drive` and `slices` records.
+// The bodies of the state folder's `stuck` and `drive` records.
 #include <cstdlib>
 
 #include "store/drive.hpp"
-#include "store/slice_hashes.hpp"
 #include "store/stuck_list.hpp"
 
 using namespace kestrel;
@@ -11,8 +10,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ByteView input(data, size);
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = store::StuckList::Content::parse(input);
-  const bundle::Index index{.segments = std::vector<bundle::Segment>(3)};
-  store::SliceHashes(index).parse(input);
 
   // After a signed head, so that what lies behind the signature is reached.
   static const crypto::Secret key{1};

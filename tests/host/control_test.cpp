@@ -22,7 +22,7 @@ class Control : public testing::Test {
   static Result<Answer> echo(const Request& request) {
     const auto* ask = std::get_if<AskStatus>(&request);
     if (ask == nullptr) return Answer{Done{}};
-    return Answer{PeerStatus{3, {{to_bytes(as_bytes(ask->name)), node::Phase::checking, 7, 5, 40}}}};
+    return Answer{PeerStatus{3, {{to_bytes(as_bytes(ask->name)), node::Phase::checking, 7, 5}}}};
   }
 
   const std::string folder = make_unique_folder(testing::TempDir() + "control").value();

@@ -31,16 +31,5 @@ TEST(Mounts, FindsWhereABindMountComesFrom) {
   EXPECT_THAT(other_paths_of(mounts, "/srv/field"), IsEmpty());
 }
 
-TEST(Mounts, SomeSharesGrantLeasesWithoutAskingTheirServer) {
-  const auto hides = [](const char* type, const char* source) {
-    return Mount{.type = type, .source = source}.hides_other_machines();
-  };
-  EXPECT_TRUE(hides("fuse.sshfs", "gis@office:/maps"));
-  EXPECT_TRUE(hides("virtiofs", "maps"));
-  EXPECT_FALSE(hides("nfs4", "office:/maps"));
-  EXPECT_FALSE(hides("fuseblk", "/dev/sdb1"));
-  EXPECT_FALSE(hides("ext4", "/dev/sda1"));
-}
-
 }  // namespace
 }  // namespace kestrel::host

@@ -19,30 +19,22 @@ class Publishers : public Office, private RunningPeer {
     return must(publish(disk, next)).signed_head.value();
   }
   store::Publication last(const std::string& state) { return store::read_publication(disk, state, "kit").value(); }
-  // Publishes the last note again.
-  Published repeat(const std::string& state) {
-    PublishRequest again = request("/note");
-    again.state = state;
-    again.peer = this;
-    return must(publish(disk, again));
-  }
-
-  std::vector<store::Publication> told;
+  void spread(const std::string& state) { must(store::note_taken(disk, state, last(state))); }
 
  private:
   std::vector<bundle::SignedHead> heads(const std::string& /*name*/) override {
     return heard_ ? std::vector{*heard_} : std::vector<bundle::SignedHead>{};
   }
   Status serve_from(const bundle::SignedHead& /*head*/, const std::string& /*top*/) override { return {}; }
-  void tell_of(const store::Publication& publication) override { told.push_back(publication); }
 
   std::optional<bundle::SignedHead> heard_;
   int notes_ = 0;
 };
 
-TEST_F(Publishers, OneThatTheWinnerDoesNotNameIsIgnoredHoweverFarTheFleetIsAhead) {
+TEST_F(Publishers, OneThatALaggingLaptopTookIsIgnoredHoweverFarTheFleetIsAhead) {
   const bundle::SignedHead first = sign("/office");
   sign("/restored", first);
+  spread("/restored");
   EXPECT_TRUE(last("/restored").ignored_for(sign("/office", {}, 5)));
   for (std::size_t i = 0; i < 2 * bundle::kAncestorsMax; ++i) {
     const bundle::SignedHead fleets = must(bundle::SignedHead::parse(sign("/office").bytes(), publisher));
@@ -50,7 +42,7 @@ TEST_F(Publishers, OneThatTheWinnerDoesNotNameIsIgnoredHoweverFarTheFleetIsAhead
   }
 }
 
-TEST_F(Publishers, OneIsReplacedByAPublisherWhoHadIt) {
+TEST_F(Publishers, OneThatNoPeerTookIsReplacedByAPublisherWhoHadIt) {
   bundle::SignedHead fleets = sign("/office");
   for (std::size_t i = 0; i < bundle::kAncestorsMax; ++i) {
     fleets = must(bundle::SignedHead::parse(sign("/camp", fleets).bytes(), publisher));
@@ -62,37 +54,13 @@ TEST_F(Publishers, OneIsReplacedByAPublisherWhoHadIt) {
   EXPECT_FALSE(last("/office").ignored_for(fleets));
 }
 
-TEST_F(Publishers, OneThatABlankPublisherPassedIsIgnored) {
+TEST_F(Publishers, OneThatABlankPublisherPassedIsReplacedOnlyIfItHadSpread) {
   sign("/office");
-  EXPECT_TRUE(last("/office").ignored_for(sign("/spare", {}, 7)));
-  EXPECT_TRUE(last("/office").ignored_for(sign("/spare")));
-}
-
-TEST_F(Publishers, OneOfUnchangedFilesBesideARunningPeerIsIgnoredByAnyOtherContent) {
-  const bundle::SignedHead first = sign("/office");
-  EXPECT_TRUE(repeat("/office").unchanged);
-  EXPECT_FALSE(last("/office").ignored_for(first));
-  const bundle::SignedHead fleets = sign("/camp", first);
+  sign("/spare", {}, 7);
+  const bundle::SignedHead fleets = must(bundle::SignedHead::parse(sign("/spare").bytes(), publisher));
   EXPECT_TRUE(last("/office").ignored_for(fleets));
-  ASSERT_EQ(told.size(), 1);
-  EXPECT_TRUE(told[0].ignored_for(fleets));
-}
-
-TEST_F(Publishers, SoIsAWithdrawalThatWasThereAlready) {
-  sign("/office");
-  const bundle::SignedHead end = must(withdraw(disk, request())).signed_head.value();
-  const bundle::SignedHead fleets = sign("/camp", end);
+  spread("/office");
   EXPECT_FALSE(last("/office").ignored_for(fleets));
-  EXPECT_TRUE(must(withdraw(disk, request())).unchanged);
-  EXPECT_TRUE(last("/office").ignored_for(fleets));
-}
-
-TEST_F(Publishers, OneIsNotIgnoredIfTheWinnerHasTheSameEffect) {
-  bundle::Head head = *sign("/office");
-  head.number = 9;
-  EXPECT_FALSE(last("/office").ignored_for(must(bundle::SignedHead::sign(head, key))));
-  head.is_private = true;
-  EXPECT_TRUE(last("/office").ignored_for(must(bundle::SignedHead::sign(head, key))));
 }
 
 TEST_F(Publishers, ABlankOneDoesNotEmptyTheFleetsCopies) {

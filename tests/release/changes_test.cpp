@@ -34,7 +34,6 @@ class HeardOf : public RunningPeer {
   Status serve_from(const bundle::SignedHead& /*head*/, const std::string& /*top*/) override {
     return failure(Error::Kind::busy, "it does not answer");
   }
-  void tell_of(const store::Publication& /*publication*/) override {}
 
  private:
   bundle::SignedHead head_;
@@ -131,6 +130,7 @@ TEST_F(NextVersion, IsNotMadeOfTheSameFilesButTheirNewPlaceIsRecorded) {
 
 TEST_F(NextVersion, TheSameFilesOnARestoredDiskCountAsIgnoredIfTheFleetHasPassedThem) {
   const auto last = [&] { return store::read_publication(disk, "/office", "kit").value(); };
+  must(store::note_taken(disk, "/office", last()));
   disk.put("/later/maps", noise(900'000, 3));
   PublishRequest later = elsewhere("/later");
   later.allow_shrink = true;

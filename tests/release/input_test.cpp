@@ -44,15 +44,6 @@ TEST_F(Signed, ALeaseThatIsNotPermittedProvesNothing) {
   EXPECT_TRUE(check_unproven_are_quiet(input, written_s + 300));
 }
 
-TEST_F(Signed, NorDoesOneThatAShareGrantsUnasked) {
-  Input input = must(inspect_input(disk, "/in", {}));
-  distrust_leases(input, "/in/maps");
-  EXPECT_THAT(input.unproven, ElementsAre(*input.scan.tree.find("maps/north")));
-  const disk::Stat north = must(disk.stat("/in/maps/north"));
-  EXPECT_THAT(check_unproven_are_closed(input, {{north.device, north.inode}}), FailsWith("north\" open for writing"));
-  EXPECT_TRUE(check_unproven_are_closed(input, {{north.device + 1, north.inode}}));
-}
-
 TEST_F(Signed, NotADatabaseWithAnUnfoldedLogEvenIfTheLogIsLeftOut) {
   disk.put("/in/maps/north-wal", log());
   EXPECT_THAT(publish(disk, request()), FailsWith("north-wal"));

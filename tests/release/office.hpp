@@ -2,7 +2,6 @@
 #pragma once
 
 #include "disk/files.hpp"
-#include "release/parcel.hpp"
 #include "release/publish.hpp"
 #include "release/stick.hpp"
 #include "release/verify.hpp"
@@ -47,11 +46,6 @@ class Office : public testing::Test {
     return outcome.carried;
   }
   [[nodiscard]] FleetKeys fleet() const { return {publisher, crypto::Secret{6}}; }
-  // An export's folder, or a file in it.
-  [[nodiscard]] std::string on_stick(const std::string& name, std::uint64_t number, const std::string& file = "",
-                                     const std::string& stick = "/stick") const {
-    return disk::join(disk::join(stick, parcel_name(fleet().secret, name, number)), file);
-  }
   Verdict verdict(const std::string& state) {
     return must(verify(disk, {.state = state, .out = "/out", .publisher = publisher})).at(0);
   }

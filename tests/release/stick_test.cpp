@@ -16,12 +16,12 @@ class Stick : public Office {
 
 TEST_F(Stick, CarriesLinksModesAndOddNamesInFilesThatFatCanHold) {
   must(to_stick());
-  EXPECT_THAT(disk.files("/stick"),
-              ElementsAre(on_stick("kit", 1, "data0000"), on_stick("kit", 1, "head"), on_stick("kit", 1, "index")));
+  EXPECT_THAT(disk.files("/stick"), ElementsAre("/stick/kit-v1.kestrel/data0000", "/stick/kit-v1.kestrel/head",
+                                                "/stick/kit-v1.kestrel/index"));
   EXPECT_EQ(must(from_stick()).at(0).path, "/out/kit");
   EXPECT_TRUE(laptop_has("/in"));
   EXPECT_TRUE(verdict("/laptop").ok());
-  EXPECT_TRUE(from_stick(on_stick("kit", 1) + "/"));
+  EXPECT_TRUE(from_stick("/stick/kit-v1.kestrel/"));
 }
 
 TEST_F(Stick, NoPartReachesFourGiB) {
@@ -51,32 +51,8 @@ TEST_F(Stick, UpdatesToTheNewestVersionAndNeverBack) {
   must(publish(disk, request()));
   must(to_stick());
   EXPECT_EQ(must(from_stick()).at(0).head->number, 2);
-  EXPECT_THAT(from_stick(on_stick("kit", 1)), FailsWith("already knows version 2"));
+  EXPECT_THAT(from_stick("/stick/kit-v1.kestrel"), FailsWith("already knows version 2"));
   EXPECT_TRUE(laptop_has("/in"));
-}
-
-TEST_F(Stick, AnOlderExportGivesWayOnlyToASoundOneThatThenFits) {
-  disk.put("/in/tiles", noise(2'000'000, 9));
-  must(publish(disk, request()));
-  must(to_stick());
-  disk.put(on_stick("kit", 2, "notes"), as_bytes("mine"));
-  const auto leave_free = [&](std::uint64_t bytes) {
-    disk.options().capacity_bytes = disk.snapshot().used_bytes() + bytes;
-  };
-  disk.edit("/in/stock.csv", 100'000, noise(50, 3));
-  must(publish(disk, request()));
-  leave_free(0);
-  EXPECT_THAT(to_stick(), FailsWith("use a larger disk"));
-  EXPECT_TRUE(disk.stat(on_stick("kit", 2, "head")));
-  leave_free(1'000'000);
-  disk.flip("/in/tiles", 5);
-  EXPECT_THAT(to_stick(), FailsWith("differs from what was signed"));
-  EXPECT_TRUE(disk.stat(on_stick("kit", 2, "head")));
-  disk.flip("/in/tiles", 5);
-  must(to_stick());
-  EXPECT_THAT(disk.files(on_stick("kit", 2)), ElementsAre(on_stick("kit", 2, "notes")));
-  leave_free(10'000'000);
-  EXPECT_EQ(must(from_stick(on_stick("kit", 3))).at(0).head->number, 3);
 }
 
 TEST_F(Stick, AnImportMendsADamagedCopy) {
@@ -88,7 +64,7 @@ TEST_F(Stick, AnImportMendsADamagedCopy) {
 }
 
 TEST_F(Stick, ATooSmallStickIsRefusedBeforeCopying) {
-  disk.options().capacity_bytes -= must(disk.free_bytes("/")) - 500'000;
+  disk.options().capacity_bytes = 1'500'000;
   EXPECT_THAT(to_stick(), FailsWith("use a larger disk"));
   EXPECT_THAT(disk.files("/stick"), ElementsAre());
 }
@@ -109,7 +85,7 @@ TEST_F(Stick, ADamagedSourceIsNotExported) {
 
 TEST_F(Stick, ADamagedCopyInstallsNothingButItsSoundPartsAreKept) {
   must(to_stick());
-  disk.flip(on_stick("kit", 1, "data0000"), 10);
+  disk.flip("/stick/kit-v1.kestrel/data0000", 10);
   EXPECT_THAT(from_stick(), FailsWith("data0000"));
   EXPECT_FALSE(disk.stat("/out/kit"));
   EXPECT_GT(must(store::read_bundles(disk, "/laptop")).at(0).newest.decoded_bytes, 600'000);

@@ -19,7 +19,7 @@ class Uploading : public testing::Test, protected assemble::testing::Workbench, 
   Uploading() : Workbench(3) {
     assembler.on_held(slot, {version.head.id(), {0}});
     feed(1, 3);
-    uploader.open(slot);
+    uploader.open(slot, version.head);
     uploader.add(child.neighbour);
   }
 
@@ -142,20 +142,6 @@ TEST(Admission, PromisesAChildInAnExemptSiteMoreThanTheCap) {
   const Admission admission(caps);
   EXPECT_EQ(admission.child_rate(false), caps.up);
   EXPECT_GT(admission.child_rate(true), 100 * caps.up);
-}
-
-TEST(Admission, GivesAQuarterOfItsPlacesToThoseWithOtherParentsWhileACrowdWaits) {
-  Admission admission({.up = 1e3});
-  const Time start{1h};
-  Child independent, dependent{.dependent = true};
-  independent.admitted_at = dependent.admitted_at = start;
-  admission.update(start, {.far = {.children = 8, .independent = 3}});
-  EXPECT_TRUE(admission.admit(start, independent));
-  admission.set_queue(true);
-  EXPECT_FALSE(admission.admit(start, independent));
-  EXPECT_TRUE(admission.admit(start, dependent));
-  admission.update(start, {.far = {.children = 8, .independent = 2}});
-  EXPECT_TRUE(admission.admit(start, independent));
 }
 
 TEST(Admission, RefusesAChildTooManyAndLaterEndsAnEarlierOnesTurnForIt) {

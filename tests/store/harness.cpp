@@ -192,7 +192,6 @@ void Peer::fetch(Transfer& transfer) {
   if (puts_left == 0) return;
   --puts_left;
   ++puts;
-  put_bytes += release.blobs[segment]->size();
   transfer.wanted.pop_front();
   transfer.held.set(segment);
   requests_.emplace_back(PutSegment{release.head.id(), segment, release.blobs[segment]});
@@ -260,7 +259,6 @@ void Peer::hear(const PagesWanted& notice) {
   const Release* release = transfers_.at(notice.version).release;
   if (std::ranges::count(offered_, release) + std::ranges::count(sent_, release) == 0) return;
   for (const WantedPage& page : notice.pages) {
-    lists_wanted += page.of_segment ? 1 : 0;
     requests_.emplace_back(PutPage{notice.version, page.blob, release->pages.at(page.blob)});
   }
 }
@@ -285,9 +283,7 @@ void Peer::hear(const Lost& notice) {
   transfer.completed = false;
   for (const std::uint32_t segment : notice.segments) {
     transfer.held.set(segment, false);
-    if (!notice.fetch) continue;
-    transfer.wanted.push_back(segment);
-    if (!transfer.recalling.contains(segment)) transfer.to_recall.insert(segment);
+    if (notice.fetch) transfer.wanted.push_back(segment);
   }
 }
 

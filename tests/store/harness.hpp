@@ -61,7 +61,7 @@ class Peer : private Outputs {
   std::optional<Error> blocked;
   std::size_t completions = 0, puts = 0, lost = 0, given_up = 0, discards_at_completion = 0;
   std::size_t modifications = 0;
-  std::uint64_t recalled_packets = 0, recalled_bytes = 0, put_bytes = 0, lists_wanted = 0;
+  std::uint64_t recalled_packets = 0, recalled_bytes = 0;
   sim::MemoryDisk::Counts counts_at_completion;
 
   // Kills any running store first.
@@ -115,7 +115,6 @@ class Peer : private Outputs {
   void hear(const PagesWanted& notice);
   void hear(const Indexed& /*notice*/) {}
   void hear(const Planned& notice);
-  void hear(const Deferred& /*notice*/) {}
   void hear(const Held& notice);
   void hear(const Lost& notice);
   void hear(const Modified& /*notice*/) { ++modifications; }

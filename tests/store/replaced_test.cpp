@@ -1,6 +1,5 @@
 // What the peer does with an installed tree when it knows little: without its records, without leases, or offline.
 #include "disk/files.hpp"
-#include "store/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -69,30 +68,6 @@ TEST(ReplacedTrees, NeverPassForStagedOnesWhateverBecomesOfTheRecords) {
       }
       EXPECT_GT(operation, 20);
     }
-  }
-}
-
-// As release 0.1.0 leaves them when it is killed just after an exchange.
-TEST(ReplacedTrees, ThatHaveAStagedNameAndNoMarkAreNeverWritten) {
-  const Release second = with_big(2);
-  const std::string staged = paths::staged("/out", second.head);
-  for (const bool records_from_the_update : {false, true}) {
-    Peer peer;
-    if (records_from_the_update) {
-      peer.puts_left = 3;
-      peer.offer(second);
-      must(peer.start());
-      peer.run(3s);
-      peer.stop();
-      peer.puts_left = SIZE_MAX;
-      must(disk::remove_tree(peer.disk, "/out"));
-    }
-    second.put(peer.disk, "/out/maps");
-    folder_v1().put(peer.disk, staged);
-    peer.disk.edit(staged + "/a/big", 1000, as_bytes("my own"), true);
-    install(peer, second);
-    peer.run(6s);
-    EXPECT_THAT(files_with(peer, "my own"), ElementsAre(testing::StartsWith("/out/_aside/")));
   }
 }
 

@@ -1,7 +1,6 @@
 // Room is reserved across bundles, in blocks and inodes.
 #include <regex>
 
-#include "store/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -53,34 +52,9 @@ TEST_F(Rooms, WhenAnotherProgramTakesTheRoomForOneTheOtherStillInstalls) {
   peer.offer(first);
   peer.offer(second);
   peer.run(2s);
-  for (const char* name : {"first", "second"}) must(disk::remove_tree(peer.disk, paths::ballast("/out", name)));
   leave_free(2'800'000);
   peer.run(40s);
   EXPECT_EQ(peer.completions, 1);
-}
-
-TEST_F(Rooms, WhenAnotherProgramFillsTheDiskOneOfTwoHalfDoneBundlesStillInstalls) {
-  const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1, "first");
-  const Release second = Release::make({{"", noise(2'000'000, 2)}}, 1, "second");
-  for (const bool restart : {false, true}) {
-    Peer cramped;
-    must(cramped.start());
-    cramped.offer(first);
-    cramped.offer(second);
-    cramped.run(3s);
-    ASSERT_GT(std::min(cramped.progress(first).decoded_bytes, cramped.progress(second).decoded_bytes), 0);
-    ASSERT_EQ(cramped.completions, 0);
-    cramped.leave_free(0);
-    if (restart) must(cramped.start());
-    cramped.run(60s);
-    EXPECT_GE(cramped.completions, 1);
-    cramped.leave_free(4'000'000);
-    EXPECT_TRUE(cramped.complete(first));
-    EXPECT_TRUE(cramped.complete(second));
-    EXPECT_THAT(cramped.discards, testing::IsEmpty());
-    cramped.run(3s);
-    EXPECT_THAT(cramped.disk.files("/out/.kestrel"), testing::ElementsAre("/out/.kestrel/lock"));
-  }
 }
 
 TEST_F(Rooms, SmallFilesCountInWholeBlocksAndWhatIsAskedForIsEnough) {

@@ -1,5 +1,4 @@
 // Totals that have been reported fall only for a reason, and that is announced.
-#include "store/paths.hpp"
 #include "store/report.hpp"
 #include "tests/store/harness.hpp"
 
@@ -19,8 +18,6 @@ class HalfDone : public testing::Test {
       peer.offer(*release);
       peer.run(5s);
     }
-    // Release 0.1.0 made none.
-    for (const char* name : {"ahead", "behind"}) must(disk::remove_tree(peer.disk, paths::ballast("/out", name)));
     peer.leave_free(0);
     peer.puts_left = SIZE_MAX;
     must(peer.start());

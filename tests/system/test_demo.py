@@ -35,12 +35,3 @@ def test_an_interrupt_is_no_success_and_cleans_up(tmp_path):
         assert json.loads(demo.communicate(timeout=PATIENCE_S)[0])["status"] == "incomplete"
     assert demo.returncode == 1
     assert snapshot(tmp_path) == {}
-
-
-def test_a_shared_channel_carries_each_packet_once_for_all(tmp_path):
-    done = kestrel(
-        "demo", "--shared", "--peers", 5, "--size", "3MB", "--rate", "8mbit", "--keep", tmp_path / "run", "--json"
-    )
-    summary = json.loads(done.stdout)
-    assert summary["status"] == "ok"
-    assert abs(summary["bound_s"] - 3e6 * 8 / 8e6 / 0.7) < 0.001

@@ -5,7 +5,7 @@ import re
 import pytest
 from harness import kestrel
 
-COMMANDS = ["init", "publish", "rollback", "withdraw", "run", "status", "fleet", "verify", "export", "import", "demo"]
+COMMANDS = ["init", "publish", "withdraw", "run", "status", "fleet", "verify", "export", "import", "demo"]
 
 
 @pytest.mark.parametrize("command", COMMANDS)

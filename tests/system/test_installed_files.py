@@ -44,14 +44,6 @@ def test_an_open_database_is_modified_and_keeps_every_row_through_its_repair(fle
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
 
 
-def wait_for_hold(peer, version):
-    def held():
-        return [it for it in peer.status() if it["version"] == version and "open for writing" in (it["problem"] or "")]
-
-    assert not wait_until(held)[0]["complete"]
-    assert not [it for it in peer.events("complete") if it["version"] == version]
-
-
 def test_a_database_that_is_open_across_two_updates_keeps_every_row(fleet, tmp_path):
     make_database(tmp_path / "tree/notes.db")
     write_random(tmp_path / "tree/map", 1000)
@@ -63,66 +55,29 @@ def test_a_database_that_is_open_across_two_updates_keeps_every_row(fleet, tmp_p
             database.execute("insert into note values(?)", [f"before {version}"])
             write_random(tmp_path / "tree/map", 1000, seed=version)
             source.publish(tmp_path / "tree")
-            wait_for_hold(peer, version)
+            peer.wait_for("complete", version=version)
         database.execute("insert into note values('after')")
-    peer.wait_for("complete", version=3)
-    peer.wait_for_log("is now kept as")
+    wait_until(lambda: not list(peer.out.glob(".kestrel/*.0.old")))
     assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["before 2", "before 3", "after"]]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
 
 
-@pytest.mark.parametrize("published", ["", "notes.db"])
-def test_an_update_waits_for_a_connection_that_has_not_begun_its_log(fleet, tmp_path, published):
+def test_a_log_that_is_begun_after_an_update_joins_the_database_that_it_belongs_to(fleet, tmp_path):
     make_database(tmp_path / "v1/notes.db")
     make_database(tmp_path / "v2/notes.db")
     with open_database(tmp_path / "v2/notes.db") as database:
         database.execute("create table dose(mg)")
-    source = fleet.source(tmp_path / "v1" / published)
+    source = fleet.source(tmp_path / "v1")
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
-    path = peer.out / "maps" / ("" if published else "notes.db")
-    with open_database(path) as idle:
-        source.publish(tmp_path / "v2" / published)
-        wait_for_hold(peer, 2)
-        peer.stop()
-        with open_database(path) as second:
-            second.execute("insert into note values('second')")
-            idle.execute("insert into note values('late')")
-    peer.start(peers=[source]).wait_for("complete", version=2)
-    peer.wait_for_log("is now kept as")
-    assert [notes_in(kept) for kept in peer.out.glob(f"_aside/*/{path.name}")] == [["second", "late"]]
-    assert path.read_bytes() == (tmp_path / "v2/notes.db").read_bytes()
-    assert not list(path.parent.glob(f"{path.name}-*"))
-
-
-def test_a_withdrawal_waits_for_a_database_that_a_user_added(fleet, tmp_path):
-    source = fleet.source(write_tree(tmp_path / "tree"))
-    peer = fleet.machine().start(peers=[source])
-    peer.wait_for("complete")
-    make_database(peer.out / "maps/mine.db")
-    with open_database(peer.out / "maps/mine.db") as database:
-        kestrel("withdraw", "maps", "--key", fleet.key, "--fleet", fleet.file, "--state", source.state)
-        peer.wait_for_log("open for writing")
-        database.execute("insert into note values('mine')")
-    peer.wait_for_log("is now kept as")
-    assert [notes_in(path) for path in peer.out.glob("_aside/*/mine.db")] == [["mine"]]
-
-
-def test_readers_hold_up_no_update(fleet, tmp_path):
-    make_database(tmp_path / "tree/notes.db")
-    with closing(sqlite3.connect(tmp_path / "tree/tiles.db")) as database:
-        database.execute("create table note(text)")
-    source = fleet.source(tmp_path / "tree")
-    peer = fleet.machine().start(peers=[source])
-    peer.wait_for("complete")
-    reader = sqlite3.connect(f"file:{peer.out}/maps/notes.db?mode=ro", uri=True)
-    with closing(reader), open_database(peer.out / "maps/tiles.db") as server:
-        assert [it.execute("select * from note").fetchall() for it in (reader, server)] == [[], []]
-        write_random(tmp_path / "tree/map", 1000)
-        source.publish(tmp_path / "tree")
+    with open_database(peer.out / "maps/notes.db") as database:
+        source.publish(tmp_path / "v2")
         peer.wait_for("complete", version=2)
-        with pytest.raises(sqlite3.OperationalError, match="readonly"):
-            server.execute("insert into note values('refused')")
+        database.execute("insert into note values('late')")
+        wait_until(lambda: list(peer.out.glob(".kestrel/*.old/notes.db-wal")))
+    wait_until(lambda: len(list(peer.out.glob("_aside/*/notes.db*"))) == 3)
+    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["late"]]
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
 
 
 def test_the_log_of_a_bundle_that_is_one_database_fails_verify_and_leaves_with_it(fleet, tmp_path):

@@ -216,7 +216,6 @@ def test_a_source_is_no_longer_verified_after_a_change_that_spoils_no_segment(fl
     tree = write_tree(tmp_path / "tree")
     source = fleet.source(tree, "--http", "0")
     wait_until(lambda: verified(source))
-    shutil.rmtree(source.state / "publisher/maps.snapshots")  # or it would turn to that
     change(tree)
     wait_until(lambda: not verified(source) and not source.status()[0]["complete"])
 

@@ -59,7 +59,7 @@ def test_an_export_of_an_older_version_is_a_seed(fleet, tmp_path):
     insert(tree / "maps/north.bin", SIZE // 2, b"the bridge is down")
     source.publish(tree)
     source.wait_for("complete", version=2)
-    peer = fleet.machine().start("--seed-from", *tmp_path.glob("stick/*.kestrel"), peers=[source])
+    peer = fleet.machine().start("--seed-from", tmp_path / "stick/maps-v1.kestrel", peers=[source])
     assert fetched(peer, 2) < 100_000
     assert snapshot(peer.out / "maps") == snapshot(tree)
 

@@ -20,7 +20,7 @@ def test_every_scenario_takes_a_minute_and_fits_one_machine():
         scenario = tomllib.loads(fleet.to_toml())
         hosts = sum(group["count"] for group in scenario["group"])
         assert 60 <= fleet.bound_s(fleet.peers) <= 125
-        assert hosts <= uneven.HOSTS_MAX and hosts * scenario["bundle"]["mb"] <= uneven.COPIES_MB_MAX
+        assert hosts <= uneven.HOSTS_MAX and hosts * scenario["bundle"]["mb"] <= uneven.DISK_MB_MAX
         names = {owner["name"] for owner in scenario["group"] + scenario["site"]}
         assert all(event["target"] in names for event in scenario.get("event", []))
 
@@ -29,19 +29,10 @@ def test_the_seeds_cover_the_range_of_real_fleets():
     groups = [group for fleet in FLEETS for group in fleet.peers]
     rates = [group.link.down_mbit for group in groups]
     queues = [group.link.queue_ms for group in groups]
-    assert min(rates) < 0.1 and max(rates) == 300 and min(queues) < 12 and max(queues) > 1800
+    assert min(rates) < 0.6 and max(rates) == 300 and min(queues) < 12 and max(queues) > 1800
     assert max(group.count for group in groups) > 90
     assert any(group.link.burst == 30 for group in groups) and any(group.start_s for group in groups)
     assert {event["do"] for fleet in FLEETS for event in fleet.events} == {"set", "cut"}
-
-
-@pytest.mark.parametrize(
-    "text",
-    ["policer", "codel", "slot_ms", "cellular", "low_orbit", "ordinary", "port_changing", "[[region]]", "packet_us",
-     "wired", "multicast_mbit", 'multicast = "site"', "loss_percent = 60"],
-)  # fmt: skip
-def test_the_seeds_cover_each_kind_of_link(text):
-    assert sum(text in fleet.to_toml() for fleet in FLEETS) >= 5
 
 
 @pytest.mark.parametrize(
@@ -52,8 +43,6 @@ def test_the_seeds_cover_each_kind_of_link(text):
         (Group("uplinks", 40, Site("a"), Link(1, 100)), 200),
         (Group("site", 9, Site("a", Link(1, 10, loss_percent=20)), Link(100, 100, loss_percent=50)), 200),
         (Group("radio", 10, Site("a", medium_mbit=50), Link(100, 100)), 160),
-        (Group("airtime", 10, Site("a", medium_mbit=50, packet_us=60), Link(100, 100)), 200),
-        (Group("region", 2, Site("a", Link(9, 9, loss_percent=50), region=Site("b", Link(1, 8))), Link(50, 50)), 200),
     ],
 )
 def test_the_bound_is_the_tightest_cut(peers, seconds):

@@ -1,1 +1,0 @@
-kestrel_library(cast kestrel_fetch)

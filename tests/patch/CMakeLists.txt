@@ -1,1 +1,0 @@
-kestrel_test(patch kestrel_patch kestrel_memory_disk)
