@@ -8,6 +8,7 @@ import pytest
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport():
     report = (yield).get_result()
-    if report.skipped and os.environ.get("CI"):
+    expected_failure = hasattr(report, "wasxfail")  # which pytest reports as a skip
+    if report.skipped and not expected_failure and os.environ.get("CI"):
         report.outcome = "failed"
         report.longrepr = f"skipped while CI is set: {report.longrepr}"

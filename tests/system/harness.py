@@ -9,11 +9,27 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).resolve().parents[2]
 KESTREL = str(Path(os.environ.get("KESTREL") or os.environ.get("KESTREL_BIN") or ROOT / "build/kestrel").resolve())
 PATIENCE_S = int(os.environ.get("KESTREL_PATIENCE_S", "120"))  # only ends a test that hangs
 # Runs a command so that modes bind it, even as root.
 WITHOUT_OVERRIDE = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+
+
+class BugShown(AssertionError):
+    """What an open bug does wrong, as opposed to a set-up that broke."""
+
+
+def known_bug(what):
+    """Marks the test of one of the README's known issues. It must fail, and only in a call of `expect`."""
+    return pytest.mark.xfail(reason=what, raises=BugShown, strict=True)
+
+
+def expect(condition, message):
+    if not condition:
+        raise BugShown(message)
 
 
 def kestrel(*arguments, code=0, under=(), **options):
