@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "bundle/glob.hpp"
+
 namespace kestrel::bundle {
 
 // Shell wildcards, placed as in a .gitignore. A pattern without a '/' matches a name at any depth, and one with a '/'
@@ -20,7 +22,8 @@ class Exclusions {
 
  private:
   struct Pattern {
-    std::string as_typed, glob;
+    std::string as_typed, text;
+    Glob glob;
     bool from_top, only_folders;
     [[nodiscard]] bool matches(const std::string& path) const;
   };
