@@ -5,7 +5,7 @@
 
 namespace kestrel::bundle {
 
-constexpr std::size_t kInspectionOverlapBytes = 64;
+constexpr std::size_t kInspectionOverlapBytes = 1024;
 
 struct BuildOptions {
   code::Geometry geometry;

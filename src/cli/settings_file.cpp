@@ -4,15 +4,13 @@
 
 #include "cli/values.hpp"
 #include "host/system.hpp"
-#include "release/secrets.hpp"
 
 #include "cli/toml.hpp"
 
 namespace kestrel::cli {
 namespace {
 
-constexpr std::size_t kFileBytesMax =
-    release::kSecretFileBytesMax;  // also bounds the depth to which the library recurses
+constexpr std::size_t kFileBytesMax = 32 << 10;  // also bounds the depth to which the library recurses
 
 tl::unexpected<Error> mistake(const std::string& path, std::uint32_t line, std::string_view what) {
   return failure(Error::Kind::bad_input, "{}, line {}: {}", path, line, what);

@@ -1,1 +1,6 @@
-kestrel_library(release kestrel_store)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(archive REQUIRED libarchive)
+if(KESTREL_STATIC)
+  set(archive_LDFLAGS ${archive_STATIC_LDFLAGS})
+endif()
+kestrel_library(release kestrel_store OpenSSL::Crypto ${archive_LDFLAGS})

@@ -110,7 +110,11 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
         Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
   }
   options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
-  options.inspect = std::bind_front(check_no_copy_of_a_secret, request.key, request.fleet_secret, top);
+  SecretFinder finder;
+  finder.add(request.key);
+  if (request.fleet_secret) finder.add(*request.fleet_secret);
+  KESTREL_TRY(check_no_packed_secret(disk, finder, input));
+  options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(finder), top);
   bundle::Built built = KESTREL_TRY(bundle::build_version(disk, top, std::move(input.scan), options));
   built.head.is_private = !input.first_private.empty();
 

@@ -1,8 +1,9 @@
 #include "release/secrets.hpp"
 
-#include <cctype>
-
+#include "bundle/build.hpp"
 #include "bundle/names.hpp"
+#include "bundle/stream.hpp"
+#include "release/unpack.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::release {
@@ -14,20 +15,6 @@ tl::unexpected<Error> would_leak(const std::string& top, const std::string& path
   return failure(Error::Kind::bad_input,
                  "publishing {} would give the secret in {} to the whole fleet: keep it elsewhere", shown(top),
                  shown(path));
-}
-
-// In either letter case, as the files may have it.
-bool holds(ByteView bytes, const crypto::Secret& secret) {
-  static_assert(2 * sizeof secret <= bundle::kInspectionOverlapBytes);
-  const std::string hex = to_hex(secret);
-  const auto same = [](std::uint8_t byte, char digit) { return (byte | 0x20) == digit; };
-  // A copy covers one of these places, and few of them hold a hex digit.
-  for (std::size_t place = hex.size() - 1; place < bytes.size(); place += hex.size()) {
-    if (std::isxdigit(bytes[place]) == 0) continue;
-    const ByteView from = bytes.subspan(place + 1 - hex.size());
-    if (std::ranges::search(from.first(std::min(from.size(), 2 * hex.size() - 1)), hex, same)) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -42,19 +29,27 @@ Status check_nothing_secret(disk::FileSystem& disk, const Input& input, std::spa
   return {};
 }
 
-// A backup of the key or of the fleet file is as secret as the original, whatever its name. A large file may hold the
-// fleet's secret on purpose, as a disk image for new machines would.
-Status check_no_copy_of_a_secret(const crypto::Secret& key, const std::optional<crypto::Secret>& fleet_secret,
-                                 const std::string& top, const bundle::Tree& tree, std::uint64_t offset,
-                                 ByteView bytes) {
+Status check_no_copy_of_a_secret(const SecretFinder& finder, const std::string& top, const bundle::Tree& tree,
+                                 std::uint64_t offset, ByteView bytes) {
+  static_assert(SecretFinder::kCopyBytesMax <= bundle::kInspectionOverlapBytes);
   for (const bundle::Slice& slice : tree.slices(offset, bytes.size())) {
-    const ByteView content = bytes.subspan(slice.range_offset, slice.size);
-    const bool small = tree.entries()[slice.entry].size <= kSecretFileBytesMax;
-    if (holds(content, key) || (small && fleet_secret && holds(content, *fleet_secret))) {
+    if (finder.is_in(bytes.subspan(slice.range_offset, slice.size))) {
       return would_leak(top, disk::join(top, tree.path(slice.entry)));
     }
   }
   return {};
+}
+
+Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const Input& input) {
+  const bundle::Tree& tree = input.scan.tree;
+  return bundle::for_each(input.options.parallel, tree.entries().size(), [&](std::size_t i) -> Status {
+    const auto entry = static_cast<std::uint32_t>(i);
+    if (tree.entries()[entry].kind != bundle::Entry::Kind::file) return {};
+    const auto file = KESTREL_TRY(bundle::open_entry(disk, input.top, tree, entry, disk::Access::read));
+    const Search search{[&](ByteView bytes) { return finder.is_in(bytes); }, SecretFinder::kCopyBytesMax};
+    if (!KESTREL_TRY(search_unpacked(*file, tree.entries()[entry].size, search))) return {};
+    return would_leak(input.top, disk::join(input.top, tree.path(entry)));
+  });
 }
 
 }  // namespace kestrel::release

@@ -2,18 +2,19 @@
 #pragma once
 
 #include "release/input.hpp"
+#include "release/secret_finder.hpp"
 
 namespace kestrel::release {
-
-// No key file or fleet file is larger.
-constexpr std::size_t kSecretFileBytesMax = 32 << 10;
 
 // Refuses an input that holds one of these files or folders. They need not exist yet.
 Status check_nothing_secret(disk::FileSystem& disk, const Input& input, std::span<const std::string> secrets);
 
-// For BuildOptions::inspect. No file may hold the key, and no small file the fleet's secret.
-Status check_no_copy_of_a_secret(const crypto::Secret& key, const std::optional<crypto::Secret>& fleet_secret,
-                                 const std::string& top, const bundle::Tree& tree, std::uint64_t offset,
-                                 ByteView bytes);
+// A backup of the key or of the fleet file is as secret as the original, whatever its name and size.
+// This is for BuildOptions::inspect, and looks at the files' own bytes.
+Status check_no_copy_of_a_secret(const SecretFinder& finder, const std::string& top, const bundle::Tree& tree,
+                                 std::uint64_t offset, ByteView bytes);
+
+// The same for what archives and compressed files hold.
+Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const Input& input);
 
 }  // namespace kestrel::release

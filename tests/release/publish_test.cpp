@@ -95,15 +95,15 @@ TEST_F(Publish, FindsTheKeyAtEveryOffsetAndInEitherCase) {
   }
 }
 
-TEST_F(Publish, LetsOnlyALargeFileCarryTheFleetsSecret) {
+TEST_F(Publish, LetsNoFileCarryTheFleetsSecret) {
   PublishRequest with_secret = request();
   with_secret.fleet_secret = crypto::Secret{9};
   std::string image = to_hex(*with_secret.fleet_secret);
-  image.resize(kSecretFileBytesMax);
+  image.resize(32 << 10);
   disk.put("/in/image", as_bytes(image));
   EXPECT_THAT(publish(disk, with_secret), FailsWith("image"));
-  disk.put("/in/image", as_bytes(image + ' '));
-  EXPECT_TRUE(publish(disk, with_secret));
+  disk.put("/in/image", as_bytes(image + image));
+  EXPECT_THAT(publish(disk, with_secret), FailsWith("image"));
 }
 
 TEST_F(Publish, OnlyOneCommandAtATimeTakesANamesNextNumber) {

@@ -1,0 +1,21 @@
+// Recognises a secret's hex digits in the forms that editors, shells and mail programs give them.
+#pragma once
+
+#include "base/bytes.hpp"
+
+namespace kestrel::release {
+
+// The forms are UTF-8, UTF-16 and UTF-32 of either byte order and letter case, broken into lines or not, and base64.
+class SecretFinder {
+ public:
+  static constexpr std::size_t kCopyBytesMax = 1024;  // ranges must overlap by this much
+
+  void add(ByteView secret);
+  [[nodiscard]] bool is_in(ByteView bytes) const;
+
+ private:
+  std::vector<std::string> forms_;  // each with no line breaks, NULs or capitals
+  std::size_t shortest_ = SIZE_MAX;
+};
+
+}  // namespace kestrel::release

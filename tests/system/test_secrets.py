@@ -1,0 +1,83 @@
+"""`publish` signs no copy of the key or of the fleet's secret, in the forms that editors and backups write."""
+
+import base64
+import bz2
+import gzip
+import io
+import lzma
+import random
+import tarfile
+import zipfile
+
+import pytest
+from harness import expect, kestrel, known_bug
+
+FILLER = random.Random(1).randbytes(300_000)
+
+
+def tarred(data):
+    with tarfile.open(fileobj=(made := io.BytesIO()), mode="w") as archive:
+        for name, content in [("logo", FILLER), ("copy", data)]:
+            member = tarfile.TarInfo(name)
+            member.size = len(content)
+            archive.addfile(member, io.BytesIO(content))
+    return made.getvalue()
+
+
+def zipped(data):
+    with zipfile.ZipFile(made := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("logo", FILLER)
+        archive.writestr("Schlüssel", data)
+    return made.getvalue()
+
+
+def recoded(encoding):
+    return lambda data: data.decode().encode(encoding)
+
+
+FORMS = {
+    "utf-16": [recoded("utf-16")],
+    "utf-16-be": [recoded("utf-16-be")],
+    "utf-32": [recoded("utf-32")],
+    "wrapped": [lambda data: b"\r\n".join(data[at : at + 40] for at in range(0, len(data), 40))],
+    **{f"base64+{n}": [lambda data, n=n: b"x" * n + data, base64.encodebytes] for n in range(3)},
+    "mailed utf-16": [recoded("utf-16"), base64.encodebytes],
+    "base64 in utf-16": [base64.encodebytes, recoded("utf-16")],
+    "tar": [tarred],
+    "gz": [gzip.compress],
+    "tar.gz": [tarred, gzip.compress],
+    "tar.bz2": [tarred, bz2.compress],
+    "tar.xz": [tarred, lzma.compress],
+    "zip": [zipped],
+    "utf-16 in a zip in a tar.gz in a zip": [recoded("utf-16"), zipped, tarred, gzip.compress, zipped],
+}
+
+
+def publish(fleet, data, steps):
+    """Gives what `publish` printed on standard error."""
+    for step in steps:
+        data = step(data)
+    (folder := fleet.folder / "in").mkdir(exist_ok=True)
+    (folder / "backup").write_bytes(data)
+    places = ["--config", "/dev/null", "--fleet", fleet.file, "--key", fleet.key, "--state", fleet.folder / "state"]
+    return kestrel("publish", folder, "--name", "maps", *places, "--dry-run", under=["sh", "-c", '"$@"; :', "-"]).stderr
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_copy_is_refused_but_not_that_of_another_fleet(make_fleet, form):
+    fleet, other = make_fleet(), make_fleet()
+    for ours, theirs in [(fleet.key, other.key), (fleet.file, other.file)]:
+        assert 'backup" to the whole fleet' in publish(fleet, ours.read_bytes(), FORMS[form])
+        assert publish(fleet, theirs.read_bytes(), FORMS[form]) == ""
+
+
+def test_a_broken_archive_is_signed_like_any_file(fleet):
+    for steps in ([tarred, gzip.compress], [zipped], [lzma.compress]):
+        assert publish(fleet, FILLER, [*steps, lambda data: data[: len(data) // 2]]) == ""
+        assert publish(fleet, FILLER, [*steps, lambda data: data[:20] + FILLER]) == ""
+
+
+@known_bug("an archive is unpacked only where a file or a member starts")
+def test_a_compressed_copy_inside_a_disk_image_is_refused(fleet):
+    said = publish(fleet, fleet.key.read_bytes() * 5, [gzip.compress, lambda data: FILLER + data])
+    expect("to the whole fleet" in said, "it was signed")
