@@ -40,6 +40,8 @@ struct BundleStatus {
   double bytes_per_second = 0;  // useful bytes, over the last few seconds
   PacketCounts packets;
   census::Obstacle obstacle = census::Obstacle::none;  // to counting it for a go, once it is complete
+  // The version that programs read, if it has been checked and is still whole. It may be older than `head`.
+  std::optional<bundle::SignedHead> sound;
 };
 
 struct NodeStatus {

@@ -65,7 +65,8 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
       continue;
     } else if (before->second.version_id == newest.version_id) {
       verified_.erase(before);  // it has been found damaged
-    } else {
+    } else if (bundle.sound &&
+               census::Holding::ready_copy(listed(*bundle.sound)).version_id == before->second.version_id) {
       older.push_back(before->second);
     }
   }

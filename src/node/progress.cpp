@@ -1,6 +1,7 @@
 #include "node/progress.hpp"
 
 #include "base/overloaded.hpp"
+#include "bundle/target.hpp"
 
 namespace kestrel::node {
 namespace {
@@ -14,11 +15,17 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                         [&](const store::Opened& opened) {
                           forget_closed();
                           records_[swarm_.catalogue().find(opened.head.id())->slot] = {.opened_at = now};
+                          if (opened.target) doubt(opened.head);
                           return true;
                         },
                         [&](const store::Closed&) {
                           forget_closed();
                           return false;
+                        },
+                        [&](const store::Watched& watched) {
+                          doubt(watched.head);
+                          if (watched.sound) sound_.insert_or_assign(watched.head->name, watched.head);
+                          return true;
                         },
                         [&](const store::Remark& remark) {
                           ports_.emit(LogEvent{LogEvent::Level::warning, remark.message});
@@ -42,12 +49,20 @@ void Progress::forget_closed() {
   std::erase_if(records_, [&](const auto& r) { return !swarm_.catalogue().versions().contains(r.first); });
 }
 
+void Progress::doubt(const bundle::SignedHead& head) {
+  const auto copy = sound_.find(head->name);
+  if (copy != sound_.end() && copy->second.id() == head.id()) sound_.erase(copy);
+}
+
 bool Progress::take(Time now, const assemble::Assembly& assembly, const store::Notice& notice) {
   Record& record = records_.at(assembly.slot);
   const bool was_complete = record.complete;
   std::visit(Overloaded{
                  [&](const store::Progress& progress) { record.durable = progress; },
-                 [&](const store::Lost&) { record.complete = false; },
+                 [&](const store::Lost&) {
+                   record.complete = false;
+                   doubt(assembly.head);
+                 },
                  [&](const store::Modified&) { record.modified = true; },
                  [&](const store::Discarded& discarded) {
                    record.durable.reset();
@@ -56,6 +71,7 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                  [&](const store::Completed& completed) {
                    record.complete = true;
                    record.modified = false;
+                   sound_.insert_or_assign(assembly.head->name, assembly.head);
                    if (record.durable && !assembly.head->withdrawn) ports_.emit(ProgressEvent{status(now, assembly)});
                    ports_.emit(CompleteEvent{assembly.head, completed.path});
                  },
@@ -126,6 +142,9 @@ std::vector<BundleStatus> Progress::statuses(Time now) const {
     const catalogue::Version* newest = catalogue.find(known.newest.id());
     BundleStatus& entry = all.emplace_back(newest != nullptr ? status(now, swarm_.assembler().at(newest->slot))
                                                              : BundleStatus{known.newest});
+    if (const auto copy = sound_.find(name); copy != sound_.end() && !hung_.contains(name)) {
+      if (bundle::may_precede(copy->second, known.newest)) entry.sound = copy->second;
+    }
     if (newest != nullptr && known.target == newest->slot) continue;
     entry.phase = hung_.contains(name) ? Phase::disk_error : Phase::indexing;
     if (!known.target) continue;

@@ -32,12 +32,14 @@ class Progress {
   [[nodiscard]] BundleStatus status(Time now, const assemble::Assembly& assembly) const;
   [[nodiscard]] Phase phase(Time now, const assemble::Assembly& assembly) const;
   void forget_closed();
+  void doubt(const bundle::SignedHead& head);
   bool take(Time now, const assemble::Assembly& assembly, const store::Notice& notice);
 
   const Swarm& swarm_;
   Ports& ports_;
   std::map<wire::Slot, Record> records_;
-  std::set<std::string> hung_;  // bundles
+  std::set<std::string> hung_;                       // bundles
+  std::map<std::string, bundle::SignedHead> sound_;  // by bundle
   Time ticked_at_ = kLongAgo;
 };
 

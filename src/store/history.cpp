@@ -46,7 +46,7 @@ std::unique_ptr<SavedVersion> History::take(const VersionId& id) {
   return version;
 }
 
-const SavedVersion* History::find(const VersionId& id) const {
+SavedVersion* History::find(const VersionId& id) const {
   const auto found = std::ranges::find(versions_, id, [](const auto& it) { return it->head().id(); });
   return found == versions_.end() ? nullptr : found->get();
 }

@@ -22,7 +22,7 @@ class History {
   void add(std::unique_ptr<SavedVersion> version);
   // Requires that it is here.
   std::unique_ptr<SavedVersion> take(const VersionId& id);
-  [[nodiscard]] const SavedVersion* find(const VersionId& id) const;
+  [[nodiscard]] SavedVersion* find(const VersionId& id) const;
   // Both are newest first.
   [[nodiscard]] const std::vector<std::unique_ptr<SavedVersion>>& versions() const { return versions_; }
   [[nodiscard]] std::vector<VersionId> ids() const;
@@ -30,6 +30,8 @@ class History {
   [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest,
                                                       const std::vector<std::string>& seeds) const;
 
+  // The record of what OUT/NAME held when `head` was installed, or holds now if it is not.
+  [[nodiscard]] const Ledger* installed_before(const bundle::SignedHead& head) const;
   // OUT/NAME, with which `newest` may share whole files. Those of older trees would bring their older dates.
   [[nodiscard]] std::optional<Earlier> earlier(const Ledger& newest) const;
   // Where a version's files lie now, if it has any.
@@ -55,8 +57,6 @@ class History {
   void restart_pruning();
 
  private:
-  // The record of what OUT/NAME held when `head` was installed, or holds now if it is not.
-  [[nodiscard]] const Ledger* installed_before(const bundle::SignedHead& head) const;
   [[nodiscard]] const Ledger* successor_of(const Replaced& tree, const Ledger& newest) const;
   [[nodiscard]] const Ledger* held_by(const Replaced& tree, const Ledger& newest) const;
   // Without a record of this publisher's, it tries that of another: the machine may have moved to a new fleet.

@@ -195,6 +195,13 @@ struct Completed {
   VersionId version;
   std::string path;
 };
+// About the version that was last Completed, or is in OUT/NAME, while it is not the target: it has been found right,
+// or it no longer counts. Until the first of these, what was last said of it stands.
+struct Watched {
+  VersionId version;
+  bundle::SignedHead head;
+  bool sound;
+};
 // The store cannot take data now, for this reason. The same notice without a reason says that it can again.
 struct Blocked {
   VersionId version;
@@ -213,6 +220,6 @@ struct Remark {
 };
 
 using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Held, Lost, Modified, Stored, Recalled,
-                            BlobRead, Progress, Discarded, Completed, Blocked, Hung, Remark>;
+                            BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Remark>;
 
 }  // namespace kestrel::store

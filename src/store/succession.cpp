@@ -8,6 +8,7 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kRecordAgainAfter = 1s;  // a failure
+constexpr Duration kWatchAtLeastEvery = 100ms;
 
 }  // namespace
 
@@ -62,10 +63,14 @@ void Succession::choose(const Test& obtainable) {
   record_at_ = kLongAgo;
   history_.restart_pruning();
   if (is_target(chosen)) return;
-  const bool opened = keeper_.ready();
+  const bool opened = keeper_.ready(), completed = keeper_.completed();
   if (Keeper::Released old = keeper_.release(); old.version) {
     if (opened) lender_.inherit(*old.version, std::move(old.location));
-    if (old.version->ledger().place == Place::published) tell_if_overtaken(old.version->head());
+    const Ledger& ledger = old.version->ledger();
+    if (ledger.whole() && !ledger.in_out() && completed) {  // nothing watches files that were served in place
+      context_.outputs.notify(Watched{ledger.head.id(), ledger.head, false});
+    }
+    if (ledger.place == Place::published) tell_if_overtaken(old.version->head());
     history_.add(std::move(old.version));
   }
   lender_.hand_over(chosen);
@@ -171,6 +176,32 @@ void Succession::lend_others() {
   history_.keep(std::move(kept));
 }
 
+Time Succession::watch_installed(Time now) {
+  const Ledger& target = *keeper_.ledger();
+  const Ledger* ledger = target.in_out() || keeper_.completed() ? nullptr : history_.installed_before(target.head);
+  if (ledger == nullptr || !bundle::may_precede(ledger->head, newest().head)) {
+    sentry_.reset();
+    watched_.reset();
+    return kNever;
+  }
+  const VersionId& id = ledger->head.id();
+  if (std::exchange(watched_, id) != id) {
+    sentry_.reset();
+    unrecorded_ = false;
+    if (auto index = history_.index_of(*ledger)) sentry_.emplace(context_, *ledger, std::move(index));
+    if (!sentry_) context_.outputs.notify(Watched{id, ledger->head, false});
+  }
+  if (!sentry_) return kNever;
+  const Time next = sentry_->step(now);
+  if ((unrecorded_ || sentry_->contradicts(*ledger)) && now >= record_findings_at_) {
+    SavedVersion& version = *history_.find(id);
+    lender_.lend(version, target);  // the Node hears only of versions that are open
+    unrecorded_ = !sentry_->record(version);
+    if (unrecorded_) record_findings_at_ = now + kRecordAgainAfter;
+  }
+  return next;
+}
+
 Time Succession::step(Time now) {
   if (keeper_.ledger() == nullptr) return kNever;
   // The target's first pages are asked for before these syncs.
@@ -178,7 +209,12 @@ Time Succession::step(Time now) {
   if (record_at_ != kLongAgo) lend_others();
   const bool was_completed = keeper_.completed();
   const std::size_t versions = history_.versions().size();
-  const Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
+  Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
+  // The target comes first, but however busy that keeps the disk, the installed version gets a turn now and then.
+  if (next > now || now - kWatchAtLeastEvery >= watched_at_) {
+    watched_at_ = now;
+    next = std::min(next, watch_installed(now));
+  }
   return keeper_.completed() != was_completed || history_.versions().size() != versions ? now : next;
 }
 

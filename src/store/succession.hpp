@@ -3,6 +3,7 @@
 
 #include "store/keeper.hpp"
 #include "store/lender.hpp"
+#include "store/sentry.hpp"
 
 namespace kestrel::store {
 
@@ -46,11 +47,17 @@ class Succession {
   Status record_others();
   void announce_drop(const SavedVersion& version);
   void lend_others();
+  // Looks after the version that programs read while the target is not yet in its place.
+  Time watch_installed(Time now);
 
   const Context& context_;
   History history_;
   Keeper keeper_;
   Lender lender_;
+  std::optional<Sentry> sentry_;
+  std::optional<VersionId> watched_;  // it has no sentry if its index is lost
+  bool unrecorded_ = false;           // the sentry's findings
+  Time watched_at_ = kLongAgo, record_findings_at_ = kLongAgo;
   std::set<VersionId> pinned_;   // neighbours are fetching these
   std::set<VersionId> unsaved_;  // ledgers of the history
   Time record_at_ = kNever;

@@ -124,6 +124,7 @@ class Peer : private Outputs {
   void hear(const Progress& notice);
   void hear(const Discarded& notice);
   void hear(const Completed& notice);
+  void hear(const Watched& /*notice*/) {}
   void hear(const Blocked& notice);
   void hear(const Hung& /*notice*/) {}
   void hear(const Remark& notice) { remarks.push_back(notice.message); }

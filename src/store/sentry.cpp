@@ -1,0 +1,98 @@
+#include "store/sentry.hpp"
+
+#include "bundle/names.hpp"
+#include "disk/files.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kFirstLookAfter = 2s;    // many an update is over by then
+constexpr Duration kPauseAfterFlaw = 50ms;  // a database in use would otherwise be read without end
+
+}  // namespace
+
+Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index)
+    : context_(context),
+      head_(ledger.head),
+      location_{.index = std::move(index), .top = ledger.path},
+      scrubber_(context.disk, location_),
+      watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
+      right_(ledger.held.size()) {
+  right_.set_range(0, right_.size(), true);
+}
+
+Time Sentry::step(Time now) {
+  if (paused_until_ == kNever) paused_until_ = now + kFirstLookAfter;
+  if (now < paused_until_) return paused_until_;
+  const Result<Time> next = look(now);
+  if (!next) {
+    tell(next.error().message);
+    watcher_.forget();
+    scrubber_.end_survey(kLongAgo);
+    return paused_until_ = now + watcher_.pause();
+  }
+  const bool checked = scrubber_.surveyed_once() && scrubber_.proof().proven().all();
+  if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem));
+  return *next;
+}
+
+Result<Time> Sentry::look(Time now) {
+  Proof& proof = scrubber_.proof();
+  if (now >= scrubber_.survey_at()) {
+    if (KESTREL_TRY(watcher_.step())) scrubber_.end_survey(now + watcher_.pause());
+    return now;
+  }
+  if (!proof.has_suspects()) {
+    return std::min({scrubber_.survey_at(), scrubber_.retry_failed(now, right_), scrubber_.scrub(now)});
+  }
+  if (const Time at = std::max(proof.steady_at(now), read_at_); now < at) return std::min(at, scrubber_.survey_at());
+  const std::uint32_t segment = *proof.next_suspect();
+  const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(segment)).flaws;
+  if (!flaws.empty()) {
+    wrong_[segment] = describe(context_.disk, location_.top, location_.index->tree, flaws);
+    read_at_ = now + kPauseAfterFlaw;
+  } else if (proof.proven().test(segment)) {
+    wrong_.erase(segment);
+  }
+  right_.set(segment, !wrong_.contains(segment));
+  return now;
+}
+
+std::string Sentry::find_problem() const {
+  if (!wrong_.empty()) return wrong_.begin()->second;
+  if (watcher_.faults().empty()) return "";
+  const std::string path = disk::join(location_.top, location_.index->tree.path(*watcher_.faults().begin()));
+  return fmt::format("{} is missing or changed, or has a database's log beside it", bundle::shown(path));
+}
+
+void Sentry::tell(std::string problem) {
+  if (!problem.empty()) {
+    problem += fmt::format(", so version {} of {} is not whole here. The newer version will replace it", head_->number,
+                           head_->name);
+  }
+  if (problem == problem_) return;
+  context_.outputs.notify(Watched{head_.id(), head_, problem.empty()});
+  if (!problem.empty()) context_.outputs.notify(Remark{problem});
+  problem_ = std::move(problem);
+}
+
+// A copy whose repair has begun has a ledger that speaks of the staged tree.
+bool Sentry::complete(const Ledger& ledger) const {
+  return problem_->empty() && ledger.place == Place::installed && ledger.held.all();
+}
+
+bool Sentry::contradicts(const Ledger& ledger) const {
+  return problem_ && (*problem_ != ledger.modified || complete(ledger) != ledger.complete);
+}
+
+Status Sentry::record(SavedVersion& version) const {
+  Account account(context_, version);
+  account.set_modified(*problem_);
+  account.set_complete(complete(version.ledger()));
+  account.set_problem("");
+  Status saved = account.save();
+  version.close();
+  return saved;
+}
+
+}  // namespace kestrel::store

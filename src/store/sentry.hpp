@@ -1,0 +1,38 @@
+// Watches the version that programs read in OUT/NAME while a newer one is the target. It changes no file: the newer
+// version's install puts them right.
+#pragma once
+
+#include "store/account.hpp"
+#include "store/scrubber.hpp"
+#include "store/watcher.hpp"
+
+namespace kestrel::store {
+
+class Sentry {
+ public:
+  Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index);
+
+  // Does one short piece of work, and returns when to come back.
+  Time step(Time now);
+  // Whether the ledger says something else than has been found.
+  [[nodiscard]] bool contradicts(const Ledger& ledger) const;
+  Status record(SavedVersion& version) const;
+
+ private:
+  Result<Time> look(Time now);
+  [[nodiscard]] bool complete(const Ledger& ledger) const;
+  [[nodiscard]] std::string find_problem() const;
+  void tell(std::string problem);
+
+  const Context& context_;
+  bundle::SignedHead head_;
+  Location location_;
+  Scrubber scrubber_;
+  Watcher watcher_;
+  Bitmap right_;
+  std::map<std::uint32_t, std::string> wrong_;  // by segment
+  std::optional<std::string> problem_;          // empty once every byte has passed
+  Time paused_until_ = kNever, read_at_ = kLongAgo;
+};
+
+}  // namespace kestrel::store
