@@ -1,5 +1,6 @@
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
+#include "cli/peer_word.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
 #include "cli/stick_report.hpp"
@@ -30,6 +31,7 @@ class Export final : public Command {
     KESTREL_TRY(check_writable(disk, request_.to, "the first argument"));
     Screen screen(json_);
     request_.parallel = host::parallel_for;
+    request_.words = ask_peer(request_.state);
     request_.entropy = host::random_secret();
     request_.writing = screen.progress_bar("Writing");
     request_.checking = screen.progress_bar("Reading back");

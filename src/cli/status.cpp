@@ -5,6 +5,7 @@
 #include "cli/fleet_file.hpp"
 #include "cli/hook_records.hpp"
 #include "cli/last_contact.hpp"
+#include "cli/peer_word.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
 #include "host/patience.hpp"
@@ -12,6 +13,7 @@
 #include "store/aside.hpp"
 #include "store/publications.hpp"
 #include "store/report.hpp"
+#include "store/stuck_list.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -146,7 +148,7 @@ class ShowStatus final : public Command {
                      found.error().message);
     }
     const auto publisher = KESTREL_TRY(choose_publisher(disk));
-    const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher));
+    const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher, ask_peer(state_)));
     const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_)};
     Screen screen(json_);
     std::set<std::string> hung;
@@ -170,10 +172,15 @@ class ShowStatus final : public Command {
   }
 
  private:
-  // Only a machine that has been in several fleets needs the fleet file, to tell which records still count.
+  // Only a machine that has been in several fleets needs the fleet file, to tell which records still count. One that
+  // has just moved has only the old fleet's, but its peer has left the new key in the list of what is stuck.
   Result<std::optional<crypto::PublicKey>> choose_publisher(disk::FileSystem& disk) const {
-    if (!KESTREL_TRY(store::has_several_publishers(disk, state_))) return std::nullopt;
+    const bool several = KESTREL_TRY(store::has_several_publishers(disk, state_));
+    const crypto::PublicKey of_peer = store::StuckList::read(disk, state_).publisher;
+    if (!several && of_peer == crypto::PublicKey{}) return std::nullopt;
+    if (!several && store::peer_is_running(disk, state_)) return of_peer;
     const Result<Fleet> fleet = Fleet::read(fleet_path_);
+    if (!several && (!fleet || fleet->publisher != of_peer)) return std::nullopt;
     if (fleet) return fleet->publisher;
     return failure(fleet.error().kind, "{} has the bundles of several fleets, so give the present one's --fleet: {}",
                    state_, fleet.error().message);

@@ -5,6 +5,7 @@
 #include "bundle/names.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
+#include "cli/peer_word.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
 #include "host/parallel.hpp"
@@ -60,6 +61,7 @@ class Verify final : public Command {
   Result<Exit> run() override {
     request_.publisher = KESTREL_TRY(Fleet::read(fleet_path_)).publisher;
     Screen screen(json_);
+    request_.words = ask_peer(request_.state);
     request_.parallel = host::parallel_for;
     request_.progress = screen.progress_bar("Checking");
     request_.pause = [](Duration pause) { std::this_thread::sleep_for(pause); };

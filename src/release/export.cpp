@@ -2,7 +2,9 @@
 #include "bundle/names.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
+#include "bundle/target.hpp"
 #include "disk/files.hpp"
+#include "release/berth.hpp"
 #include "release/parcel.hpp"
 #include "release/select.hpp"
 #include "release/stick.hpp"
@@ -75,40 +77,31 @@ Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const s
   return {};
 }
 
-struct Written {
-  std::string folder;
-  Label label;
-};
-
-// An earlier export of the same version keeps its key, so it is written over with the same bytes, which can only mend
-// it.
-Result<Label> choose_label(disk::FileSystem& disk, const ExportRequest& request, const std::string& folder,
-                           const bundle::SignedHead& head) {
-  Result<Label> there = read_label(disk, folder, request.fleet);
-  if (there ? there->head.id() != head.id() : there.error().kind == Error::Kind::denied) {
-    return failure(Error::Kind::exists, "{} holds another export: remove it, or choose another folder", shown(folder));
+// The newest version that is whole on this machine, with the place of its files.
+Result<store::VersionStatus> choose_version(disk::FileSystem& disk, const store::BundleStatus& status) {
+  store::VersionStatus newest = status.newest;
+  if (newest.place != store::VersionStatus::Place::staged || newest.head->withdrawn) return newest;
+  if (!newest.origin.empty() && disk.stat(newest.origin)) {  // from where it is being copied to the output folder
+    newest.path = newest.origin;
+    return newest;
   }
-  if (there && there->key) return there;
-  return Label{head, crypto::hmac(request.entropy, head.id())};
+  if (status.installed && bundle::may_precede(status.installed->head, newest.head)) return *status.installed;
+  return failure(Error::Kind::not_found, "no version of {} is complete on this machine: let it finish first",
+                 newest.head->name);
 }
 
 // All but the label.
-Result<Written> write_contents(disk::FileSystem& disk, const ExportRequest& request,
-                               const store::BundleStatus& status) {
-  const bool staged = status.newest.place == store::VersionStatus::Place::staged && !status.newest.head->withdrawn;
-  if (staged && !status.installed) {
-    return failure(Error::Kind::not_found, "no version of {} is complete on this machine: let it finish first",
-                   status.newest.head->name);
-  }
-  const store::VersionStatus& version = staged ? *status.installed : status.newest;
+Result<std::unique_ptr<Berth>> write_contents(disk::FileSystem& disk, const ExportRequest& request,
+                                              const store::BundleStatus& status) {
+  const store::VersionStatus version = KESTREL_TRY(choose_version(disk, status));
   const bundle::SignedHead& head = version.head;
-  const std::string folder = disk::join(request.to, fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix));
-  const Label label = KESTREL_TRY(choose_label(disk, request, folder, head));
+  std::unique_ptr<Berth> berth = KESTREL_TRY(Berth::take(disk, request, head));
+  const std::string& folder = berth->workplace();
+  const Label& label = berth->label();
   const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
                                               : KESTREL_TRY(store::read_index(disk, request.state, head));
   const Bytes pages = seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
 
-  KESTREL_TRY(disk::make_folders(disk, request.to));
   PartWriter writer(disk, folder, stored_bytes(label));
   const std::uint64_t needed = writer.bytes_needed() + pages.size() + kSpareBytes;
   if (const std::uint64_t free = KESTREL_TRY(disk.free_bytes(request.to)); free < needed) {
@@ -118,19 +111,19 @@ Result<Written> write_contents(disk::FileSystem& disk, const ExportRequest& requ
   KESTREL_TRY(disk::make_folders(disk, folder));
   KESTREL_TRY(copy_stream(disk, request, version.path, index, *label.key, writer));
   KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
-  return Written{folder, label};
+  return berth;
 }
 
 // Reads it as an import would, but from the medium, and then writes the label that vouches for it.
-Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Written& written) {
-  Parcel parcel(disk, written.folder, written.label, Parcel::Reading::from_medium);
+Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Berth& berth) {
+  Parcel parcel(disk, berth.workplace(), berth.label(), Parcel::Reading::from_medium);
   const bundle::Index index = KESTREL_TRY(parcel.read_index());
   for (std::uint32_t segment = 0; segment < index.segments.size(); ++segment) {
     KESTREL_TRY(parcel.read_segment(index, segment));
     if (request.checking) request.checking(index.segments[segment].end(), index.tree.total_bytes());
   }
-  const std::string path = disk::join(written.folder, kLabelFile);
-  const Bytes label = written.label.encode(request.fleet.secret);
+  const std::string path = disk::join(berth.workplace(), kLabelFile);
+  const Bytes label = berth.label().encode(request.fleet.secret);
   KESTREL_TRY(disk::replace_file(disk, path, label));
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
   Bytes again(label.size());
@@ -143,17 +136,33 @@ Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request,
 
 Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request) {
   Outcome outcome;
-  std::vector<Written> all;
-  for (const auto& status : KESTREL_TRY(select(disk, request.state, request.fleet.publisher, request.name))) {
-    Result<Written> written = write_contents(disk, request, status);
-    if (written) all.push_back(std::move(*written));
-    if (!written) outcome.failed.push_back(written.error());
+  const store::Report report =
+      KESTREL_TRY(select(disk, request.state, request.fleet.publisher, request.name, request.words));
+  for (const store::DamagedRecord& record : report.damaged) {
+    outcome.failed.push_back(
+        {Error::Kind::damaged,
+         fmt::format("{} is not exported: {}", record.name.empty() ? "A bundle" : record.name, record.problem)});
+  }
+  std::vector<std::unique_ptr<Berth>> all;
+  for (const store::BundleStatus& status : report.bundles) {
+    auto written = write_contents(disk, request, status);
+    if (!written) {
+      outcome.failed.push_back(written.error());
+      continue;
+    }
+    const bundle::SignedHead &newest = status.newest.head, &head = all.emplace_back(std::move(*written))->label().head;
+    if (head.id() == newest.id()) continue;
+    outcome.failed.push_back(
+        {Error::Kind::not_found,
+         fmt::format("{} v{} is the newest, but is not complete on this machine, so only v{} can be exported",
+                     head->name, newest->number, head->number)});
   }
   // Only now, since a stick that claims more room than it has writes the last bytes over the first.
-  for (const Written& written : all) {
-    const Status checked = read_back_and_label(disk, request, written);
+  for (const std::unique_ptr<Berth>& berth : all) {
+    Status checked = read_back_and_label(disk, request, *berth);
+    if (checked) checked = berth->finish();
     if (checked) {
-      outcome.carried.push_back({written.label.head, written.folder});
+      outcome.carried.push_back({berth->label().head, berth->folder()});
     } else if (checked.error().kind == Error::Kind::damaged) {
       outcome.failed.push_back(
           {Error::Kind::damaged,

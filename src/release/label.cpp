@@ -27,6 +27,13 @@ std::optional<crypto::Secret> unwrap(ByteView recipient, const crypto::Secret& f
 
 tl::unexpected<Error> damaged() { return failure(Error::Kind::damaged, "its label is damaged"); }
 
+bool has_only_its_format_damaged(ByteView bytes) {
+  if (bytes.size() <= kMagic.size() + sizeof(crypto::Hash)) return false;
+  Bytes covered = to_bytes(bytes.first(bytes.size() - sizeof(crypto::Hash)));
+  covered[kMagic.size()] = kFormat;
+  return std::ranges::equal(crypto::sha256(covered), bytes.last(sizeof(crypto::Hash)));
+}
+
 // The checksum at its end tells damage from another fleet's secret.
 Result<Label> parse_sealed(ByteView bytes, Reader& in, const FleetKeys& fleet) {
   std::optional<crypto::Secret> key;
@@ -63,6 +70,7 @@ Result<Label> Label::parse(ByteView bytes, const FleetKeys& fleet) {
   Reader in(bytes);
   if (in.array<kMagic.size()>() != kMagic) return damaged();
   const unsigned format = in.u8();
+  if (format != kFormat && has_only_its_format_damaged(bytes)) return damaged();
   if (format > kFormat) {
     return failure(Error::Kind::bad_input, "it has format {}, and this program reads {}: upgrade it", format, kFormat);
   }

@@ -4,15 +4,14 @@
 
 namespace kestrel::release {
 
-Result<std::vector<store::BundleStatus>> select(disk::FileSystem& disk, const std::string& state,
-                                                const crypto::PublicKey& publisher, const std::string& name) {
-  std::vector<store::BundleStatus> bundles = KESTREL_TRY(store::read_bundles(disk, state, publisher));
-  if (!name.empty()) std::erase_if(bundles, [&](const auto& known) { return known.newest.head->name != name; });
-  if (bundles.empty()) return no_bundle(state, name);
-  return bundles;
-}
-
-tl::unexpected<Error> no_bundle(const std::string& state, const std::string& name) {
+Result<store::Report> select(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+                             const std::string& name, std::span<const store::PeerWord> words) {
+  store::Report report = KESTREL_TRY(store::read_report(disk, state, publisher, words));
+  if (!name.empty()) {
+    std::erase_if(report.bundles, [&](const auto& known) { return known.newest.head->name != name; });
+    std::erase_if(report.damaged, [&](const auto& record) { return !record.name.empty() && record.name != name; });
+  }
+  if (!report.bundles.empty() || !report.damaged.empty()) return report;
   return failure(Error::Kind::not_found, "the state folder {} knows no bundle{} from this fleet's publisher",
                  bundle::shown(state), name.empty() ? "" : " named " + bundle::shown(name));
 }

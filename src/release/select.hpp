@@ -1,14 +1,13 @@
 // Picks the bundles that a command is about.
 #pragma once
 
-#include "store/state_folder.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::release {
 
-// The publisher's bundles in a state folder: the one of that name, or all if it is empty. Fails if there is none.
-Result<std::vector<store::BundleStatus>> select(disk::FileSystem& disk, const std::string& state,
-                                                const crypto::PublicKey& publisher, const std::string& name);
-// That failure.
-tl::unexpected<Error> no_bundle(const std::string& state, const std::string& name);
+// The publisher's bundles in a state folder: the one of that name, or all if it is empty. Fails if there is none. A
+// record that has lost even its name may be that of a newer version of any bundle, so it is never left out.
+Result<store::Report> select(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+                             const std::string& name, std::span<const store::PeerWord> words);
 
 }  // namespace kestrel::release

@@ -7,6 +7,7 @@
 #include "bundle/work.hpp"
 #include "disk/file_system.hpp"
 #include "release/label.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::release {
 
@@ -18,6 +19,7 @@ struct ExportRequest {
   crypto::Secret entropy{};  // random bytes, from which the keys are made
   bundle::ParallelFor parallel;
   bundle::OnProgress writing, checking;  // each starts again for each bundle
+  std::vector<store::PeerWord> words;
 };
 
 struct ImportRequest {
@@ -46,7 +48,8 @@ struct Outcome {
 };
 
 // Exports the newest complete version of each bundle. Those that are carried have been synced, and read back from the
-// medium. One that did not read back right fails with `damaged`.
+// medium. One that did not read back right fails with `damaged`. If a newer version is known than the one that is
+// carried, that is a failure too.
 Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request);
 
 // Installs the newest sound version of each bundle in `from`, as a download would, so that a peer on this state folder

@@ -190,7 +190,11 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
     verdict.problem = fmt::format("version {} is incomplete: {} of {} bytes are here", newest.head->number,
                                   newest.decoded_bytes, newest.head->total_bytes);
   }
-  if (!verdict.problem.empty() || (!subject.path.empty() && !subject.inode)) add_problem(verdict, newest.problem);
+  // A stopped peer's complaint about files that are served in place may be out of date, and they are read below.
+  const bool refused =
+      newest.place != Place::installed && !newest.complete && store::peer_is_running(disk, request.state);
+  if (refused || !verdict.problem.empty() || (!subject.path.empty() && !subject.inode))
+    add_problem(verdict, newest.problem);
   if (subject.path.empty()) return verdict;
 
   const Result<bundle::Index> index = store::read_index(disk, request.state, head);
@@ -210,7 +214,8 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
 }
 
 std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& request, const std::string& name) {
-  const store::Report report = store::read_report(disk, request.state, request.publisher).value_or(store::Report{});
+  const store::Report report =
+      store::read_report(disk, request.state, request.publisher, request.words).value_or(store::Report{});
   for (const store::BundleStatus& status : report.bundles) {
     if (status.newest.head->name == name) return Subject(disk, request, status);
   }
@@ -261,18 +266,16 @@ std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, 
 }
 
 Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest& request) {
-  const store::Report report = KESTREL_TRY(store::read_report(disk, request.state, request.publisher));
-  const auto wanted = [&](const std::string& name) { return request.name.empty() || name == request.name; };
+  const store::Report report = KESTREL_TRY(select(disk, request.state, request.publisher, request.name, request.words));
   std::vector<Verdict> verdicts;
+  verdicts.reserve(report.bundles.size() + report.damaged.size());
   for (const store::BundleStatus& status : report.bundles) {
-    if (wanted(status.newest.head->name)) verdicts.push_back(verify_bundle(disk, request, {disk, request, status}));
+    verdicts.push_back(verify_bundle(disk, request, {disk, request, status}));
   }
-  // A record that has lost even its name may be that of a newer version of any bundle.
   for (const auto& [name, number, problem] : report.damaged) {
-    if (name.empty()) verdicts.push_back({.problem = problem});
-    if (!name.empty() && wanted(name)) verdicts.push_back({bundle::Head{.name = name, .number = number}, "", problem});
+    verdicts.push_back(
+        {name.empty() ? std::nullopt : std::optional(bundle::Head{.name = name, .number = number}), "", problem});
   }
-  if (verdicts.empty()) return no_bundle(request.state, request.name);
   return verdicts;
 }
 

@@ -4,7 +4,7 @@
 #include "base/time.hpp"
 #include "bundle/index.hpp"
 #include "bundle/work.hpp"
-#include "disk/file_system.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::release {
 
@@ -38,6 +38,7 @@ struct VerifyRequest {
   bundle::ParallelFor parallel;
   bundle::OnProgress progress;  // starts again for each bundle
   Pause pause;
+  std::vector<store::PeerWord> words;
 };
 
 struct Verdict {

@@ -31,16 +31,28 @@ void add_stuck(std::vector<Ledger>& ledgers, const StuckList::Content& stuck) {
   }
 }
 
-// A peer copies a version that is served in place to the output folder, if that has an older one. Until a peer has
-// run, it is as good as staged.
-void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle) {
+void add_word(Versions& versions, const crypto::PublicKey& publisher, const PeerWord& word) {
+  const auto head = bundle::SignedHead::parse(word.head, publisher);
+  if (!head || (word.fault.empty() && versions.without_ledger.contains(to_hex(head->id())))) return;
+  std::vector<Ledger>& ledgers = versions.ledgers;
+  auto ledger = std::ranges::find(ledgers, head->id(), [](const Ledger& it) { return it.head.id(); });
+  if (ledger == ledgers.end()) ledger = ledgers.insert(ledger, Ledger::empty(publisher, *head));
+  if (word.fault.empty()) return;
+  ledger->complete = false;
+  if (ledger->problem.empty() && ledger->modified.empty()) ledger->problem = word.fault;
+}
+
+// A peer copies a version that is served in place to the output folder, if that has an older one. Until it has, the
+// version is as good as staged.
+void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle, bool running) {
   VersionStatus& newest = bundle.newest;
   if (!bundle.installed || newest.place == Place::staged || !disk.stat(bundle.installed->path)) return;
   if (paths::within(newest.path, bundle.installed->path) || paths::within(bundle.installed->path, newest.path)) return;
   newest.place = Place::staged;
-  newest.path.clear();
+  newest.origin = std::exchange(newest.path, "");
   newest.complete = false;
-  newest.problem = "the output folder has an older version until the peer runs";
+  if (!running) newest.problem = "the output folder has an older version until the peer runs";
+  if (newest.problem.empty()) newest.problem = "the output folder still has an older version";
 }
 
 // Nothing for a folder that has never had a ledger, as while a publication is under way.
@@ -66,17 +78,23 @@ std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string
 }  // namespace
 
 Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
-                           const std::optional<crypto::PublicKey>& publisher) {
+                           const std::optional<crypto::PublicKey>& publisher, std::span<const PeerWord> words) {
   // In this order, since a version leaves the list only once it has a ledger.
   const StuckList::Content stuck = StuckList::read(disk, state);
   Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
   make_durable(disk, state, versions.ledgers);
   if (!publisher || stuck.publisher == *publisher) add_stuck(versions.ledgers, stuck);
+  const crypto::PublicKey signer =
+      publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);
+  for (const PeerWord& word : words) add_word(versions, signer, word);
 
   Report report{group_by_name(std::move(versions.ledgers))};
   const bool running = peer_is_running(disk, state);
   for (BundleStatus& bundle : report.bundles) {
-    if (!running) mark_if_uncopied(disk, bundle);
+    const auto settles = [&](const PeerWord& word) {  // a fault may be that the output folder hangs
+      return (word.complete || !word.fault.empty()) && std::ranges::equal(word.head, bundle.newest.head.bytes());
+    };
+    if (std::ranges::none_of(words, settles)) mark_if_uncopied(disk, bundle, running);
   }
   const auto name_of = [](const BundleStatus& status) { return status.newest.head->name; };
   for (const auto& [folder, error] : versions.without_ledger) {

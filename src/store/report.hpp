@@ -1,4 +1,5 @@
-// What `status` and `verify` may say from a state folder's records. It is safe whether or not a peer is running there.
+// What `status`, `verify` and `export` go by: a state folder's records, and the word of its peer. It is safe whether or
+// not a peer is running there.
 //
 // Unlike read_bundles it leaves out nothing that is known to be wrong, and a power cut takes back nothing that it says.
 #pragma once
@@ -20,8 +21,17 @@ struct Report {
   std::vector<DamagedRecord> damaged;
 };
 
-// A missing folder is not_found. With `publisher`, leaves out what others have signed.
+// What a running peer says from its memory of the newest version of one bundle.
+struct PeerWord {
+  Bytes head;  // as signed
+  bool complete = false;
+  std::string fault;  // why it is stuck, if its disk may be unable to record that
+};
+
+// A missing folder is not_found. With `publisher`, leaves out what others have signed. Where the records and `words`
+// differ, the worse holds. The words must not be newer than the records, so ask for them first.
 Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
-                           const std::optional<crypto::PublicKey>& publisher = std::nullopt);
+                           const std::optional<crypto::PublicKey>& publisher = std::nullopt,
+                           std::span<const PeerWord> words = {});
 
 }  // namespace kestrel::store

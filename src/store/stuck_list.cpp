@@ -61,11 +61,8 @@ StuckList::Content StuckList::read(disk::FileSystem& disk, const std::string& st
 
 StuckList::StuckList(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher)
     : disk_(disk), path_(paths::stuck(state)), content_(read(disk, state)) {
-  const auto found = disk.stat(path_);
-  saved_ = found && found->size == kFileBytes && content_.publisher == publisher;
   if (content_.publisher != publisher) content_ = {publisher};
-  if (saved_) return;
-  save();
+  save();  // even if it is there, since a copy of the state folder may have made a hole of its blocks
   std::ignore = disk.sync_folder(state);
 }
 

@@ -1,0 +1,83 @@
+#include "release/berth.hpp"
+
+#include "bundle/names.hpp"
+#include "disk/files.hpp"
+#include "release/parcel.hpp"
+
+namespace kestrel::release {
+
+using bundle::shown;
+
+Result<std::unique_ptr<Berth>> Berth::take(disk::FileSystem& disk, const ExportRequest& request,
+                                           const bundle::SignedHead& head) {
+  KESTREL_TRY(disk::make_folders(disk, request.to));
+  const std::string folder = disk::join(request.to, fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix));
+  auto berth = std::make_unique<Berth>(disk, folder, Label{head, crypto::hmac(request.entropy, head.id())});
+  KESTREL_TRY(berth->lock());
+  KESTREL_TRY(disk::remove_tree(disk, berth->spare_));  // of an export that was cut short
+  KESTREL_TRY(berth->choose_way(request.fleet));
+  return berth;
+}
+
+Berth::Berth(disk::FileSystem& disk, std::string folder, Label label)
+    : disk_(disk),
+      folder_(std::move(folder)),
+      spare_(folder_ + ".new"),
+      lock_path_(folder_ + ".lock"),
+      label_(std::move(label)) {}
+
+Berth::~Berth() {
+  if (beside_) std::ignore = disk::remove_tree(disk_, spare_);
+  if (!lock_) return;
+  std::ignore = disk_.remove(lock_path_);
+  lock_.reset();
+  std::ignore = disk_.sync_folder(disk::parent_of(folder_));  // the stick may be pulled out at once
+}
+
+Status Berth::lock() {
+  auto file = disk_.open(lock_path_, disk::Access::create);
+  if (!file && file.error().kind == Error::Kind::no_space) {
+    return failure(Error::Kind::no_space, "{}: free some room, or use a larger disk", file.error().message);
+  }
+  if (!file) return tl::unexpected(file.error());
+  const Status locked = (*file)->lock();  // any other failure is that of a share that has no locks
+  const auto named = disk_.stat(lock_path_);
+  // An export that has just ended may have removed the file that is open here.
+  if ((!locked && locked.error().kind == Error::Kind::busy) || !named ||
+      named->inode != KESTREL_TRY((*file)->stat()).inode) {
+    return failure(Error::Kind::busy, "another export is writing {}: let it finish", shown(folder_));
+  }
+  lock_ = std::move(*file);
+  return {};
+}
+
+// An earlier export of the same version keeps its key, so it is written over with the same bytes, which can only mend
+// it. One in the clear has no key, and so is replaced whole.
+Status Berth::choose_way(const FleetKeys& fleet) {
+  const Result<Label> there = read_label(disk_, folder_, fleet);
+  if (!there && there.error().kind == Error::Kind::damaged) return {};  // nothing there can be opened
+  if (!there || there->head.id() != label_.head.id()) {
+    return failure(Error::Kind::exists, "{} holds another export: remove it, or choose another folder{}",
+                   shown(folder_), there ? "" : fmt::format(" ({})", there.error().message));
+  }
+  beside_ = !there->key;
+  if (there->key) label_ = *there;
+  return {};
+}
+
+// FAT cannot exchange two names, so the new export first gets another name that import takes.
+Status Berth::finish() {
+  if (!beside_) return {};
+  const std::string sealed = fmt::format("{}.sealed{}", folder_, kParcelSuffix);
+  const auto move = [&](const std::string& from, const std::string& to) -> Status {
+    KESTREL_TRY(disk_.rename(from, to));
+    return disk_.sync_folder(disk::parent_of(to));
+  };
+  KESTREL_TRY(disk::remove_tree(disk_, sealed));
+  KESTREL_TRY(move(spare_, sealed));
+  KESTREL_TRY(move(folder_, spare_));
+  KESTREL_TRY(move(sealed, folder_));
+  return disk::remove_tree(disk_, spare_);
+}
+
+}  // namespace kestrel::release

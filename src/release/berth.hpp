@@ -1,0 +1,36 @@
+// The place on a stick to which one version is exported. Nothing sound there is overwritten before its replacement is
+// whole, and only one export at a time has it.
+#pragma once
+
+#include "release/stick.hpp"
+
+namespace kestrel::release {
+
+class Berth {
+ public:
+  // Fails with `busy` while another export has it, and with `exists` if it holds what this one may not replace.
+  static Result<std::unique_ptr<Berth>> take(disk::FileSystem& disk, const ExportRequest& request,
+                                             const bundle::SignedHead& head);
+  Berth(disk::FileSystem& disk, std::string folder, Label label);
+  // Removes a replacement that was not finished.
+  ~Berth();
+
+  [[nodiscard]] const Label& label() const { return label_; }
+  [[nodiscard]] const std::string& folder() const { return folder_; }
+  // Where to write: the folder itself, or one beside it that import does not look at.
+  [[nodiscard]] const std::string& workplace() const { return beside_ ? spare_ : folder_; }
+  // Once the workplace has its label.
+  Status finish();
+
+ private:
+  Status lock();
+  Status choose_way(const FleetKeys& fleet);
+
+  disk::FileSystem& disk_;
+  std::string folder_, spare_, lock_path_;
+  Label label_;
+  std::unique_ptr<disk::File> lock_;
+  bool beside_ = false;
+};
+
+}  // namespace kestrel::release
