@@ -69,11 +69,18 @@ Status make_segments(disk::FileSystem& disk, const std::string& top, Index& inde
     index.segments.resize(index.segments.size() + cut.size());
     const std::span<Segment> segments = std::span(index.segments).last(cut.size());
     std::vector<Bytes> chunk_lists(cut.size());
+    std::vector<std::vector<crypto::Hash>> hashes(cut.size());
     KESTREL_TRY(for_each(options.parallel, cut.size(), [&](std::size_t i) {
       segments[i].offset = start + (cut[i].data() - batch.data());
       chunk_lists[i] = describe(segments[i], index.tree, cut[i], options.compress);
+      const std::vector<Slice> slices = index.tree.slices(segments[i].offset, cut[i].size());
+      if (slices.size() > 1) hashes[i] = hash_slices(slices, cut[i]);
       return Status{};
     }));
+    const auto first = static_cast<std::uint32_t>(index.segments.size() - cut.size());
+    for (std::uint32_t i = 0; i < cut.size(); ++i) {
+      if (!hashes[i].empty()) index.slice_hashes[first + i] = std::move(hashes[i]);
+    }
     for (std::size_t i = 0; i < cut.size() && options.on_segment; ++i) options.on_segment(segments[i], chunk_lists[i]);
     if (options.progress) options.progress(index.segments.back().end(), total);
   }

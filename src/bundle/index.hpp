@@ -71,7 +71,7 @@ struct Segment {
   BlobRef plain;
   BlobRef blob;
   BlobRef chunk_list;  // see chunk_list.hpp
-  // If it spans several files, a short_check() for each. They tell which file is the damaged one.
+  // If it spans several files, a short_check() for each. They suggest which file is the damaged one.
   std::vector<std::uint16_t> slice_checks;
   Seams seams;  // seams_between() its slices
 
@@ -83,6 +83,9 @@ struct Segment {
 // Tells bytes apart by accident only, and so proves nothing.
 std::uint16_t short_check(ByteView bytes);
 
+// By segment, for those that span several files: the hash of each slice.
+using SliceHashes = std::map<std::uint32_t, std::vector<crypto::Hash>>;
+
 using Pages = std::map<BlobRef, SharedBytes>;
 
 // Made by IndexAssembler or build_version, and not changed after that.
@@ -92,6 +95,9 @@ struct Index {
   std::uint32_t segment_target = 0;  // the size in bytes that the segments were cut to
   std::uint32_t packer = 0;          // the release of zstd that packed them, or 0 if none is packed
   Pages pages;                       // the index as it travels
+  // These do not travel. They were taken on this machine from bytes that had passed the signed hash, which says nothing
+  // of one file once its neighbour is wrong or gone. Some or all may be unknown.
+  SliceHashes slice_hashes;
 
   // The segment that holds a byte of the stream.
   [[nodiscard]] std::uint32_t segment_at(std::uint64_t offset) const;

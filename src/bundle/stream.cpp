@@ -33,15 +33,24 @@ void read_what_is_there(disk::FileSystem& disk, const std::string& top, const Tr
   for (const Slice& slice : tree.slices(offset, out.size())) std::ignore = read_slice(disk, top, tree, slice, out);
 }
 
+std::vector<crypto::Hash> hash_slices(const std::vector<Slice>& slices, ByteView plain) {
+  std::vector<crypto::Hash> hashes;
+  hashes.reserve(slices.size());
+  for (const Slice& slice : slices) hashes.push_back(crypto::sha256(plain.subspan(slice.range_offset, slice.size)));
+  return hashes;
+}
+
 std::vector<std::uint32_t> damaged_entries(const Index& index, std::uint32_t segment, ByteView plain) {
   const std::vector<Slice> slices = index.slices(segment);
   const std::vector<std::uint16_t>& checks = index.segments[segment].slice_checks;
+  const auto hashes = index.slice_hashes.find(segment);
   std::vector<std::uint32_t> all, failed;
   for (std::size_t i = 0; i < slices.size(); ++i) {
     all.push_back(slices[i].entry);
-    if (i < checks.size() && checks[i] != short_check(plain.subspan(slices[i].range_offset, slices[i].size))) {
-      failed.push_back(slices[i].entry);
-    }
+    const ByteView bytes = plain.subspan(slices[i].range_offset, slices[i].size);
+    const bool differs = hashes != index.slice_hashes.end() ? hashes->second[i] != crypto::sha256(bytes)
+                                                            : i < checks.size() && checks[i] != short_check(bytes);
+    if (differs) failed.push_back(slices[i].entry);
   }
   return failed.empty() ? all : failed;
 }

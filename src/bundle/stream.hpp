@@ -18,8 +18,11 @@ Status read_stream(disk::FileSystem& disk, const std::string& top, const Tree& t
 void read_what_is_there(disk::FileSystem& disk, const std::string& top, const Tree& tree, std::uint64_t offset,
                         ByteSpan out);
 
-// The entries to blame for bytes that failed their segment's hash: at least one, and almost always exactly the right
-// ones.
+// For Index::slice_hashes. `plain` has the bytes of the range.
+std::vector<crypto::Hash> hash_slices(const std::vector<Slice>& slices, ByteView plain);
+
+// The entries to blame for bytes that failed their segment's hash: at least one, and exactly the right ones if the
+// index has that segment's slice_hashes. Without them it misses one in 65,536.
 std::vector<std::uint32_t> damaged_entries(const Index& index, std::uint32_t segment, ByteView plain);
 
 // A segment's plain bytes, which have passed their hash. Otherwise fails with `damaged` and names its files.

@@ -1,7 +1,5 @@
 #include "store/ledger.hpp"
 
-#include <utility>
-
 #include "base/tagged.hpp"
 #include "store/paths.hpp"
 #include "store/switch_check.hpp"
@@ -100,7 +98,8 @@ Bytes Ledger::encode() const {
   Writer out(body);
   out.raw(publisher);
   out.sized(head.bytes());
-  out.u8(static_cast<std::uint8_t>(place));
+  // A power cut can take back a move that has missed its sync.
+  out.u8(static_cast<std::uint8_t>(switching ? Place::staged : place));
   out.u8(switching || complete ? 1 : 0);
   out.u8(indexed ? 1 : 0);
   out.sized(as_bytes(path));
@@ -150,11 +149,14 @@ Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, con
   const Bytes body = KESTREL_TRY(Records(Records::Kind::ledger, *id).read_last(disk, path, unreadable));
   Ledger ledger = KESTREL_TRY(Ledger::parse(body));
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
-  if (ledger.switching && KESTREL_TRY(has_switched(disk, state, ledger))) {
+  const Switch found = ledger.switching ? KESTREL_TRY(check_switch(disk, state, ledger)) : Switch::to_come;
+  if (found != Switch::to_come) {
     std::ignore = disk.sync_folder(disk::parent_of(ledger.path));  // or a power cut could take back what this tells
     ledger.place = Place::installed;
-    ledger.complete = std::exchange(ledger.switching, false);
-    ledger.problem.clear();
+    ledger.switching = false;
+    ledger.complete = found == Switch::made;
+    ledger.problem =
+        ledger.complete ? "" : "its files were changed while an install was cut short: the peer checks them";
   }
   return ledger;
 }

@@ -112,6 +112,9 @@ Result<bool> Linker::link() {
   disk::Stat read_only = candidate_->stat;
   read_only.mode &= ~0222U;
   if (!files_.modes().satisfied(wanted, read_only)) return false;
+  // A file behind a link, or with another name, may be a published one or a seed, and those are never changed.
+  if (KESTREL_TRY(disk_.stat(from_.top)).kind == disk::Kind::link) return false;
+  if (candidate_->stat.names > 1 && candidate_->stat.mode != read_only.mode) return false;
 
   if (!from_.index) KESTREL_TRY(file.sync());  // no record says that it is durable
   const disk::Stat before = KESTREL_TRY(file.stat());

@@ -83,7 +83,7 @@ class Proof {
 
 // Reads back a segment of the copy at `top`, and tells `proof`.
 Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                   std::uint32_t segment, Proof& proof);
+                                   std::uint32_t segment, Proof& proof, const OnPass& on_pass);
 
 // Whether an error from opening or finding an entry means that it is not there as it should be.
 inline bool means_absent(const Error& error) {

@@ -17,11 +17,12 @@ constexpr std::size_t kWatchedMax = 64;
 }  // namespace
 
 Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
-               Signed signed_files, StrayLogs stray_logs)
+               std::shared_ptr<const bundle::Index> newest, Signed signed_files, StrayLogs stray_logs)
     : disk_(context.disk),
       tree_(std::move(tree)),
       index_(*tree_.index),
       newer_(std::move(newer)),
+      newest_(std::move(newest)),
       signed_files_(signed_files),
       stray_logs_(stray_logs),
       survey_(disk_, index_.tree, *this),
@@ -124,27 +125,34 @@ Status Pruner::check(std::uint32_t segment) {
   const std::vector<bundle::Slice> slices = index_.slices(segment);
   const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
   if (std::ranges::none_of(slices, doubtful)) return {};
-  const std::vector<Flaw> flaws = KESTREL_TRY(read_back(disk_, tree_.top, index_, segment)).flaws;
+  const SegmentCheck found = KESTREL_TRY(read_back(disk_, tree_.top, index_, segment));
   for (const bundle::Slice& slice : slices) {
-    if (flaws.empty() || !doubtful(slice) || equals_installed(slice)) continue;
-    // The checks that place the blame are short, so only a file that still has the store's date gets the benefit of
-    // them.
-    const auto found = disk_.stat(disk::join(tree_.top, index_.tree.path(slice.entry)));
-    const bool dated = found && tree_.stamps.contains(found->modified_ns);
-    if (!dated || std::ranges::count(flaws, slice.entry, &Flaw::entry) > 0) KESTREL_TRY(on_wrong(slice.entry));
+    if (!doubtful(slice) || proves_right(index_, segment, found, slice.entry) || is_in_newest(slice)) continue;
+    KESTREL_TRY(on_wrong(slice.entry));
   }
   return {};
 }
 
-bool Pruner::equals_installed(const bundle::Slice& slice) const {
-  const auto read = [&](const std::string& top) -> std::optional<Bytes> {
-    Bytes bytes(slice.size);
-    const auto file = bundle::open_entry(disk_, top, index_.tree, slice.entry, disk::Access::read);
-    const bool whole = file && disk::read_patiently(**file, slice.file_offset, bytes) == bytes.size();
-    return whole ? std::optional(std::move(bytes)) : std::nullopt;
-  };
-  const std::optional<Bytes> own = read(tree_.top);
-  return own && own == read(newer_.front().top);
+bool Pruner::is_in_newest(const bundle::Slice& slice) {
+  const auto twin = newest_->tree.find(index_.tree.path(slice.entry));
+  if (!twin || newest_->tree.entries()[*twin].size != index_.tree.entries()[slice.entry].size) return false;
+  Bytes own(slice.size);
+  const auto file = bundle::open_entry(disk_, tree_.top, index_.tree, slice.entry, disk::Access::read);
+  if (!file || disk::read_patiently(**file, slice.file_offset, own) != own.size()) return false;
+  std::uint64_t offset = newest_->tree.entries()[*twin].offset + slice.file_offset;
+  for (ByteView rest = own; !rest.empty();) {
+    const std::uint32_t segment = newest_->segment_at(offset);
+    if (std::exchange(signed_segment_, segment) != segment) {
+      signed_bytes_ = bundle::read_segment(disk_, newer_.front().top, *newest_, segment).value_or(nullptr);
+    }
+    if (!signed_bytes_) return false;
+    const ByteView right = ByteView(*signed_bytes_).subspan(offset - newest_->segments[segment].offset);
+    const std::size_t size = std::min(rest.size(), right.size());
+    if (!std::ranges::equal(rest.first(size), right.first(size))) return false;
+    rest = rest.subspan(size);
+    offset += size;
+  }
+  return true;
 }
 
 // ---- Acting on it ----

@@ -1,6 +1,6 @@
 // One pass over a tree that has been replaced. What a program added or changed there is set aside, with its companion
-// files. A file is deleted only once it has been read and found right. One that has a writer, or may have, is left as
-// it is, and so is whatever cannot be moved or removed. Neither holds up the rest.
+// files. A file is deleted only once a full hash has shown it to be as signed. One that has a writer, or may have, is
+// left as it is, and so is whatever cannot be moved or removed. Neither holds up the rest.
 #pragma once
 
 #include "store/aside.hpp"
@@ -17,9 +17,9 @@ class Pruner : private Survey::Visitor {
   enum class StrayLogs : std::uint8_t { none, possible };
 
   // The tree's index need only be a guess at what it holds. `newer` are the tops that may have other names for its
-  // files, and of those the first is OUT/NAME.
+  // files, and of those the first is OUT/NAME. `newest` is the index of the version that belongs there.
   Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
-         Signed signed_files, StrayLogs stray_logs);
+         std::shared_ptr<const bundle::Index> newest, Signed signed_files, StrayLogs stray_logs);
 
   // Does a little, and returns whether the pass is over.
   Result<bool> step();
@@ -47,7 +47,8 @@ class Pruner : private Survey::Visitor {
   Status on_failure(std::uint32_t entry, const Error& error) override;
 
   Status check(std::uint32_t segment);
-  [[nodiscard]] bool equals_installed(const bundle::Slice& slice) const;
+  // Whether the newest version was signed with these very bytes in the same place, as OUT/NAME can show.
+  bool is_in_newest(const bundle::Slice& slice);
   Status set_aside(const std::string& path);
   // Sets a copy of this file aside with each log in a newer tree that may be its own. Returns whether there was one.
   Result<bool> pair_with_stray_logs(const std::string& path);
@@ -61,6 +62,7 @@ class Pruner : private Survey::Visitor {
   Earlier tree_;
   const bundle::Index& index_;
   std::vector<Replaced> newer_;
+  std::shared_ptr<const bundle::Index> newest_;
   Signed signed_files_;
   StrayLogs stray_logs_;
   Survey survey_;
@@ -71,7 +73,9 @@ class Pruner : private Survey::Visitor {
   std::vector<std::uint64_t> digests_;  // of each file as it was surveyed
   Bitmap to_check_;                     // segments
   std::vector<std::string> to_set_aside_;
-  std::uint32_t next_ = 0;  // in the stage's own list
+  std::optional<std::uint32_t> signed_segment_;  // the last one that is_in_newest has read
+  SharedBytes signed_bytes_;                     // null unless it passed
+  std::uint32_t next_ = 0;                       // in the stage's own list
   bool knows_file_system_ = false, has_database_ = false;
   std::optional<bool> outlasted_programs_;
   std::vector<std::string> in_use_;

@@ -52,7 +52,8 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 
 // NOLINTNEXTLINE(misc-no-recursion): one level deep
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                            std::uint32_t first, std::uint32_t end, const OnOpen& on_open) {
+                                            std::uint32_t first, std::uint32_t end, const OnOpen& on_open,
+                                            const OnPass& on_pass) {
   const std::uint64_t start = index.segments[first].offset;
   Bytes run(index.segments[end - 1].end() - start);
   const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());
@@ -70,7 +71,7 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
   for (std::uint32_t segment = first; segment < end; ++segment) {
     // A part of a file that could not be read must cost only its own segment.
     if (end - first > 1 && std::ranges::any_of(index.slices(segment), troubled)) {
-      checks.push_back(KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open)).front());
+      checks.push_back(KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open, on_pass)).front());
       continue;
     }
     std::vector<Flaw>& flaws = checks.emplace_back(end - first > 1 ? SegmentCheck{} : of_run).flaws;
@@ -80,6 +81,8 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
       for (const std::uint32_t entry : bundle::damaged_entries(index, segment, plain)) {
         if (std::ranges::count(flaws, entry, &Flaw::entry) == 0) flaws.push_back({entry, Flaw::Kind::wrong});
       }
+    } else if (on_pass) {
+      on_pass(segment, plain);
     }
   }
   return checks;
@@ -88,6 +91,11 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
 Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                std::uint32_t segment) {
   return KESTREL_TRY(read_back(disk, top, index, segment, segment + 1)).front();
+}
+
+bool proves_right(const bundle::Index& index, std::uint32_t segment, const SegmentCheck& check, std::uint32_t entry) {
+  return check.flaws.empty() ||
+         (index.slice_hashes.contains(segment) && std::ranges::count(check.flaws, entry, &Flaw::entry) == 0);
 }
 
 std::string describe(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,

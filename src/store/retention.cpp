@@ -30,6 +30,7 @@ Retention::Retention(const Context& context, std::string bundle_name, Describe d
       shortages_seen_(context.room.shortages()) {}
 
 void Retention::stop() {
+  glance_.reset();
   pruner_.reset();
   left_.clear();
   listed_ = giving_up_ = false;
@@ -42,6 +43,10 @@ void Retention::give_up() {
 }
 
 Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index>& guess) {
+  if (glance_) {
+    if (glance_->step()) end_glance(now);
+    return now;
+  }
   if (pruner_) {
     const Result<bool> over = pruner_->step();
     if (over.value_or(true)) end_pass(now, over ? pruner_->trouble() : tl::unexpected(over.error()));
@@ -62,7 +67,18 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
     return now >= tree.second.retry_at || std::ranges::any_of(tree.second.in_use, free);
   };
   if (std::erase_if(left_, due) > 0) listed_ = false;
-  return listed_ ? look_at_ : now;
+  const auto watched = std::ranges::find_if(left_, [&](const auto& tree) { return now >= tree.second.glance_at; });
+  if (watched != left_.end()) glance_.emplace(context_.disk, watched->first);
+  return listed_ && !glance_ ? look_at_ : now;
+}
+
+// A program that has one of its folders open may save a file there at any time.
+void Retention::end_glance(Time now) {
+  Left& left = left_[glance_->top()];
+  if (left.sum.value_or(glance_->sum()) != glance_->sum()) left.retry_at = look_at_ = now;
+  left.sum = glance_->sum();
+  left.glance_at = now + glance_->pause();
+  glance_.reset();
 }
 
 bool Retention::stays(const std::vector<Replaced>& trees, std::size_t at) const {
@@ -95,9 +111,10 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   if (!tree.index) tree = {.top = tree.top, .index = guess};
   top_ = tree.top;
   left_[top_].whole = whole;
+  if (whole) glance_.emplace(context_.disk, top_);
   look_at_ = now;
   const bool closed = closed_.contains(top_) || context_.disk.stat(closed_memo(top_));
-  pruner_.emplace(context_, name_, std::move(tree), std::move(newer),
+  pruner_.emplace(context_, name_, std::move(tree), std::move(newer), guess,
                   whole ? Pruner::Signed::keep : Pruner::Signed::remove,
                   closed ? Pruner::StrayLogs::none : Pruner::StrayLogs::possible);
   return true;

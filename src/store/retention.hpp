@@ -1,10 +1,11 @@
 // Which replaced trees of one bundle stay, and when each is pruned.
 //
 // The previous version stays whole, and so does the last tree that a repair has replaced since, because a program or a
-// container may still have either open, and going back is then cheap. Only what a user changed there is set aside. All
-// others go, and these go too when room is short.
+// container may still have either open, and going back is then cheap. Only what a user changed there is set aside, also
+// later on. All others go, and these go too when room is short.
 #pragma once
 
+#include "store/glance.hpp"
 #include "store/pruner.hpp"
 #include "store/replaced.hpp"
 
@@ -33,16 +34,20 @@ class Retention {
     std::vector<std::string> in_use;
     bool whole = false;  // it is one of those that stay
     Time retry_at = kNever;
+    std::optional<std::uint64_t> sum;  // of a glance before its pass, if it stays
+    Time glance_at = kNever;
   };
 
   Result<bool> start_next(Time now, const std::shared_ptr<const bundle::Index>& guess);
   [[nodiscard]] bool stays(const std::vector<Replaced>& trees, std::size_t at) const;
+  void end_glance(Time now);
   void end_pass(Time now, const Status& trouble);
 
   const Context& context_;
   std::string name_;
   Describe describe_;
   Needed needed_;
+  std::optional<Glance> glance_;
   std::optional<Pruner> pruner_;
   std::string top_;                           // of that pruner
   std::map<std::string, Left> left_;          // by top: the trees that have had a pass

@@ -18,8 +18,8 @@ constexpr Duration kLeasePause = 100ms;
 Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
     : disk_(disk), location_(location), index_(*location.index), proof_(index_) {}
 
-Result<SegmentCheck> Scrubber::check(std::uint32_t segment) {
-  Result<SegmentCheck> check = check_segment(disk_, location_.top, index_, segment, proof_);
+Result<SegmentCheck> Scrubber::check(std::uint32_t segment, const OnPass& on_pass) {
+  Result<SegmentCheck> check = check_segment(disk_, location_.top, index_, segment, proof_, on_pass);
   if (check || check.error().kind != Error::Kind::busy) return check;
   proof_.review(segment);
   proof_.put_off(kLeasePause);

@@ -18,7 +18,7 @@ class Scrubber {
   [[nodiscard]] const Proof& proof() const { return proof_; }
   // Reads back a segment. While another program's lease keeps it from a file, it finds nothing, and the segment stays
   // a suspect.
-  Result<SegmentCheck> check(std::uint32_t segment);
+  Result<SegmentCheck> check(std::uint32_t segment, const OnPass& on_pass = {});
   // A read by way of the cache has failed, so either that or the medium is wrong.
   void doubt(std::uint32_t segment);
   // Fails, and names the file, for as long as a mapping keeps one of Proof::cached from being read. After that they all

@@ -29,6 +29,7 @@ Stager::Stager(const Context& context, Account& account, Location& location, Scr
       location_(location),
       index_(*location.index),
       scrubber_(scrubber),
+      slices_(context.disk, context.config.state, account.id(), index_),
       files_(context, location, account, scrubber.proof()),
       packets_(context.disk, account.version().folder(), account.id(), index_),
       footprint_(context, index_, files_, paths::staged(context.config.out, ledger_.head) + ".probe"),
@@ -124,7 +125,7 @@ void Stager::hold(std::uint32_t segment) {
 }
 
 Result<std::vector<Flaw>> Stager::check(std::uint32_t segment) {
-  SegmentCheck found = KESTREL_TRY(scrubber_.check(segment));
+  SegmentCheck found = KESTREL_TRY(scrubber_.check(segment, std::bind_front(&SliceRecorder::note, &slices_)));
   for (const Flaw& flaw : found.flaws) files_.distrust(flaw.entry);
   for (const std::uint32_t entry : found.cached) files_.distrust(entry);
   return std::move(found.flaws);
@@ -180,6 +181,7 @@ Status Stager::commit() {
   set_totals();
   KESTREL_TRY(account_.save());
   unsaved_ = false;
+  slices_.save();
   return packets_.compact(held_);
 }
 

@@ -9,6 +9,7 @@
 #include "store/packet_log.hpp"
 #include "store/salvage.hpp"
 #include "store/scrubber.hpp"
+#include "store/slice_hashes.hpp"
 #include "store/tree_writer.hpp"
 
 namespace kestrel::store {
@@ -80,6 +81,7 @@ class Stager {
   Location& location_;
   const bundle::Index& index_;
   Scrubber& scrubber_;
+  SliceRecorder slices_;
   TreeWriter files_;
   PacketLog packets_;
   Footprint footprint_;

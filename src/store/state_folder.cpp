@@ -3,6 +3,7 @@
 #include "bundle/pages.hpp"
 #include "store/page_file.hpp"
 #include "store/paths.hpp"
+#include "store/slice_hashes.hpp"
 #include "store/versions.hpp"
 
 namespace kestrel::store {
@@ -42,13 +43,16 @@ bool peer_has_run(disk::FileSystem& disk, const std::string& state) {
 }
 
 Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
-  return bundle::load_index(*head, KESTREL_TRY(read_pages(disk, state, head.id())).pages);
+  Result<bundle::Index> index = bundle::load_index(*head, KESTREL_TRY(read_pages(disk, state, head.id())).pages);
+  if (index) index->slice_hashes = read_slice_hashes(disk, state, head.id(), *index);
+  return index;
 }
 
 Status record_publication(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
                           const bundle::SignedHead& head, const bundle::Index& index, const std::string& source) {
   SavedVersion version(disk, state, Ledger::published(publisher, head, source));
   KESTREL_TRY(save_pages(disk, version, index.pages));
+  save_slice_hashes(disk, state, head.id(), index.slice_hashes);
   return version.save();  // last, since a folder counts as a version once it has a ledger
 }
 

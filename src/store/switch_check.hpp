@@ -6,8 +6,13 @@
 
 namespace kestrel::store {
 
-// If both names exist, the switch is still to come only if the staged one has exactly this version. Either answer is
-// then safe: a tree that is taken to be staged has nobody's work in it, and the other is examined before it goes.
-Result<bool> has_switched(disk::FileSystem& disk, const std::string& state, const Ledger& ledger);
+// Each answer is safe to act on, whatever really happened.
+enum class Switch : std::uint8_t {
+  to_come,  // the tree under the staged name, if there is one, has nobody's work in it, and so may be written
+  made,     // OUT/NAME has been seen to hold this version
+  blurred,  // both trees have been changed. OUT/NAME is to be checked and repaired, and the other is pruned
+};
+
+Result<Switch> check_switch(disk::FileSystem& disk, const std::string& state, const Ledger& ledger);
 
 }  // namespace kestrel::store

@@ -1,0 +1,26 @@
+# Bug 4: an edit was deleted on the word of a 16-bit check
+
+**Found by** a model that tried the entries of the earlier records on the unchanged program.
+
+**How it showed.** Two small files of one segment were edited and kept their dates. One edit had the same 16-bit slice check
+as the signed bytes. The other was set aside, and this one was deleted. `publish` left the same change off its list, and
+`verify` did not name it.
+
+**Cause.** The signed hash covers a whole segment, so it says nothing of one file once a neighbour is wrong or gone. The
+pruner then believed the short check, if the file still had the peer's date. It also deleted a file that equalled the
+installed one, without checking that one.
+
+**Fix.** Each version's folder now has a record `slices`, with the SHA-256 of each file's part of such segments. `publish`
+writes it, and so does a peer when every segment has passed. `read_index` loads it, so the pruner, `verify` and the list of
+changes all blame by it. Without it the pruner clears nobody in a failed segment. The comparison with the installed file is
+now made against bytes that have just passed the newest version's signed hash.
+
+**Tests.** `ProofOfFiles.*` in `tests/store/proof_of_trees_test.cpp`, and the first test of `tests/system/test_proof.py`.
+
+**Cost.** Small files are hashed twice, once for each version, and the state folder grows by about 32 bytes a file. Older
+releases ignore the new record. In a tree that an older release replaced, the neighbours of an edited file may go to `_aside`
+too. A machine that has no record of a version, such as the publisher of one from before this fix, still names files by the
+short check, and misses one in 65,536. It deletes nothing on that.
+
+**Wrong guess.** I first deleted the comparison with the installed file altogether. Two tests showed that this sets aside sound
+files after a bad sector or the loss of the state folder.

@@ -1,0 +1,179 @@
+// A file is deleted, and a tree is called installed or written to, only on proof of what it holds.
+#include "disk/files.hpp"
+#include "store/ledger.hpp"
+#include "store/paths.hpp"
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::IsEmpty;
+
+void install(Peer& peer, const Release& release) {
+  peer.offer(release);
+  if (peer.completions == 0) must(peer.start());
+  ASSERT_TRUE(peer.complete(release));
+}
+
+void prune_all(Peer& peer) {
+  peer.leave_free(1 << 20);
+  peer.run(6s);
+}
+
+std::vector<std::string> files_with(Peer& peer, ByteView bytes) {
+  std::vector<std::string> paths = peer.disk.files("/out");
+  std::erase_if(
+      paths, [&](const auto& path) { return as_text(*peer.disk.get(path)).find(as_text(bytes)) == std::string::npos; });
+  return paths;
+}
+
+Release three_files(std::uint64_t number) {
+  return Release::make({{"a", noise(90, number)}, {"b", noise(90, 10 + number)}, {"c", noise(90, 20 + number)}},
+                       number);
+}
+
+Bytes with_same_short_check(const Bytes& bytes) {
+  for (std::uint64_t seed = 100;; ++seed) {
+    Bytes other = noise(bytes.size(), seed);
+    if (bundle::short_check(other) == bundle::short_check(bytes)) return other;
+  }
+}
+
+TEST(ProofOfFiles, AnEditThatTheShortCheckMissesIsSetAsideWithOrWithoutTheRecordOfSlices) {
+  const Release first = three_files(1), second = three_files(2);
+  const Bytes edit = with_same_short_check(first.files.at("a"));
+  for (const bool has_record : {true, false}) {
+    Peer peer;
+    install(peer, first);
+    install(peer, second);
+    peer.stop();
+    const std::string old = paths::staged("/out", second.head) + ".0.old";
+    peer.disk.edit(old + "/a", 0, edit, true);
+    peer.disk.edit(old + "/b", 0, as_bytes("mine"), true);
+    if (!has_record)
+      must(disk::remove_tree(peer.disk.outside(), paths::version("/state", first.head.id()) + "/slices"));
+    must(peer.start());
+    prune_all(peer);
+    EXPECT_THAT(files_with(peer, edit), ElementsAre("/out/_aside/maps-1/a"));
+    EXPECT_EQ(peer.disk.files("/out/_aside").size(), has_record ? 2 : 3) << "only the record can clear the neighbour";
+  }
+}
+
+TEST(ProofOfFiles, AnEditIsNotDeletedBecauseTheInstalledFileHasItToo) {
+  const Release first = three_files(1), second = three_files(2);
+  Peer peer;
+  install(peer, first);
+  install(peer, second);
+  peer.run(6s);
+  const Bytes edit = noise(90, 77);
+  const auto writer = must(peer.disk.outside().open("/out/maps/a", disk::Access::write));
+  must(writer->write(0, edit));
+  peer.disk.edit(paths::staged("/out", second.head) + ".0.old/a", 0, edit);
+  prune_all(peer);
+  must(writer->write(0, noise(90, 78)));
+  EXPECT_THAT(files_with(peer, edit), ElementsAre("/out/_aside/maps-1/a"));
+}
+
+// The next version has one file more, or another content in one, so that all the others are shared.
+Release next_of_folder(bool adds) {
+  Files files = folder_v1().files;
+  files[adds ? "new" : "a/big"] = noise(200'000, 9);
+  return Release::make(files, 2);
+}
+
+// Kills the peer at each call of an update that leaves the whole version on the disk. Then `meddle` runs, and the peer
+// starts again in `judge`.
+void for_each_kill(const Release& next, const std::function<void(Peer&)>& before,
+                   const std::function<void(Peer&)>& meddle, const std::function<void(Peer&)>& judge) {
+  int foretold = 0;
+  for (std::uint64_t operation = 0; !testing::Test::HasFailure(); ++operation) {
+    SCOPED_TRACE(fmt::format("operation {}", operation));
+    Peer peer(operation);
+    install(peer, folder_v1());
+    peer.puts_left = 0;
+    peer.offer(next);
+    peer.run(2s);
+    before(peer);
+    peer.puts_left = SIZE_MAX;
+    peer.disk.kill_after(operation);
+    if (peer.complete(next) && peer.disk.running()) break;
+    peer.stop();
+    if (!peer.disk.outside().stat(paths::switching("/out", next.head))) continue;
+    ++foretold;
+    meddle(peer);
+    judge(peer);
+  }
+  EXPECT_GT(foretold, 3);
+}
+
+TEST(ProofOfASwitch, AnEditOfASharedFileNeitherFakesItNorCostsTheDownload) {
+  const Release next = next_of_folder(false);
+  for_each_kill(
+      next, [](Peer&) {},
+      [&](Peer& peer) { peer.disk.edit("/out/maps/ledger.csv", next.files.at("ledger.csv").size(), as_bytes("mine")); },
+      [&](Peer& peer) {
+        const bool switched = peer.disk.get("/out/maps/a/big") == next.files.at("a/big");
+        const Ledger ledger = must(read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
+        EXPECT_EQ(ledger.place == Place::installed, switched);
+        peer.puts_left = 0;
+        must(peer.start());
+        EXPECT_TRUE(peer.complete(next));
+        EXPECT_THAT(peer.discards, IsEmpty());
+      });
+}
+
+TEST(ProofOfASwitch, WorkInTheOldTreeOutlastsTheRenamingOfTheNewOne) {
+  const ByteView work = as_bytes("my own work");
+  for (const bool adds : {false, true}) {
+    const Release next = next_of_folder(adds), third = three_files(3);
+    for_each_kill(
+        next,
+        [&](Peer& peer) {
+          adds ? peer.disk.put("/out/maps/notes", to_bytes(work)) : peer.disk.edit("/out/maps/a/big", 9, work, true);
+        },
+        [](Peer& peer) { must(peer.disk.outside().rename("/out/maps", "/out/renamed")); },
+        [&](Peer& peer) {
+          if (adds) peer.offer(third);  // which drops a staged tree unread
+          must(peer.start());
+          ASSERT_TRUE(peer.complete(adds ? third : next));
+          prune_all(peer);
+          EXPECT_THAT(files_with(peer, work), Contains(EndsWith(adds ? "/notes" : "/big")));
+        });
+  }
+}
+
+TEST(ProofOfASwitch, AStagedTreeThatHasGoneOrLacksAFolderIsNoSignOfOne) {
+  const Release next = next_of_folder(false);
+  for (const std::string gone : {"", "/a/b"}) {
+    bool switched = false;
+    for_each_kill(
+        next, [](Peer&) {},
+        [&](Peer& peer) {
+          switched = peer.disk.get("/out/maps/a/big") == next.files.at("a/big");
+          if (!switched) must(disk::remove_tree(peer.disk.outside(), paths::staged("/out", next.head) + gone));
+        },
+        [&](Peer& peer) {
+          const Ledger ledger = must(read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
+          EXPECT_EQ(ledger.place == Place::installed, switched);
+          must(peer.start());
+          ASSERT_TRUE(peer.complete(next));
+          prune_all(peer);
+          EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+        });
+  }
+}
+
+TEST(ProofOfASwitch, AMoveThatMissedItsSyncIsNotRecordedAsMade) {
+  Ledger ledger = Ledger::empty(publisher(), folder_v1().head);
+  ledger.place = Place::installed;
+  ledger.switching = true;
+  const Ledger read = must(Ledger::parse(ledger.encode()));
+  EXPECT_EQ(read.place, Place::staged);
+  EXPECT_TRUE(read.switching && !read.complete);
+}
+
+}  // namespace
+}  // namespace kestrel::store

@@ -1,0 +1,77 @@
+"""The peer deletes, changes and names files only on proof."""
+
+import ctypes
+import itertools
+import os
+import stat
+import subprocess
+
+import pytest
+from harness import events_in, snapshot, wait_until, write_random
+
+
+def with_same_short_check(signed):
+    """Other bytes of the same length, which the index's 16-bit check cannot tell from these."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint16
+    wanted = xxh3(signed, len(signed))
+    others = (b"%0*d" % (len(signed), number) for number in itertools.count())
+    return next(other for other in others if xxh3(other, len(other)) == wanted)
+
+
+def edit_keeping_date(path, content):
+    before = path.stat()
+    path.chmod(0o644)
+    with path.open("r+b") as file:
+        file.write(content)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def test_a_change_that_the_short_check_misses_is_listed_named_and_kept(fleet, tmp_path):
+    for seed, name in enumerate("abc"):
+        write_random(tmp_path / "files" / name, 30, seed)
+    source = fleet.source(tmp_path / "files")
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    peer.stop()
+    edits = {"a": with_same_short_check((tmp_path / "files/a").read_bytes()), "b": b"b" * 30}
+    for name, content in edits.items():
+        edit_keeping_date(peer.out / "maps" / name, content)
+    named = events_in(peer.verify("--json", code=1).stdout, "mismatch")
+    assert [os.path.basename(event["path"]) for event in named] == ["a", "b"]
+
+    peer.start(peers=[source]).wait_for("complete")
+    wait_until(lambda: {path.name: path.read_bytes() for path in peer.out.glob("_aside/*/*")} == edits, "both edits")
+
+    source.stop()
+    for name, content in edits.items():
+        (tmp_path / "files" / name).write_bytes(content)
+    assert source.publish(tmp_path / "files")["changed"] == ["a", "b"]
+
+
+@pytest.mark.parametrize("how", [["ln", "-s"], ["cp", "-al"]])
+def test_published_files_that_the_output_folder_links_to_keep_their_modes(fleet, tmp_path, how):
+    published = write_random(tmp_path / "files/tiles", 100_000)
+    published.chmod(0o644)
+    os.utime(published, (1_600_000_000, 1_600_000_000))  # an even second, as from an archive
+    machine = fleet.machine()
+    machine.out.mkdir()
+    subprocess.run([*how, published.parent, machine.out / "maps"], check=True)
+    machine.publish(published.parent)
+    machine.start().wait_for("complete", path=str(machine.out / "maps"))
+    assert snapshot(machine.out / "maps") == snapshot(published.parent)
+    assert stat.S_IMODE(published.stat().st_mode) == 0o644
+    assert not published.samefile(machine.out / "maps/tiles")
+
+
+def test_a_file_that_is_saved_in_the_old_folder_long_after_an_update_is_set_aside(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "v1/tiles", 100_000).parent)
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    (peer.out / "maps/early").write_text("before")
+    source.publish(write_random(tmp_path / "v2/tiles", 100_000, seed=2).parent)
+    peer.wait_for_log('early" was added')  # so the old tree has been looked through
+    [old] = peer.out.glob(".kestrel/*.old")
+    (old / "late").write_text("after")
+    peer.wait_for_log('late" was added')
+    assert [path.read_text() for path in peer.out.glob("_aside/*/late")] == ["after"]
