@@ -9,6 +9,19 @@ using Edit = DiskImage::Edit;
 
 namespace {
 
+// No program runs while the store does, so none ever waits at it.
+class MemoryBarrier final : public disk::Barrier {
+ public:
+  explicit MemoryBarrier(std::vector<disk::Writers> found) : found_(std::move(found)) {}
+
+  [[nodiscard]] disk::Writers found(std::size_t file) const override { return found_[file]; }
+  bool challenged(std::size_t /*file*/) override { return false; }
+  void keep_up(Duration /*time*/) override {}
+
+ private:
+  std::vector<disk::Writers> found_;
+};
+
 class MemoryFile final : public disk::File {
  public:
   MemoryFile(std::shared_ptr<Device> device, Device::Number inode, std::string path, bool writable, bool faulty)
@@ -95,6 +108,17 @@ class MemoryFile final : public disk::File {
     const std::scoped_lock guard(device_->mutex);
     if (!admit(Call::look) || !device_->options.leases) return disk::Writers::unknown;
     return device_->opened_to_write.contains(inode_) ? disk::Writers::some : disk::Writers::none;
+  }
+
+  // Without leases it is as for root, who finds the writers in the process table.
+  std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration /*quiet*/) override {
+    const std::scoped_lock guard(device_->mutex);
+    std::vector<disk::Writers> found;
+    for (File* file : files) {
+      const bool open = device_->opened_to_write.contains(dynamic_cast<MemoryFile&>(*file).inode_);
+      found.push_back(open ? disk::Writers::some : disk::Writers::none);
+    }
+    return std::make_unique<MemoryBarrier>(std::move(found));
   }
 
   Status sync() override {

@@ -25,6 +25,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "base/time.hpp"
 
 namespace kestrel::disk {
 
@@ -61,7 +62,27 @@ enum class Access : std::uint8_t {
 // The system caches a file in aligned runs of up to this size, and File::drop_cache drops only whole ones.
 constexpr std::uint64_t kCacheRunBytes = 2 << 20;
 
-enum class Writers : std::uint8_t { none, some, unknown };
+enum class Writers : std::uint8_t {
+  none,
+  some,
+  unknown,
+  no_handle,  // none has it open, but a process that this one may not examine could have it mapped
+};
+
+// While it stands, a program on this machine that opens one of its files for writing waits in that call, where the
+// system allows: on Linux, by read leases. The program has chosen the file by then, whatever happens to the name
+// meanwhile.
+class Barrier {
+ public:
+  virtual ~Barrier() = default;
+
+  // Whether a file was open for writing when the barrier was raised. They are numbered in the order given.
+  [[nodiscard]] virtual Writers found(std::size_t file) const = 0;
+  // Whether a program is waiting to write it.
+  [[nodiscard]] virtual bool challenged(std::size_t file) = 0;
+  // Returns after so long. The system lets a program through that has waited for about 45 s.
+  virtual void keep_up(Duration time) = 0;
+};
 
 // An open regular file. It outlives its name, as on POSIX.
 class File {
@@ -100,9 +121,13 @@ class File {
   // False if the proof did not last: the kernel ends a lease that has kept another program waiting for too long.
   [[nodiscard]] virtual bool end_lease() { return false; }
 
-  // Whether any handle or shared mapping can write the file at this moment: on Linux, by trying a read lease, which
-  // only the file's owner and root may. This handle must be for reading.
+  // Whether any handle or shared mapping can write the file at this moment. It is `none` only by a test that would see
+  // one: on Linux a read lease on a local disk, which only the file's owner and root get. This handle must be for
+  // reading.
   [[nodiscard]] virtual Writers writers() { return Writers::unknown; }
+  // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it. One at which no
+  // program can be made to wait is watched for `quiet` first, and has a writer if one comes or goes in that time.
+  virtual std::unique_ptr<Barrier> bar_writers(std::span<File* const> files, Duration quiet) = 0;
 
   // A write through a memory mapping moves the file's times only if its page is clean. This cleans a range, so that the
   // next such write shows. It may use up this handle's notice of a failed write, so the handle must be for reading.

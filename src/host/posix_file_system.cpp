@@ -21,10 +21,12 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <thread>
 
 #include "disk/files.hpp"
 #include "host/boot.hpp"
 #include "host/medium.hpp"
+#include "host/writers.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -136,16 +138,11 @@ class PosixFile final : public disk::File {
     return unchallenged;
   }
 
-  disk::Writers writers() override {
-    if (::fcntl(fd_.get(), F_SETSIG, SIGURG) < 0 || ::fcntl(fd_.get(), F_SETLEASE, F_RDLCK) < 0) {
-      // A network share refuses a lease for want of its server's promise, just as it would for a writer.
-      const bool refused = errno == EAGAIN;
-      constexpr std::array<std::uint32_t, 3> kShares{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
-      const bool shared = std::ranges::count(kShares, file_system_type(fd_.get())) > 0;
-      return refused && !shared ? disk::Writers::some : disk::Writers::unknown;
-    }
-    ::fcntl(fd_.get(), F_SETLEASE, F_UNLCK);
-    return disk::Writers::none;
+  disk::Writers writers() override { return find_writers(fd_.get()); }
+  std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration quiet) override {
+    std::vector<int> fds;
+    for (File* file : files) fds.push_back(dynamic_cast<PosixFile&>(*file).fd_.get());
+    return host::bar_writers(std::move(fds), quiet);
   }
 
   void expose_mapped_writes(std::uint64_t offset, std::uint64_t size) override {
@@ -188,6 +185,18 @@ mode_t mode_for(Access access) {
   return access == Access::create_private ? 0600 : 0644;
 }
 
+// An open that may not block fails while another program has a lease, as a file server has for its clients. It asks
+// that program to give way, though, which takes it a moment.
+template <class Open>
+Fd open_past_leases(Open open) {
+  constexpr auto kPause = 10ms;
+  for (Duration left = 5s;; left -= kPause) {
+    const int fd = open();
+    if (fd >= 0 || errno != EWOULDBLOCK || left <= 0s) return Fd(fd);
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
 // Takes the result of an open call.
 Result<std::unique_ptr<disk::File>> adopt(Fd fd, const std::string& path, Access access) {
   if (!fd) return system_failure(is_new(access) ? "create" : "open", path);
@@ -219,13 +228,15 @@ Fd open_step_by_step(Fd folder, const std::string& relative, Access access) {
     if (!folder) return {};
     start = slash + 1;
   }
-  return Fd(::openat(folder.get(), &relative[start], flags_for(access) | O_NOFOLLOW, mode_for(access)));
+  return open_past_leases(
+      [&] { return ::openat(folder.get(), &relative[start], flags_for(access) | O_NOFOLLOW, mode_for(access)); });
 }
 
 }  // namespace
 
 Result<std::unique_ptr<disk::File>> PosixFileSystem::open(const std::string& path, Access access) {
-  return adopt(Fd(::open(path.c_str(), flags_for(access), mode_for(access))), path, access);
+  return adopt(open_past_leases([&] { return ::open(path.c_str(), flags_for(access), mode_for(access)); }), path,
+               access);
 }
 
 Result<std::unique_ptr<disk::File>> PosixFileSystem::open_beneath(const std::string& folder,
@@ -234,7 +245,8 @@ Result<std::unique_ptr<disk::File>> PosixFileSystem::open_beneath(const std::str
   const std::string path = disk::join(folder, relative);
   Fd root = KESTREL_TRY(open_folder(folder, O_PATH));
   open_how how{static_cast<unsigned>(flags_for(access)), mode_for(access), RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
-  Fd fd(static_cast<int>(::syscall(SYS_openat2, root.get(), relative.c_str(), &how, sizeof how)));
+  Fd fd = open_past_leases(
+      [&] { return static_cast<int>(::syscall(SYS_openat2, root.get(), relative.c_str(), &how, sizeof how)); });
   if (!fd && (errno == ENOSYS || errno == EPERM)) fd = open_step_by_step(std::move(root), relative, access);
   return adopt(std::move(fd), path, access);
 }
@@ -296,6 +308,10 @@ Status PosixFileSystem::make_link(const std::string& path, const std::string& ta
 }
 
 Status PosixFileSystem::make_hard_link(const std::string& path, const std::string& existing) {
+  // A FUSE driver may give each name an inode of its own, so that a lease on one misses a writer of the other.
+  if (lies_on(existing, std::array<std::uint32_t, 1>{FUSE_SUPER_MAGIC})) {
+    return system_failure("make the hard link", path, EOPNOTSUPP);
+  }
   if (::linkat(AT_FDCWD, existing.c_str(), AT_FDCWD, path.c_str(), 0) == 0) return {};
   const bool lacking = errno == EPERM || errno == EMLINK || errno == ENOSYS;
   return system_failure("make the hard link", path, lacking ? EOPNOTSUPP : errno);

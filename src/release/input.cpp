@@ -140,7 +140,11 @@ Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bun
 
 Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s) {
   for (const std::uint32_t entry : input.unproven) {
-    const std::int64_t age_s = static_cast<std::int64_t>(unix_s) - input.scan.stats[entry].modified_ns / 1'000'000'000;
+    // A program that copies may give the file any date. A share may show no time of change.
+    const auto age_of = [&](std::int64_t ns) { return static_cast<std::int64_t>(unix_s) - ns / 1'000'000'000; };
+    const disk::Stat& stat = input.scan.stats[entry];
+    const std::int64_t age_s =
+        std::ranges::min({age_of(stat.changed_ns), age_of(stat.modified_ns)}, {}, [](auto s) { return std::abs(s); });
     if (std::abs(age_s) >= kQuietTime / 1s) continue;  // a share's clock may be ahead
     return failure(Error::Kind::busy,
                    "{} was written within the last {} minutes, so it may still be on its way. Only a file's owner and "

@@ -42,7 +42,7 @@ bool in_use(disk::FileSystem& disk, const std::string& path) {
 
 bool hides_writers(disk::FileSystem& disk, const std::string& path) {
   const auto file = disk.open(path, disk::Access::read);
-  return !file || (*file)->writers() == disk::Writers::unknown;
+  return !file || (*file)->writers() != disk::Writers::none;
 }
 
 bool has_outlasted_programs(disk::FileSystem& disk, const std::string& top) {

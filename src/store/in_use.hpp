@@ -16,7 +16,7 @@ bool has_writer(disk::FileSystem& disk, const std::string& path);
 // The same, for the files that go with it too.
 bool in_use(disk::FileSystem& disk, const std::string& path);
 
-// Whether the kernel cannot tell if this file has a writer, as on a share, or for another user's file.
+// Whether nothing proves that this file has no writer, as on a share, or for another user's file.
 bool hides_writers(disk::FileSystem& disk, const std::string& path);
 // Whether the machine has been started since the first call for the replaced tree at `top`, which a memo beside it
 // records. No program then has its files open any more.

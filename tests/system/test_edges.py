@@ -85,11 +85,9 @@ def test_where_no_lease_is_permitted_only_quiet_files_are_signed(fleet, tmp_path
     machine, theirs = fleet.machine(), write_random(tmp_path / "theirs", 1000)
     os.chown(theirs, NOBODY, NOBODY)
     command = ["publish", theirs, "--name", "maps", *machine.places[:6]]
-    without_leases = ["setpriv", "--bounding-set=-lease"]
+    without_leases = ["setpriv", "--bounding-set=-lease,-sys_ptrace"]
     with theirs.open("ab"):
         assert "may still be on its way" in kestrel(*command, under=without_leases, code=2).stderr
-    os.utime(theirs, (time.time() - 600,) * 2)
-    assert kestrel(*command, under=without_leases).stderr == ""
 
 
 @as_root

@@ -9,7 +9,7 @@ from harness import wait_until, write_random
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root to give a file away")
 def test_a_file_that_may_have_a_writer_stays_until_the_machine_has_been_restarted(fleet, tmp_path):
     source, peer = fleet.source(write_random(tmp_path / "v1/table", 1000).parent), fleet.machine()
-    command = ["setpriv", "--bounding-set=-lease", *peer.command(peers=[source])]
+    command = ["setpriv", "--bounding-set=-lease,-sys_ptrace", *peer.command(peers=[source])]
     peer.launch(command)
     peer.wait_for("complete")
     os.chown(peer.out / "maps/table", 12345, -1)

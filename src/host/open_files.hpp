@@ -1,0 +1,36 @@
+// Which files the programs on this machine can write, by the process table. It serves where a lease does not tell.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+
+namespace kestrel::host {
+
+class OpenFiles {
+ public:
+  // Reads the table now.
+  static std::shared_ptr<const OpenFiles> read();
+  // The last reading, unless that is older than a moment. One reading then serves a pass over many files.
+  static std::shared_ptr<const OpenFiles> recent();
+  // Makes the next call of recent() read again.
+  static void forget();
+
+  // Whether a process was seen to have the file behind this descriptor open or mapped for writing.
+  [[nodiscard]] bool has_writer(int fd) const;
+  // Whether every process could be examined. Root may, and another user sees only their own.
+  [[nodiscard]] bool complete() const { return complete_; }
+
+ private:
+  void add_handles(const std::string& process);
+  void add_mappings(const std::string& process);
+  void note_failure(int code);
+
+  std::set<std::pair<std::uint64_t, std::uint64_t>> inodes_;  // with their devices
+  std::set<std::string> mapped_paths_;                        // an overlay's mappings may show the inodes beneath it
+  bool complete_ = true;
+};
+
+}  // namespace kestrel::host

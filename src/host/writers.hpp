@@ -1,0 +1,14 @@
+// Finds the programs that can write a file: by a lease where that tells the truth, and else by what else there is.
+#pragma once
+
+#include "disk/file_system.hpp"
+
+namespace kestrel::host {
+
+// As disk::File::writers. The descriptor must be for reading.
+disk::Writers find_writers(int fd);
+
+// As disk::FileSystem::bar_writers. The descriptors must be for reading, and outlast the barrier.
+std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration quiet);
+
+}  // namespace kestrel::host

@@ -1,0 +1,61 @@
+"""File systems on which the kernel knows less of a file's writers, mounted for the length of a test."""
+
+import ctypes
+import mmap
+import os
+import subprocess
+from contextlib import contextmanager
+
+# Each runs a command of root's that gets no lease on another user's file. The second cannot examine the tests either.
+WITHOUT_LEASES = ["setpriv", "--bounding-set=-lease"]
+BLIND = ["setpriv", "--bounding-set=-lease,-sys_ptrace"]
+
+
+def run(*command):
+    subprocess.run(list(map(str, command)), check=True, capture_output=True)
+
+
+@contextmanager
+def mounted(kind, point):
+    """Gives a folder beside `point`, which has what lies beneath the mount."""
+    beneath = point.with_name(point.name + "-beneath")
+    for folder in (point, beneath):
+        folder.mkdir(parents=True, exist_ok=True)
+    if kind == "bindfs":
+        run("bindfs", beneath, point)
+    elif kind == "overlay":
+        for layer in ("lower", "upper", "work"):
+            (beneath / layer).mkdir()
+        layers = f"lowerdir={beneath}/lower,upperdir={beneath}/upper,workdir={beneath}/work"
+        run("mount", "-t", "overlay", "none", "-o", layers, point)
+    elif kind == "tmpfs":
+        run("mount", "-t", "tmpfs", "-o", "size=200m", "none", point)
+    else:
+        image = beneath / "image"
+        run("truncate", "-s", "64M", image)
+        run(*{"ntfs": ["mkntfs", "-q", "-F", "-f"], "exfat": ["mkfs.exfat"], "ext4": ["mkfs.ext4", "-q"]}[kind], image)
+        run("mount", "-t", {"ntfs": "ntfs-3g", "exfat": "exfat-fuse"}.get(kind, kind), "-o", "loop", image, point)
+    try:
+        yield beneath
+    finally:
+        run("umount", "--lazy", point)
+
+
+@contextmanager
+def mapped(path):
+    """Maps a file for writing and closes it, as C programs do. Gives a function that writes at its start, durably."""
+    libc, size = ctypes.CDLL(None), ctypes.c_size_t(path.stat().st_size)
+    libc.mmap.restype = ctypes.c_void_p
+    fd = os.open(path, os.O_RDWR)
+    address = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+    os.close(fd)
+
+    def write(data):
+        ctypes.string_at(address, 1)  # on tmpfs, a page that is read first is then written without a fault
+        ctypes.memmove(address, data, len(data))
+        assert libc.msync(ctypes.c_void_p(address), size, 4) == 0
+
+    try:
+        yield write
+    finally:
+        libc.munmap(ctypes.c_void_p(address), size)

@@ -1,0 +1,117 @@
+"""A granted lease does not prove everywhere that a file has no writer."""
+
+import os
+import subprocess
+import sys
+from contextlib import contextmanager, suppress
+
+import pytest
+from harness import kestrel, wait_until, write_random
+from mounted import BLIND, WITHOUT_LEASES, mapped, mounted, run
+
+WORK = b"patient 17: insulin at 14:00"
+
+
+def holders(folder):
+    found = []
+    for parent, _, names in os.walk(folder):
+        for path in (os.path.join(parent, name) for name in names):
+            with suppress(FileNotFoundError), open(path, "rb") as file:
+                found += [path] * (WORK in file.read())
+    return found
+
+
+def publish(fleet, machine, tree, **options):
+    places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", machine.state, "--key", fleet.key]
+    return kestrel("publish", tree, "--name", "maps", *places, **options)
+
+
+def update(source, peer, path, version):
+    write_random(path, 50_000, seed=version)
+    source.publish(path.parent)
+    peer.wait_for("complete", version=version)
+
+
+@pytest.mark.parametrize("kind", ["ntfs", "bindfs"])
+def test_a_file_that_is_opened_while_an_update_is_fetched_outlasts_later_ones(fleet, tmp_path, kind):
+    tree = write_random(tmp_path / "tree/records", 50_000).parent
+    source, peer = fleet.source(tree, "--up", "8mbit"), fleet.machine()
+    with mounted(kind, peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        write_random(tree / "tiles", 3_000_000)
+        source.publish(tree)
+        wait_until(lambda: list(peer.out.glob(".kestrel/maps@*/records")))
+        with open(peer.out / "maps/records", "r+b", buffering=0) as file:
+            peer.wait_for("complete", version=2)
+            for version in (3, 4, 5):
+                update(source, peer, tree / "records", version)
+            file.write(WORK)
+        peer.stop()
+        assert [path for path in holders(peer.out) if ".fuse_hidden" not in path]
+
+
+def test_a_mapped_file_on_an_overlay_outlasts_updates(fleet, tmp_path):
+    records = write_random(tmp_path / "tree/records", 50_000)
+    source, peer = fleet.source(records.parent), fleet.machine()
+    with mounted("overlay", peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        with mapped(peer.out / "maps/records") as write:
+            for version in (2, 3, 4, 5):
+                update(source, peer, records, version)
+            write(WORK)
+        wait_until(lambda: holders(peer.out / "_aside"))
+        peer.stop()
+
+
+def test_publish_refuses_a_mapped_file_on_an_overlay_and_takes_it_at_once_afterwards(fleet, tmp_path):
+    machine = fleet.machine()
+    with mounted("overlay", tmp_path / "tree"):
+        with mapped(write_random(tmp_path / "tree/tiles", 50_000)):
+            assert "open for writing" in publish(fleet, machine, tmp_path / "tree", code=2).stderr
+        publish(fleet, machine, tmp_path / "tree")
+
+
+def test_publish_refuses_a_file_that_has_just_been_written_on_the_far_side_of_a_share(fleet, tmp_path):
+    with mounted("bindfs", tmp_path / "share") as server:
+        write_random(server / "tiles", 50_000)
+        assert "may still be on its way" in publish(fleet, fleet.machine(), tmp_path / "share", code=2).stderr
+
+
+@contextmanager
+def another_users_old_file(point):
+    """No call can put back the time of change, so it is set in the image."""
+    with mounted("ext4", point) as beneath:
+        os.chown(write_random(point / "tiles", 50_000), 12345, -1)
+        run("umount", point)
+        for time in ("mtime", "ctime"):
+            run("debugfs", "-w", "-R", f"set_inode_field tiles {time} 20200101000000", beneath / "image")
+        run("mount", "-o", "loop", beneath / "image", point)
+        yield point / "tiles"
+
+
+def test_where_writers_are_hidden_publish_goes_by_the_time_of_change_and_not_by_the_date(fleet, tmp_path):
+    machine = fleet.machine()
+    with another_users_old_file(tmp_path / "drive") as tiles:
+        publish(fleet, machine, tiles, under=BLIND)
+        with tiles.open("ab", buffering=0) as copying:
+            copying.write(b"the first half")
+            os.utime(tiles, (315_619_200,) * 2)  # as robocopy dates a file until it is whole
+            assert "may still be on its way" in publish(fleet, machine, tiles, under=BLIND, code=2).stderr
+
+
+def test_without_a_lease_publish_finds_a_stalled_writer_in_the_process_table(fleet, tmp_path):
+    with another_users_old_file(tmp_path / "drive") as tiles, tiles.open("ab"):
+        done = publish(fleet, fleet.machine(), tiles, under=WITHOUT_LEASES, code=2)
+        assert "open for writing" in done.stderr
+
+
+def test_publish_waits_for_a_file_server_to_give_up_its_lease(fleet, tmp_path):
+    server = """import fcntl, os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+fcntl.fcntl(os.open(sys.argv[1], os.O_RDWR), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True)
+signal.sigwait([signal.SIGIO])"""
+    tiles = write_random(tmp_path / "tree/tiles", 50_000)
+    with subprocess.Popen([sys.executable, "-c", server, tiles], stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline()
+        publish(fleet, fleet.machine(), tiles.parent)
