@@ -13,6 +13,10 @@ constexpr Duration kEchoesFor = 30s;  // every peer's tree has withered by then
 // The first wave has passed when the list has not grown for this long plus some round trips.
 constexpr Duration kLull = 3s, kSettleMax = 40s;
 constexpr int kLullRoundTrips = 4;
+// For peers that no neighbour knows of to connect, if the saved roster names one, or if there is no neighbour.
+constexpr Duration kAwaitStrangers = 8s;
+// A watcher that has not run for this long knows nothing of the present.
+constexpr Duration kPauseMin = 3s;
 
 // Runs and watches are told apart by random numbers, so those must differ between starts even if the seed does not.
 std::uint64_t freshness(const link::EndpointConfig& config) {
@@ -31,12 +35,12 @@ Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sam
                }),
       roster_(config.cryptography) {}
 
-void Census::on_connected(Time /*now*/, link::ConnectionId connection) {
-  neighbours_.add(connection);
+void Census::on_connected(Time now, link::ConnectionId connection) {
+  neighbours_.add(now, connection);
   keepers_.on_connected(connection);
   touch_.on_connected(connection);
   witnesses_.on_connected(connection);
-  for (auto& [watch, tree] : trees_) tree.on_connected(connection);
+  for (auto& [watch, tree] : trees_) tree.on_connected(now, connection);
 }
 
 void Census::on_closed(Time now, link::ConnectionId connection) {
@@ -51,8 +55,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
   const auto decoded = decode(now, message);
   if (!decoded || (!neighbours_.contains(connection) && !std::holds_alternative<Question>(*decoded))) return;
   std::visit(Overloaded{[&](const Deposit& deposit) { keepers_.on(now, connection, deposit); },
-                        [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); },
-                        [&](const Call& call) { keepers_.on(now, connection, call); },
+                        [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); }, [](const Call&) {},
                         [&](const Question& question) { witnesses_.on(now, connection, question); },
                         [&](const Testimony& testimony) { witnesses_.on(now, connection, testimony); },
                         [&](const ListRequest& request) {
@@ -77,6 +80,8 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
 Time Census::poll(Time now) {
   if (sampler_ && now - sampled_at_ >= kSampleEvery) sample(now);
   if (watching_ && now >= watching_->until) fell(now, watching_->watch);
+  if (was_paused(now)) count_afresh(now, watching_->until);
+  if (watching_) watching_->polled_at = now;
   if (watching_ && now - list_asked_at_ >= kHeartbeat) fetch_list(now);
   if (watching_ && !watching_->settled) settle(now);
 
@@ -140,14 +145,13 @@ Tree* Census::admit(Time now, const Offer& offer) {
     if (stalest->second.beatless_for(now) < kEvictableAfter) return nullptr;
     fell(now, stalest->first);
   }
-  return &plant(now, offer.watch, nullptr);
+  return &plant(now, offer.watch, now - offer.route.beat * kHeartbeat, nullptr);
 }
 
-Tree& Census::plant(Time now, WatchId watch, Roster* roster) {
-  Tree& tree = trees_.try_emplace(watch, now, watch, neighbours_, roster).first->second;
+Tree& Census::plant(Time now, WatchId watch, Time began_at, Roster* roster) {
+  Tree& tree = trees_.try_emplace(watch, now, watch, began_at, neighbours_, keepers_, roster).first->second;
   if (own_.card) tree.set_own(now, own_, false);
   for (const Entry& entry : keepers_.absent(now)) tree.vouch(now, entry);
-  keepers_.call_roll(now);
   return tree;
 }
 
@@ -160,25 +164,36 @@ void Census::fell(Time now, WatchId watch) {
 }
 
 void Census::watch(Time now) {
-  if (watching_ && now >= watching_->until) fell(now, watching_->watch);  // as after a closed lid
+  if (!watching_ || was_paused(now)) count_afresh(now, now + kWatchLease);
+  watching_->until = now + kWatchLease;
+}
+
+void Census::count_afresh(Time now, Time until) {
+  if (watching_) fell(now, watching_->watch);
   while (!watching_) {
     const WatchId watch{static_cast<std::uint32_t>(neighbours_.random().next())};
     if (trees_.contains(watch)) continue;
-    plant(now, watch, &roster_);
-    watching_ = {.watch = watch};
+    plant(now, watch, now, &roster_);
+    watching_ = {.watch = watch, .since = now, .until = until, .polled_at = now};
   }
-  watching_->until = now + kWatchLease;
 }
+
+// A watcher's tree has it polled twice a second.
+bool Census::was_paused(Time now) const { return watching_ && now - watching_->polled_at > kPauseMin; }
 
 void Census::settle(Time now) {
   std::optional<Time>& reached_at = watching_->reached_at;
   const Tree& tree = trees_.at(watching_->watch);
   if (!reached_at && tree.has_children()) reached_at = now;
-  if (!reached_at || !tree.caught_up()) return;
+  // A peer is a witness itself, but an onlooker knows nothing until it has reached one.
+  if ((!sampler_ && !tree.has_children()) || !tree.caught_up()) return;
   Duration rtt{};
   for (const link::ConnectionId connection : neighbours_.all()) rtt = std::max(rtt, neighbours_.remote(connection).rtt);
-  const bool lull = now - std::max(*reached_at, roster_.grew_at()) > kLull + kLullRoundTrips * rtt;
-  watching_->settled = (lull && !list_fetch_) || now - *reached_at > kSettleMax;
+  const Time began_at = reached_at.value_or(watching_->since);
+  const bool lull = now - std::max(began_at, roster_.grew_at()) > kLull + kLullRoundTrips * rtt;
+  if (!lull && now - began_at <= kSettleMax) return;
+  if (now - began_at < kAwaitStrangers && (!reached_at || roster_.has_only_saved())) return;
+  watching_->settled = !list_fetch_ || now - began_at > kSettleMax;
 }
 
 void Census::fetch_list(Time now) {
@@ -216,10 +231,25 @@ SharedList Census::find_list(const crypto::Hash& hash) const {
 
 View Census::view(Time now) const {
   View view{.rows = roster_.rows(now),
-            .settled = watching_ && watching_->settled,
+            .settled = watching_ && watching_->settled && !was_paused(now),
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
   for (Row& row : view.rows) row.status.list = find_list(row.status.digest.hash);
   return view;
+}
+
+std::uint64_t Census::refresh(Time now) {
+  if (sampler_) sample(now);
+  return roster_.edition();
+}
+
+void Census::list_kept(Time now) {
+  std::vector<Entry> entries = keepers_.absent(now);
+  for (const link::ConnectionId connection : neighbours_.all()) {
+    if (auto entry = keepers_.last_word(connection)) entries.push_back(std::move(*entry));
+  }
+  Table unused;
+  std::optional<Slot> none;
+  for (const Entry& entry : entries) roster_.put(now, unused, none, entry);
 }
 
 Bytes Census::save(Time now) const { return roster_.save(now); }

@@ -50,6 +50,10 @@ class Census {
   // Has the fleet report to this peer for the next kWatchLease.
   void watch(Time now);
   [[nodiscard]] View view(Time now) const;
+  // Takes this peer's status afresh. The result rises whenever a card in the view has changed.
+  std::uint64_t refresh(Time now);
+  // Puts the cards that this peer keeps for others into the view, watched or not. For a last save().
+  void list_kept(Time now);
   // Asks the neighbours for their newest head of this name. What they have sent since the last call to take_heads is
   // unchecked.
   void request_head(Time now, const std::string& bundle);
@@ -62,8 +66,10 @@ class Census {
  private:
   void sample(Time now);
   Tree* admit(Time now, const Offer& offer);
-  Tree& plant(Time now, WatchId watch, Roster* roster);
+  Tree& plant(Time now, WatchId watch, Time began_at, Roster* roster);
   void fell(Time now, WatchId watch);
+  void count_afresh(Time now, Time until);
+  [[nodiscard]] bool was_paused(Time now) const;
   void settle(Time now);
   void fetch_list(Time now);
   void on(link::ConnectionId from, const ListPage& page);
@@ -96,7 +102,7 @@ class Census {
 
   struct Watching {
     WatchId watch;
-    Time until;
+    Time since, until, polled_at;
     std::optional<Time> reached_at;
     bool settled = false;
   };

@@ -19,7 +19,9 @@ void Inbox::on_report(Time now, const Report& report, const Put& put) {
     Place& place = places_[slot];
     if (report.sequence <= place.sequence) continue;
     place.sequence = report.sequence;
+    held_ -= place.slot ? 1 : 0;
     put(place.slot, entry);
+    held_ += place.slot ? 1 : 0;
   }
 }
 

@@ -26,6 +26,8 @@ class Inbox {
 
   [[nodiscard]] std::uint32_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t entries() const { return entries_; }
+  // How many of those have yet to come.
+  [[nodiscard]] std::uint32_t outstanding() const { return entries_ - std::min(entries_, held_); }
   [[nodiscard]] Time heard_at() const { return heard_at_; }
 
  private:
@@ -35,6 +37,7 @@ class Inbox {
   };
 
   std::uint32_t epoch_, entries_ = 0, highest_ = 0, acknowledged_ = 0;
+  std::uint32_t held_ = 0;                  // places that have a slot
   std::uint64_t seen_ = ~std::uint64_t{0};  // bit i: highest_ - i has come
   std::vector<Place> places_;               // by the child's slot, so 1.5 MB at most
   Time heard_at_{}, answered_at_ = kLongAgo;

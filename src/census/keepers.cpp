@@ -1,18 +1,26 @@
 #include "census/keepers.hpp"
 
+#include <utility>
+
 namespace kestrel::census {
 namespace {
 
 constexpr std::size_t kKeepers = 3;  // and one more if none of them is outside the site
 constexpr unsigned kTriesMax = 8;
 constexpr Duration kRetryAfter = 2s;
-// A connection that closes after less silence than this was closed on purpose, and its peer will find a new keeper.
-constexpr Duration kSilenceMin = 40s;
-constexpr Duration kCallEvery = 250ms, kCallFor = 2s;  // and two round trips
-constexpr int kFarewells = 3;
-constexpr std::size_t kAbsentMax = 32;
+// A peer whose connection closes after less silence than this will find a new keeper, unless it is stopping.
+constexpr Duration kSilenceMin = 40s, kUnansweredMin = 3s;
+constexpr int kFarewells = 8;
+constexpr std::size_t kAbsentMax = 8192;  // one peer may be the only keeper of a fleet that is prepared in turns
 constexpr Duration kAbsentFor = 24h;
 constexpr std::size_t kCrowd = 8;  // so many neighbours do not all fall silent at once
+
+bool has_lost_a_copy(const Bytes& earlier_card, const PeerStatus& status) {
+  const PeerStatus earlier = Card::parse(earlier_card).value_or(Card{}).status;
+  const auto lost = [&](const Holding& copy) { return copy.ready() && !status.bears_out(copy, earlier.digest); };
+  return earlier.digest == status.digest && !status.all_ready() &&
+         (earlier.all_ready() || std::ranges::any_of(earlier.holdings, lost));
+}
 
 }  // namespace
 
@@ -27,14 +35,10 @@ void Keepers::set_own(SharedBytes card) {
 void Keepers::leave(Time now) {
   for (const auto& [connection, keeper] : keepers_) {
     for (int i = 0; i < kFarewells; ++i) neighbours_.send(now, connection, Deposit{own_.card, true});
+    neighbours_.set_stopping(connection);
   }
   keepers_.clear();
   own_ = {};
-}
-
-void Keepers::call_roll(Time now) {
-  for (const auto& [connection, kept] : kept_) called_.emplace(connection, now);
-  call_at_ = std::min(call_at_, now + kCallEvery);
 }
 
 void Keepers::on_connected(link::ConnectionId connection) {
@@ -44,13 +48,14 @@ void Keepers::on_connected(link::ConnectionId connection) {
 }
 
 void Keepers::on_closed(Time now, link::ConnectionId connection) {
-  called_.erase(connection);
   std::erase(unwilling_, connection);
   if (keepers_.erase(connection) > 0) due_at_ = kLongAgo;
   const auto kept = kept_.extract(connection);
   const link::Remote& remote = neighbours_.remote(connection);
   const Duration silence = now - remote.heard_at;
-  if (kept && silence >= kSilenceMin && !cut_off(now, silence / 2)) note_absent(now, remote, kept.mapped().card);
+  const bool fell_silent = silence >= kSilenceMin || remote.unanswered_since <= now - kUnansweredMin;
+  if (kept && (remote.stopped || (fell_silent && !cut_off(now, silence / 2))))
+    note_absent(now, remote, kept.mapped().card);
 }
 
 void Keepers::note_absent(Time now, const link::Remote& remote, SharedBytes card) {
@@ -72,10 +77,13 @@ void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
   if (!keeps_ || !card || card->id != neighbours_.remote(from).id) return;
   if (deposit.leaving) {
     kept_.erase(from);
-    called_.erase(from);
     return note_absent(now, neighbours_.remote(from), deposit.card);
   }
-  if (Kept& kept = kept_[from]; card->serial >= kept.serial) kept = {deposit.card, card->serial};
+  if (Kept& kept = kept_[from]; card->serial > kept.serial) {
+    const SharedBytes before = std::exchange(kept, {deposit.card, card->serial}).card;
+    // Its own way to a watcher may be down just now.
+    if (before && has_lost_a_copy(*before, card->status)) vouch_(now, {.card = deposit.card, .gone_since = now});
+  }
   neighbours_.send(now, from, Receipt{card->serial});
 }
 
@@ -84,28 +92,7 @@ void Keepers::on(Time /*now*/, link::ConnectionId from, const Receipt& receipt) 
   if (keeper != keepers_.end() && receipt.serial == own_.serial) keeper->second.confirmed = true;
 }
 
-void Keepers::on(Time now, link::ConnectionId from, const Call& /*call*/) { neighbours_.send(now, from, Receipt{}); }
-
-Time Keepers::poll(Time now) { return std::min(deposit(now), repeat_calls(now)); }
-
-Time Keepers::repeat_calls(Time now) {
-  if (now < call_at_) return call_at_;
-  std::erase_if(called_, [&](const auto& pair) {
-    const auto& [connection, since] = pair;
-    const link::Remote& remote = neighbours_.remote(connection);
-    if (remote.heard_at >= since) return true;
-    const bool overdue = now - since > kCallFor + 2 * remote.rtt;
-    if (overdue) {
-      vouch_(now, {.card = kept_.at(connection).card, .gone_since = remote.heard_at});
-    } else {
-      neighbours_.send(now, connection, Call{});
-    }
-    return overdue;
-  });
-  return call_at_ = called_.empty() ? kNever : now + kCallEvery;
-}
-
-Time Keepers::deposit(Time now) {
+Time Keepers::poll(Time now) {
   if (!own_.card) return kNever;
   if (now < due_at_) return due_at_;
   for (auto next = keepers_.begin(); next != keepers_.end();) {
@@ -143,6 +130,12 @@ void Keepers::recruit() {
   }
   while (keepers_.size() < kKeepers && recruit_one(false)) {
   }
+}
+
+std::optional<Entry> Keepers::last_word(link::ConnectionId connection) const {
+  const auto kept = kept_.find(connection);
+  if (kept == kept_.end()) return std::nullopt;
+  return Entry{.card = kept->second.card, .gone_since = neighbours_.remote(connection).heard_at};
 }
 
 std::vector<Entry> Keepers::absent(Time now) const {

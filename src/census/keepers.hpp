@@ -11,7 +11,7 @@ namespace kestrel::census {
 
 class Keepers {
  public:
-  // Gets the gone entry of a neighbour that has stopped or fallen silent.
+  // Gets the gone entry of a neighbour that has stopped or fallen silent, or has just lost a copy.
   using Vouch = std::function<void(Time now, const Entry& entry)>;
 
   // An onlooker does not stay, so it keeps nothing for others.
@@ -20,17 +20,15 @@ class Keepers {
 
   void set_own(SharedBytes card);
   void leave(Time now);
-  // For a new watcher, who cannot wait until a dead peer's connection has timed out: calls the neighbours whose cards
-  // are here, and vouches for those that do not answer.
-  void call_roll(Time now);
 
   void on_connected(link::ConnectionId connection);
   void on_closed(Time now, link::ConnectionId connection);
   void on(Time now, link::ConnectionId from, const Deposit& deposit);
   void on(Time now, link::ConnectionId from, const Receipt& receipt);
-  void on(Time now, link::ConnectionId from, const Call& call);
   Time poll(Time now);
 
+  // The gone entry of a neighbour whose card is here, for a watcher that cannot hear it.
+  [[nodiscard]] std::optional<Entry> last_word(link::ConnectionId connection) const;
   // The gone entries of the peers that this one speaks for.
   [[nodiscard]] std::vector<Entry> absent(Time now) const;
 
@@ -45,8 +43,6 @@ class Keepers {
     std::uint64_t serial = 0;
   };
 
-  Time deposit(Time now);
-  Time repeat_calls(Time now);
   void recruit();
   void note_absent(Time now, const link::Remote& remote, SharedBytes card);
   [[nodiscard]] bool cut_off(Time now, Duration for_how_long) const;
@@ -60,8 +56,7 @@ class Keepers {
   std::map<link::ConnectionId, Kept> kept_;  // for neighbours
   std::deque<std::pair<link::PeerId, Entry>> absent_;
   std::size_t neighbours_max_ = 0;
-  std::map<link::ConnectionId, Time> called_;  // and since when
-  Time due_at_ = kNever, call_at_ = kNever;
+  Time due_at_ = kNever;
 };
 
 }  // namespace kestrel::census

@@ -67,7 +67,7 @@ struct Deposit {
 struct Receipt {
   std::uint64_t serial = 0;
 };
-// "Are you still there?" A Receipt of serial zero answers it.
+// No longer sent, and ignored. It keeps its number among the kinds.
 struct Call {};
 // "Send me these pages of the list of heads that has this hash."
 struct ListRequest {

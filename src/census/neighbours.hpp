@@ -11,9 +11,16 @@ class Neighbours {
   Neighbours(link::Endpoint& endpoint, std::string site, std::uint64_t seed)
       : endpoint_(endpoint), site_(std::move(site)), random_(seed) {}
 
-  void add(link::ConnectionId connection) { all_.push_back(connection); }
+  void add(Time now, link::ConnectionId connection) {
+    all_.push_back(connection);
+    added_at_[connection] = now;
+  }
   // Returns whether it was there.
-  bool remove(link::ConnectionId connection) { return std::erase(all_, connection) > 0; }
+  bool remove(link::ConnectionId connection) {
+    added_at_.erase(connection);
+    return std::erase(all_, connection) > 0;
+  }
+  [[nodiscard]] Time added_at(link::ConnectionId connection) const { return added_at_.at(connection); }
   [[nodiscard]] bool contains(link::ConnectionId connection) const { return std::ranges::count(all_, connection) > 0; }
   [[nodiscard]] const std::vector<link::ConnectionId>& all() const { return all_; }
   // Requires that there is one.
@@ -22,6 +29,7 @@ class Neighbours {
   [[nodiscard]] const link::Remote& remote(link::ConnectionId connection) const { return endpoint_.remote(connection); }
   [[nodiscard]] bool elsewhere(link::ConnectionId connection) const { return remote(connection).site != site_; }
   [[nodiscard]] bool is_own(const link::Address& address) const { return endpoint_.is_own(address); }
+  void set_stopping(link::ConnectionId connection) { endpoint_.set_stopping(connection); }
   Random& random() { return random_; }
 
   // Returns the bytes that it takes on the network.
@@ -36,6 +44,7 @@ class Neighbours {
   std::string site_;
   Random random_;
   std::vector<link::ConnectionId> all_;
+  std::map<link::ConnectionId, Time> added_at_;
 };
 
 }  // namespace kestrel::census

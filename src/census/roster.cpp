@@ -64,7 +64,9 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
     add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at}
                           : Rival{entry.card, card->run, card->serial, heard_at});
   }
+  known.only_saved &= origin == Origin::saved;
   if (wins) {
+    ++edition_;
     bytes_ += entry.card->size() - (known.card ? known.card->size() : 0);
     known.card = entry.card;
     known.pulse = entry.pulse;
@@ -91,6 +93,7 @@ void Roster::add_rival(Known& known, Rival rival) {
     known.rivals.erase(same);
   }
   if (known.rivals.size() == kRivalsMax || bytes_ > kRosterBytesMax) return;
+  ++edition_;
   bytes_ += rival.card->size();
   known.rivals.push_back(std::move(rival));
 }
@@ -118,6 +121,10 @@ std::optional<crypto::Hash> Roster::list_needed(Time now) const {
     if (known.needs.height > highest.height && unheard_for(now, known) == 0s) highest = known.needs;
   }
   return highest.height > 0 ? std::optional(highest.hash) : std::nullopt;
+}
+
+bool Roster::has_only_saved() const {
+  return std::ranges::any_of(known_, [](const auto& pair) { return pair.second.only_saved; });
 }
 
 Bytes Roster::save(Time now) const {

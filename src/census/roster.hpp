@@ -23,6 +23,10 @@ class Roster {
   [[nodiscard]] std::optional<crypto::Hash> list_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
+  // Whether some row is known only from a saved roster.
+  [[nodiscard]] bool has_only_saved() const;
+  // Rises when a card comes onto the list or replaces another.
+  [[nodiscard]] std::uint64_t edition() const { return edition_; }
 
   [[nodiscard]] Bytes save(Time now) const;
   void restore(Time now, ByteView saved, Duration elapsed);
@@ -44,6 +48,7 @@ class Roster {
     Time heard_at = kLongAgo;
     Time present_at = kLongAgo;      // when some branch of the tree last had it
     bool dated_by_calendar = false;  // restored, and not heard since
+    bool only_saved = true;          // restored, and nobody has spoken for it since
     std::vector<Rival> rivals;       // until the peer is heard again, only copies that they have too count
   };
   enum class Origin : std::uint8_t { news, roll_call, saved };
@@ -56,6 +61,7 @@ class Roster {
   link::Cryptography cryptography_;
   std::map<link::PeerId, Known> known_;
   std::size_t bytes_ = 0;
+  std::uint64_t edition_ = 0;
   Time grew_at_ = kLongAgo;
 };
 

@@ -25,18 +25,27 @@ constexpr std::uint32_t kSwitchGain = 4;  // a new parent means sending every ca
 constexpr std::size_t kNeighboursUsual = 64;  // a first contact can have thousands
 constexpr unsigned kOffersPerNeighbour = 4, kTicksPerLateOffer = 8, kSeeksPerTick = 6;
 
+// A neighbour is given up on when it has been silent for kEdgeTimeout and two round trips, or called for this long.
+constexpr Duration kCallFor = 20s;
+// A large fleet always has newcomers, so a count awaits only the connections made by so long after it began.
+constexpr Duration kFirstWave = 20s;
+
 }  // namespace
 
 // Epochs start from the time, so that they also rise when a withered tree grows again.
-Tree::Tree(Time now, WatchId watch, Neighbours& neighbours, Roster* roster)
+Tree::Tree(Time now, WatchId watch, Time began_at, Neighbours& neighbours, const Keepers& keepers, Roster* roster)
     : watch_(watch),
       neighbours_(neighbours),
+      keepers_(keepers),
       roster_(roster),
       epoch_(static_cast<std::uint32_t>(now.time_since_epoch() / kTick)),
       started_at_(now),
       beat_at_(now),
       tick_at_(roster != nullptr ? now : now + Duration(neighbours.random().below(kTick.count() / 2)) + kTick / 4) {
-  for (const link::ConnectionId connection : neighbours.all()) on_connected(connection);
+  for (const link::ConnectionId connection : neighbours.all()) {
+    offers_left_[connection] = kOffersPerNeighbour;
+    if (neighbours.added_at(connection) <= began_at + kFirstWave) awaited_[connection] = kNever;
+  }
 }
 
 void Tree::set_own(Time now, const Entry& entry, bool at_once) {
@@ -45,27 +54,31 @@ void Tree::set_own(Time now, const Entry& entry, bool at_once) {
 }
 
 void Tree::vouch(Time now, const Entry& entry) {
-  // If it timed out after long being part of this tree, its parent has already said all this.
-  if (entry.gone_since > started_at_ + kWitherAfter && entry.gone_since < now - kWitherAfter) return;
   std::optional<Slot> slot;
   put(now)(slot, entry);
 }
 
-void Tree::on_connected(link::ConnectionId connection) { offers_left_[connection] = kOffersPerNeighbour; }
+void Tree::on_connected(Time now, link::ConnectionId connection) {
+  offers_left_[connection] = kOffersPerNeighbour;
+  if (roster_ != nullptr && (now <= started_at_ + kFirstWave || children_.empty())) awaited_[connection] = now;
+}
 
 void Tree::on_closed(Time now, link::ConnectionId connection) {
   offers_left_.erase(connection);
   drop_child(now, connection);
+  awaited_.erase(connection);
   if (uplink_ && uplink_->parent() == connection) uplink_.reset();
   if (candidate_ && candidate_->connection == connection) candidate_.reset();
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
+  awaited_.erase(from);
   // Twice the time, so that a peer which has fallen behind comes to believe the others.
   if (route_.beat > 0 && offer.route.beat > route_.beat + kBeatsSlack + 2 * (beatless_for(now) / kHeartbeat)) return;
   const Route route = through(from, offer.route);
   // A neighbour with a much worse way than through this peer should still hear of it.
-  if (!rooted() || offer.route.cost < through(from, route_).cost + kSwitchGain) offers_left_.erase(from);
+  if ((roster_ == nullptr && !uplink_) || offer.route.cost < through(from, route_).cost + kSwitchGain)
+    offers_left_.erase(from);
   if (roster_ != nullptr || (uplink_ && uplink_->parent() == from) || !improves(route)) return;
   if (!candidate_ || route.cost < candidate_->route.cost) candidate_ = {from, route};
 }
@@ -85,6 +98,7 @@ void Tree::on(Time now, link::ConnectionId from, const Report& report) {
     return;
   }
   Inbox& inbox = children_.try_emplace(from, report.epoch).first->second;
+  awaited_.erase(from);
   inbox.on_report(now, report, put(now));
   if (report.urgent || inbox.owes_answer(now)) answer(now, from, inbox);
   if (report.urgent) answer(now, from, inbox);  // twice: if the child gives up, its whole branch is sent again
@@ -98,6 +112,9 @@ void Tree::on(Time now, link::ConnectionId from, const Ack& ack) {
   // A parent's beat cannot be far behind its child's, unless one of them is wrong. The next ack mends the parent's.
   const bool mends = ack.route.beat > 0 && std::uint64_t{ack.route.beat} + kBeatsSlack < route_.beat;
   if (ack.route.beat > route_.beat || mends) advance(now, through(from, ack.route));
+  if (joined_ || (own_slot_ && !uplink_->has_delivered(*own_slot_))) return;
+  joined_ = true;
+  spread_offers(now);
 }
 
 Time Tree::poll(Time now) {
@@ -116,6 +133,7 @@ void Tree::tick(Time now) {
   for (auto next = children_.begin(); next != children_.end();) {
     auto& [child, inbox] = *next++;
     if (now - inbox.heard_at() > kEdgeTimeout) {
+      if (inbox.outstanding() > 0) awaited_[child] = now;
       drop_child(now, child);
     } else if (inbox.owes_heartbeat(now)) {
       answer(now, child, inbox);
@@ -128,16 +146,18 @@ void Tree::tick(Time now) {
   } else {
     choose_parent(now);
   }
+  if (rooted()) call_roll(now);
   if (uplink_) send_up(now);
   if (neighbours_.all().empty()) return;
-  if (rooted()) return spread_offers(now);
+  if (rooted()) spread_offers(now);
+  if (roster_ != nullptr || uplink_) return;
   for (std::size_t i = 0; i < std::min<std::size_t>(kSeeksPerTick, neighbours_.all().size()); ++i) {
     neighbours_.send(now, neighbours_.any(), Seek{watch_});
   }
 }
 
 void Tree::send_up(Time now) {
-  uplink_->announce(branch_size());
+  uplink_->announce(static_cast<std::uint32_t>(std::min<std::uint64_t>(table_.size() + outstanding(), kSlotsMax)));
   uplink_->send(now, table_, neighbours_, std::exchange(send_at_once_, false));
 }
 
@@ -185,6 +205,25 @@ void Tree::spread_offers(Time now) {
   std::erase_if(offers_left_, [](const auto& pair) { return pair.second == 0; });
 }
 
+// The offer draws a neighbour in, and one that is in already answers the seek.
+void Tree::call_roll(Time now) {
+  for (auto next = awaited_.begin(); next != awaited_.end();) {
+    auto& [connection, since] = *next;
+    const link::Remote& remote = neighbours_.remote(connection);
+    const bool first = std::exchange(since, std::min(since, now)) == kNever;
+    if (now - std::max(since, remote.heard_at) > kEdgeTimeout + 2 * remote.rtt || now - since > kCallFor) {
+      if (const auto entry = keepers_.last_word(connection)) vouch(now, *entry);
+      next = awaited_.erase(next);
+      continue;
+    }
+    if (!first) {  // most come unasked
+      neighbours_.send(now, connection, Seek{watch_});
+      if (!offers_left_.contains(connection)) neighbours_.send(now, connection, Offer{watch_, route_});
+    }
+    ++next;
+  }
+}
+
 void Tree::count_entries() {
   children_entries_ = 0;
   for (const auto& [connection, inbox] : children_) children_entries_ += inbox.entries() + 1;
@@ -221,14 +260,14 @@ bool Tree::uses(link::ConnectionId connection) const {
   return children_.contains(connection) || (uplink_ && uplink_->parent() == connection);
 }
 
-std::uint32_t Tree::branch_size() const {
-  std::uint64_t announced = own_slot_ ? 1 : 0;
-  for (const auto& [connection, inbox] : children_) announced += inbox.entries();
-  return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(announced, table_.size(), kSlotsMax));
+std::uint64_t Tree::outstanding() const {
+  std::uint64_t count = awaited_.size();
+  for (const auto& [connection, inbox] : children_) count += inbox.outstanding();
+  return count;
 }
 
 bool Tree::caught_up() const {
-  return branch_size() <= table_.size() + table_.size() / 1000;  // a large fleet always has a few on the move
+  return outstanding() <= table_.size() / 1000;  // a large fleet always has a few on the move
 }
 
 bool Tree::withered(Time now) const { return beatless_for(now) > kWitherAfter; }

@@ -4,9 +4,13 @@
 // come only from parents, so no descendant qualifies, and there are no loops. When the beats stop, the tree withers.
 // A wrong beat must not outrank the true ones for good, so an offer from the future is ignored, and a parent corrects
 // it.
+//
+// Silence does not end a count. A peer offers a way only once its parent has its card, and tells its own parent that
+// more is to come until each of its neighbours has reported to it, offered, or been given up on and spoken for.
 #pragma once
 
 #include "census/inbox.hpp"
+#include "census/keepers.hpp"
 #include "census/roster.hpp"
 #include "census/uplink.hpp"
 
@@ -14,15 +18,15 @@ namespace kestrel::census {
 
 class Tree {
  public:
-  // The watcher itself passes its roster, which gets all that arrives.
-  Tree(Time now, WatchId watch, Neighbours& neighbours, Roster* roster);
+  // The watcher itself passes its roster, which gets all that arrives. The watch began at `began_at`.
+  Tree(Time now, WatchId watch, Time began_at, Neighbours& neighbours, const Keepers& keepers, Roster* roster);
 
   // With `at_once`, the next poll sends it.
   void set_own(Time now, const Entry& entry, bool at_once);
   // The gone entry of a peer that has fallen silent.
   void vouch(Time now, const Entry& entry);
 
-  void on_connected(link::ConnectionId connection);
+  void on_connected(Time now, link::ConnectionId connection);
   void on_closed(Time now, link::ConnectionId connection);
   void on(Time now, link::ConnectionId from, const Offer& offer);
   void on(Time now, link::ConnectionId from, const Seek& seek);
@@ -35,7 +39,7 @@ class Tree {
 
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
-  // Whether nearly all the entries that the children say they have are here.
+  // Whether nearly all the entries that are to come are here.
   [[nodiscard]] bool caught_up() const;
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }
   [[nodiscard]] Duration beatless_for(Time now) const { return roster_ != nullptr ? 0s : now - beat_at_; }
@@ -53,18 +57,20 @@ class Tree {
   void attach(Time now, link::ConnectionId parent);
   void advance(Time now, Route route);
   void spread_offers(Time now);
+  void call_roll(Time now);
   void count_entries();
   void answer(Time now, link::ConnectionId child, Inbox& inbox);
   void drop_child(Time now, link::ConnectionId child);
   Inbox::Put put(Time now);
   [[nodiscard]] Route through(link::ConnectionId connection, Route theirs) const;
-  // Entries here, or still on their way from below.
-  [[nodiscard]] std::uint32_t branch_size() const;
+  // Entries that are still on their way from below, and neighbours that are awaited.
+  [[nodiscard]] std::uint64_t outstanding() const;
   [[nodiscard]] bool improves(const Route& route) const;
-  [[nodiscard]] bool rooted() const { return roster_ != nullptr || uplink_.has_value(); }
+  [[nodiscard]] bool rooted() const { return roster_ != nullptr || (uplink_ && joined_); }
 
   WatchId watch_;
   Neighbours& neighbours_;
+  const Keepers& keepers_;
   Roster* roster_;
   Table table_;
   std::optional<Slot> own_slot_;
@@ -73,10 +79,12 @@ class Tree {
   double children_entries_ = 0;                         // with one more for each child
   std::optional<Candidate> candidate_;                  // the best offer since the last tick
   std::map<link::ConnectionId, unsigned> offers_left_;  // to neighbours who may not know of this watcher
+  std::map<link::ConnectionId, Time> awaited_;          // neighbours not known to be in the tree, and when first called
   Route route_;
   std::uint32_t epoch_, ticks_ = 0;
   Time started_at_, beat_at_, tick_at_;
   bool send_at_once_ = false;
+  bool joined_ = false;  // some parent has had this peer's card
 };
 
 }  // namespace kestrel::census

@@ -29,6 +29,8 @@ class Uplink {
   [[nodiscard]] link::ConnectionId parent() const { return parent_; }
   [[nodiscard]] std::uint32_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t sequence() const { return sequence_; }  // of the latest report
+  // Whether the parent has confirmed an entry in that slot.
+  [[nodiscard]] bool has_delivered(Slot slot) const { return slot < copies_.size() && copies_[slot].version > 0; }
   [[nodiscard]] Time heard_at() const { return heard_at_; }
 
  private:

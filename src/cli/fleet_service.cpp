@@ -13,7 +13,7 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::uint16_t kHttpPort = 7480;
-constexpr Duration kSaveEvery = 30s, kAnswerWithin = 5s, kStopWithin = 20ms;
+constexpr Duration kViewLifetime = 500ms, kSaveEvery = 30s, kAnswerWithin = 5s, kStopWithin = 20ms;
 
 // A peer that listens everywhere listens on loopback too.
 link::Address as_dialled(const link::Address& bound) {
@@ -61,13 +61,18 @@ std::string roster_path(const std::string& folder, const Fleet& fleet) {
 FleetService::FleetService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen)
     : daemon_(daemon), screen_(screen), roster_path_(roster_path(state, fleet)) {}
 
-FleetService::~FleetService() { stopping_ = true; }
+FleetService::~FleetService() {
+  stopping_ = true;
+  if (!server_) return;
+  server_.reset();
+  census::Census& census = daemon_.idle_node().census();
+  census.list_kept(host::now());
+  save(census.save(host::now()));
+}
 
 Status FleetService::serve(const host::HostPort& place) {
   const link::Address address = KESTREL_TRY(address_of(place));
-  daemon_.post([saved = console::SavedRoster(roster_path_)](node::Node& node, Time now) {
-    saved.restore_to(node.census(), now);
-  });
+  console::SavedRoster(roster_path_).restore_to(daemon_.idle_node().census(), host::now());
   const std::string machine = host::machine_name();
   server_ = KESTREL_TRY(console::HttpServer::start(
       address, {place.host, machine, machine + ".local"},
@@ -96,20 +101,37 @@ std::optional<node::NodeStatus> FleetService::status() {
 }
 
 std::optional<census::View> FleetService::view() {
-  auto view = ask<census::View>([](node::Node& node, Time now) {
-    node.census().watch(now);
-    return node.census().view(now);
+  struct News {
+    Look look;
+    std::optional<census::View> view;
+    std::optional<Bytes> roster;
+  };
+  auto news = ask<News>([viewed = viewed_, saved = saved_](node::Node& node, Time now) {
+    census::Census& census = node.census();
+    census.watch(now);
+    News found{{census.refresh(now), now}};
+    const auto outdates = [&](const Look& last, Duration lifetime) {
+      return found.look.edition != last.edition || now - last.at >= lifetime;
+    };
+    if (outdates(viewed, kViewLifetime)) found.view = census.view(now);
+    if (found.view && found.view->settled && outdates(saved, kSaveEvery)) found.roster = census.save(now);
+    return found;
   });
-  if (!view || !view->settled || (view->rows.size() == saved_rows_ && host::now() - saved_at_ < kSaveEvery))
-    return view;
-
-  saved_at_ = host::now();
-  saved_rows_ = view->rows.size();
-  if (const auto roster = ask<Bytes>([](node::Node& node, Time now) { return node.census().save(now); })) {
-    const Status saved = console::write_roster(roster_path_, *roster);
-    if (!std::exchange(save_failed_, !saved) && !saved) screen_.warn(saved.error().message);
+  if (!news) return std::nullopt;
+  if (news->roster) {  // before the answer, so that no restart takes back what the page has shown
+    saved_ = news->look;
+    save(*news->roster);
   }
-  return view;
+  if (news->view) {
+    viewed_ = news->look;
+    view_ = std::move(*news->view);
+  }
+  return view_;
+}
+
+void FleetService::save(ByteView roster) {
+  const Status saved = console::write_roster(roster_path_, roster);
+  if (!std::exchange(save_failed_, !saved) && !saved) screen_.warn(saved.error().message);
 }
 
 }  // namespace kestrel::cli

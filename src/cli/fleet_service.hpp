@@ -20,7 +20,7 @@ std::optional<host::HostPort> running_peer(const std::string& state);
 // A watcher's list of this fleet's peers, in that folder.
 std::string roster_path(const std::string& folder, const Fleet& fleet);
 
-// Make it before Daemon::run, and destroy it before the Daemon.
+// Make it before Daemon::run, and destroy it after that and before the Daemon.
 class FleetService final : private console::Source {
  public:
   FleetService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen);
@@ -31,6 +31,7 @@ class FleetService final : private console::Source {
  private:
   std::optional<node::NodeStatus> status() override;
   std::optional<census::View> view() override;
+  void save(ByteView roster);
   // Runs `task` on the daemon's thread, and waits for its result.
   template <class Value>
   std::optional<Value> ask(std::function<Value(node::Node&, Time)> task);
@@ -38,8 +39,12 @@ class FleetService final : private console::Source {
   host::Daemon& daemon_;
   Screen& screen_;
   std::string roster_path_;
-  Time saved_at_ = kLongAgo;
-  std::size_t saved_rows_ = 0;
+  struct Look {
+    std::uint64_t edition = 0;  // of the cards
+    Time at = kLongAgo;
+  };
+  Look viewed_, saved_;
+  census::View view_;  // shared by the visitors of half a second, unless a card changes
   bool save_failed_ = false;
   std::atomic<bool> stopping_ = false;
   console::Console console_{*this};

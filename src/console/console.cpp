@@ -29,8 +29,6 @@ constexpr std::array kAssets{
     },
 };
 
-constexpr Duration kViewLifetime = 500ms;
-
 Response unanswered() { return {.status = 503, .body = "This peer is stopping, or too busy to answer.\n"}; }
 Response metrics(std::string text) {
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = std::move(text)};
@@ -88,13 +86,10 @@ Response Console::fleet(Time now, const Request& request) {
   Listing listing;
   if (const Status read = read_query(request, goal, listing); !read)
     return {.status = 400, .body = read.error().message + '\n'};
-  if (now - viewed_at_ >= kViewLifetime) {
-    view_ = source_.view();
-    viewed_at_ = now;
-    if (view_ && view_->settled) history_.add(now, assess(*view_, {}).fleet);
-  }
-  if (!view_) return unanswered();
-  const Assessment assessment = assess(*view_, goal);
+  std::optional<census::View> view = source_.view();
+  if (!view) return unanswered();
+  if (view->settled && history_.is_due(now)) history_.add(now, assess(*view, {}).fleet);
+  const Assessment assessment = assess(std::move(*view), goal);
   if (request.path == "/metrics/fleet") return metrics(fleet_metrics(assessment));
   return {.type = "application/json", .body = to_json(now, assessment, listing, &history_) + '\n'};
 }

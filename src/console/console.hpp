@@ -26,8 +26,6 @@ class Console {
   Response fleet(Time now, const Request& request);
 
   Source& source_;
-  std::optional<census::View> view_;  // shared by the visitors of one second
-  Time viewed_at_ = kLongAgo;
   History history_;
 };
 

@@ -14,8 +14,9 @@ class History {
     double progress, verified, stragglers;  // shares of the fleet
   };
 
+  [[nodiscard]] bool is_due(Time now) const { return points_.empty() || now - points_.back().at >= spacing_; }
   void add(Time now, const Tally& fleet) {
-    if (fleet.peers == 0 || (!points_.empty() && now - points_.back().at < spacing_)) return;
+    if (fleet.peers == 0 || !is_due(now)) return;
     const auto share = [&](std::size_t count) { return static_cast<double>(count) / static_cast<double>(fleet.peers); };
     points_.push_back({now, fleet.progress, share(fleet.verified), share(fleet.stragglers)});
     if (points_.size() <= kPointsMax) return;

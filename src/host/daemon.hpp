@@ -51,6 +51,8 @@ class Daemon final : private node::Ports {
   void run(StopSignals& signals);
   // From the loop's thread.
   void stop() { stopping_ = true; }
+  // Before run(), or after it.
+  node::Node& idle_node() { return *node_; }
   // From any thread: has the task run on the loop's. It is dropped if run() returns first.
   void post(std::function<void(node::Node&, Time)> task);
 

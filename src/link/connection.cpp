@@ -51,6 +51,7 @@ Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram
   message.push_back(first_byte(Channel::link, static_cast<std::uint8_t>(kind)));
   if (kind == Signal::ping || kind == Signal::pong) Writer(message).fixed(token);
   if (kind == Signal::pong && token == kSizeToken) Writer(message).fixed(std::exchange(largest_arrived_, 0));
+  if (kind == Signal::goodbye && stopping_) message.push_back(1);
   if (kind == Signal::filler) message.resize(datagram_bytes - kOverheadBytes);
   return message;
 }
@@ -125,6 +126,7 @@ std::optional<Trouble> Connection::on_signal(ByteView message) {
   const auto kind = static_cast<Signal>(in.u8());
   const auto token = in.fixed<std::uint64_t>();
   if (kind == Signal::goodbye) {
+    remote_.stopped = message.size() > 1 && message[1] == 1;
     state_ = State::ended;
     signal_at_ = remote_.heard_at;
   } else if (kind == Signal::ping) {

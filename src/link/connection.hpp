@@ -26,6 +26,7 @@ class Connection {
   // Empty if the datagram is not authentic and new.
   std::optional<Arrival> receive(Time now, const Address& from, const Local& at, ByteSpan datagram);
   void close(Time now);
+  void set_stopping() { stopping_ = true; }
   // Pings now, and not when the connection has been idle for a while.
   void check(Time now);
   // Its identity has turned up elsewhere: it ends soon unless it answers, and if it answers it is a clone.
@@ -93,7 +94,7 @@ class Connection {
   std::uint16_t largest_arrived_ = 0;  // since the other end last asked
   State state_;
   std::uint8_t goodbyes_ = 0;
-  bool ever_heard_ = false, challenged_ = false, doubting_ = false, passive_ = false;
+  bool ever_heard_ = false, challenged_ = false, doubting_ = false, passive_ = false, stopping_ = false;
 };
 
 }  // namespace kestrel::link

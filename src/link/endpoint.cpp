@@ -83,6 +83,10 @@ void Endpoint::close(Time now, ConnectionId connection) {
   }
 }
 
+void Endpoint::set_stopping(ConnectionId connection) {
+  if (Connection* found = find(connection)) found->set_stopping();
+}
+
 void Endpoint::set_passive(Time now, ConnectionId connection, bool passive) {
   if (Connection* found = find(connection)) {
     found->set_passive(now, passive);

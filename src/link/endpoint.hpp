@@ -61,6 +61,7 @@ struct Remote {
   std::uint8_t note = 0;           // from its DialOptions, if it dialled
   Release release{};
   Capabilities capabilities = 0;
+  bool stopped = false;            // its goodbye said that it is stopping, and not only closing this connection
   std::optional<Address> seen_as;  // this peer's own port, as the end that it dialled saw it
 };
 
@@ -166,6 +167,8 @@ class Endpoint {
   void send(Time now, ConnectionId connection, ByteView message);
   // on_closed follows in the next poll.
   void close(Time now, ConnectionId connection);
+  // Has the goodbye say that this peer is stopping.
+  void set_stopping(ConnectionId connection);
   // A passive end answers pings but sends none, so the connection lasts only as long as the other end cares for it.
   void set_passive(Time now, ConnectionId connection, bool passive);
   // From within on_message, to use the connection as if it were new. Whatever the other end sent before this message,

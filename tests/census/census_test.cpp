@@ -171,13 +171,15 @@ TEST_P(CensusTest, SeveralWatchersEachSeeEveryPeer) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CensusTest, ::testing::Values(1, 2, 3));
 
-TEST(Census, AWatcherAloneNeverSettles) {
+TEST(Census, APeerThatIsAloneWaitsForOthersAndThenAnswersFromWhatItKnows) {
   Fleet fleet({.peers = 2, .sites = 1});
   fleet.kill(1);
   fleet[0].census.watch(fleet.now());
-  fleet.run_for(60s);
+  fleet.run_for(7s);
+  EXPECT_FALSE(fleet[0].census.view(fleet.now()).settled);
+  fleet.run_for(53s);
   const View view = fleet[0].census.view(fleet.now());
-  EXPECT_FALSE(view.settled);
+  EXPECT_TRUE(view.settled);
   EXPECT_FALSE(view.reached);
   EXPECT_EQ(view.rows.size(), 1);
 }

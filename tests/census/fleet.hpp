@@ -88,6 +88,9 @@ class Fleet {
   // May change a message as it arrives, as bad memory would.
   std::function<void(std::uint32_t index, Bytes& message)> garble;
 
+  // Whether the link between two peers is down just now.
+  std::function<bool(std::uint32_t from, std::uint32_t to)> fades;
+
   // Larger datagrams are lost, as in a queue that is always nearly full.
   std::size_t datagram_bytes_max = SIZE_MAX;
 
@@ -182,6 +185,7 @@ class Fleet {
     if ((address != address_of(to) && address != alias) || datagram.size() > datagram_bytes_max ||
         random_.chance(config_.loss))
       return;
+    if (fades && fades(from, to)) return;
     Random pair(config_.seed ^ (std::uint64_t{std::min(from, to)} << 32 | std::max(from, to)));
     const double far = from % config_.sites == to % config_.sites ? 0 : pair.uniform();
     const Duration rtt = config_.rtt_min + from_seconds(far * to_seconds(config_.rtt_max - config_.rtt_min));

@@ -3,6 +3,8 @@
 
 const REFRESH_MS = 2000;
 const TIMEOUT_MS = 10000;
+const VERDICT_LIFE_MS = REFRESH_MS + TIMEOUT_MS;  // from when it was asked for
+const NO_ANSWER = 'The peer that serves this page is not answering. What is shown is out of date.';
 const PAGE_ROWS = 100;
 const SITES_MAX = 500;
 const WORDS = { no_source: 'no source in reach', no_bundle: 'no bundle yet', indexing: 'fetching the index' };
@@ -16,6 +18,8 @@ const query = new URLSearchParams(location.search);
 let skip = 0;
 let timer;
 let asked = 0;
+let expiresAt = Infinity;  // by the calendar, which also runs while this machine sleeps
+let expiry;
 let typing = false;  // in the expected number, whose first digits are a smaller number
 
 const byId = (id) => document.getElementById(id);
@@ -177,11 +181,21 @@ function draw(fleet) {
   byId('freshness').textContent = `Updated ${clock(0, true)}`;
 }
 
+function showUnknown(trouble) {
+  document.body.classList.add('stale');
+  showVerdict('counting', 'UNKNOWN', trouble);
+}
+
+function expireIfDue() {
+  if (Date.now() >= expiresAt) showUnknown(NO_ANSWER);
+}
+
 async function refresh() {
   clearTimeout(timer);
   const turn = ++asked;
   let fleet;
-  let trouble = 'The peer that serves this page is not answering. What is shown is out of date.';
+  let trouble = NO_ANSWER;
+  const askedAt = Date.now();
   try {
     const response = await fetch(`fleet.json?${new URLSearchParams([...query, ['limit', PAGE_ROWS], ['skip', skip]])}`,
       { signal: AbortSignal.timeout(TIMEOUT_MS) });
@@ -192,9 +206,14 @@ async function refresh() {
   }
   if (turn !== asked) return;
   timer = setTimeout(refresh, REFRESH_MS);
-  document.body.classList.toggle('stale', !fleet);
-  if (fleet) draw(fleet);
-  else showVerdict('counting', 'UNKNOWN', trouble);
+  clearTimeout(expiry);
+  expiresAt = Infinity;
+  const life = Math.min(askedAt + VERDICT_LIFE_MS - Date.now(), VERDICT_LIFE_MS);
+  if (!fleet || life <= 0) return showUnknown(trouble);
+  expiresAt = Date.now() + life;
+  expiry = setTimeout(showUnknown, life, NO_ANSWER);
+  document.body.classList.remove('stale');
+  draw(fleet);
 }
 
 function ask(name, value) {
@@ -229,4 +248,7 @@ for (const [name, step] of [['previous', -PAGE_ROWS], ['next', PAGE_ROWS]]) {
     refresh();
   });
 }
+// Timers stand still while the machine sleeps, and run seldom in a hidden page.
+setInterval(expireIfDue, 500);
+document.addEventListener('visibilitychange', expireIfDue);
 refresh();

@@ -1,0 +1,96 @@
+// A count that has ended shows the newest card that any peer in reach holds, however late its own peer answers.
+#include <gtest/gtest.h>
+
+#include "tests/census/fleet.hpp"
+
+namespace kestrel::census::testing {
+namespace {
+
+class FreshCount : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr std::uint32_t kLaptop = 5;
+
+  FreshCount() {
+    fleet.holdings = [this](std::uint32_t index, Time) {
+      return std::vector{Holding{.bundle = "maps", .number = 1, .verified = index != kLaptop || !modified}};
+    };
+    fleet.run_for(60s);
+  }
+
+  View view() { return fleet[0].census.view(fleet.now()); }
+  View count() {
+    fleet[0].census.watch(fleet.now());
+    for (const Time end = fleet.now() + 60s; !view().settled && fleet.now() < end;) fleet.run_for(100ms);
+    EXPECT_TRUE(view().settled);
+    return view();
+  }
+  void end_watch() { fleet.run_for(kWatchLease + 60s); }
+  void modify() {
+    modified = true;
+    fleet[kLaptop].census.status_changed();
+  }
+  void fade_for(Duration time) {
+    fleet.fades = [this, until = fleet.now() + time](std::uint32_t from, std::uint32_t to) {
+      return fleet.now() < until && (from == kLaptop || to == kLaptop);
+    };
+  }
+  static bool laptop_verified(const View& view) {
+    const auto row = std::ranges::find(view.rows, kLaptop, Fleet::index_of);
+    return row != view.rows.end() && row->status.all_ready();
+  }
+
+  bool modified = false;
+  Fleet fleet{{.peers = 8, .sites = 1, .dials = 3, .loss = 0.35, .seed = GetParam()}};
+};
+
+TEST_P(FreshCount, AChangeCountsHoweverLongItsPeerThenFades) {
+  for (const Duration fade : {0s, 3s, 5s, 8s, 12s, 30s}) {
+    modified = false;
+    end_watch();
+    ASSERT_TRUE(laptop_verified(count()));
+    end_watch();
+    modify();
+    fleet.run_for(60s);
+    fade_for(fade);
+    EXPECT_FALSE(laptop_verified(count())) << to_seconds(fade);
+  }
+}
+
+TEST_P(FreshCount, APausedWatcherCountsAgain) {
+  count();
+  const Time resumed_at = fleet.now() + 30s;
+  EXPECT_FALSE(fleet[0].census.view(resumed_at).settled);
+  fleet[0].census.poll(resumed_at);
+  EXPECT_FALSE(fleet[0].census.view(resumed_at).settled);
+}
+
+TEST_P(FreshCount, APeerThatStopsIsKeptThoughOnlyItsGoodbyesArrive) {
+  fleet.datagram_bytes_max = 100;
+  Fleet::Peer& laptop = fleet[kLaptop];
+  laptop.census.leave(fleet.now());
+  for (const link::ConnectionId each : std::vector(laptop.connections)) laptop.endpoint.close(fleet.now(), each);
+  fleet.run_for(2s);
+  fleet.kill(kLaptop);
+  fleet.datagram_bytes_max = SIZE_MAX;
+  fleet.run_for(5min);
+  EXPECT_TRUE(laptop_verified(count()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FreshCount, ::testing::Range<std::uint64_t>(1, 21));
+
+TEST(Keeper, SpeaksForAWholeFleetThatWasPreparedInTurns) {
+  constexpr std::uint32_t kPeers = 200;
+  Fleet fleet({.peers = kPeers, .sites = 1, .dials = 0, .loss = 0});
+  for (std::uint32_t i = 1; i < kPeers; ++i) {
+    fleet[i].endpoint.dial(fleet.now(), fleet.address_of(0));
+    fleet.run_for(2s);
+    fleet[i].census.leave(fleet.now());
+    fleet.kill(i);
+  }
+  fleet.run_for(5min);
+  fleet[0].census.watch(fleet.now());
+  EXPECT_EQ(fleet[0].census.view(fleet.now()).rows.size(), kPeers);
+}
+
+}  // namespace
+}  // namespace kestrel::census::testing
