@@ -21,6 +21,11 @@ inline bool may_precede(const SignedHead& head, const SignedHead& later) {
   return !later->withdrawn && head->number >= later->floor;
 }
 
+// Whether knowing of `later` forbids a version.
+inline bool withdraws(const SignedHead& later, const SignedHead& head) {
+  return later.supersedes(head) && !may_precede(head, later);
+}
+
 // Whether to finish a version before turning to a newer one. `given_up` counts the versions that the machine has left
 // unfinished since it last had a whole one. Each doubles its resolve, so no pace of new versions can starve it.
 bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up);

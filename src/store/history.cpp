@@ -1,5 +1,6 @@
 #include "store/history.hpp"
 
+#include "bundle/target.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
 
@@ -62,6 +63,12 @@ const Ledger* History::installed_before(const bundle::SignedHead& head) const {
   const auto found = std::ranges::find_if(
       versions_, [&](const auto& version) { return version->ledger().in_out() && head.supersedes(version->head()); });
   return found == versions_.end() ? nullptr : &(*found)->ledger();
+}
+
+bool History::withdrawn(const Ledger& ledger, const Ledger& newest) const {
+  const auto forbids = [&](const bundle::SignedHead& head) { return bundle::withdraws(head, ledger.head); };
+  return forbids(newest.head) ||
+         std::ranges::any_of(versions_, forbids, [](const auto& it) -> auto& { return it->head(); });
 }
 
 const Ledger* History::successor_of(const Replaced& tree, const Ledger& newest) const {
@@ -161,6 +168,11 @@ Status History::settle() {
   return {};
 }
 
+Status History::settle_unless_full() {
+  Status settled = settle();
+  return settled || settled.error().kind == Error::Kind::no_space ? Status{} : settled;
+}
+
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
   KESTREL_TRY(settle_switch(context_, version.ledger()));
@@ -243,7 +255,8 @@ void History::restart_pruning() {
 Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
                                  bool complete) {
   now_ = now;
-  retention(newest).set_ended(newest.head->withdrawn);
+  const Ledger* previous = installed_before(newest.head);
+  retention(newest).set_ended(newest.head->withdrawn || (previous != nullptr && withdrawn(*previous, newest)));
   const Time next = KESTREL_TRY(retention_->step(now, index));
   if (next <= now) swept_ = false;
   if (next <= now || swept_ || !complete) return next;

@@ -32,6 +32,8 @@ class History {
 
   // The record of what OUT/NAME held when `head` was installed, or holds now if it is not.
   [[nodiscard]] const Ledger* installed_before(const bundle::SignedHead& head) const;
+  // Whether a head that is known here forbids this version.
+  [[nodiscard]] bool withdrawn(const Ledger& ledger, const Ledger& newest) const;
   // OUT/NAME, with which `newest` may share whole files. Those of older trees would bring their older dates.
   [[nodiscard]] std::optional<Earlier> earlier(const Ledger& newest) const;
   // Where a version's files lie now, if it has any.
@@ -43,6 +45,8 @@ class History {
 
   // Ends the switches that a crash may have cut short.
   Status settle();
+  // The same before a removal, which must work on a full disk.
+  Status settle_unless_full();
   // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
   // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
   Status drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful = false);

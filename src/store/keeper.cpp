@@ -14,6 +14,7 @@ constexpr Duration kBackoffMaxWhenFull = 1s;
 constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
+constexpr Duration kLookAtOutEvery = 2s;
 constexpr std::size_t kUnfinishedKeptMax = 4;
 
 }  // namespace
@@ -24,7 +25,9 @@ void Keeper::begin(std::unique_ptr<SavedVersion> version) {
   account_.emplace(context_, *version_);
   account_->set_waiting(false);
   stage_ = Stage::found;
-  saved_ = out_checked_ = false;
+  saved_ = out_checked_ = copy_owed_ = false;
+  look_at_out_at_ = evict_at_ = kLongAgo;
+  eviction_.emplace(context_, history_);
   history_.restart_pruning();
 }
 
@@ -36,8 +39,10 @@ Keeper::Released Keeper::release() {
     account_->set_held(download_->held(), old.decoded_bytes, old.saved_bytes - old.decoded_bytes);
   }
   download_.reset();
+  feed_.reset();
   source_.reset();
   removal_.reset();
+  eviction_.reset();
   index_fetch_.reset();
   account_.reset();
   index_.reset();
@@ -95,6 +100,7 @@ void Keeper::take(const Recall& request) {
 
 void Keeper::doubt(std::uint32_t segment) {
   if (holding() != nullptr) holding()->doubt(segment);
+  if (feed_ && !download_->held().test(segment)) feed_->doubt(segment);
 }
 
 Holding* Keeper::holding() {
@@ -106,7 +112,29 @@ Holding* Keeper::holding() {
 // ---- From head to files ----
 
 Time Keeper::step(Time now) {
-  if (!version_ || stage_ == Stage::refused) return kNever;
+  if (!version_) return kNever;
+  if (stage_ == Stage::found) {
+    context_.outputs.notify(Opened{head(), version_->ledger().whole()});
+    stage_ = Stage::opened;
+    opened_at_ = now;
+  }
+  const Time evict_at = head()->withdrawn ? kNever : evict(now);
+  return evict_at <= now ? now : std::min(evict_at, pursue(now));
+}
+
+Time Keeper::evict(Time now) {
+  if (now < evict_at_) return evict_at_;
+  const Result<Time> next = eviction_->step(now, version_->ledger());
+  if (next) return *next;
+  if (std::exchange(eviction_problem_, next.error().message) != next.error().message) {
+    context_.outputs.notify(
+        Remark{fmt::format("a withdrawn version of {} stays installed for now: {}", head()->name, eviction_problem_)});
+  }
+  return evict_at_ = now + kPruneRetry;
+}
+
+Time Keeper::pursue(Time now) {
+  if (stage_ == Stage::refused) return kNever;
   if (problem_) {
     if (retry_at_ == kNever) {
       const Duration most = problem_->kind == Error::Kind::no_space ? kBackoffMaxWhenFull : kBackoffMax;
@@ -130,12 +158,10 @@ Time Keeper::step(Time now) {
 }
 
 Result<Time> Keeper::advance(Time now) {
-  if (stage_ == Stage::found) {
-    context_.outputs.notify(Opened{head(), version_->ledger().whole()});
-    stage_ = Stage::opened;
-    opened_at_ = now;
+  if (stage_ == Stage::opened) {
+    KESTREL_TRY(head()->withdrawn ? begin_removal() : open());
+    return now;  // a newer head may be waiting, and this version is then not moved to another output folder
   }
-  if (stage_ == Stage::opened) KESTREL_TRY(head()->withdrawn ? begin_removal() : open());
   if (stage_ == Stage::indexing && index_fetch_->done() && !find_seeds()) return now + kSeedCheckEvery;
   if (stage_ == Stage::indexing && index_fetch_->done()) {
     KESTREL_TRY(hold());
@@ -148,7 +174,7 @@ Result<Time> Keeper::advance(Time now) {
 Status Keeper::begin_removal() {
   index_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
   if (const Status saved = save_first(); !saved) context_.stuck.set(head(), saved.error().message);
-  removal_.emplace(context_, *account_, history_, index_);
+  removal_.emplace(context_, *account_, history_, *eviction_, index_);
   stage_ = Stage::holding;
   return {};
 }
@@ -225,14 +251,7 @@ std::shared_ptr<Location> Keeper::offer(const std::string& top, const std::strin
 }
 
 Status Keeper::check_way(bool installed) const {
-  const std::string target = paths::installed(context_.config.out, head());
-  if (const auto kept = context_.originals.in_the_way(target, installed)) {
-    return failure(Error::Kind::bad_input,
-                   "version {} of {} cannot be installed at {}, since {} was published or given as a seed, and such "
-                   "files are never changed: move them, or use another output folder",
-                   head()->number, head()->name, bundle::shown(target), bundle::shown(*kept));
-  }
-  return {};
+  return context_.originals.check_way(head(), paths::installed(context_.config.out, head()), installed);
 }
 
 std::string Keeper::serve_origin() {
@@ -254,13 +273,6 @@ Status Keeper::download() {
   const std::string target = paths::installed(context_.config.out, head());
   const bool installed = ledger.place == Place::installed && ledger.path == target;
   KESTREL_TRY(check_way(ledger.in_out() && ledger.path == target));
-  if (paths::within(paths::versions(context_.config.state), target)) {
-    return failure(
-        Error::Kind::bad_input,
-        "version {} of {} cannot be installed at {}, which holds this peer's own records: use another output "
-        "folder",
-        head()->number, head()->name, bundle::shown(target));
-  }
   if (!installed) {
     KESTREL_TRY(history_.settle());
     if (ledger.place != Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
@@ -278,17 +290,25 @@ Status Keeper::download() {
   const std::string top = installed ? target : paths::staged(context_.config.out, head());
   std::optional<Earlier> earlier;
   if (!installed) earlier = history_.earlier(ledger);
-  download_.emplace(context_, *account_, offer(top, origin), std::move(copies), std::move(earlier));
+  offer(top, origin);
+  if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
+  download_.emplace(feed_ ? feed_->context() : context_, *account_, location_, std::move(copies), std::move(earlier));
   return {};
 }
 
 Status Keeper::leave_place_if_out_exists() {
   const std::string target = paths::installed(context_.config.out, head());
-  const bool replaceable = check_way(false) && !paths::within(paths::versions(context_.config.state), target);
-  if (replaceable && KESTREL_TRY(exists(context_.disk, target))) {
-    // Published files are served throughout. A seed's have not been checked yet.
+  const Result<bool> needed = copy_owed_ || location_->top == target ? copy_owed_ : exists(context_.disk, target);
+  copy_owed_ = needed.value_or(false);
+  const Status way = !needed ? tl::unexpected(needed.error()) : copy_owed_ ? check_way(false) : Status{};
+  source_->set_obstacle(way ? "" : way.error().message);
+  if (copy_owed_ && way) {
+    source_->withdraw_completion();
+    // Published files are served throughout. A seed's may not have been checked yet.
     version_->ledger().place == Place::published ? source_.reset() : start_over();
+    account_->set_complete(false);
     KESTREL_TRY(download());
+    if (saved_) account_->record_problem("");
   }
   out_checked_ = true;
   std::ignore = save_first();  // a peer whose disk is full can still serve
@@ -304,14 +324,19 @@ void Keeper::start_over() {
 }
 
 Result<Time> Keeper::step_holding(Time now) {
-  if (source_ && !out_checked_) KESTREL_TRY(leave_place_if_out_exists());
-  if (source_ && source_->disappointed()) start_over();
+  if (source_ && now >= look_at_out_at_) {
+    look_at_out_at_ = now + kLookAtOutEvery;
+    KESTREL_TRY(leave_place_if_out_exists());
+  }
+  if (source_ && (source_->disappointed() || (source_->lapsed(now) && check_way(false)))) start_over();
   if (holding() == nullptr) KESTREL_TRY(download());
   if (staging())
     KESTREL_TRY(check_way(version_->ledger().in_out()));  // another bundle may have been published from there meanwhile
   const auto standing = [&] { return std::pair(version_->ledger().place, holding()->completed()); };
   const auto before = standing();
-  const Result<Time> next = holding()->step(now);
+  Result<Time> next = holding()->step(now);
+  if (next && *next > now && source_) next = std::min(*next, look_at_out_at_);
+  if (next && *next > now && feed_) next = std::min(*next, KESTREL_TRY(feed_->step(now, *download_)));
   if (standing() != before) history_.restart_pruning();
   if (download_ && completed() && !location_->origin.empty()) {
     const std::scoped_lock gate(location_->gate);

@@ -4,6 +4,7 @@
 #include "store/download.hpp"
 #include "store/history.hpp"
 #include "store/index_fetch.hpp"
+#include "store/origin_feed.hpp"
 #include "store/removal.hpp"
 #include "store/source.hpp"
 
@@ -55,6 +56,7 @@ class Keeper {
   void take(const DiscardPackets& request);
   void take(const Recall& request);
 
+  Time pursue(Time now);
   Result<Time> advance(Time now);
   Status open();
   Status save_first();
@@ -64,6 +66,8 @@ class Keeper {
   Status begin_removal();
   // Programs read OUT/NAME, so where that exists a version is not only served in place, but copied there.
   Status leave_place_if_out_exists();
+  // While the target is no withdrawal, which would wait for it. Returns when to come back.
+  Time evict(Time now);
   void start_over();
   std::shared_ptr<Location> offer(const std::string& top, const std::string& origin = "");
   [[nodiscard]] Status check_way(bool installed) const;
@@ -92,11 +96,16 @@ class Keeper {
   std::optional<Account> account_;
   std::optional<IndexFetch> index_fetch_;
   std::shared_ptr<const bundle::Index> index_;
+  std::optional<Eviction> eviction_;
+  std::optional<OriginFeed> feed_;
   std::optional<Download> download_;
   std::optional<Source> source_;
   std::optional<Removal> removal_;
   std::shared_ptr<Location> location_;
   bool out_checked_ = false;
+  bool copy_owed_ = false;  // OUT/NAME has been seen
+  Time look_at_out_at_ = kLongAgo, evict_at_ = kLongAgo;
+  std::string eviction_problem_;  // the last one told
 
   std::optional<Error> problem_;
   Time retry_at_ = kNever;  // set by the first step after a failure

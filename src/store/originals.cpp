@@ -11,7 +11,7 @@ void probe(disk::FileSystem& disk, const std::string& path) {
 }
 
 Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work)
-    : disk_(disk), work_(work) {
+    : disk_(disk), state_(config.state), work_(work) {
   for (const std::string& path : config.seed_from) {
     Seed& seed = seeds_.emplace_back();
     seed.path = path;
@@ -35,6 +35,24 @@ Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outp
 void Originals::add_publication(std::string record, std::string path) {
   const std::scoped_lock lock(mutex_);
   publications_.push_back({std::move(record), std::move(path)});
+}
+
+Status Originals::check_way(const bundle::SignedHead& head, const std::string& target, bool installed) const {
+  const auto refuse = [&](const std::string& why) {
+    return failure(Error::Kind::bad_input, "version {} of {} cannot be installed at {}, {}", head->number, head->name,
+                   bundle::shown(target), why);
+  };
+  if (const auto kept = in_the_way(target, installed)) {
+    return refuse(
+        fmt::format("since {} was published or given as a seed, and such files are never changed: move them, or use "
+                    "another output folder",
+                    bundle::shown(*kept)));
+  }
+  for (const auto record : {paths::versions, paths::identity, paths::lock, paths::running, paths::stuck}) {
+    if (paths::within(record(state_), target))
+      return refuse("which holds this peer's own records: use another output folder");
+  }
+  return {};
 }
 
 std::optional<std::string> Originals::in_the_way(const std::string& target, bool installed) const {

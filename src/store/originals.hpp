@@ -21,9 +21,9 @@ class Originals {
 
   // `record` is the version's folder in the state folder, which goes when a later version is complete.
   void add_publication(std::string record, std::string path);
-  // The seed or published path that a copy at `target` would move or change, if there is one. Files that were
-  // published from an `installed` copy do not stop its upkeep.
-  [[nodiscard]] std::optional<std::string> in_the_way(const std::string& target, bool installed) const;
+  // Fails if an install or a removal at `target` would move or change a seed, published files or the state folder.
+  // Files that were published from an `installed` copy do not stop its upkeep.
+  [[nodiscard]] Status check_way(const bundle::SignedHead& head, const std::string& target, bool installed) const;
 
   // The seeds that have answered since `asked_at`, or nothing while some may yet. Any seed may hold any bundle, so a
   // bundle looks only at these, and one that hangs holds up only its probe.
@@ -40,7 +40,10 @@ class Originals {
     std::atomic<bool> hung = false;
   };
 
+  [[nodiscard]] std::optional<std::string> in_the_way(const std::string& target, bool installed) const;
+
   disk::FileSystem& disk_;
+  std::string state_;
   Schedule& work_;
   std::deque<Seed> seeds_;
   mutable std::mutex mutex_;

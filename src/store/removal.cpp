@@ -5,11 +5,13 @@
 
 namespace kestrel::store {
 
-// Once it has been carried out, whatever takes the name OUT/NAME is the user's own.
-Removal::Removal(const Context& context, Account& account, History& history, std::shared_ptr<const bundle::Index> empty)
+// Once it has been carried out, the name OUT/NAME alone is no reason to remove anything.
+Removal::Removal(const Context& context, Account& account, History& history, Eviction& eviction,
+                 std::shared_ptr<const bundle::Index> empty)
     : context_(context),
       account_(account),
       history_(history),
+      eviction_(eviction),
       empty_(std::move(empty)),
       phase_(account.ledger().place == Place::staged && account.ledger().complete ? Phase::pruning
                                                                                   : Phase::uninstalling) {
@@ -19,25 +21,36 @@ Removal::Removal(const Context& context, Account& account, History& history, std
 
 Status Removal::uninstall_bundle() {
   const Ledger& ledger = account_.ledger();
-  const auto unless_full = [](Status status) {
-    return status || status.error().kind == Error::Kind::no_space ? Status{} : std::move(status);
-  };
-  KESTREL_TRY(unless_full(history_.settle()));
+  KESTREL_TRY(history_.settle_unless_full());
   KESTREL_TRY(history_.drop_unfinished(ledger, nullptr, 0));
-  // Files that a seed or another bundle is served from stay where they are.
   const std::string target = paths::installed(context_.config.out, ledger.head);
-  if (!context_.originals.in_the_way(target, false)) KESTREL_TRY(uninstall(context_, ledger.head));
+  if (context_.originals.check_way(ledger.head, target, false)) KESTREL_TRY(uninstall(context_, ledger.head));
   history_.restart_pruning();
   phase_ = Phase::pruning;
   return {};
 }
 
+Status Removal::recover() {
+  if (phase_ == Phase::uninstalling) return uninstall_bundle();
+  KESTREL_TRY(eviction_.step(now_, account_.ledger()));
+  return {};
+}
+
+void Removal::withdraw_completion() {
+  if (phase_ == Phase::complete) context_.outputs.notify(Lost{account_.id()});
+  phase_ = std::min(phase_, Phase::pruning);
+  account_.set_complete(false);
+}
+
 Result<Time> Removal::step(Time now) {
-  if (phase_ == Phase::complete) return kNever;
+  now_ = now;
   if (phase_ == Phase::uninstalling) {
     KESTREL_TRY(uninstall_bundle());
     return now;
   }
+  Result<Time> look_at = eviction_.step(now, account_.ledger());
+  if (!look_at) withdraw_completion();
+  if (!look_at || *look_at <= now || phase_ == Phase::complete) return look_at;
   // A file that has a writer, or cannot be removed, is pruned later.
   if (history_.prune_step(now, account_.ledger(), empty_, false).value_or(kNever) <= now) return now;
   account_.set_place(Place::staged, "");

@@ -4,21 +4,22 @@
 #pragma once
 
 #include "store/account.hpp"
-#include "store/history.hpp"
+#include "store/eviction.hpp"
 
 namespace kestrel::store {
 
 class Removal final : public Holding {
  public:
   // `empty` is the index of an empty folder.
-  Removal(const Context& context, Account& account, History& history, std::shared_ptr<const bundle::Index> empty);
+  Removal(const Context& context, Account& account, History& history, Eviction& eviction,
+          std::shared_ptr<const bundle::Index> empty);
 
   Result<Time> step(Time now) override;
-  Status recover() override { return phase_ == Phase::uninstalling ? uninstall_bundle() : Status{}; }
+  Status recover() override;
   Status commit() override { return {}; }
   void doubt(std::uint32_t /*segment*/) override {}
   [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
-  void withdraw_completion() override {}
+  void withdraw_completion() override;
 
  private:
   enum class Phase : std::uint8_t { uninstalling, pruning, complete };
@@ -28,8 +29,10 @@ class Removal final : public Holding {
   const Context& context_;
   Account& account_;
   History& history_;
+  Eviction& eviction_;
   std::shared_ptr<const bundle::Index> empty_;
   Phase phase_;
+  Time now_ = kLongAgo;  // of the last step
 };
 
 }  // namespace kestrel::store

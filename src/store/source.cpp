@@ -6,13 +6,14 @@
 namespace kestrel::store {
 namespace {
 
-// Stops a survey at its first finding, with an error that names it. Tells `proof`, if there is one, what it sees.
+constexpr Duration kSeedPatience = 30s;
+
+// Stops a survey at its first finding, with an error that names it.
 class Inspector final : public Survey::Visitor {
  public:
-  Inspector(const std::string& top, const bundle::Tree& tree, Proof* proof) : top_(top), tree_(tree), proof_(proof) {}
+  Inspector(const std::string& top, const bundle::Tree& tree) : top_(top), tree_(tree) {}
 
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override {
-    if (proof_ != nullptr) proof_->observe(entry, stat);
     const bundle::Entry& wanted = tree_.entries()[entry];
     return stat.size == wanted.size && mode_agrees(wanted, stat) ? Status{} : on_wrong(entry);
   }
@@ -35,7 +36,6 @@ class Inspector final : public Survey::Visitor {
 
   const std::string& top_;
   const bundle::Tree& tree_;
-  Proof* proof_;
   Place place_ = Place::seed;  // a published folder may hold what publish left out
 };
 
@@ -49,7 +49,7 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
       place_(place),
       scrubber_(context.disk, *location_),
       proof_(scrubber_.proof()),
-      survey_(context.disk, index_.tree, *this),
+      watcher_(context.disk, index_.tree, proof_, location_->top),
       held_(static_cast<std::uint32_t>(index_.segments.size())),
       unannounced_(held_) {
   const Bitmap none = held_;
@@ -61,28 +61,42 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
 }
 
 std::string Source::find_difference(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
-  return Inspector(top, tree, nullptr).run(disk, Place::seed);
+  return Inspector(top, tree).run(disk, Place::seed);
 }
 
+void Source::set_obstacle(const std::string& obstacle) {
+  if (std::exchange(obstacle_, obstacle) == obstacle) return;
+  unsaved_ = unsaved_ || (account_.ledger().place == place_ && !obstacle.empty());
+  finish_at_ = kLongAgo;
+  if (obstacle.empty()) return;
+  withdraw_completion();
+  context_.outputs.notify(Remark{obstacle});
+}
+
+bool Source::lapsed(Time now) const { return place_ == Place::seed && now - kSeedPatience >= wrong_since_; }
+
 Result<Time> Source::step(Time now) {
+  wrong_since_ = complaint_.empty() ? kNever : std::min(wrong_since_, now);
   if (scrubber_.surveyed_once() && proof_.has_suspects()) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
     KESTREL_TRY(check(*proof_.next_suspect()));
     return now;
   }
-  const Time finish_at = scrubber_.surveyed_once() && !completed_ && held_.all() ? finish_at_ : kNever;
+  const bool held_back = !obstacle_.empty() && complaint_.empty() && account_.ledger().place == place_;
+  const Time finish_at = scrubber_.surveyed_once() && !completed_ && held_.all() && !held_back ? finish_at_ : kNever;
   if (now >= finish_at) {
-    finish_at_ = now + survey_.pause();
+    finish_at_ = now + watcher_.pause();
     KESTREL_TRY(finish());
   } else if (unsaved_) {
     KESTREL_TRY(commit());
   } else if (now < scrubber_.survey_at()) {
     const Time scrub_at = completed_ ? scrubber_.scrub(now) : kNever;
     return std::min({finish_at, scrubber_.survey_at(), scrub_at, scrubber_.retry_failed(now, held_)});
-  } else if (const Result<bool> round_done = survey_.step(location_->top); round_done.value_or(true)) {
+  } else if (const Result<bool> round_done = watcher_.step(); round_done.value_or(true)) {
     if (!round_done) withdraw_completion();
-    scrubber_.end_survey(now + survey_.pause());
+    scrubber_.end_survey(now + watcher_.pause());
   }
+  if (!watcher_.faults().empty()) withdraw_completion();  // and finish() says why
   return now;
 }
 
@@ -119,14 +133,24 @@ void Source::complain(const std::string& problem, bool is_damage) {
                 : fmt::format("{} is served, but does not count as complete yet: {}", version, problem)});
 }
 
+std::string Source::inspect() {
+  if (const Status watched = watcher_.run(); !watched) return watched.error().message;
+  const std::set<std::uint32_t>& faults = watcher_.faults();
+  if (faults.empty() && place_ == Place::published) return "";
+  std::string difference = Inspector(location_->top, index_.tree).run(context_.disk, place_);
+  if (!difference.empty() || faults.empty()) return difference;
+  return fmt::format("programs read {} with the changes in its log",
+                     bundle::shown(disk::join(location_->top, index_.tree.path(*faults.begin()))));
+}
+
 Status Source::finish() {
-  const auto inspect = [&] {
-    const std::string difference = Inspector(location_->top, index_.tree, &proof_).run(context_.disk, place_);
+  const auto sound = [&] {
+    const std::string difference = inspect();
     if (!difference.empty()) complain(difference);
     if (difference.empty() && !proof_.proven().all()) finish_at_ = kLongAgo;
     return difference.empty() && proof_.proven().all();
   };
-  if (!inspect()) return {};
+  if (!sound()) return {};
   if (!proof_.cached().empty()) {
     const Status readable = scrubber_.retry_cached();
     if (!readable) complain(readable.error().message, false);
@@ -135,7 +159,7 @@ Status Source::finish() {
   complaint_.clear();
   unsaved_ = true;
   KESTREL_TRY(commit());
-  if (!inspect()) return {};  // again, since the sync took time
+  if (!sound() || !obstacle_.empty()) return {};  // again, since the sync took time
   completed_ = was_whole_ = true;
   context_.outputs.notify(Completed{account_.id(), location_->top});
   return {};
@@ -150,23 +174,10 @@ Status Source::commit() {
     held_bytes += index_.segments[at].plain.bytes;
   }
   account_.set_held(held_, held_bytes, 0);
-  account_.set_complete(held_.all() && complaint_.empty());
-  account_.set_problem(complaint_);
+  account_.set_complete(held_.all() && complaint_.empty() && obstacle_.empty());
+  account_.set_problem(complaint_.empty() ? obstacle_ : complaint_);
   KESTREL_TRY(account_.save());
   unsaved_ = false;
-  return {};
-}
-
-Status Source::on_file(std::uint32_t entry, const disk::Stat& stat) {
-  proof_.observe(entry, stat);
-  const bundle::Entry& wanted = index_.tree.entries()[entry];
-  if (stat.size != wanted.size || !mode_agrees(wanted, stat)) withdraw_completion();  // and finish() says why
-  return {};
-}
-
-Status Source::on_missing(std::uint32_t entry) {
-  proof_.observe(entry, {});
-  withdraw_completion();
   return {};
 }
 

@@ -3,11 +3,11 @@
 
 #include "store/account.hpp"
 #include "store/scrubber.hpp"
-#include "store/survey.hpp"
+#include "store/watcher.hpp"
 
 namespace kestrel::store {
 
-class Source final : public Holding, private Survey::Visitor {
+class Source final : public Holding {
  public:
   // If the account's ledger is about these files, they are offered at once, since every read is checked anyway. Those
   // of a new seed are offered as they pass, and the ledger becomes theirs once they all have.
@@ -23,16 +23,17 @@ class Source final : public Holding, private Survey::Visitor {
   [[nodiscard]] bool completed() const override { return completed_; }
   void withdraw_completion() override;
 
+  // Why it cannot count as complete, however sound its files are. Empty if nothing is against that.
+  void set_obstacle(const std::string& obstacle);
   // A seed that has not been whole since this process began is only good for its parts.
   [[nodiscard]] bool disappointed() const { return place_ == Place::seed && !was_whole_ && !complaint_.empty(); }
+  // So is one that has been wrong or away for more than a moment.
+  [[nodiscard]] bool lapsed(Time now) const;
 
  private:
-  Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
-  Status on_missing(std::uint32_t entry) override;
-  Status on_wrong(std::uint32_t entry) override { return on_missing(entry); }
-  Status on_stranger(const std::string& /*relative*/) override { return {}; }
-
   Status check(std::uint32_t segment);
+  // How the files differ from what was signed, as far as can be seen without reading them.
+  std::string inspect();
   Status finish();
   void complain(const std::string& problem, bool is_damage = true);
 
@@ -43,12 +44,13 @@ class Source final : public Holding, private Survey::Visitor {
   Place place_;
   Scrubber scrubber_;
   Proof& proof_;
-  Survey survey_;
+  Watcher watcher_;
   Bitmap held_, unannounced_;
   std::string complaint_;  // the last one made
+  std::string obstacle_;
   bool unsaved_ = false;
   bool completed_ = false, was_whole_ = false;
-  Time finish_at_ = kLongAgo;
+  Time finish_at_ = kLongAgo, wrong_since_ = kNever;
 };
 
 }  // namespace kestrel::store

@@ -115,7 +115,9 @@ class Store::Parts {
   void add(Ledger ledger) {
     const std::string& origin = ledger.place == Place::published ? ledger.path : ledger.origin;
     has_published_ |= !origin.empty();
-    if (!origin.empty() && !ledger.in_out() && !ledger.head->withdrawn) {
+    // Files that were moved out of the way of their own copy are not there any more.
+    const bool replaced = ledger.in_out() && (paths::within(origin, ledger.path) || paths::within(ledger.path, origin));
+    if (!origin.empty() && !replaced && !ledger.head->withdrawn) {
       originals_.add_publication(paths::version(config_.state, ledger.head.id()), origin);
     }
     if (concerns(ledger.head)) found_[ledger.head->name].push_back(std::move(ledger));

@@ -179,7 +179,7 @@ void Succession::lend_others() {
 Time Succession::watch_installed(Time now) {
   const Ledger& target = *keeper_.ledger();
   const Ledger* ledger = target.in_out() || keeper_.completed() ? nullptr : history_.installed_before(target.head);
-  if (ledger == nullptr || !bundle::may_precede(ledger->head, newest().head)) {
+  if (ledger == nullptr || history_.withdrawn(*ledger, target)) {
     sentry_.reset();
     watched_.reset();
     return kNever;

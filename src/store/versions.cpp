@@ -1,5 +1,6 @@
 #include "store/versions.hpp"
 
+#include "bundle/target.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -31,10 +32,13 @@ std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
     const std::string out = (staged || installed) && !version.path.empty() ? disk::parent_of(version.path) : "";
     if (staged) version.path.clear();
     auto known = std::ranges::find(bundles, version.head->name, [](auto& b) { return b.newest.head->name; });
+    const auto withdraws = [&](const Ledger& other) {
+      return other.head->name == version.head->name && bundle::withdraws(other.head, version.head);
+    };
     if (known == bundles.end()) {
       known = bundles.insert(known, {.newest = version});
     } else if (installed && known->newest.place != Place::installed && !known->installed) {
-      known->installed = version;
+      if (std::ranges::none_of(ledgers, withdraws)) known->installed = version;
     } else if (staged && !version.waiting && known->newest.waiting && !known->installed && !known->fetching) {
       known->fetching = version;
     }

@@ -1,0 +1,126 @@
+#include "store/eviction.hpp"
+
+#include "bundle/build.hpp"
+#include "bundle/names.hpp"
+#include "bundle/stream.hpp"
+#include "store/installer.hpp"
+#include "store/paths.hpp"
+#include "store/proof.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kLookEvery = 2s;
+constexpr Duration kClearedFor = 1min;  // a change deep in a tree does not show at its top
+constexpr std::size_t kFilesTriedMax = 1000, kSegmentsTriedMax = 16;
+
+// Whether the tree at `path` is a copy of that version, however it has been edited since. With
+// `later_exists`, files that the store has dated otherwise show a later version, whose record is lost.
+bool holds(disk::FileSystem& disk, const std::string& path, const Ledger& ledger, const bundle::Index& index,
+           bool later_exists) {
+  const std::vector<bundle::Entry>& entries = index.tree.entries();
+  bool dated_otherwise = false;
+  for (std::uint32_t at = 0; at < entries.size(); at += entries.size() / kFilesTriedMax + 1) {
+    if (entries[at].kind != bundle::Entry::Kind::file) continue;
+    const auto found = disk.stat(disk::join(path, index.tree.path(at)));
+    if (!found || found->kind != disk::Kind::file) continue;
+    if (ledger.stamps.contains(found->modified_ns)) return true;
+    dated_otherwise |= is_stamped(*found) && !coarsely_dated(*found);
+  }
+  if (dated_otherwise && later_exists) return false;
+  for (std::uint32_t at = 0; at < index.segments.size(); at += index.segments.size() / kSegmentsTriedMax + 1) {
+    if (bundle::read_segment(disk, path, index, at)) return true;
+  }
+  return false;
+}
+
+Config with_out(Config config, const std::string& out) {
+  config.out = out;
+  return config;
+}
+
+}  // namespace
+
+Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock)
+    : lock(std::move(out_lock)),
+      config(with_out(home.config, out)),
+      context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck}, home.outputs, home.server},
+      history(context, {}) {}
+
+Eviction::Eviction(const Context& context, History& history) : context_(context), history_(history) {}
+
+Result<Time> Eviction::step(Time now, const Ledger& target) {
+  if (now < look_at_) return look_at_;
+  const std::vector<Suspect> withdrawn = suspects(target);
+  if (withdrawn.empty()) {
+    visit_.reset();
+    return kNever;
+  }
+  // The target may need their room before its index is here.
+  History& trees = visit_ ? visit_->history : history_;
+  if (!empty_) empty_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
+  pruning_ = pruning_ && trees.prune_step(now, target, empty_, false).value_or(kNever) <= now;
+  if (pruning_) return now;
+  visit_.reset();
+  for (const Suspect& suspect : withdrawn) {
+    pruning_ = KESTREL_TRY(is_there(now, suspect, target)) && KESTREL_TRY(evict(suspect, target));
+    if (pruning_) return now;
+  }
+  return look_at_ = now + kLookEvery;
+}
+
+std::vector<Eviction::Suspect> Eviction::suspects(const Ledger& target) const {
+  std::vector<Suspect> found;
+  std::set<std::string> taken;
+  if (target.in_out() || target.switching) taken.insert(target.path);
+  for (const auto& version : history_.versions()) {
+    const Ledger& ledger = version->ledger();
+    if (ledger.in_out() && taken.insert(ledger.path).second && history_.withdrawn(ledger, target)) {
+      found.push_back({ledger, ledger.path});
+    }
+  }
+  std::string own = paths::installed(context_.config.out, target.head);
+  if (!found.empty() && !taken.contains(own)) found.push_back({found.front().ledger, std::move(own)});
+  return found;
+}
+
+Result<bool> Eviction::is_there(Time now, const Suspect& suspect, const Ledger& target) {
+  const auto& [ledger, path] = suspect;
+  const auto top = context_.disk.stat(path);
+  if (!top) return means_absent(top.error()) ? Result<bool>(false) : tl::unexpected(top.error());
+  Cleared& cleared = cleared_[path];
+  if (cleared.digest == Proof::digest(*top) && now < cleared.until) return false;
+  if (top->kind != disk::Kind::link && context_.originals.check_way(ledger.head, path, false)) {
+    const auto index = history_.index_of(ledger);
+    if (!index || holds(context_.disk, path, ledger, *index, !target.head->withdrawn)) return true;
+  }
+  cleared = {Proof::digest(*top), now + kClearedFor};
+  return false;
+}
+
+Result<bool> Eviction::evict(const Suspect& suspect, const Ledger& target) {
+  const auto& [ledger, path] = suspect;
+  const std::string out = disk::parent_of(path);
+  if (out == context_.config.out) {
+    KESTREL_TRY(history_.settle_unless_full());
+    KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(out)));
+    KESTREL_TRY(uninstall(context_, target.head));
+    history_.restart_pruning();
+  } else {
+    auto lock = context_.disk.open(paths::lock(paths::workshop(out)), disk::Access::write);
+    const Status locked = lock ? (*lock)->lock() : tl::unexpected(lock.error());
+    // It is no output folder any more, or it is another peer's.
+    if (!locked && (means_absent(locked.error()) || locked.error().kind == Error::Kind::busy)) return false;
+    KESTREL_TRY(Status(locked));
+    visit_.emplace(context_, out, std::move(*lock));
+    for (const auto& version : history_.versions()) {
+      visit_->history.add(std::make_unique<SavedVersion>(context_.disk, context_.config.state, version->ledger()));
+    }
+    KESTREL_TRY(uninstall(visit_->context, target.head));
+  }
+  context_.outputs.notify(Remark{fmt::format("version {} of {} has been withdrawn, so {} is removed",
+                                             ledger.head->number, ledger.head->name, bundle::shown(path))});
+  return true;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,56 @@
+// Sees to it that no withdrawn version stays installed, whichever version is the target. A machine may hear of the
+// withdrawal only through a later head's floor, hear of it with another output folder, or get the files back from a
+// backup.
+//
+// The name alone proves nothing, since whatever else takes it after a withdrawal is the user's own.
+#pragma once
+
+#include "store/history.hpp"
+
+namespace kestrel::store {
+
+class Eviction {
+ public:
+  Eviction(const Context& context, History& history);
+
+  // Does one short piece of work, and returns when to come back. A later time than `now` says that no withdrawn version
+  // is installed. After a failure the next step tries again.
+  Result<Time> step(Time now, const Ledger& target);
+
+ private:
+  // Another output folder than the peer's, locked for as long as this lives.
+  struct Visit {
+    Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock);
+
+    std::unique_ptr<disk::File> lock;
+    Config config;
+    Context context;
+    History history;
+  };
+  struct Suspect {
+    const Ledger& ledger;
+    std::string path;
+  };
+  // Something under a bundle's name that has been found not to be the withdrawn version.
+  struct Cleared {
+    std::uint64_t digest = 0;
+    Time until = kLongAgo;
+  };
+
+  // The last version to have been installed in each output folder, where that is withdrawn. The peer's own folder may
+  // have one whose record has since moved to another.
+  [[nodiscard]] std::vector<Suspect> suspects(const Ledger& target) const;
+  Result<bool> is_there(Time now, const Suspect& suspect, const Ledger& target);
+  // Returns whether it has been taken away.
+  Result<bool> evict(const Suspect& suspect, const Ledger& target);
+
+  const Context& context_;
+  History& history_;
+  std::shared_ptr<const bundle::Index> empty_;
+  std::optional<Visit> visit_;
+  std::map<std::string, Cleared> cleared_;  // by path
+  bool pruning_ = true;                     // an earlier process may have left off
+  Time look_at_ = kLongAgo;
+};
+
+}  // namespace kestrel::store

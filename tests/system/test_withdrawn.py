@@ -1,0 +1,83 @@
+"""No withdrawn version stays installed, however the machine comes to know of the withdrawal."""
+
+import shutil
+
+import pytest
+from harness import kestrel, snapshot, wait_until, write_random, write_tree
+from test_versions import withdraw
+
+
+def signed_files_in(out):
+    return [path for path in out.rglob("*") if path.name == "north.bin"]
+
+
+@pytest.fixture
+def source(fleet, tmp_path):
+    return fleet.source(write_tree(tmp_path / "v1"))
+
+
+@pytest.fixture
+def laptop(fleet, source):
+    """It has installed v1, and is switched off."""
+    machine = fleet.machine().start(peers=[source])
+    machine.wait_for("complete")
+    machine.stop()
+    return machine
+
+
+def test_a_withdrawal_leaves_the_state_folder_alone(fleet, source):
+    peer = fleet.machine()
+    peer.state = peer.out / "maps/state"
+    peer.start(peers=[source]).wait_for_log("holds this peer's own records")
+    identity = (peer.state / "identity").read_bytes()
+    withdraw(source)
+    peer.wait_for("withdrawn")
+    assert (peer.state / "identity").read_bytes() == identity
+    assert not (peer.out / "_aside").exists()
+
+
+def test_a_later_versions_floor_removes_the_withdrawn_one(source, laptop, tmp_path):
+    (laptop.out / "maps/mine").write_text("field notes")
+    withdraw(source)
+    source.publish(write_random(tmp_path / "v3/large", 50_000_000, 3).parent)
+    source.wait_for("complete", version=3)
+    laptop.start("--down", "500kbit", peers=[source])
+    wait_until(lambda: not signed_files_in(laptop.out), "the withdrawn files to go")
+    assert not (laptop.out / "maps").exists()
+    assert wait_until(lambda: [path.read_text() for path in laptop.out.glob("_aside/*/mine")]) == ["field notes"]
+    laptop.wait_for("progress", version=3)
+    assert laptop.status()[0]["older_version"] is None
+
+
+def test_a_version_that_a_withdrawal_has_removed_is_not_called_installed(source, laptop, tmp_path):
+    laptop.start("--down", "500kbit", peers=[source])
+    withdraw(source)
+    laptop.wait_for("withdrawn")
+    source.publish(write_random(tmp_path / "v3/large", 50_000_000, 3).parent)
+    laptop.wait_for("progress", version=3)
+    assert laptop.status()[0]["older_version"] is None
+
+
+def test_a_withdrawal_that_is_imported_with_another_output_folder_finds_the_installed_copy(source, laptop, tmp_path):
+    (laptop.out / "maps/mine").write_text("field notes")
+    withdraw(source)
+    source.wait_for("withdrawn")
+    kestrel("export", tmp_path / "stick", *source.places[:-2], "--name", "maps")
+    kestrel("import", tmp_path / "stick", *laptop.places[:-2], "--out", tmp_path / "elsewhere")
+    assert not (laptop.out / "maps").exists()
+    assert not signed_files_in(laptop.out)
+    assert [path.read_text() for path in laptop.out.glob("_aside/*/mine")] == ["field notes"]
+
+
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with dates", "without dates"])
+def test_withdrawn_files_do_not_return_from_a_backup_but_the_name_is_the_users(source, laptop, tmp_path, copy):
+    backup = shutil.copytree(laptop.out / "maps", tmp_path / "backup", symlinks=True, copy_function=copy)
+    withdraw(source)
+    laptop.start(peers=[source]).wait_for("withdrawn")
+    backup.rename(laptop.out / "maps")
+    wait_until(lambda: not signed_files_in(laptop.out), "the withdrawn files to go again")
+
+    laptop.stop()
+    own = snapshot(write_random(laptop.out / "maps/maps/north.bin", 600_000, seed=9).parents[1])
+    laptop.start(peers=[source]).wait_for("withdrawn")
+    assert snapshot(laptop.out / "maps") == own
