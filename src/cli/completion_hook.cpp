@@ -1,10 +1,13 @@
 #include "cli/completion_hook.hpp"
 
+#include <thread>
+
+#include "bundle/target.hpp"
 #include "cli/text.hpp"
 #include "host/boot.hpp"
 #include "host/child.hpp"
-#include "host/clock.hpp"
 #include "host/system.hpp"
+#include "store/ledger.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -12,146 +15,232 @@ namespace {
 constexpr Duration kFirstPause = 2s, kPauseMax = 15min;
 constexpr Duration kOutlivedAfter = 10min;  // `shutdown -r` waits a minute
 constexpr Duration kSyncHoldsTurn = 1s, kSyncHoldsStop = 30s;
+constexpr Duration kStrayCheckEvery = 100ms;
 constexpr std::uint32_t kStopsMax = 3;
 constexpr int kSignalCodes = 128;  // a shell's exit codes above this stand for signals
 
+// The command begins only once its process is on record, and with the limit on open files that this one was given.
+constexpr std::string_view kLauncher = R"(read -r _ || exit; ulimit -Sn "$2"; exec /bin/sh -c "$1" </dev/null)";
+
+void sleep_for(Duration pause) { std::this_thread::sleep_for(pause); }
+
 }  // namespace
 
-CompletionHook::CompletionHook(std::string command, const std::string& state, Screen& screen, Report report)
+CompletionHook::CompletionHook(std::string command, const std::string& state, HookHold& hold, Screen& screen,
+                               Report report)
     : command_(std::move(command)),
+      state_(state),
+      hold_(hold),
       screen_(screen),
       report_(std::move(report)),
       records_(disk_, state),
-      process_(host::random_seed()) {}
+      process_(host::random_seed()) {
+  worker_.post([this] { await_stray_run(); });
+}
 
 CompletionHook::~CompletionHook() {
   stopping_ = true;
   worker_.post([this] { settle_all(); });
 }
 
+// ---- On the loop's thread ----
+
 void CompletionHook::on_complete(const node::CompleteEvent& event) {
   const std::scoped_lock lock(mutex_);
-  if (job_of(event.head) != nullptr) return;  // it has only been repaired
-  jobs_.erase(event.head->name);
-  if (event.head->withdrawn) return;
-  jobs_.emplace(event.head->name, Job{event});
-  worker_.post([this, head = event.head] { take_turn(head); });
+  const auto named = jobs_.find(event.head->name);
+  if (named == jobs_.end() || named->second->head.id() != event.head.id()) return add_job(event.head, event.path);
+  Job& job = *named->second;  // it has been repaired or moved
+  job.path = event.path;
+  if (job.flawed && job.retry_at != kNever) job.retry_at = kLongAgo;
 }
 
 void CompletionHook::on_tick(Time now, const std::vector<node::BundleStatus>& bundles) {
   const std::scoped_lock lock(mutex_);
   for (const node::BundleStatus& newest : bundles) {
+    if (newest.sound && !jobs_.contains(newest.head->name)) add_job(*newest.sound, "");
     const auto named = jobs_.find(newest.head->name);
-    if (named == jobs_.end() || now < named->second.retry_at) continue;
-    Job& job = named->second;
-    const bool damaged = newest.head.id() == job.event.head.id() && newest.phase != node::Phase::complete;
-    if (damaged || newest.head->withdrawn) continue;
-    job.retry_at = kNever;
-    worker_.post([this, head = job.event.head] {
-      if (!stopping_) take_turn(head);
+    if (named == jobs_.end()) continue;
+    const std::shared_ptr<Job>& job = named->second;
+    const bool is_newest = newest.head.id() == job->head.id();
+    const bool damaged = is_newest && newest.phase != node::Phase::complete;
+    // The peer now tells of the flaw itself, and the command only waits for the repair.
+    if (damaged && job->flawed && job->retry_at != kNever) report_(job->head, census::Obstacle::hook_running);
+    if (damaged || now < job->retry_at || (!is_newest && !bundle::may_precede(job->head, newest.head))) continue;
+    job->retry_at = kNever;
+    worker_.post([this, job] {
+      if (!stopping_) take_turn(*job);
     });
   }
 }
 
-CompletionHook::Job* CompletionHook::job_of(const bundle::SignedHead& head) {
-  const auto named = jobs_.find(head->name);
-  return named != jobs_.end() && named->second.event.head.id() == head.id() ? &named->second : nullptr;
+void CompletionHook::add_job(const bundle::SignedHead& head, const std::string& path) {
+  jobs_.erase(head->name);
+  if (head->withdrawn) return;
+  const auto job = std::make_shared<Job>(Job{.head = head, .path = path, .copy = {disk_, state_, head, sleep_for}});
+  jobs_.emplace(head->name, job);
+  worker_.post([this, job] { take_turn(*job); });
 }
 
-void CompletionHook::take_turn(const bundle::SignedHead& head) {
+bool CompletionHook::is_current(const Job& job) const {
+  const auto named = jobs_.find(job.head->name);
+  return named != jobs_.end() && named->second.get() == &job;
+}
+
+// ---- On the worker's thread ----
+
+// A command outlives a peer that is killed. Its exit code is lost, so that run cannot count.
+void CompletionHook::await_stray_run() {
+  if (const Status noted = records_.note_command(); !noted) screen_.warn("--on-complete: " + noted.error().message);
+  for (const auto& [name, attempts] : records_.all_attempts()) {
+    const auto runs = [&last = attempts] {
+      return last.boot == host::boot_id() && host::start_of_process(last.child) == last.child_start;
+    };
+    if (!runs()) continue;
+    screen_.warn(fmt::format("--on-complete for {} still runs from before this start, as process {}. Waiting for it",
+                             name, attempts.child));
+    hold_.take(name);
+    while (runs() && !stopping_) sleep_for(kStrayCheckEvery);
+    hold_.release();
+    stray_runs_ |= runs();
+  }
+}
+
+void CompletionHook::take_turn(Job& job) {
   std::unique_lock lock(mutex_);
-  if (job_of(head) == nullptr) return;
-  Job job = *job_of(head);
+  if (stray_runs_ || !is_current(job)) return;
+  job.flawed = false;
   lock.unlock();
 
-  const bool outlived = job.failed_at != kNever && host::now() - job.failed_at > kOutlivedAfter;
-  const Result<Outcome> outcome = job.sync ? settle(job, 0s) : attempt(job, outlived);
-  if (outcome == Outcome::syncing) {
-    lock.lock();
-    job.retry_at = host::now();
-    if (Job* same = job_of(head)) *same = job;
-    return;
+  const Result<Outcome> outcome = job.sync ? settle(job, 0s) : attempt(job);
+  if (outcome != Outcome::syncing) {
+    report_(job.head, outcome == Outcome::done ? census::Obstacle::none : census::Obstacle::hook_failed);
   }
-  report_(head, outcome == Outcome::done ? census::Obstacle::none : census::Obstacle::hook_failed);
-  if (outcome) return;
-
-  const Duration pause = std::clamp(2 * job.pause, kFirstPause, kPauseMax);
-  screen_.warn(fmt::format("--on-complete for {}: {}. It will run again {}", version_text(*head),
-                           outcome.error().message, stopping_ ? "at the next start" : "in " + duration_text(pause)));
+  if (outcome == Outcome::done || outcome == Outcome::given_up) return;
+  if (!outcome) {
+    job.failed_at = std::min(job.failed_at, host::now());
+    job.pause = std::clamp(2 * job.pause, kFirstPause, kPauseMax);
+    warn(job.head, fmt::format("{}. It will run again {}", outcome.error().message,
+                               stopping_ ? "at the next start" : "in " + duration_text(job.pause)));
+  }
   lock.lock();
-  if (Job* same = job_of(head)) {
-    same->failed_at = std::min(same->failed_at, host::now());
-    same->retry_at = host::now() + pause;
-    same->pause = pause;
-  }
+  job.retry_at = host::now() + (outcome ? 0s : job.pause);
 }
 
-Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job, bool outlived) {
-  const bundle::SignedHead& head = job.event.head;
+Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job) {
+  const bundle::SignedHead& head = job.head;
   if (records_.succeeded(head)) return Outcome::done;
 
-  HookAttempts attempts = records_.attempts(head->name, crypto::hmac(head.id(), as_bytes(command_)));
+  HookAttempts& attempts = job.attempts = records_.attempts(head->name, crypto::hmac(head.id(), as_bytes(command_)));
   const bool restarted = attempts.count > 0 && attempts.process != process_;
   if (restarted && (attempts.cut_short || attempts.boot != host::boot_id())) ++attempts.stops;
-  if (outlived) attempts.stops = 0;
+  // Failures that were long ago stopped nothing.
+  if (job.failed_at != kNever && host::now() - job.failed_at > kOutlivedAfter) attempts.stops = 0;
   if (attempts.stops >= kStopsMax) {
-    screen_.warn(fmt::format(
-        "--on-complete for {}: the machine or the peer stopped during or just after each of its last {} runs, so it is "
-        "not run again, and this machine does not count for a go. A command that reboots must exit with 0 first. To "
-        "try again, change the command or delete {}, and restart the peer",
-        version_text(*head), kStopsMax, records_.attempts_path(head->name)));
+    warn(head, fmt::format(
+                   "the machine or the peer stopped during or just after each of its last {} runs, so it is not run "
+                   "again, and this machine does not count for a go. A command that reboots must exit with 0 first. To "
+                   "try again, change the command or delete {}, and restart the peer",
+                   kStopsMax, records_.attempts_path(head->name)));
     return Outcome::given_up;
   }
-  attempts = {attempts.subject, attempts.count + 1, attempts.stops, true, process_, host::boot_id()};
-  KESTREL_TRY(records_.save_attempts(head->name, attempts));  // a run that is not counted could reboot for ever
 
-  const int code = KESTREL_TRY(run(job.event, attempts.count));
+  std::optional<host::DiskSync> sync;
+  hold_.take(head->name);
+  const Result<int> code = run_on_whole_copy(job, sync);
+  hold_.release();
   if (code == 0) {
-    job.sync.emplace();  // or a power cut could keep the record and lose the work
+    job.sync = std::move(sync);
+    job.sync->begin();  // or a power cut could keep the record and lose the work
     job.warn_at = host::now() + kSyncHoldsStop;
     return settle(job, kSyncHoldsTurn);
   }
-  attempts.cut_short = code > kSignalCodes || stopping_;
-  announce(head, code, records_.save_attempts(head->name, attempts));
-  return failure(Error::Kind::io, "the command exited with {}", code);
+  if (!sync) return tl::unexpected(code.error());  // it never began
+  attempts.cut_short = code.value_or(0) > kSignalCodes || stopping_;
+  if (const Status saved = records_.save_attempts(head->name, attempts); !saved) warn(head, saved.error().message);
+  announce(head, KESTREL_TRY(Result<int>(code)));
+  return failure(Error::Kind::io, "the command exited with {}", *code);
 }
 
-CompletionHook::Outcome CompletionHook::settle(Job& job, Duration patience) {
-  const bundle::SignedHead& head = job.event.head;
-  if (const Status synced = job.sync->wait(patience); !synced) {
-    if (host::now() >= job.warn_at) {
-      job.warn_at = kNever;
-      screen_.warn(
-          fmt::format("--on-complete for {} does not count yet: {}", version_text(*head), synced.error().message));
-    }
-    return Outcome::syncing;
+// The peer notices a change only at its next look, so its word is not enough.
+Result<int> CompletionHook::run_on_whole_copy(Job& job, std::optional<host::DiskSync>& sync) {
+  std::unique_lock lock(mutex_);
+  std::string path = job.path;
+  lock.unlock();
+  if (path.empty()) path = KESTREL_TRY(store::read_ledger(disk_, state_, to_hex(job.head.id()))).path;
+  if (const Status whole = job.copy.prove(path); !whole) {
+    lock.lock();
+    job.flawed = true;
+    return failure(Error::Kind::damaged, "it waits for a whole copy: {}", whole.error().message);
   }
-  announce(head, 0, records_.save_success(head));
-  return Outcome::done;
-}
 
-// Nothing else uses the jobs by now. One that is still not synced runs again at the next start.
-void CompletionHook::settle_all() {
-  const Time deadline = host::now() + kSyncHoldsStop;
-  for (auto& [name, job] : jobs_) {
-    if (job.sync && !records_.succeeded(job.event.head)) settle(job, deadline - host::now());
-  }
-}
-
-void CompletionHook::announce(const bundle::SignedHead& head, int code, const Status& saved) {
-  if (!saved) screen_.warn(fmt::format("--on-complete for {}: {}", version_text(*head), saved.error().message));
-  screen_.result(version_event("hook", *head, {{"exit_code", static_cast<std::uint64_t>(code)}}), "");
+  host::DiskSync watching({disk_.resolve(state_).value_or(state_), path});
+  hold_.take(job.head->name);  // afresh, since the reading took time
+  const int code = KESTREL_TRY(run(job, path));
+  sync = std::move(watching);
+  const Status steady = code == 0 ? job.copy.check_unchanged(path) : Status{};
+  if (!steady) return failure(Error::Kind::damaged, "its run does not count: {}", steady.error().message);
+  return code;
 }
 
 // The details go in the environment, so no name is ever read as part of a command.
-Result<int> CompletionHook::run(const node::CompleteEvent& event, std::uint32_t attempt) {
-  const bundle::Head& head = *event.head;
-  host::Child child = KESTREL_TRY(
-      host::Child::start({.arguments = {"/bin/sh", "-c", command_},
-                          .environment = {"KESTREL_NAME=" + head.name, fmt::format("KESTREL_VERSION={}", head.number),
-                                          "KESTREL_PATH=" + event.path, "KESTREL_CONTENT_HASH=" + content_hash(head),
-                                          fmt::format("KESTREL_ATTEMPT={}", attempt)}}));
+Result<int> CompletionHook::run(Job& job, const std::string& path) {
+  const bundle::Head& head = *job.head;
+  const std::uint32_t attempt = job.attempts.count + 1;
+  host::Child child = KESTREL_TRY(host::Child::start(
+      {.arguments = {"/bin/sh", "-c", std::string(kLauncher), "sh", command_, std::to_string(host::given_file_limit())},
+       .environment = {"KESTREL_NAME=" + head.name, fmt::format("KESTREL_VERSION={}", head.number),
+                       "KESTREL_PATH=" + path, "KESTREL_CONTENT_HASH=" + content_hash(head),
+                       fmt::format("KESTREL_ATTEMPT={}", attempt)},
+       .awaits_line = true}));
+  job.attempts = {.subject = job.attempts.subject,
+                  .count = attempt,
+                  .stops = job.attempts.stops,
+                  .cut_short = true,
+                  .process = process_,
+                  .boot = host::boot_id(),
+                  .child = static_cast<std::uint32_t>(child.id()),
+                  .child_start = host::start_of_process(static_cast<std::uint32_t>(child.id())).value_or(0)};
+  KESTREL_TRY(records_.save_attempts(head.name, job.attempts));  // a run that is not counted could reboot for ever
+  child.send_line();
   return child.wait().code;
+}
+
+Result<CompletionHook::Outcome> CompletionHook::settle(Job& job, Duration patience) {
+  const Status synced = job.sync->wait(patience);
+  if (!synced && synced.error().kind != Error::Kind::busy) {
+    job.sync.reset();
+    job.attempts.cut_short = stopping_;
+    std::ignore = records_.save_attempts(job.head->name, job.attempts);  // that disk may be this one
+    return failure(Error::Kind::io, "its run does not count: {}", synced.error().message);
+  }
+  const Status saved = synced ? records_.save_success(job.head) : synced;
+  if (saved) {
+    job.sync.reset();
+    announce(job.head, 0);
+    return Outcome::done;
+  }
+  if (job.warn_at != kNever && (synced || host::now() >= job.warn_at)) {
+    job.warn_at = kNever;
+    warn(job.head, "it has succeeded, but does not count yet: " + saved.error().message);
+  }
+  return synced ? Outcome::unrecorded : Outcome::syncing;
+}
+
+// Nothing else uses the jobs by now. One that is still not recorded runs again at the next start.
+void CompletionHook::settle_all() {
+  const Time deadline = host::now() + kSyncHoldsStop;
+  for (const auto& [name, job] : jobs_) {
+    if (!job->sync) continue;
+    if (const auto settled = settle(*job, deadline - host::now()); !settled) warn(job->head, settled.error().message);
+  }
+}
+
+void CompletionHook::announce(const bundle::SignedHead& head, int code) {
+  screen_.result(version_event("hook", *head, {{"exit_code", static_cast<std::uint64_t>(code)}}), "");
+}
+
+void CompletionHook::warn(const bundle::SignedHead& head, std::string_view text) {
+  screen_.warn(fmt::format("--on-complete for {}: {}", version_text(*head), text));
 }
 
 }  // namespace kestrel::cli

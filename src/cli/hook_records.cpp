@@ -1,15 +1,17 @@
 #include "cli/hook_records.hpp"
 
-#include "disk/files.hpp"
+#include "host/system.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
 
 constexpr std::string_view kAttemptsLine = "kestrel hook attempts 1\n";
+constexpr std::string_view kSuccessLine = "kestrel hook 2\n", kOldSuccessLine = "kestrel hook 1\n";
 constexpr std::uint64_t kRecordBytesMax = 256;
 
 Bytes success_record(const bundle::SignedHead& head) {
-  return to_bytes(as_bytes(fmt::format("kestrel hook 1\n{}\n", to_hex(head.id()))));
+  return to_bytes(as_bytes(fmt::format("{}{}\n", kSuccessLine, to_hex(head.id()))));
 }
 
 }  // namespace
@@ -23,11 +25,15 @@ std::optional<HookAttempts> HookAttempts::parse(ByteView record) {
                         .cut_short = in.varint(1) == 1,
                         .process = in.fixed<std::uint64_t>(),
                         .boot = std::string(as_text(in.sized()))};
+  if (in.ok() && !in.done()) {
+    attempts.child = in.varint32();
+    attempts.child_start = in.varint();
+  }
   return in.done() ? std::optional(std::move(attempts)) : std::nullopt;
 }
 
 HookRecords::HookRecords(disk::FileSystem& disk, const std::string& state)
-    : disk_(disk), folder_(disk::join(state, "hooks")) {}
+    : disk_(disk), state_(state), folder_(disk::join(state, "hooks")) {}
 
 // A bundle's name may end in ".new", which replace_file uses, so each record has an ending of its own.
 std::string HookRecords::success_path(const std::string& bundle) const { return disk::join(folder_, bundle + ".done"); }
@@ -35,13 +41,65 @@ std::string HookRecords::attempts_path(const std::string& bundle) const {
   return disk::join(folder_, bundle + ".tried");
 }
 
+std::string HookRecords::command_path() const { return disk::join(folder_, "wanted"); }
+
+std::vector<std::string> HookRecords::bundles_with(std::string_view ending) const {
+  std::vector<std::string> names;
+  for (const auto& [name, kind] : disk_.list(folder_).value_or(std::vector<disk::Entry>{})) {
+    if (name.ends_with(ending)) names.push_back(name.substr(0, name.size() - ending.size()));
+  }
+  return names;
+}
+
+Bytes HookRecords::read(const std::string& path) const {
+  return disk::read_file(disk_, path, kRecordBytesMax).value_or(Bytes{});
+}
+
 bool HookRecords::succeeded(const bundle::SignedHead& head) const {
-  return disk::read_file(disk_, success_path(head->name), kRecordBytesMax) == success_record(head);
+  return read(success_path(head->name)) == success_record(head);
+}
+
+bool HookRecords::owed(const bundle::SignedHead& head) const {
+  return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) && !succeeded(head);
+}
+
+std::map<std::string, HookAttempts> HookRecords::all_attempts() const {
+  std::map<std::string, HookAttempts> all;
+  for (const std::string& bundle : bundles_with(".tried")) {
+    if (auto saved = HookAttempts::parse(read(attempts_path(bundle)))) all.emplace(bundle, std::move(*saved));
+  }
+  return all;
+}
+
+// Release 0.1.0 wrote format 1 after a failure too. It had no list of what is stuck, so a record that is younger than
+// that list is a later release's.
+void HookRecords::upgrade() {
+  const std::optional<std::int64_t> upgraded_ns = host::birth_ns(store::paths::stuck(state_));
+  for (const std::string& bundle : bundles_with(".done")) {
+    const std::string path = success_path(bundle);
+    std::string record(as_text(read(path)));
+    if (!record.starts_with(kOldSuccessLine)) continue;
+    if (upgraded_ns && disk_.stat(path).value_or(disk::Stat{}).modified_ns > *upgraded_ns) {
+      std::ignore = disk::replace_file(disk_, path, as_bytes(record.replace(0, kOldSuccessLine.size(), kSuccessLine)));
+    } else {
+      std::ignore = disk_.remove(path);
+    }
+  }
+}
+
+void HookRecords::forget_command() {
+  for (const std::string& bundle : bundles_with(".tried")) std::ignore = disk_.remove(attempts_path(bundle));
+  std::ignore = disk_.remove(command_path());
+}
+
+Status HookRecords::note_command() {
+  if (disk_.stat(command_path())) return {};
+  KESTREL_TRY(disk::make_private_folder(disk_, folder_));  // its files' names are those of the bundles
+  return disk::replace_file(disk_, command_path(), ByteView{});
 }
 
 HookAttempts HookRecords::attempts(const std::string& bundle, const crypto::Hash& subject) const {
-  const auto saved =
-      HookAttempts::parse(disk::read_file(disk_, attempts_path(bundle), kRecordBytesMax).value_or(Bytes{}));
+  const auto saved = HookAttempts::parse(read(attempts_path(bundle)));
   return saved && saved->subject == subject ? *saved : HookAttempts{.subject = subject};
 }
 
@@ -54,7 +112,9 @@ Status HookRecords::save_attempts(const std::string& bundle, const HookAttempts&
   out.u8(attempts.cut_short ? 1 : 0);
   out.fixed(attempts.process);
   out.sized(as_bytes(attempts.boot));
-  KESTREL_TRY(disk::make_private_folder(disk_, folder_));  // its files' names are those of the bundles
+  out.varint(attempts.child);
+  out.varint(attempts.child_start);
+  KESTREL_TRY(note_command());
   return disk::replace_file(disk_, attempts_path(bundle), record);
 }
 

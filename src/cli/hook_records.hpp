@@ -1,6 +1,7 @@
 // What the state folder remembers of the --on-complete command, for each bundle. See docs/formats/fleet.md.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "bundle/head.hpp"
@@ -16,6 +17,8 @@ struct HookAttempts {
   bool cut_short = false;     // the last has not ended, or did not end by itself
   std::uint64_t process = 0;  // a random number, of the peer that began it
   std::string boot;           // in which it began
+  std::uint32_t child = 0;    // its process
+  std::uint64_t child_start = 0;
 
   static std::optional<HookAttempts> parse(ByteView record);
 };
@@ -25,19 +28,33 @@ class HookRecords {
   HookRecords(disk::FileSystem& disk, const std::string& state);
 
   [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
+  // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
+  [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
+  // The last that was recorded for each bundle, by name.
+  [[nodiscard]] std::map<std::string, HookAttempts> all_attempts() const;
   // None, if the record is missing, damaged or about another subject.
   [[nodiscard]] HookAttempts attempts(const std::string& bundle, const crypto::Hash& subject) const;
   [[nodiscard]] std::string attempts_path(const std::string& bundle) const;
 
-  // Both are durable.
+  // Before the store opens: takes over the successes that earlier releases recorded, where they can be believed.
+  void upgrade();
+  // The peer has no command any more.
+  void forget_command();
+
+  // These are durable.
+  Status note_command();
   Status save_attempts(const std::string& bundle, const HookAttempts& attempts);
   Status save_success(const bundle::SignedHead& head);
 
  private:
   [[nodiscard]] std::string success_path(const std::string& bundle) const;
+  [[nodiscard]] std::string command_path() const;
+  // That have a record with this ending.
+  [[nodiscard]] std::vector<std::string> bundles_with(std::string_view ending) const;
+  [[nodiscard]] Bytes read(const std::string& path) const;
 
   disk::FileSystem& disk_;
-  std::string folder_;
+  std::string state_, folder_;
 };
 
 }  // namespace kestrel::cli

@@ -89,12 +89,13 @@ class Run final : public Command, private host::Observer {
     if (parent_ != 0) host::stop_with_parent(static_cast<int>(parent_));
     screen_.emplace(json_, Screen::Mode::daemon);
     KESTREL_TRY(drop_missing_seeds());
-    release::unseal_seeds(seed_disk_, {fleet.publisher, fleet.secret}, config_.store);
+    release::unseal_seeds(disk_, {fleet.publisher, fleet.secret}, config_.store);
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
     finish_.emplace(started_at, !config_.contacts.empty());
     config_.node.has_hook = !hook_command_.empty();
     config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty(), count_stored_bundles()};
     if (http_) KESTREL_TRY(check_http(*http_));
+    HookRecords(disk_, config_.store.state).upgrade();
     daemon_ = KESTREL_TRY(open_once_there_is_room(signals));
     if (!daemon_) return exit_when_complete_ ? Exit::incomplete : Exit::done;
     start_helpers();
@@ -137,10 +138,11 @@ class Run final : public Command, private host::Observer {
     publications_.emplace(config_.store.state, config_.store.publisher, *screen_, [this](auto publications) {
       daemon_->post([all = std::move(publications)](node::Node& node, Time) { node.set_publications(all); });
     });
-    if (hook_command_.empty()) return;
-    hook_.emplace(hook_command_, config_.store.state, *screen_, [this](const auto& head, census::Obstacle outcome) {
-      daemon_->post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });
-    });
+    if (hook_command_.empty()) return HookRecords(disk_, config_.store.state).forget_command();
+    hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_,
+                  [this](const auto& head, census::Obstacle outcome) {
+                    daemon_->post([head, outcome](node::Node& node, Time) { node.set_hook(head, outcome); });
+                  });
   }
 
   // A full disk may have no room for the peer's folders or its identity. Null if a signal came first.
@@ -206,7 +208,7 @@ class Run final : public Command, private host::Observer {
     daemon_->stop();
   }
 
-  host::PosixFileSystem seed_disk_;
+  host::PosixFileSystem disk_;
   host::DaemonConfig config_;
   std::string fleet_path_, hook_command_;
   std::optional<host::HostPort> http_;
@@ -214,6 +216,7 @@ class Run final : public Command, private host::Observer {
   bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_recode_ = false;
   bool stopping_ = false;  // at the finish line, whose answer then stands
 
+  std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this
   std::optional<Screen> screen_;
   std::optional<PeerReport> report_;
   std::optional<FinishLine> finish_;

@@ -53,9 +53,7 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   if (published && bundle::SignedHead::parse(head.bytes(), published->publisher) && published->ignored_for(head)) {
     return fmt::format("the fleet ignored v{} as it was published here. Publish again", published->number);
   }
-  const HookRecords hooks(disk, state);
-  const bool unfinished = disk.stat(hooks.attempts_path(head->name)) && !hooks.succeeded(head);
-  return unfinished ? "its --on-complete command has not succeeded yet" : "";
+  return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }
 
 // Nothing if the output folder lies on a share that has stopped answering.

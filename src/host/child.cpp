@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <sstream>
 
 #include "host/system.hpp"
 
@@ -34,10 +35,14 @@ std::vector<std::string> environment_with(const std::vector<std::string>& extra)
 }
 
 // Returns an error number, or zero.
-int spawn(const Child::Launch& launch, int output_fd, pid_t& id) {
+int spawn(const Child::Launch& launch, const Fd& input, int output_fd, pid_t& id) {
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  if (input) {
+    ::posix_spawn_file_actions_adddup2(&files, input.get(), STDIN_FILENO);
+  } else {
+    ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  }
   if (!launch.error_file.empty()) {
     ::posix_spawn_file_actions_addopen(&files, STDERR_FILENO, launch.error_file.c_str(), O_WRONLY | O_CREAT | O_TRUNC,
                                        0644);
@@ -61,26 +66,32 @@ int spawn(const Child::Launch& launch, int output_fd, pid_t& id) {
   return code;
 }
 
+struct Pipe {
+  Fd reading, writing;
+};
+
+Result<Pipe> pipe_for(const Child::Launch& launch, bool wanted, int flags) {
+  std::array ends{-1, -1};
+  if (wanted && ::pipe2(ends.data(), O_CLOEXEC | flags) < 0) return system_failure("start", launch.arguments.front());
+  return Pipe{Fd(ends[0]), Fd(ends[1])};
+}
+
 Duration duration_of(const timeval& time) { return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec); }
 
 }  // namespace
 
 Result<Child> Child::start(const Launch& launch) {
-  Fd reading, writing;
-  if (launch.capture_output) {
-    std::array<int, 2> ends{};
-    if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return system_failure("start", launch.arguments.front());
-    reading = Fd(ends[0]);
-    writing = Fd(ends[1]);
-  }
+  Pipe input = KESTREL_TRY(pipe_for(launch, launch.awaits_line, 0));
+  Pipe output = KESTREL_TRY(pipe_for(launch, launch.capture_output, O_NONBLOCK));
   pid_t id = 0;
-  const int code = spawn(launch, writing ? writing.get() : STDERR_FILENO, id);
+  const int code = spawn(launch, input.reading, output.writing ? output.writing.get() : STDERR_FILENO, id);
   if (code != 0) return system_failure("start", launch.arguments.front(), code);
-  return Child(id, std::move(reading));
+  return Child(id, std::move(input.writing), std::move(output.reading));
 }
 
 Child::Child(Child&& other) noexcept
     : id_(std::exchange(other.id_, 0)),
+      input_(std::move(other.input_)),
       output_(std::move(other.output_)),
       partial_line_(std::move(other.partial_line_)) {}
 
@@ -102,6 +113,11 @@ std::vector<std::string> Child::read_lines() {
   return lines;
 }
 
+void Child::send_line() {
+  std::ignore = uninterrupted([&] { return ::write(input_.get(), "\n", 1); });  // if it has ended, wait says how
+  input_ = {};
+}
+
 std::uint64_t Child::peak_resident_bytes() const {
   // Not wait4's ru_maxrss, which starts from the parent's size.
   constexpr std::string_view kLabel = "VmHWM:";
@@ -121,6 +137,18 @@ Child::Ending Child::wait() {
   id_ = 0;
   return {.code = WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status),
           .cpu = duration_of(usage.ru_utime) + duration_of(usage.ru_stime)};
+}
+
+// See proc(5). The fields that count follow the program's name, which may hold any letters.
+std::optional<std::uint64_t> start_of_process(std::uint32_t id) {
+  constexpr int kFieldsBetween = 18;
+  const std::string line = read_input(fmt::format("/proc/{}/stat", id), 1 << 12).value_or("");
+  std::istringstream in(line.substr(line.rfind(')') + 1));
+  std::string state, skipped;
+  in >> state;
+  for (int field = 0; field < kFieldsBetween; ++field) in >> skipped;
+  std::uint64_t start = 0;
+  return in >> start && state != "Z" ? std::optional(start) : std::nullopt;
 }
 
 }  // namespace kestrel::host

@@ -1,6 +1,7 @@
 // Other programs, started by this one.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ class Child {
     std::vector<std::string> environment;  // NAME=value, on top of this process's
     bool capture_output = false;           // for read_lines. Otherwise it joins this process's standard error
     std::string error_file;                // takes its standard error, if set
+    bool awaits_line = false;              // its standard input is for send_line. Otherwise that is empty
   };
   struct Ending {
     int code = 0;  // 128 plus the signal's number if one ended it, as in a shell
@@ -34,6 +36,10 @@ class Child {
   // The whole lines that have come since the last call. Never blocks.
   std::vector<std::string> read_lines();
 
+  // Sends an empty line, and ends its input.
+  void send_line();
+  [[nodiscard]] int id() const { return id_; }
+
   // The most that it has had in memory so far. Only before wait.
   [[nodiscard]] std::uint64_t peak_resident_bytes() const;
   void ask_to_stop() const;
@@ -41,11 +47,14 @@ class Child {
   Ending wait();
 
  private:
-  Child(int id, Fd output) : id_(id), output_(std::move(output)) {}
+  Child(int id, Fd input, Fd output) : id_(id), input_(std::move(input)), output_(std::move(output)) {}
 
   int id_;  // zero once it has been waited for
-  Fd output_;
+  Fd input_, output_;
   std::string partial_line_;
 };
+
+// In ticks since the machine started, which tells it from another process with that id. Nothing if it has ended.
+std::optional<std::uint64_t> start_of_process(std::uint32_t id);
 
 }  // namespace kestrel::host

@@ -1,25 +1,37 @@
-// Makes durable what other programs have written to this machine's disks.
+// Makes durable what another program writes to this machine's disks, or says that a disk has lost some of it.
 #pragma once
 
 #include <future>
 #include <map>
+#include <set>
+#include <vector>
 
-#include "base/result.hpp"
 #include "base/time.hpp"
+#include "host/fd.hpp"
 
 namespace kestrel::host {
 
 // sync(2) would wait for a share whose server has gone, and no process can end while one of its threads does. So each
 // local file system is synced by itself. A share needs none, since closing a file sends its writes to the server.
+//
+// syncfs(2) tells a descriptor of each failed write since it was opened, and of an earlier one only if nobody has been
+// told yet. But an open descriptor keeps the program from unmounting that disk. So only the disks that this process
+// syncs for its own ends are opened beforehand.
 class DiskSync {
  public:
+  // Before the program starts. `own_paths` lie on the disks that this process is using.
+  explicit DiskSync(const std::vector<std::string>& own_paths);
+
   // Begins to sync all that has been written so far. Each disk has a thread, which nobody joins.
-  DiskSync();
-  // Fails with `busy`, naming a disk, if it has not finished within that time.
+  void begin();
+  // Fails, and names a disk: with `busy` if it has not finished within that time, and otherwise if it has lost a write.
   [[nodiscard]] Status wait(Duration patience) const;
 
  private:
-  std::map<std::string, std::shared_future<void>> syncs_;  // by mount point
+  std::set<std::string> closed_;                             // devices that took no writes even before
+  std::map<std::string, Fd> opened_;                         // by device
+  std::map<std::string, std::shared_future<Status>> syncs_;  // by mount point
+  unsigned losses_before_;
 };
 
 }  // namespace kestrel::host

@@ -48,8 +48,10 @@ std::vector<Mount> parse_mounts(std::string_view text) {
     const std::vector<std::string> words{std::istream_iterator<std::string>(in), {}};
     const auto dash = std::ranges::find(words, "-");
     if (dash - words.begin() < 6 || words.end() - dash < 3) continue;
-    mounts.push_back(
-        {words[2], unescaped(words[3]), unescaped(words[4]), dash[1], dash[2], words[5].starts_with("ro")});
+    const std::string of_disk = fmt::format(",{},", words.back());
+    const auto has = [&](std::string_view option) { return of_disk.find(option) != std::string::npos; };
+    mounts.push_back({words[2], unescaped(words[3]), unescaped(words[4]), dash[1], dash[2], words[5].starts_with("ro"),
+                      has(",ro,") || has(",emergency_ro,") || has(",shutdown,")});
   }
   return mounts;
 }
@@ -58,25 +60,25 @@ std::string read_mount_table(std::string_view process) {
   return read_input(fmt::format("/proc/{}/mountinfo", process), kTableBytesMax).value_or("");
 }
 
+// Of the mounts above a path, one that was made later, or deeper, hides the rest.
+const Mount* holder_of(const std::vector<Mount>& mounts, const std::string& path) {
+  const Mount* holder = nullptr;
+  for (const Mount& mount : mounts) {
+    if (within(path, mount.point) && (holder == nullptr || mount.point.size() >= holder->point.size())) holder = &mount;
+  }
+  return holder;
+}
+
 std::vector<std::string> other_paths_of(const std::vector<Mount>& mounts, const std::string& path) {
-  // Of the mounts above a path, one that was made later, or deeper, hides the rest.
-  const auto holder_of = [&](const std::string& shown) {
-    const Mount* holder = nullptr;
-    for (const Mount& mount : mounts) {
-      if (within(shown, mount.point) && (holder == nullptr || mount.point.size() >= holder->point.size()))
-        holder = &mount;
-    }
-    return holder;
-  };
   std::vector<std::string> others;
   const auto add_others_of = [&](const std::string& shown) {
-    const Mount* holder = holder_of(shown);
+    const Mount* holder = holder_of(mounts, shown);
     if (holder == nullptr) return;
     const std::string inner = moved(shown, holder->point, holder->root);
     for (const Mount& mount : mounts) {
       if (&mount == holder || mount.device != holder->device || !within(inner, mount.root)) continue;
       std::string other = moved(inner, mount.root, mount.point);
-      if (holder_of(other) == &mount) others.push_back(std::move(other));
+      if (holder_of(mounts, other) == &mount) others.push_back(std::move(other));
     }
   };
   add_others_of(path);

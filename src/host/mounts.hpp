@@ -13,6 +13,7 @@ struct Mount {
   std::string point;
   std::string type, source;
   bool read_only = false;
+  bool disk_read_only = false;  // under every mount, as after a fault
 
   // Of a disk of this machine's own, as opposed to a share, memory or the kernel's tables.
   [[nodiscard]] bool is_local_disk() const;
@@ -22,6 +23,9 @@ struct Mount {
 std::vector<Mount> parse_mounts(std::string_view text);
 // The text for a process, or "self". Empty if the system does not say.
 std::string read_mount_table(std::string_view process = "self");
+
+// The mount that shows this resolved path, if any does.
+const Mount* holder_of(const std::vector<Mount>& mounts, const std::string& path);
 
 // The other paths under which bind mounts show this resolved path, or something that is mounted beneath it.
 std::vector<std::string> other_paths_of(const std::vector<Mount>& mounts, const std::string& path);

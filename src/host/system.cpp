@@ -40,10 +40,20 @@ void prepare_process() {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   std::ignore = std::signal(SIGCHLD, SIG_DFL);  // a parent that ignores it would hide children's exit codes
+  given_file_limit();
   if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = files.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &files);
   }
+}
+
+std::uint64_t given_file_limit() {
+  static const rlimit kGiven = [] {
+    rlimit files{};
+    ::getrlimit(RLIMIT_NOFILE, &files);
+    return files;
+  }();
+  return kGiven.rlim_cur;
 }
 
 std::string environment(const char* name) {
@@ -83,6 +93,14 @@ Result<std::string> make_unique_folder(const std::string& prefix) {
 }
 
 int process_id() { return ::getpid(); }
+
+std::optional<std::int64_t> birth_ns(const std::string& path) {
+  struct statx found {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &found) < 0 || (found.stx_mask & STATX_BTIME) == 0) {
+    return std::nullopt;
+  }
+  return found.stx_btime.tv_sec * 1'000'000'000 + found.stx_btime.tv_nsec;
+}
 
 crypto::Secret random_secret() {
   crypto::Secret secret{};

@@ -1,6 +1,7 @@
 // This process and its surroundings.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "crypto/signature.hpp"
@@ -11,6 +12,8 @@ namespace kestrel::host {
 // Call first in main. Makes a closed pipe or an oversized file an error and not a fatal signal, lifts the limit on
 // open files, and fills closed standard streams, whose numbers would otherwise go to data files.
 void prepare_process();
+// The limit on open files before that.
+std::uint64_t given_file_limit();
 
 // Empty if it is not set.
 std::string environment(const char* name);
@@ -23,6 +26,8 @@ Status become_owner_of(const std::string& path);
 // Makes a new private folder, whose path is `prefix` and some random letters.
 Result<std::string> make_unique_folder(const std::string& prefix);
 int process_id();
+// When a file was made, by the clock of its other times. Nothing if it is missing, or its file system does not say.
+std::optional<std::int64_t> birth_ns(const std::string& path);
 
 // From the system's generator for keys.
 crypto::Secret random_secret();

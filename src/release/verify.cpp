@@ -265,6 +265,12 @@ std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, 
   return comparison.take();
 }
 
+std::vector<Difference> compare_names(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+  Comparison comparison(disk, top, index);
+  comparison.check_names();
+  return comparison.take();
+}
+
 Result<std::vector<Verdict>> verify(disk::FileSystem& disk, const VerifyRequest& request) {
   const store::Report report = KESTREL_TRY(select(disk, request.state, request.publisher, request.name, request.words));
   std::vector<Verdict> verdicts;

@@ -30,6 +30,9 @@ std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, 
                                 const bundle::ParallelFor& parallel = {}, const bundle::OnProgress& progress = {},
                                 const Pause& pause = {});
 
+// The same for names, kinds, sizes and databases' logs alone. It reads no content.
+std::vector<Difference> compare_names(disk::FileSystem& disk, const std::string& top, const bundle::Index& index);
+
 struct VerifyRequest {
   std::string state;
   std::string out;

@@ -35,8 +35,13 @@ class Export : public Office {
 TEST_F(Export, OneThatFailsLeavesAnExportInTheClearWhole) {
   put_one_in_the_clear();
   const std::vector<std::string> before = disk.files("/stick");
-  disk.flip("/in/stock.csv", 390'000);
-  EXPECT_THAT(to_stick(), FailsWith("stock.csv"));
+  const std::uint64_t capacity = disk.options().capacity_bytes;
+  ExportRequest failing{.state = "/office", .fleet = fleet(), .to = "/stick"};
+  failing.writing = [&](std::uint64_t, std::uint64_t) {
+    disk.options().capacity_bytes = capacity - must(disk.free_bytes("/"));
+  };
+  EXPECT_FALSE(all_of(export_bundles(disk, failing)));
+  disk.options().capacity_bytes = capacity;
   EXPECT_EQ(disk.files("/stick"), before);
   EXPECT_TRUE(from_stick());
 }

@@ -31,7 +31,8 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         assert min(event["saved_bytes"] for event in progress) >= unfinished["saved_bytes"]
         fetched_bytes = progress[-1]["packets_innovative"] * SYMBOL_BYTES_MIN
         assert fetched_bytes <= UNFINISHED_BYTES - unfinished["saved_bytes"], "the saved packets were not used"
-        assert (tmp_path / "hooks").read_text() == "unfinished\n"
+        # The record of 0.1.0 does not say whether the command succeeded.
+        assert sorted((tmp_path / "hooks").read_text().split()) == ["finished", "unfinished"]
         assert (peer.state / "identity").read_bytes() == identity
 
         newcomer = fleet.machine()

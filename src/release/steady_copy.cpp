@@ -1,0 +1,57 @@
+#include "release/steady_copy.hpp"
+
+#include "base/random.hpp"
+#include "bundle/names.hpp"
+#include "disk/files.hpp"
+
+namespace kestrel::release {
+namespace {
+
+constexpr int kReadsMax = 3;
+
+Status as_status(const std::vector<Difference>& differences) {
+  for (const auto& [kind, path, detail] : differences) {
+    if (kind == Difference::Kind::extra) continue;
+    return failure(Error::Kind::damaged, "{}: {}", bundle::shown(path), detail.empty() ? "it is missing" : detail);
+  }
+  return {};
+}
+
+}  // namespace
+
+SteadyCopy::Marks SteadyCopy::marks(const std::string& top, const bundle::Tree& tree) {
+  Marks all;
+  const auto add = [](std::uint64_t& digest, std::uint64_t number, std::int64_t time_ns) {
+    digest = Random::mix(Random::mix(digest + number) + static_cast<std::uint64_t>(time_ns));
+  };
+  for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
+    if (tree.entries()[entry].kind != bundle::Entry::Kind::file) continue;
+    const disk::Stat stat = disk_.stat(disk::join(top, tree.path(entry))).value_or(disk::Stat{});
+    add(all.written, stat.size, stat.modified_ns);
+    add(all.touched, stat.inode, stat.changed_ns);
+  }
+  return all;
+}
+
+Status SteadyCopy::prove(const std::string& top, const bundle::Index& index) {
+  Marks now = marks(top, index.tree);
+  for (int reads = 0; now != proven_; ++reads) {
+    proven_.reset();
+    if (reads == kReadsMax) return failure(Error::Kind::busy, "{} keeps being changed", bundle::shown(top));
+    KESTREL_TRY(as_status(compare(disk_, top, index, {}, {}, pause_)));
+    proven_ = std::exchange(now, marks(top, index.tree));
+  }
+  return as_status(compare_names(disk_, top, index));
+}
+
+Status SteadyCopy::prove(const std::string& top) {
+  return prove(top, KESTREL_TRY(store::read_index(disk_, state_, head_)));
+}
+
+Status SteadyCopy::check_unchanged(const std::string& top) {
+  const bundle::Index index = KESTREL_TRY(store::read_index(disk_, state_, head_));
+  if (proven_ && marks(top, index.tree).written == proven_->written) return prove(top, index);
+  return failure(Error::Kind::damaged, "the files in {} have been changed or replaced", bundle::shown(top));
+}
+
+}  // namespace kestrel::release

@@ -1,0 +1,35 @@
+// Shows that a copy is one whole version, and later that it has been so all along, while another program reads it.
+#pragma once
+
+#include "release/verify.hpp"
+
+namespace kestrel::release {
+
+class SteadyCopy {
+ public:
+  SteadyCopy(disk::FileSystem& disk, std::string state, bundle::SignedHead head, Pause pause)
+      : disk_(disk), state_(std::move(state)), head_(std::move(head)), pause_(std::move(pause)) {}
+
+  // Reads every byte at `top`, unless its files are just as they were at the last success. An extra file is no fault.
+  Status prove(const std::string& top);
+  // Fails if a file has been written since then, even with the right bytes.
+  Status check_unchanged(const std::string& top);
+
+ private:
+  // Digests of what the disk says of all the files.
+  struct Marks {
+    std::uint64_t written = 0;  // sizes and dates
+    std::uint64_t touched = 0;  // inodes and times of change, which another tree's links to them move too
+    bool operator==(const Marks&) const = default;
+  };
+  Marks marks(const std::string& top, const bundle::Tree& tree);
+  Status prove(const std::string& top, const bundle::Index& index);
+
+  disk::FileSystem& disk_;
+  std::string state_;
+  bundle::SignedHead head_;
+  Pause pause_;
+  std::optional<Marks> proven_;
+};
+
+}  // namespace kestrel::release

@@ -1,0 +1,189 @@
+"""A hook runs alone, on one whole, verified version, and only that counts as its success."""
+
+import subprocess
+
+import pytest
+from harness import kestrel, snapshot, wait_until, write_random
+from small_disk import SmallDisk
+
+
+@pytest.fixture
+def office(fleet, tmp_path):
+    return fleet.source(write_random(tmp_path / "v1/dosage", 100_000).parent)
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """A file for commands to wait for. It lets them go when the test ends."""
+    yield tmp_path / "gate"
+    (tmp_path / "gate").touch()
+
+
+def until(path):
+    return f"until [ -e {path} ]; do sleep 0.05; done"
+
+
+def lines(path):
+    return path.read_text().splitlines() if path.exists() else []
+
+
+def obstacles(machine):
+    return {status["name"]: status["obstacle"] for status in machine.status()}
+
+
+def overwrite(path, data):
+    path.chmod(0o644)
+    with path.open("r+b") as file:
+        file.write(data)
+
+
+def test_work_that_a_failing_disk_has_lost_does_not_count(fleet, office, tmp_path):
+    medium, drive, laptop = tmp_path / "medium", tmp_path / "drive", fleet.machine()
+    drive.mkdir()
+    with SmallDisk(medium) as disk:
+        image = medium / "image"
+        script = f"truncate -s 32M {image}; mkfs.ext4 -q -O ^has_journal {image}; mount -o loop {image} {drive}"
+        subprocess.run([*disk.enter, "sh", "-ec", script], check=True)
+        hook = f"head -c 8000000 /dev/urandom > {drive}/copy"
+        laptop.launch([*disk.enter, *laptop.command("--exit-when-complete", "--on-complete", hook, peers=[office])])
+        assert laptop.wait_for_exit() == 1
+    assert f'"{drive}" has failed a write' in laptop.log()
+    assert 0 not in [event["exit_code"] for event in laptop.events("hook")]
+    assert obstacles(laptop)["maps"]
+
+
+def test_a_command_may_unmount_a_disk(fleet, office, tmp_path):
+    medium, drive, laptop = tmp_path / "medium", tmp_path / "drive", fleet.machine()
+    drive.mkdir()
+    with SmallDisk(medium) as disk:
+        script = f"truncate -s 2M {medium}/image; mkfs.ext4 -q {medium}/image; mount -o loop {medium}/image {drive}"
+        subprocess.run([*disk.enter, "sh", "-ec", script], check=True)
+        options = ["--exit-when-complete", "--on-complete", f"cp -r $KESTREL_PATH {drive} && umount {drive}"]
+        laptop.launch([*disk.enter, *laptop.command(*options, peers=[office])])
+        assert laptop.wait_for_exit() == 0
+
+
+def test_a_command_that_waited_its_turn_does_not_start_on_a_changed_copy(fleet, office, tmp_path, gate):
+    hook = f'touch {tmp_path}/began; {until(gate)}; cp "$KESTREL_PATH/dosage" {tmp_path}/loaded-$KESTREL_NAME'
+    laptop = fleet.machine().start("--on-complete", hook, peers=[office])
+    wait_until((tmp_path / "began").exists)
+    signed = write_random(tmp_path / "triage/dosage", 100_000, seed=2)
+    office.publish(signed.parent, "triage")
+    laptop.wait_for("complete", name="triage")
+    assert all(obstacles(laptop).values())
+    overwrite(laptop.out / "triage/dosage", b"wrong")
+    gate.touch()
+    laptop.wait_for("hook", name="triage", exit_code=0)
+    assert (tmp_path / "loaded-triage").read_bytes() == signed.read_bytes()
+    assert obstacles(laptop)["triage"] is None
+
+
+def test_a_run_during_which_the_copy_was_changed_does_not_count(fleet, office, tmp_path, gate):
+    hook = f'touch {tmp_path}/began; {until(gate)}; cat "$KESTREL_PATH/dosage" > {tmp_path}/loaded'
+    laptop = fleet.machine().start("--on-complete", hook, peers=[office])
+    wait_until((tmp_path / "began").exists)
+    overwrite(laptop.out / "maps/dosage", b"wrong")
+    gate.touch()
+    laptop.wait_for("hook", exit_code=0)
+    assert (tmp_path / "loaded").read_bytes() == (tmp_path / "v1/dosage").read_bytes()
+
+
+def test_a_command_may_leave_a_cache_beside_the_files(fleet, office):
+    options = ["--exit-when-complete", "--on-complete", 'chmod u+w "$KESTREL_PATH"; touch "$KESTREL_PATH/cache"']
+    assert fleet.machine().start(*options, peers=[office]).wait_for_exit() == 0
+
+
+def test_a_repeat_gets_the_path_that_the_files_have_now(fleet, tmp_path, gate):
+    old, new, office = write_random(tmp_path / "draft/dosage", 1000).parent, tmp_path / "released", fleet.machine()
+    office.publish(old)
+    office.start("--on-complete", f'test -e {gate} && echo "$KESTREL_PATH" > {tmp_path}/path').wait_for("hook")
+    old.rename(new)
+    office.publish(new)
+    office.wait_for("complete", path=str(new))
+    write_random(old / "dosage", 1000, seed=2)
+    gate.touch()
+    office.wait_for("hook", exit_code=0)
+    assert lines(tmp_path / "path") == [str(new)]
+
+
+def test_the_installed_version_gets_its_repeat_while_a_newer_one_is_out_of_reach(fleet, office, tmp_path, gate):
+    options = ["--down", "1mbit", "--on-complete", f"test -e {gate}"]
+    laptop = fleet.machine().start(*options, peers=[office])
+    laptop.wait_for("hook", exit_code=1)
+    office.publish(write_random(tmp_path / "v2/dosage", 40_000_000, seed=2).parent)
+    laptop.wait_for("progress", version=2)
+    office.stop()
+    laptop.stop()
+    gate.touch()
+    laptop.start(*options).wait_for("hook", version=1, exit_code=0)
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "v1")
+
+
+def test_a_command_that_outlives_its_peer_is_waited_for(fleet, office, tmp_path, gate):
+    steps = tmp_path / "steps"
+    options = ["--on-complete", f"echo begins >> {steps}; {until(gate)}; echo ends >> {steps}"]
+    laptop = fleet.machine().start(*options, peers=[office])
+    wait_until(lambda: lines(steps))
+    laptop.kill()
+    laptop.start(*options, peers=[office])
+    wait_until(lambda: "Waiting for it" in laptop.log() or len(lines(steps)) > 1)
+    gate.touch()
+    laptop.wait_for("hook", exit_code=0)
+    assert lines(steps) == ["begins", "ends"] * 2
+
+
+def test_a_daemon_that_a_command_leaves_behind_is_not_waited_for(fleet, office, gate):
+    options = ["--exit-when-complete", "--on-complete", f"({until(gate)}) & [ $KESTREL_ATTEMPT != 1 ]"]
+    laptop = fleet.machine()
+    laptop.start(*options, peers=[office]).wait_for_exit()
+    assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+
+
+def test_a_success_that_cannot_be_recorded_is_saved_later_and_not_run_again(fleet, office, tmp_path, gate):
+    laptop, runs = fleet.machine(), tmp_path / "runs"
+    options = ["--on-complete", f"echo >> {runs}; {until(gate)}"]
+    laptop.start(*options, peers=[office])
+    wait_until(runs.exists)
+    (laptop.state / "hooks/maps.done").mkdir()
+    gate.touch()
+    laptop.wait_for_log("--on-complete for maps v1")
+    assert laptop.events("hook") == []
+    (laptop.state / "hooks/maps.done").rmdir()
+    laptop.wait_for("hook", exit_code=0)
+    laptop.stop()
+    assert laptop.start(*options, "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    assert len(lines(runs)) == 1
+
+
+def test_status_has_no_obstacle_for_a_withdrawn_bundle_or_a_command_that_is_gone(fleet, office, tmp_path):
+    office.publish(tmp_path / "v1", "orders")
+    laptop = fleet.machine().start("--on-complete", "false", peers=[office])
+    for name in ("maps", "orders"):
+        laptop.wait_for("hook", name=name)
+    kestrel("withdraw", "orders", *office.places[:6])
+    laptop.wait_for("withdrawn")
+    wait_until(lambda: all(status["complete"] for status in laptop.status()))
+    assert [name for name, obstacle in obstacles(laptop).items() if obstacle] == ["maps"]
+    laptop.stop()
+    laptop.start(peers=[office]).wait_for("complete", name="maps")
+    assert not any(obstacles(laptop).values())
+
+
+@pytest.mark.parametrize(("written_by_0_1_0", "runs"), [(True, 2), (False, 1)])
+def test_a_record_of_format_1_counts_unless_0_1_0_may_have_written_it(fleet, office, tmp_path, written_by_0_1_0, runs):
+    laptop, options = fleet.machine(), ["--exit-when-complete", "--on-complete", f"sleep 0.1; echo >> {tmp_path}/runs"]
+    assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+    record = laptop.state / "hooks/maps.done"
+    record.write_text("kestrel hook 1\n" + lines(record)[1] + "\n")
+    if written_by_0_1_0:
+        (laptop.state / "stuck").unlink()
+    for _ in range(2):
+        assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+    assert len(lines(tmp_path / "runs")) == runs
+
+
+def test_a_command_gets_the_limit_on_open_files_that_the_peer_was_given(fleet, office, tmp_path):
+    laptop, options = fleet.machine(), ["--exit-when-complete", "--on-complete", f"ulimit -Sn > {tmp_path}/limit"]
+    laptop.launch(["prlimit", "--nofile=1000:2000", *laptop.command(*options, peers=[office])])
+    assert laptop.wait_for_exit() == 0
+    assert lines(tmp_path / "limit") == ["1000"]
