@@ -28,7 +28,7 @@ class Import final : public Command {
     host::PosixFileSystem disk;
     // A desktop mounts a stick where only its user and root may go.
     request_.opened = [&]() -> Status {
-      KESTREL_TRY(enter_state(disk, request_.state));
+      KESTREL_TRY(enter_state(disk, request_.state, true));
       return check_writable(disk, request_.out, "--out");
     };
     Screen screen(json_);

@@ -1,7 +1,9 @@
 #include "cli/places.hpp"
 
 #include "disk/files.hpp"
+#include "host/access.hpp"
 #include "host/system.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -39,10 +41,18 @@ Status check_writable(disk::FileSystem& disk, const std::string& folder, std::st
                  option);
 }
 
-Status enter_state(disk::FileSystem& disk, const std::string& state) {
+Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_peer) {
   // A new folder is root's own, unless it is where the service will look for it.
   const bool inherited = disk.stat(state) || state == default_places().state;
-  if (host::is_administrator() && inherited) KESTREL_TRY(host::become_owner_of(nearest_existing(disk, state)));
+  if (host::is_administrator() && inherited) {
+    KESTREL_TRY(host::become_owner_of(nearest_existing(disk, state)));
+    // sudo keeps its caller's umask, and the peer would take the modes that this gives for the owner's wish.
+    const auto running = disk.stat(store::paths::running(state));
+    if (!host::is_administrator() || (running && for_peer)) {
+      const std::uint32_t closed = running ? ~running->mode & 0044 : 0;
+      host::set_creation_mask(0022 | closed | closed >> 2);
+    }
+  }
   return check_writable(disk, state, "--state");
 }
 

@@ -17,7 +17,8 @@ Places default_places();
 // Refuses, changing nothing, a folder that could not be made or written. `option` is the one that named it.
 Status check_writable(disk::FileSystem& disk, const std::string& folder, std::string_view option);
 // Call before writing to a state folder. If root runs the command but the folder is another user's, such as the
-// service's, the process becomes that user: files of root's would stop that user's peer.
-Status enter_state(disk::FileSystem& disk, const std::string& state);
+// service's, the process becomes that user: files of root's would stop that user's peer. It then takes that
+// peer's umask too, and so does root on its own folder if it installs files `for_peer`.
+Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_peer = false);
 
 }  // namespace kestrel::cli

@@ -43,7 +43,21 @@ struct Stat {
   std::int64_t changed_ns = 0;  // set by those, and by a new mode or name. No program can choose it
   std::uint32_t names = 1;      // a file's hard links
   std::uint32_t group = 0;
+  std::uint32_t owner = 0;
   bool operator==(const Stat&) const = default;
+};
+
+// What a POSIX access list says beyond the mode. While there is one, the mode's bits for the group limit every rule.
+struct AccessRule {
+  enum class Kind : std::uint8_t { user, own_group, group };
+  Kind kind;
+  std::uint32_t id, bits;
+  bool operator==(const AccessRule&) const = default;
+};
+using AccessList = std::vector<AccessRule>;
+
+struct User {
+  std::uint32_t id = 0, group = 0;
 };
 
 struct Entry {
@@ -197,6 +211,9 @@ class FileSystem {
   // Neither follows a symbolic link. A sync of that folder or file keeps the change.
   virtual Status set_folder_mode(const std::string& /*path*/, std::uint32_t /*mode*/) { return {}; }
   virtual Status set_group(const std::string& /*path*/, std::uint32_t /*group*/) { return {}; }
+  // Empty if it has none, or the file system has none. To set one leaves the mode as it is, and is kept likewise.
+  virtual Result<AccessList> access_list(const std::string& /*path*/) { return AccessList{}; }
+  virtual Status set_access_list(const std::string& /*path*/, const AccessList& /*list*/) { return {}; }
   // Removes a file, a link or an empty folder.
   virtual Status remove(const std::string& path) = 0;
   // Replaces a file, link or empty folder at `to`, as POSIX does. Across file systems it is bad_input.
@@ -210,6 +227,12 @@ class FileSystem {
   virtual Status sync_all(const std::string& folder) = 0;
   // Whether sync_all is known to do all that for `folder`.
   [[nodiscard]] virtual bool can_sync_all(const std::string& /*folder*/) { return false; }
+  // Whether something is mounted on `path`, so that what lies beneath it is really somewhere else.
+  [[nodiscard]] virtual bool is_mount_point(const std::string& /*path*/) { return false; }
+  // Whom this process works as.
+  [[nodiscard]] virtual User user() { return {}; }
+  // Whether that user has joined this group since the process started, which therefore cannot give it to a file.
+  [[nodiscard]] virtual bool lacks_until_restart(std::uint32_t /*group*/) { return false; }
   // The permission bits that this process withholds from all that it makes.
   [[nodiscard]] virtual std::uint32_t creation_mask() { return 0; }
   // Whether the file system that holds `path` is of a kind that may show modes which nobody set, as FAT and NTFS do.

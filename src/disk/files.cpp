@@ -100,10 +100,16 @@ Status make_private_folder(FileSystem& disk, const std::string& path) {
   return disk.sync_folder(parent_of(path));
 }
 
+Status check_not_mounted(FileSystem& disk, const std::string& folder) {
+  if (!disk.is_mount_point(folder)) return {};
+  return failure(Error::Kind::denied, "something is mounted on {}, and is left alone: unmount it", folder);
+}
+
 Status remove_tree(FileSystem& disk, const std::string& path) {
   const auto found = disk.stat(path);
   if (!found) return found.error().kind == Error::Kind::not_found ? Status{} : tl::unexpected(found.error());
   if (found->kind == Kind::folder) {
+    KESTREL_TRY(check_not_mounted(disk, path));
     for (const Entry& entry : KESTREL_TRY(disk.list(path))) {
       const std::string child = join(path, entry.name);
       KESTREL_TRY(entry.kind == Kind::folder ? remove_tree(disk, child) : disk.remove(child));

@@ -33,7 +33,9 @@ Status replace_file(FileSystem& disk, const std::string& path, const std::functi
 Status make_folders(FileSystem& disk, const std::string& path);
 // The same, but the folder itself is for its owner alone.
 Status make_private_folder(FileSystem& disk, const std::string& path);
-// Removes a name and all beneath it, never following a link. A missing name is no error.
+// Fails with `denied` if something is mounted there.
+Status check_not_mounted(FileSystem& disk, const std::string& folder);
+// Removes a name and all beneath it, never following a link or entering a mount. A missing name is no error.
 Status remove_tree(FileSystem& disk, const std::string& path);
 
 }  // namespace kestrel::disk

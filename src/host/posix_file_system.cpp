@@ -24,8 +24,10 @@
 #include <thread>
 
 #include "disk/files.hpp"
+#include "host/access.hpp"
 #include "host/boot.hpp"
 #include "host/medium.hpp"
+#include "host/mounts.hpp"
 #include "host/writers.hpp"
 
 namespace kestrel::host {
@@ -34,13 +36,6 @@ namespace {
 using disk::Access;
 using disk::Kind;
 using SystemStat = struct ::stat;
-
-// It can be read only by setting it, so that happens before there is a second thread.
-const mode_t kCreationMask = []() noexcept {
-  const mode_t mask = ::umask(0);
-  ::umask(mask);
-  return mask;
-}();
 
 Kind kind_of(mode_t mode) {
   if (S_ISREG(mode)) return Kind::file;
@@ -63,7 +58,8 @@ disk::Stat translate(const SystemStat& found) {
           .modified_ns = nanoseconds(found.st_mtim),
           .changed_ns = nanoseconds(found.st_ctim),
           .names = static_cast<std::uint32_t>(found.st_nlink),
-          .group = found.st_gid};
+          .group = found.st_gid,
+          .owner = found.st_uid};
 }
 
 Status check(long result, std::string_view action, std::string_view subject) {
@@ -369,7 +365,28 @@ bool PosixFileSystem::can_sync_all(const std::string& folder) {
          lies_on(folder, kKnown);
 }
 
-std::uint32_t PosixFileSystem::creation_mask() { return kCreationMask; }
+Result<disk::AccessList> PosixFileSystem::access_list(const std::string& path) { return read_access_list(path); }
+
+Status PosixFileSystem::set_access_list(const std::string& path, const disk::AccessList& list) {
+  return write_access_list(path, list);
+}
+
+// A bind mount keeps the device's number, so that tells nothing.
+bool PosixFileSystem::is_mount_point(const std::string& path) {
+  struct statx found {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT, 0, &found) == 0 &&
+      (found.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0) {
+    return (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  }
+  // Before Linux 5.8.
+  return std::ranges::count(parse_mounts(read_mount_table()), resolve(path).value_or(path), &Mount::point) > 0;
+}
+
+disk::User PosixFileSystem::user() { return {::geteuid(), ::getegid()}; }
+
+bool PosixFileSystem::lacks_until_restart(std::uint32_t group) { return host::lacks_until_restart(group); }
+
+std::uint32_t PosixFileSystem::creation_mask() { return host::creation_mask(); }
 
 bool PosixFileSystem::may_lack_modes(const std::string& path) {
   constexpr std::uint32_t kNtfs = 0x5346544e, kNtfs3 = 0x7366746e;  // which <linux/magic.h> leaves out

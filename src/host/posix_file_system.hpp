@@ -31,6 +31,11 @@ class PosixFileSystem final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  Result<disk::AccessList> access_list(const std::string& path) override;
+  Status set_access_list(const std::string& path, const disk::AccessList& list) override;
+  bool is_mount_point(const std::string& path) override;
+  disk::User user() override;
+  bool lacks_until_restart(std::uint32_t group) override;
   std::uint32_t creation_mask() override;
   bool may_lack_modes(const std::string& path) override;
   std::string boot_id() override;

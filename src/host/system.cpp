@@ -80,7 +80,7 @@ Status become_owner_of(const std::string& path) {
   // With the groups that a login, or systemd's User=, would give that user.
   const passwd* user = ::getpwuid(found.st_uid);  // NOLINT(concurrency-mt-unsafe): no other thread looks users up
   const int grouped = user != nullptr ? ::initgroups(user->pw_name, user->pw_gid) : ::setgroups(0, nullptr);
-  if (grouped < 0 || ::setgid(found.st_gid) < 0 || ::setuid(found.st_uid) < 0) {
+  if (grouped < 0 || ::setgid(user != nullptr ? user->pw_gid : found.st_gid) < 0 || ::setuid(found.st_uid) < 0) {
     return system_failure("become the owner of", path);
   }
   return {};

@@ -32,6 +32,7 @@ std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& o
 // NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path
 Status move_tree(disk::FileSystem& disk, const std::string& from, const std::string& to) {
   const disk::Stat moved = KESTREL_TRY(disk.stat(from));
+  if (moved.kind == disk::Kind::folder) KESTREL_TRY(disk::check_not_mounted(disk, from));
   if (KESTREL_TRY(exists(disk, to))) {
     if (moved.kind != disk::Kind::folder || KESTREL_TRY(disk.stat(to)).kind != disk::Kind::folder) {
       return failure(Error::Kind::exists, "{} already exists", bundle::shown(to));
@@ -48,7 +49,10 @@ Status move_tree(disk::FileSystem& disk, const std::string& from, const std::str
     KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
   }
   for (const disk::Entry& entry : KESTREL_TRY(disk.list(from))) {
-    KESTREL_TRY(move_tree(disk, disk::join(from, entry.name), disk::join(to, entry.name)));
+    Status piece = move_tree(disk, disk::join(from, entry.name), disk::join(to, entry.name));
+    if (piece) continue;
+    std::ignore = disk.remove(to);  // if it is empty, or each attempt would find the name taken
+    return piece;
   }
   KESTREL_TRY(disk.sync_folder(to));
   return disk.remove(from);

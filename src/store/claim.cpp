@@ -112,6 +112,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   KESTREL_TRY(make_own_folder(disk, config.state, paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(disk.open(paths::running(config.state), disk::Access::create));
+  std::ignore = claim.running_->set_mode(0644 & ~disk.creation_mask());  // which tells root's commands the peer's umask
   claim.show_running();
   claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.

@@ -61,6 +61,13 @@ class Drive final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  Result<disk::AccessList> access_list(const std::string& path) override { return disk_.access_list(path); }
+  Status set_access_list(const std::string& path, const disk::AccessList& list) override {
+    return disk_.set_access_list(path, list);
+  }
+  bool is_mount_point(const std::string& path) override { return disk_.is_mount_point(path); }
+  disk::User user() override { return disk_.user(); }
+  bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
   bool may_lack_modes(const std::string& path) override { return disk_.may_lack_modes(path); }
   std::string boot_id() override { return disk_.boot_id(); }

@@ -108,10 +108,10 @@ Result<bool> Linker::link() {
   const std::string source = path_in(from_.top);
   if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
-  const Modes::Wanted wanted = files_.modes().wanted(entry_);
+  const Modes::Wanted wanted = KESTREL_TRY(files_.modes().wanted(entry_));
   disk::Stat read_only = candidate_->stat;
   read_only.mode &= ~0222U;
-  if (!files_.modes().satisfied(wanted, read_only)) return false;
+  if (!files_.modes().satisfied(wanted, read_only, source)) return false;
   // A file behind a link, or with another name, may be a published one or a seed, and those are never changed.
   if (KESTREL_TRY(disk_.stat(from_.top)).kind == disk::Kind::link) return false;
   if (candidate_->stat.names > 1 && candidate_->stat.mode != read_only.mode) return false;

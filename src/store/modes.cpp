@@ -8,58 +8,87 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::uint32_t kAccessBits = 0777, kOwner = 0700, kOthers = 0007, kReadByOthers = 0044;
+constexpr std::uint32_t kRunByOwner = 0100, kRead = 04;
 
 bool is_fault(const Status& status) {
   return !status && (status.error().kind == Error::Kind::io || status.error().kind == Error::Kind::no_space);
 }
 
+// The bits that group and others both have, for each of the two.
+std::uint32_t levelled(std::uint32_t mode) { return (mode & kOwner) | (mode & mode >> 3 & kOthers) * 011; }
+
 }  // namespace
 
 bool mode_passes(disk::FileSystem& disk, const std::string& out, const bundle::Entry& entry, const disk::Stat& stat) {
   if (mode_agrees(entry, stat)) return true;
-  if (entry.executable) return disk.may_lack_modes(out);
-  const auto own = disk.stat(paths::lock(paths::workshop(out)));  // which nobody has made executable
+  if (entry.executable) return false;
+  const auto own =
+      disk.stat(paths::lock(paths::workshop(out)));  // which the peer keeps from being executable if it can
   return own && !mode_agrees(entry, *own);
 }
 
+std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int64_t tried_ns) {
+  const std::string path = paths::lock(paths::workshop(out));
+  const auto found = disk.stat(path);
+  if (!found || (found->mode & kRunByOwner) == 0 || found->changed_ns == tried_ns) return tried_ns;
+  if (const auto lock = disk.open(path, disk::Access::read)) std::ignore = (*lock)->set_mode(found->mode & 0666);
+  return disk.stat(path).value_or(*found).changed_ns;
+}
+
 Modes::Modes(const Context& context, const bundle::SignedHead& head, const bundle::Tree& tree)
-    : disk_(context.disk), head_(head), tree_(tree) {}
+    : context_(context), disk_(context.disk), head_(head), tree_(tree), wishes_(context, head->name) {}
 
 void Modes::follow(const Earlier* installed) {
-  installed_ = installed == nullptr ? "" : installed->top;
   was_private_ = installed != nullptr && installed->is_private;
-  private_group_.reset();
-  if (installed_.empty() || !head_->is_private) return;
-  if (const auto top = disk_.stat(installed_)) private_group_ = top->group;
+  wishes_.forget();
 }
 
-Modes::Wanted Modes::wanted(std::uint32_t entry) const {
-  const bundle::Entry& signed_as = tree_.entries()[entry];
-  const bool is_folder = signed_as.kind == bundle::Entry::Kind::folder;
-  std::uint32_t open = ~disk_.creation_mask() & ~(head_->is_private ? kOthers : 0);
-  std::optional<std::uint32_t> group = private_group_;
-  const auto before =
-      installed_.empty() ? failure(Error::Kind::not_found, "") : disk_.stat(disk::join(installed_, tree_.path(entry)));
-  if (before && before->kind == (is_folder ? disk::Kind::folder : disk::Kind::file)) {
-    std::uint32_t was_open = before->mode;
-    if (!is_folder && (was_open & 0100) == 0) was_open |= (was_open & kReadByOthers) >> 2;
-    if (was_private_) was_open |= was_open >> 3 & kOthers;  // the publisher closed it to others, not the owner
-    open &= was_open;
-    group = before->group;
+Result<std::optional<std::uint32_t>> Modes::group_above(std::uint32_t entry) {
+  while (entry != 0) {
+    entry = tree_.entries()[entry].parent;
+    const Wishes::Found found = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
+    if (found.in_tree || found.wish.group) return found.wish.group;
   }
+  return std::nullopt;
+}
+
+Result<Modes::Wanted> Modes::wanted(std::uint32_t entry) {
+  const bundle::Entry& signed_as = tree_.entries()[entry];
+  auto [wish, in_tree] = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
   const std::uint32_t file_mode = signed_as.executable ? 0555 : 0444;
-  return {(is_folder ? 0755 : file_mode) & (open | kOwner), group};
+  const std::uint32_t closed = wish.closed | disk_.creation_mask() | (head_->is_private ? kOthers : 0);
+  Wanted wanted{(signed_as.kind == bundle::Entry::Kind::folder ? 0755 : file_mode) & (~closed | kOwner), wish.group};
+  if (head_->is_private) {
+    if (!in_tree && !wanted.group) wanted.group = KESTREL_TRY(group_above(entry));
+    wanted.group = wanted.group.value_or(disk_.user().group);
+    // What let somebody read a public version, as the output folder's default list does, is no leave to read this one.
+    const auto grants = [](const disk::AccessRule& rule) {
+      return rule.kind != disk::AccessRule::Kind::own_group && (rule.bits & kRead) != 0;
+    };
+    if (!in_tree || !was_private_) std::erase_if(wish.list, grants);
+  }
+  if (in_tree || head_->is_private || !wish.list.empty()) wanted.list = std::move(wish.list);
+  return without_refused_group(std::move(wanted));
 }
 
-bool Modes::satisfied(const Wanted& wanted, const disk::Stat& stat) const {
-  return (!modes_work_ || (stat.mode & kAccessBits) == wanted.mode) &&
-         (!groups_work_ || stat.group == wanted.group.value_or(stat.group));
+Modes::Wanted Modes::without_refused_group(Wanted wanted) const {
+  if (!wanted.group || !refused_groups_.contains(*wanted.group)) return wanted;
+  return {levelled(wanted.mode), std::nullopt, std::move(wanted.list)};
 }
 
-bool Modes::closed(const Wanted& wanted) const { return (kReadByOthers & ~disk_.creation_mask() & ~wanted.mode) != 0; }
+bool Modes::satisfied(const Wanted& wanted, const disk::Stat& stat, const std::string& path) const {
+  const std::uint32_t wrong = (stat.mode ^ wanted.mode) & (modes_work_ ? kAccessBits : wanted.mode & kRunByOwner);
+  return wrong == 0 && stat.group == wanted.group.value_or(stat.group) &&
+         (!wanted.list || disk_.access_list(path) == *wanted.list);
+}
+
+bool Modes::closed(const Wanted& wanted) const {
+  return (kReadByOthers & ~disk_.creation_mask() & ~wanted.mode) != 0 || wanted.group ||
+         (wanted.list && !wanted.list->empty());
+}
 
 Status Modes::make_folder(std::uint32_t entry, const std::string& path) {
-  const Wanted access = wanted(entry);
+  const Wanted access = KESTREL_TRY(wanted(entry));
   KESTREL_TRY(closed(access) ? disk_.make_private_folder(path) : disk_.make_folder(path));
   Status applied = apply(access, path, nullptr);
   if (!applied) std::ignore = disk_.remove(path);
@@ -68,7 +97,7 @@ Status Modes::make_folder(std::uint32_t entry, const std::string& path) {
 
 Result<std::unique_ptr<disk::File>> Modes::make_file(std::uint32_t entry, const std::string& folder,
                                                      const std::string& relative) {
-  const Wanted access = wanted(entry);
+  const Wanted access = KESTREL_TRY(wanted(entry));
   const std::string path = disk::join(folder, relative);
   auto file = KESTREL_TRY(
       disk_.open_beneath(folder, relative, closed(access) ? disk::Access::create_private : disk::Access::create_new));
@@ -78,20 +107,48 @@ Result<std::unique_ptr<disk::File>> Modes::make_file(std::uint32_t entry, const 
   return tl::unexpected(applied.error());
 }
 
-Status Modes::apply(const Wanted& wanted, const std::string& path, disk::File* file) {
+Status Modes::refuse_group(std::uint32_t group, const std::string& path) {
+  if (disk_.lacks_until_restart(group)) {
+    return failure(
+        Error::Kind::denied,
+        "{} has been given to the group {}, which the peer's user joined after the peer had started: restart "
+        "the peer",
+        head_->name, group);
+  }
+  refused_groups_.insert(group);
+  context_.outputs.notify(
+      Remark{fmt::format("the peer may not give {} the group {}, so no group gets more access there than other users. "
+                         "Add the peer's user to that group, restart the peer, "
+                         "and give the installed files their group and modes again",
+                         bundle::shown(path), group)});
+  return {};
+}
+
+Status Modes::apply(Wanted wanted, const std::string& path, disk::File* file) {
   const auto look = [&] { return file != nullptr ? file->stat() : disk_.stat(path); };
-  const disk::Stat before = KESTREL_TRY(look());
-  if (groups_work_ && before.group != wanted.group.value_or(before.group)) {
+  if (wanted.group && KESTREL_TRY(look()).group != *wanted.group) {
     Status set = disk_.set_group(path, *wanted.group);
     if (is_fault(set)) return set;
-    groups_work_ = KESTREL_TRY(look()).group == wanted.group;  // the peer's user may not be in that group
+    if (KESTREL_TRY(look()).group != *wanted.group) KESTREL_TRY(refuse_group(*wanted.group, path));
+    wanted = without_refused_group(std::move(wanted));
   }
-  if (!modes_work_ || (before.mode & kAccessBits) == wanted.mode) return {};
-  const std::uint32_t mode = wanted.mode | (file != nullptr ? 0 : before.mode & ~kAccessBits);
+  if (wanted.list && KESTREL_TRY(disk_.access_list(path)) != *wanted.list) {
+    KESTREL_TRY(disk_.set_access_list(path, *wanted.list));
+  }
+  const std::uint32_t before = KESTREL_TRY(look()).mode;
+  if ((before & kAccessBits) == wanted.mode) return {};
+  const std::uint32_t mode = wanted.mode | (file != nullptr ? 0 : before & ~kAccessBits);
   Status set = file != nullptr ? file->set_mode(mode) : disk_.set_folder_mode(path, mode);
   // Only a kind of file system that may have no modes is excused a wrong one.
   if (is_fault(set) || (!set && !disk_.may_lack_modes(path))) return set;
-  if ((KESTREL_TRY(look()).mode & kAccessBits) == wanted.mode) return {};
+  const std::uint32_t after = KESTREL_TRY(look()).mode & kAccessBits;
+  if (after == wanted.mode) return {};
+  if ((wanted.mode & ~after & kRunByOwner) != 0) {
+    return failure(Error::Kind::bad_input,
+                   "{} is a program, and its file system will not make it executable: mount that so that it does, or "
+                   "use an output folder on another",
+                   bundle::shown(path));
+  }
   if (head_->is_private) {
     return failure(Error::Kind::bad_input,
                    "{} is private, and the file system of {} has no modes to keep other users out: use an output "

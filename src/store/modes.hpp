@@ -1,48 +1,63 @@
-// Who may read the entries of a staged tree. Files are read-only, a private bundle is closed to all but one group, and
-// what this machine's owner has closed in the installed tree, or given to another group, stays so.
+// Who may read the entries of a staged tree. There is one rule: access is what was signed, less what this machine's
+// owner has closed. Files are read-only, and a private bundle is closed to all but one group.
 #pragma once
 
-#include "store/context.hpp"
+#include <set>
+
 #include "store/earlier.hpp"
+#include "store/wishes.hpp"
 
 namespace kestrel::store {
 
-// Whether a file beneath `out` is executable just if it should be, or seems otherwise only because the file system
-// shows one mode for every file.
+// Whether a file beneath `out` is executable just if it should be, or seems so only because the file system shows
+// every file as executable.
 bool mode_passes(disk::FileSystem& disk, const std::string& out, const bundle::Entry& entry, const disk::Stat& stat);
+
+// Whether it does that is seen from the peer's lock, so this undoes a chmod of the lock if it can. `tried_ns` is what
+// the last call returned.
+std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int64_t tried_ns);
 
 class Modes {
  public:
   Modes(const Context& context, const bundle::SignedHead& head, const bundle::Tree& tree);
   // Before a tree is staged: what has the name OUT/NAME, if anything does.
   void follow(const Earlier* installed);
+  // Before the switch, which ends what that tree can tell.
+  Status remember_wishes() { return wishes_.note(was_private_, head_->is_private && !was_private_); }
 
   struct Wanted {
     std::uint32_t mode;
-    std::optional<std::uint32_t> group;
+    std::optional<std::uint32_t> group;    // nothing if it may have what it inherits
+    std::optional<disk::AccessList> list;  // likewise
   };
-  [[nodiscard]] Wanted wanted(std::uint32_t entry) const;
-  // True too if the file system has turned out to have no modes.
-  [[nodiscard]] bool satisfied(const Wanted& wanted, const disk::Stat& stat) const;
+  Result<Wanted> wanted(std::uint32_t entry);
+  // `stat` is of `path`. Where the file system has turned out to have no modes, only a program's must be right.
+  [[nodiscard]] bool satisfied(const Wanted& wanted, const disk::Stat& stat, const std::string& path) const;
 
   // The new entry at `path` is never more open than it should be, even for a moment. Both fail for a private bundle
-  // where the file system has no modes.
+  // where the file system has no modes, and for a program that it will not make executable.
   Status make_folder(std::uint32_t entry, const std::string& path);
   Result<std::unique_ptr<disk::File>> make_file(std::uint32_t entry, const std::string& folder,
                                                 const std::string& relative);
   // `file` is null for a folder.
-  Status apply(const Wanted& wanted, const std::string& path, disk::File* file);
+  Status apply(Wanted wanted, const std::string& path, disk::File* file);
 
  private:
   [[nodiscard]] bool closed(const Wanted& wanted) const;
+  // The group of the nearest folder above the entry that the owner may have given one.
+  Result<std::optional<std::uint32_t>> group_above(std::uint32_t entry);
+  // If the peer cannot give it its group, that group's bits must not serve another.
+  [[nodiscard]] Wanted without_refused_group(Wanted wanted) const;
+  Status refuse_group(std::uint32_t group, const std::string& path);
 
+  const Context& context_;
   disk::FileSystem& disk_;
   const bundle::SignedHead& head_;
   const bundle::Tree& tree_;
-  std::string installed_;  // empty if there is none
+  Wishes wishes_;
   bool was_private_ = false;
-  std::optional<std::uint32_t> private_group_;
-  bool modes_work_ = true, groups_work_ = true;
+  std::set<std::uint32_t> refused_groups_;
+  bool modes_work_ = true;
 };
 
 }  // namespace kestrel::store

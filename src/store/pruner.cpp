@@ -101,6 +101,11 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   return {};
 }
 
+// What is beneath a mount belongs to somebody else, whatever its bytes are.
+Status Pruner::on_folder(std::uint32_t entry, const disk::Stat& /*stat*/) {
+  return disk::check_not_mounted(disk_, disk::join(tree_.top, index_.tree.path(entry)));
+}
+
 Status Pruner::on_missing(std::uint32_t entry) {
   findings_[entry] = Finding::absent;
   return {};
@@ -210,7 +215,10 @@ Status Pruner::remove(std::uint32_t entry) {
   if (found->kind == disk::Kind::file) {
     // A program that still has the old files open may write at any time, and may have since they were checked.
     const bool as_checked = Proof::digest(*found) == digests_[entry];
-    const bool goes = finding == Finding::shared ? found->names > 1 : as_checked && !has_writer(disk_, path);
+    // On FUSE a writer shows only on the name that it opened.
+    const bool goes = finding == Finding::shared
+                          ? found->names > 1 && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
+                          : as_checked && !has_writer(disk_, path);
     if (!goes) wait_for(path);
     const bool left_aside = !trouble_ || !in_use_.empty();
     if (!goes || (left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};

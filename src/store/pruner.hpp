@@ -41,6 +41,7 @@ class Pruner : private Survey::Visitor {
   };
 
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
+  Status on_folder(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;

@@ -293,6 +293,7 @@ Status TreeWriter::sync_each() {
 Result<bool> TreeWriter::survey_step() { return survey_.step(location_.top); }
 
 Status TreeWriter::survey_run() {
+  KESTREL_TRY(modes_.remember_wishes());
   strict_ = true;
   changed_ns_ = 0;
   Status surveyed = survey_.run(location_.top);
@@ -315,15 +316,16 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
     if (is_stamped(stat)) keep_date(entry, ledger_.path, stat.modified_ns);
     distrust(entry);
   }
-  const bool misshapen = stat.size > wanted.size || (strict_ && !modes_.satisfied(modes_.wanted(entry), stat));
+  bool misshapen = stat.size > wanted.size;
+  if (strict_ && !misshapen) misshapen = !modes_.satisfied(KESTREL_TRY(modes_.wanted(entry)), stat, path_of(entry));
   if (!misshapen && !to_reshape_.contains(entry)) return {};
   return shape(entry, *KESTREL_TRY(open(entry)));
 }
 
 Status TreeWriter::on_folder(std::uint32_t entry, const disk::Stat& stat) {
   if (!strict_) return {};
-  const Modes::Wanted wanted = modes_.wanted(entry);
-  if (modes_.satisfied(wanted, stat)) return {};
+  const Modes::Wanted wanted = KESTREL_TRY(modes_.wanted(entry));
+  if (modes_.satisfied(wanted, stat, path_of(entry))) return {};
   dirty_ = true;
   mark_folder(entry);
   return modes_.apply(wanted, path_of(entry), nullptr);
@@ -335,7 +337,7 @@ Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
     const disk::Stat stat = KESTREL_TRY(file.stat());
     if (stat.size >= size) KESTREL_TRY(file.resize(size));
     if (to_reshape_.contains(entry)) std::ignore = file.set_mode(stat.mode);  // it may look right, and not be durable
-    return modes_.apply(modes_.wanted(entry), path_of(entry), &file);
+    return modes_.apply(KESTREL_TRY(modes_.wanted(entry)), path_of(entry), &file);
   };
   KESTREL_TRY(modify(entry, file, change));
   to_reshape_.erase(entry);

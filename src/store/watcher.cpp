@@ -13,6 +13,7 @@ Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, Proof& proof,
 
 Result<bool> Watcher::step() {
   if (!survey_.under_way()) {
+    modes_tried_ns_ = try_modes(disk_, disk::parent_of(top_), modes_tried_ns_);
     changed_ns_ = 0;
     top_is_wrong_ = false;
   }

@@ -40,7 +40,7 @@ class Watcher : private Survey::Visitor {
   std::string top_;
   Survey survey_;
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
-  std::int64_t changed_ns_ = 0;
+  std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
   bool top_is_wrong_ = false;
 };
 

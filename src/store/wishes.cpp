@@ -1,0 +1,125 @@
+#include "store/wishes.hpp"
+
+#include "store/dates.hpp"
+#include "store/proof.hpp"
+#include "store/records.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::uint32_t kSetGroupId = 02000, kGroup = 0050, kOthers = 0005;
+
+Bytes encode(const std::string& relative, const Wish& wish) {
+  Bytes body;
+  Writer out(body);
+  out.sized(as_bytes(relative));
+  out.varint(wish.closed);
+  out.varint(wish.group ? std::uint64_t{*wish.group} + 1 : 0);
+  for (const disk::AccessRule& rule : wish.list) {
+    out.varint(static_cast<std::uint8_t>(rule.kind));
+    out.varint(rule.id);
+    out.varint(rule.bits);
+  }
+  return body;
+}
+
+void parse(ByteView body, std::map<std::string, Wish>& record) {
+  Reader in(body);
+  const std::string relative(as_text(in.sized()));
+  Wish wish{.closed = in.varint32(kGroup | kOthers)};
+  if (const std::uint64_t group = in.varint(UINT32_MAX); group != 0) wish.group = group - 1;
+  while (in.left() > 0) {
+    using Kind = disk::AccessRule::Kind;
+    wish.list.push_back(
+        {static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::group))), in.varint32(), in.varint32(7)});
+  }
+  if (in.done()) record[relative] = std::move(wish);
+}
+
+}  // namespace
+
+Wishes::Wishes(const Shared& shared, const std::string& bundle_name)
+    : disk_(shared.disk),
+      top_(disk::join(shared.config.out, bundle_name)),
+      path_(disk::join(disk::join(shared.config.state, "access"), bundle_name)) {}
+
+Status Wishes::load() {
+  const disk::Stat out = KESTREL_TRY(disk_.stat(disk::parent_of(top_)));
+  public_group_ = (out.mode & kSetGroupId) != 0 ? out.group : disk_.user().group;
+  record_.clear();
+  begun_ = false;
+  const auto file = disk_.open(path_, disk::Access::read);
+  if (!file && !means_absent(file.error())) return tl::unexpected(file.error());
+  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { parse(body, record_); };
+  // A damaged record may have lost a wish, so it opens nothing.
+  if (file) begun_ = KESTREL_TRY(Records(Records::Kind::access).scan(**file, Unreadable::skip, visit));
+  loaded_ = true;
+  return {};
+}
+
+Status Wishes::save() {
+  const Records records(Records::Kind::access);
+  Bytes framed;
+  for (const auto& [relative, wish] : record_) records.append(framed, encode(relative, wish));
+  KESTREL_TRY(disk::make_private_folder(disk_, disk::parent_of(path_)));
+  KESTREL_TRY(disk::replace_file(disk_, path_, framed));
+  begun_ = true;
+  return {};
+}
+
+Wish Wishes::recorded(const std::string& relative) const {
+  const auto found = record_.find(relative);
+  return found == record_.end() ? Wish{} : found->second;
+}
+
+Result<Wishes::Found> Wishes::see(const std::string& relative, const disk::Stat& stat, bool is_private) {
+  const bool is_file = stat.kind == disk::Kind::file;
+  const Wish before = recorded(relative);
+  if (!is_file && stat.kind != disk::Kind::folder) return Found{before};
+  // Whoever may read a file may run it, if it becomes a program.
+  const std::uint32_t open = stat.mode | (is_file && (stat.mode & 0100) == 0 ? (stat.mode & 0044) >> 2 : 0);
+  Wish wish{.closed = (kGroup | kOthers) & ~open};
+  if (is_private && begun_) {  // the publisher has closed it to others, which hides what the owner wants
+    wish.closed = (wish.closed & kGroup) | (wish.closed & kGroup) >> 3 | (before.closed & kOthers);
+  }
+  wish.closed &= ~disk_.creation_mask();
+  // A file that somebody has put in the place of the peer's came with that user's group and umask. It opens nothing.
+  if (is_file && stat.owner != disk_.user().id && !is_stamped(stat)) {
+    return Found{{wish.closed | before.closed, before.group, before.list}};
+  }
+  if (wish.closed != 0 || stat.group != (is_private ? disk_.user().group : public_group_)) wish.group = stat.group;
+  const Result<disk::AccessList> list = disk_.access_list(disk::join(top_, relative));
+  if (!list && !means_absent(list.error())) return tl::unexpected(list.error());
+  wish.list = list.value_or(before.list);
+  return Found{std::move(wish), true};
+}
+
+Result<Wishes::Found> Wishes::of(const std::string& relative, bool is_private) {
+  if (!loaded_) KESTREL_TRY(load());
+  const auto found = disk_.stat(disk::join(top_, relative));
+  if (!found && found.error().kind == Error::Kind::io) return tl::unexpected(found.error());
+  return see(relative, found.value_or(disk::Stat{}), is_private);
+}
+
+Status Wishes::note(bool is_private, bool begin) {
+  KESTREL_TRY(load());
+  bool changed = begin && !begun_;
+  for (std::vector<std::string> todo{""}; !todo.empty();) {
+    const std::string relative = std::move(todo.back()), path = disk::join(top_, relative);
+    todo.pop_back();
+    const auto found = disk_.stat(path);
+    if (!found) continue;
+    if (Wish wish = KESTREL_TRY(see(relative, *found, is_private)).wish; wish != recorded(relative)) {
+      changed = true;
+      record_.erase(relative);
+      if (wish != Wish{}) record_.emplace(relative, std::move(wish));
+    }
+    if (found->kind != disk::Kind::folder || disk_.is_mount_point(path)) continue;
+    for (const disk::Entry& entry : disk_.list(path).value_or(std::vector<disk::Entry>{})) {
+      todo.push_back(disk::join(relative, entry.name));
+    }
+  }
+  return changed ? save() : Status{};
+}
+
+}  // namespace kestrel::store

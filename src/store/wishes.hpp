@@ -1,0 +1,49 @@
+// What this machine's owner wants of a bundle's access: what was closed, or given to a group or by an access list.
+//
+// The installed tree shows that, and the owner changes it there. A record remembers it for the times when the tree
+// cannot show it: while the version is private, or the entry is missing or withdrawn. See docs/formats/state.md.
+#pragma once
+
+#include <map>
+
+#include "store/context.hpp"
+
+namespace kestrel::store {
+
+struct Wish {
+  std::uint32_t closed = 0;            // permission bits, beyond those of the peer's umask
+  std::optional<std::uint32_t> group;  // nothing for the one that it would get anyway
+  disk::AccessList list;
+  bool operator==(const Wish&) const = default;
+};
+
+class Wishes {
+ public:
+  Wishes(const Shared& shared, const std::string& bundle_name);
+
+  struct Found {
+    Wish wish;
+    bool in_tree = false;  // the installed entry is there, and is the peer's own
+  };
+  // For an entry of the bundle. `is_private` is about the version that OUT/NAME holds.
+  Result<Found> of(const std::string& relative, bool is_private);
+  // Durably remembers all that OUT/NAME shows. Only a record that was `begun` before a private version can tell later
+  // that others may be let in again.
+  Status note(bool is_private, bool begin = false);
+  // Another may have changed the record.
+  void forget() { loaded_ = false; }
+
+ private:
+  Status load();
+  Status save();
+  Result<Found> see(const std::string& relative, const disk::Stat& stat, bool is_private);
+  [[nodiscard]] Wish recorded(const std::string& relative) const;
+
+  disk::FileSystem& disk_;
+  std::string top_, path_;
+  std::uint32_t public_group_ = 0;  // what new entries of a public version get
+  bool loaded_ = false, begun_ = false;
+  std::map<std::string, Wish> record_;  // only those that ask for something
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,187 @@
+"""Access is what was signed, less what the machine's owner has closed: no update, repair or import lets in anyone who
+was shut out. These tests need root."""
+
+import os
+import shutil
+import stat
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import KESTREL, Fleet, kestrel, wait_until, write_random
+from mounted import mounted, run
+
+PEER, MEDICS, GUESTS = 61001, 61100, 61200
+
+
+@pytest.fixture
+def site():
+    """A fleet in a folder that every user may enter."""
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        made = Site(Path(folder))
+        yield made
+        made.fleet.close()
+
+
+class Site:
+    def __init__(self, folder):
+        self.folder, self.files, self.version = folder, folder / "files", 0
+        self.fleet = Fleet(folder / "fleet")
+        self.program = shutil.copy(KESTREL, folder)
+        self.source, self.peer = self.fleet.machine().start(), self.fleet.machine()
+        run("chmod", "-R", "a+rX", self.fleet.folder)
+        self.peer.state.mkdir()
+        self.peer.out.mkdir()
+        run("chown", "-R", f"{PEER}:{PEER}", self.peer.folder)
+        self.top = self.peer.out / "maps"
+
+    def start(self, groups=(), umask=0o022, under=()):
+        user = ["setpriv", f"--reuid={PEER}", f"--regid={PEER}", "--groups=" + ",".join(map(str, [PEER, *groups]))]
+        self.peer.launch([*under, *user, self.program, *self.peer.command(peers=[self.source])[1:]], umask=umask)
+        self.peer.wait_for("listening")
+        return self
+
+    def publish(self, private=False, names=("about", "patients/list"), wait=True):
+        """Every file is new in each version."""
+        self.version += 1
+        files = self.folder / f"v{self.version}"
+        for name in names:
+            write_random(files / name, 1000, f"{name} {self.version}")
+        run("chmod", "-R", "o-rwx" if private else "a+rX", files)
+        self.source.publish(files, "maps", "--allow-shrink")
+        if wait:
+            self.peer.wait_for("complete", version=self.version)
+
+    def access(self, name=""):
+        found = (self.top / name).stat()
+        return stat.S_IMODE(found.st_mode) & 0o777, found.st_gid
+
+    def can_read(self, name, user=61002, groups=()):
+        reader = {"user": user, "group": user, "extra_groups": list(groups)}
+        return subprocess.run(["cat", self.top / name], capture_output=True, check=False, **reader).returncode == 0
+
+
+def test_what_the_owner_closed_stays_closed_after_a_private_version_and_the_rest_opens(site):
+    site.start().publish()
+    run("chmod", "-R", "o-rwx", site.top / "patients")
+    site.publish(private=True)
+    site.publish(private=True)
+    site.peer.stop()
+    site.start().publish()
+    modes = {name: site.access(name)[0] for name in ("", "about", "patients", "patients/list")}
+    assert modes == {"": 0o755, "about": 0o444, "patients": 0o750, "patients/list": 0o440}
+
+
+def test_a_closed_folder_stays_closed_when_it_skips_a_version(site):
+    site.start().publish()
+    (site.top / "patients").chmod(0o750)
+    site.publish(names=["about"])
+    site.publish()
+    assert site.access("patients")[0] == 0o750
+    (site.top / "patients").chmod(0o755)  # which the owner may undo
+    site.publish()
+    assert site.can_read("patients/list")
+
+
+def test_a_user_whom_an_access_list_shuts_out_stays_out(site):
+    site.start().publish()
+    run("setfacl", "-m", "user:61002:-", site.top / "patients/list")
+    for private in (False, True, False):
+        site.publish(private)
+        assert not site.can_read("patients/list", groups=[PEER])
+        assert site.can_read("patients/list", user=61003, groups=[PEER])
+
+
+@pytest.mark.parametrize("was_public", [False, True])
+def test_a_private_bundle_takes_no_readers_from_the_output_folder(site, was_public):
+    os.chown(site.peer.out, PEER, GUESTS)
+    site.peer.out.chmod(0o2755)
+    run("setfacl", "-m", "default:user:61002:rx", site.peer.out)
+    site.start(groups=[GUESTS])
+    if was_public:
+        site.publish()
+    site.publish(private=True)
+    assert [site.access(name) for name in ("", "about")] == [(0o750, PEER), (0o440, PEER)]
+    assert not site.can_read("about", groups=[GUESTS])
+
+
+def test_a_file_of_roots_takes_the_readers_group_from_nothing(site):
+    site.start(groups=[MEDICS]).publish(private=True)
+    run("chgrp", "-R", MEDICS, site.top)
+    write_random(site.folder / "roots", 10).replace(site.top / "about")
+    site.peer.wait_for_log("is now kept as")
+    assert site.can_read("about", groups=[MEDICS])
+    site.publish(private=True, names=["about", "patients/list", "patients/new"])
+    assert {site.access(path)[1] for path in site.top.rglob("*")} == {MEDICS}
+
+
+def test_a_group_that_the_peer_is_not_in_is_not_replaced_by_its_own(site):
+    site.start().publish(private=True)
+    run("chgrp", "-R", MEDICS, site.top / "patients")
+    site.publish(private=True)
+    assert site.can_read("about", groups=[PEER])
+    assert not site.can_read("patients/list", groups=[PEER])
+    assert f"the group {MEDICS}" in site.peer.log()
+
+
+def with_users(folder, medics=""):
+    """Runs a command where the peer's user and the readers' group exist."""
+    (folder / "passwd").write_text(f"peer:x:{PEER}:{PEER}::/:/bin/false\n")
+    (folder / "group").write_text(f"peer:x:{PEER}:\nmedics:x:{MEDICS}:{medics}\n")
+    run("chmod", "a+r", folder / "passwd", folder / "group")
+    mounts = " && ".join(f"mount --bind {folder}/{name} /etc/{name}" for name in ("passwd", "group"))
+    return ["unshare", "--mount", "sh", "-c", f'{mounts} && exec "$@"', "sh"]
+
+
+def test_an_update_waits_for_the_restart_that_gives_the_peer_its_new_group(site):
+    site.start(under=with_users(site.folder, medics="peer")).publish(private=True)
+    run("chgrp", "-R", MEDICS, site.top)
+    site.publish(private=True, wait=False)
+    site.peer.wait_for_log("restart the peer")
+    assert site.can_read("about", groups=[MEDICS])
+    site.peer.stop()
+    site.start(groups=[MEDICS]).peer.wait_for("complete", version=2)
+    assert site.can_read("about", groups=[MEDICS])
+
+
+@pytest.mark.parametrize(("peers", "roots", "mode"), [(0o022, 0o077, 0o444), (0o027, 0o022, 0o440)])
+def test_roots_import_installs_with_the_peers_umask(site, peers, roots, mode):
+    site.start(umask=peers).peer.stop()
+    site.publish(wait=False)
+    site.source.wait_for("complete")
+    kestrel("export", site.folder / "stick", *site.source.places[:6], umask=0o022)
+    kestrel("import", site.folder / "stick", *site.peer.places, umask=roots)
+    assert site.access("about") == (mode, PEER)
+
+
+def test_roots_import_takes_the_users_group_and_not_the_state_folders(site):
+    os.chown(site.peer.state, PEER, GUESTS)
+    site.publish(private=True, wait=False)
+    site.source.wait_for("complete")
+    kestrel("export", site.folder / "stick", *site.source.places[:6], umask=0o022)
+    kestrel("import", site.folder / "stick", *site.peer.places, under=with_users(site.folder))
+    assert site.access("about") == (0o440, PEER)
+
+
+@pytest.mark.parametrize("kind", ["tmpfs", "bindfs"])
+def test_files_that_a_chmod_of_the_whole_output_folder_made_executable_are_repaired(fleet, tmp_path, kind):
+    source, peer = fleet.source(write_random(tmp_path / "files/table", 1000).parent), fleet.machine()
+    with mounted(kind, peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        run("chmod", "-R", "755", peer.out)
+        wait_until(lambda: len(peer.events("complete")) > 1, "a repair")
+        peer.verify()
+        assert not (peer.out / "maps/table").stat().st_mode & stat.S_IXUSR
+        peer.stop()
+
+
+def test_a_program_that_cannot_be_made_executable_is_never_complete(fleet, tmp_path):
+    write_random(tmp_path / "files/tool", 1000).chmod(0o755)
+    source, peer = fleet.source(tmp_path / "files"), fleet.machine()
+    peer.out.mkdir()
+    share = f'bindfs --chmod-deny {peer.out} {peer.out} && exec "$@"'
+    peer.launch(["unshare", "--mount", "--pid", "--kill-child", "sh", "-c", share, "sh", *peer.command(peers=[source])])
+    peer.wait_for_log("will not make it executable")
+    assert not peer.events("complete")
