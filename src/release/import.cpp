@@ -7,8 +7,10 @@
 #include "disk/files.hpp"
 #include "release/parcel.hpp"
 #include "release/stick.hpp"
-#include "store/state_folder.hpp"
+#include "store/paths.hpp"
+#include "store/report.hpp"
 #include "store/store.hpp"
+#include "store/versions.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -63,6 +65,21 @@ std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const Parcel& parc
   return {known->path};
 }
 
+// The peer's seeds that the install would touch: those of its settings, and those that it has served from.
+std::vector<std::string> seeds_in_the_way(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+  std::vector<std::string> seeds = request.seeds, found;
+  const auto versions = store::read_versions(disk, request.state, request.fleet.publisher);
+  for (const store::Ledger& ledger : versions.value_or(store::Versions{}).ledgers) {
+    if (ledger.place == store::Place::seed) seeds.push_back(ledger.path);
+  }
+  const std::string target = store::paths::installed(disk.resolve(request.out).value_or(request.out), parcel.head());
+  for (const std::string& seed : seeds) {
+    const Result<std::string> path = disk.resolve(seed);
+    if (path && (store::paths::within(*path, target) || store::paths::within(target, *path))) found.push_back(*path);
+  }
+  return found;
+}
+
 // Plays the swarm's part for a store, for one version.
 class Importer {
  public:
@@ -77,12 +94,13 @@ class Importer {
         puts_(contents_.segments.size()) {}
 
   Result<Carried> run() {
-    const store::Config config{.state = request_.state,
-                               .out = request_.out,
-                               .publisher = request_.fleet.publisher,
-                               .seed_from = seeds_in_use(disk_, parcel_, known_),
-                               .fresh_identity = request_.fresh_identity,
-                               .only_name = parcel_.head()->name};
+    store::Config config{.state = request_.state,
+                         .out = request_.out,
+                         .publisher = request_.fleet.publisher,
+                         .seed_from = seeds_in_use(disk_, parcel_, known_),
+                         .fresh_identity = request_.fresh_identity,
+                         .only_name = parcel_.head()->name};
+    std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_), std::back_inserter(config.seed_from));
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
     if (known_ && known_->head.supersedes(parcel_.head())) {
       store_->submit(store::FallBack{parcel_.head()});
@@ -103,6 +121,9 @@ class Importer {
       if (const auto* opened = std::get_if<store::Opened>(&notice)) heads.emplace(opened->head.id(), opened->head);
       if (const auto* loss = std::get_if<store::Discarded>(&notice); loss != nullptr && request.discarded) {
         request.discarded(*heads.at(loss->version), loss->bytes, loss->reason);
+      }
+      if (const auto* remark = std::get_if<store::Remark>(&notice); remark != nullptr && request.remark) {
+        request.remark(remark->message);
       }
       notices.push_back(std::move(notice));
     }
@@ -156,7 +177,7 @@ class Importer {
   void take(const store::Lost& notice) {
     if (notice.fetch) {
       wanted_.insert(wanted_.end(), notice.segments.begin(), notice.segments.end());
-    } else if (known_ && known_->place == store::VersionStatus::Place::published) {
+    } else if (known_ && known_->place == store::VersionStatus::Place::published && disk_.stat(known_->path)) {
       blocked_ = {Error::Kind::exists, "this machine serves that version in place, from files that have changed"};
     } else {
       std::erase_if(wanted_,
@@ -224,8 +245,19 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
   const std::string& name = parcels.front().head()->name;
   Known known = KESTREL_TRY(find_known(disk, request, name));
   std::optional<bundle::SignedHead> newest = known ? std::optional(known->head) : std::nullopt;
+  const store::Report report =
+      store::read_report(disk, request.state, request.fleet.publisher).value_or(store::Report{});
+  const auto damaged = std::ranges::find(report.damaged, name, &store::DamagedRecord::name);
   bool installed = false;
   for (Parcel& parcel : parcels) {
+    if (damaged != report.damaged.end() && damaged->number > parcel.head()->number) {
+      outcome.outdated.push_back(outdated(parcel, {.name = name, .number = damaged->number}));
+      continue;
+    }
+    // A head is signed, so its floor holds even if the rest of its export is damaged.
+    const auto bar =
+        std::ranges::find_if(parcels, [&](Parcel& it) { return bundle::withdraws(it.head(), parcel.head()); });
+    if (bar != parcels.end() && (!newest || bar->head().supersedes(*newest))) newest = bar->head();
     if (known && known->head.supersedes(parcel.head()) && !bundle::may_precede(parcel.head(), known->head))
       newest = known->head;
     if (newest && newest->supersedes(parcel.head())) {

@@ -31,6 +31,9 @@ struct ImportRequest {
   bundle::OnProgress progress;      // starts again for each bundle
   // Told before the saved progress of a version falls, even if the import then fails.
   std::function<void(const bundle::Head& head, std::uint64_t bytes, const std::string& reason)> discarded;
+  // Told what the peer would have logged, such as the names of a user's files that are set aside. May be empty.
+  std::function<void(const std::string& message)> remark;
+  std::vector<std::string> seeds;  // the peer's, which are never changed
   // Called once the exports are open and before anything is written, so that the caller can drop root. May be empty.
   std::function<Status()> opened;
 };

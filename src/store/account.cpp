@@ -58,6 +58,12 @@ void Account::start_copy() {
   ledger_.complete = false;
 }
 
+void Account::start_move(const std::string& top) {
+  std::vector<Former>& formers = ledger_.formers;
+  if (ledger_.held.count() > 0 && formers.size() < kFormersMax) formers.push_back({top, ledger_.held});
+  start_copy();
+}
+
 Status Account::save_index(const bundle::Index& index) {
   return ledger_.indexed ? Status{} : save_pages(context_.disk, version_, index.pages);
 }

@@ -34,6 +34,9 @@ class Account {
   void start_afresh(const std::string& reason);
   // It is to be staged from its published files, which go on counting.
   void start_copy();
+  // It is to be staged in another output folder, from the files that it has at `top`, which go on counting.
+  void start_move(const std::string& top);
+  void end_move() { ledger_.formers.clear(); }
   void set_stamp(std::int64_t stamp_ns);
   // A file of this version keeps this date from an earlier one.
   void inherit_stamp(std::int64_t stamp_ns);

@@ -41,6 +41,12 @@ Config with_out(Config config, const std::string& out) {
 
 }  // namespace
 
+Result<bool> is_listed(disk::FileSystem& disk, const std::string& path) {
+  if (!KESTREL_TRY(exists(disk, path))) return false;
+  const std::vector<disk::Entry> entries = KESTREL_TRY(disk.list(disk::parent_of(path)));
+  return std::ranges::count(entries, disk::name_of(path), &disk::Entry::name) > 0;
+}
+
 Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock)
     : lock(std::move(out_lock)),
       config(with_out(home.config, out)),
@@ -90,7 +96,8 @@ Result<bool> Eviction::is_there(Time now, const Suspect& suspect, const Ledger& 
   if (!top) return means_absent(top.error()) ? Result<bool>(false) : tl::unexpected(top.error());
   Cleared& cleared = cleared_[path];
   if (cleared.digest == Proof::digest(*top) && now < cleared.until) return false;
-  if (top->kind != disk::Kind::link && context_.originals.check_way(ledger.head, path, false)) {
+  if (top->kind != disk::Kind::link && context_.originals.in_the_way(path, false) != path &&
+      KESTREL_TRY(is_listed(context_.disk, path))) {
     const auto index = history_.index_of(ledger);
     if (!index || holds(context_.disk, path, ledger, *index, !target.head->withdrawn)) return true;
   }
@@ -100,6 +107,12 @@ Result<bool> Eviction::is_there(Time now, const Suspect& suspect, const Ledger& 
 
 Result<bool> Eviction::evict(const Suspect& suspect, const Ledger& target) {
   const auto& [ledger, path] = suspect;
+  if (!context_.originals.check_way(ledger.head, path, false)) {
+    return failure(Error::Kind::bad_input,
+                   "{} has been withdrawn, but cannot be removed, since a seed, published files or the state folder "
+                   "lie in or around it: move them",
+                   bundle::shown(path));
+  }
   const std::string out = disk::parent_of(path);
   if (out == context_.config.out) {
     KESTREL_TRY(history_.settle_unless_full());

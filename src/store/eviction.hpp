@@ -9,6 +9,9 @@
 
 namespace kestrel::store {
 
+// Whether something has exactly this name. Where letter case is ignored, the path may lead to another bundle.
+Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);
+
 class Eviction {
  public:
   Eviction(const Context& context, History& history);

@@ -14,7 +14,7 @@ constexpr Duration kBackoffMaxWhenFull = 1s;
 constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
-constexpr Duration kLookAtOutEvery = 2s;
+constexpr Duration kLookAtPlacesEvery = 2s;
 constexpr std::size_t kUnfinishedKeptMax = 4;
 
 }  // namespace
@@ -26,7 +26,8 @@ void Keeper::begin(std::unique_ptr<SavedVersion> version) {
   account_->set_waiting(false);
   stage_ = Stage::found;
   saved_ = out_checked_ = copy_owed_ = false;
-  look_at_out_at_ = evict_at_ = kLongAgo;
+  look_at_places_at_ = evict_at_ = kLongAgo;
+  lapsed_seed_.clear();
   eviction_.emplace(context_, history_);
   history_.restart_pruning();
 }
@@ -230,7 +231,7 @@ Status Keeper::hold() {
   // A seed is served in place unless that would throw away a download.
   if (ledger.place == Place::seed || (!ledger.in_out() && ledger.place == Place::staged && ledger.saved_bytes == 0)) {
     for (const std::string& seed : seeds_) {
-      const std::string difference = Source::find_difference(context_.disk, seed, index_->tree);
+      const std::string difference = Source::find_difference(context_.disk, seed, index_->tree, Place::seed);
       if (difference.empty()) in_place = in_place.value_or(seed);
       if (!difference.empty() && seed == ledger.path) context_.outputs.notify(Remark{difference});
     }
@@ -278,13 +279,20 @@ Status Keeper::download() {
     if (ledger.place != Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
     KESTREL_TRY(drop_unfinished());
   }
+  const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
   if (!origin.empty()) copies.push_back({origin, index_});
   if (ledger.place == Place::published && !origin.empty()) {
     account_->start_copy();
-  } else if (!installed && ledger.place != Place::staged) {
+  } else if (own && !ledger.path.empty() && ledger.path != target) {
+    move_out_folder();
+  } else if (!own) {
     account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
+  }
+  for (const Former& former : ledger.formers) {
+    std::erase_if(copies, [&](const bundle::LocalCopy& copy) { return copy.top == former.top && !copy.index; });
+    copies.insert(copies.begin(), {former.top, index_, former.held});
   }
   account_->set_place(ledger.place, target);
   const std::string top = installed ? target : paths::staged(context_.config.out, head());
@@ -294,6 +302,34 @@ Status Keeper::download() {
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
   download_.emplace(feed_ ? feed_->context() : context_, *account_, location_, std::move(copies), std::move(earlier));
   return {};
+}
+
+void Keeper::move_out_folder() {
+  const Ledger& ledger = version_->ledger();
+  const std::string top =
+      ledger.place == Place::installed ? ledger.path : paths::staged(disk::parent_of(ledger.path), head());
+  if (ledger.held.count() > 0) {
+    context_.outputs.notify(Remark{fmt::format(
+        "{} is copied to the new output folder. The peer leaves {} as it is: remove it once the bundle is complete",
+        head()->name, bundle::shown(top))});
+  }
+  account_->start_move(top);
+}
+
+void Keeper::return_to_place() {
+  const Ledger& ledger = version_->ledger();
+  const Place place = lapsed_seed_.empty() ? Place::published : Place::seed;
+  const std::string top = place == Place::seed ? lapsed_seed_ : ledger.origin;
+  if (!staging() || ledger.in_out() || ledger.saved_bytes > 0 || download_->held().count() > 0) return;
+  if (top.empty() || !location_->origin.empty() ||
+      !Source::find_difference(context_.disk, top, index_->tree, place).empty())
+    return;
+  download_.reset();
+  feed_.reset();
+  lapsed_seed_.clear();
+  start_over();
+  source_.emplace(context_, *account_, offer(top), place);
+  look_at_places_at_ = kLongAgo;
 }
 
 Status Keeper::leave_place_if_out_exists() {
@@ -324,18 +360,23 @@ void Keeper::start_over() {
 }
 
 Result<Time> Keeper::step_holding(Time now) {
-  if (source_ && now >= look_at_out_at_) {
-    look_at_out_at_ = now + kLookAtOutEvery;
-    KESTREL_TRY(leave_place_if_out_exists());
+  if (now >= look_at_places_at_) {
+    return_to_place();
+    look_at_places_at_ = now + kLookAtPlacesEvery;
+    if (source_) KESTREL_TRY(leave_place_if_out_exists());
   }
-  if (source_ && (source_->disappointed() || (source_->lapsed(now) && check_way(false)))) start_over();
+  if (source_ && source_->disappointed()) start_over();
+  if (source_ && source_->lapsed(now) && check_way(false)) {
+    if (version_->ledger().place == Place::seed) lapsed_seed_ = location_->top;
+    start_over();
+  }
   if (holding() == nullptr) KESTREL_TRY(download());
   if (staging())
     KESTREL_TRY(check_way(version_->ledger().in_out()));  // another bundle may have been published from there meanwhile
   const auto standing = [&] { return std::pair(version_->ledger().place, holding()->completed()); };
   const auto before = standing();
   Result<Time> next = holding()->step(now);
-  if (next && *next > now && source_) next = std::min(*next, look_at_out_at_);
+  if (next && *next > now && source_) next = std::min(*next, look_at_places_at_);
   if (next && *next > now && feed_) next = std::min(*next, KESTREL_TRY(feed_->step(now, *download_)));
   if (standing() != before) history_.restart_pruning();
   if (download_ && completed() && !location_->origin.empty()) {
@@ -388,6 +429,7 @@ void Keeper::note(const Status& status) {
 }
 
 Status Keeper::recover() {
+  return_to_place();
   // Somebody may have removed these.
   KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
   KESTREL_TRY(version_->make_folder());

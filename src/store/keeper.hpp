@@ -68,6 +68,10 @@ class Keeper {
   Status leave_place_if_out_exists();
   // While the target is no withdrawal, which would wait for it. Returns when to come back.
   Time evict(Time now);
+  // Gives up a download that has got nowhere, once the files are back whose absence began it.
+  void return_to_place();
+  // The ledger is about another output folder than the peer's.
+  void move_out_folder();
   void start_over();
   std::shared_ptr<Location> offer(const std::string& top, const std::string& origin = "");
   [[nodiscard]] Status check_way(bool installed) const;
@@ -90,6 +94,7 @@ class Keeper {
   Stage stage_ = Stage::found;
   Time opened_at_ = kLongAgo;
   std::vector<std::string> seeds_;
+  std::string lapsed_seed_;
   bool saved_ = false;  // by this process
   Time prune_at_ = kLongAgo;
   std::string prune_problem_;  // the last one told
@@ -104,7 +109,7 @@ class Keeper {
   std::shared_ptr<Location> location_;
   bool out_checked_ = false;
   bool copy_owed_ = false;  // OUT/NAME has been seen
-  Time look_at_out_at_ = kLongAgo, evict_at_ = kLongAgo;
+  Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo;
   std::string eviction_problem_;  // the last one told
 
   std::optional<Error> problem_;

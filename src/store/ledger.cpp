@@ -12,7 +12,26 @@ constexpr std::size_t kSaveBytesGoal = 32 << 10;  // a long ledger is written in
 constexpr std::size_t kTextBytesMax = 16 << 10;
 
 // Format 1 is the same without these fields.
-enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps };
+enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps, formers };
+
+// The lengths of runs of non-members and members, by turns.
+void write_runs(Writer& out, const Bitmap& set) {
+  bool members = false;
+  for (std::uint32_t at = 0; at < set.size(); members = !members) {
+    const std::uint32_t end = set.find(!members, at);
+    out.varint(end - at);
+    at = end;
+  }
+}
+
+void read_runs(Reader& in, Bitmap& set) {
+  bool members = false;
+  for (std::uint32_t at = 0; at < set.size() && in.ok(); members = !members) {
+    const std::uint32_t end = at + in.varint32(set.size() - at);
+    for (; members && at < end; ++at) set.set(at);
+    at = end;
+  }
+}
 
 void write_text_field(Writer& out, Tag tag, const std::string& text) {
   if (!text.empty()) write_field(out, tag, as_bytes(text.substr(0, kTextBytesMax)));
@@ -34,6 +53,13 @@ void write_fields(Writer& out, const Ledger& ledger) {
     if (stamp != ledger.stamp_ns) Writer(stamps).fixed(static_cast<std::uint64_t>(stamp));
   }
   if (!stamps.empty()) write_field(out, Tag::stamps, stamps);
+  Bytes formers;
+  Writer list(formers);
+  for (const Former& former : ledger.formers) {
+    list.sized(as_bytes(former.top));
+    write_runs(list, former.held);
+  }
+  if (!formers.empty()) write_field(out, Tag::formers, formers);
 }
 
 void read_field(Ledger& ledger, Tag tag, Reader& value) {
@@ -47,24 +73,9 @@ void read_field(Ledger& ledger, Tag tag, Reader& value) {
     const std::uint32_t entry = value.varint32();
     ledger.restored[entry] = value.varint32();
   }
-}
-
-// The lengths of runs of non-members and members, by turns.
-void write_runs(Writer& out, const Bitmap& set) {
-  bool members = false;
-  for (std::uint32_t at = 0; at < set.size(); members = !members) {
-    const std::uint32_t end = set.find(!members, at);
-    out.varint(end - at);
-    at = end;
-  }
-}
-
-void read_runs(Reader& in, Bitmap& set) {
-  bool members = false;
-  for (std::uint32_t at = 0; at < set.size() && in.ok(); members = !members) {
-    const std::uint32_t end = at + in.varint32(set.size() - at);
-    for (; members && at < end; ++at) set.set(at);
-    at = end;
+  while (tag == Tag::formers && value.left() > 0 && ledger.formers.size() < kFormersMax) {
+    ledger.formers.push_back({std::string(as_text(value.sized(kTextBytesMax))), Bitmap(ledger.held.size())});
+    read_runs(value, ledger.formers.back().held);
   }
 }
 

@@ -17,6 +17,13 @@ enum class Repair : std::uint8_t {
   staging,  // that tree is being filled, or has just taken the place of the damaged one
 };
 
+// What a version had in another output folder.
+struct Former {
+  std::string top;
+  Bitmap held;
+};
+constexpr std::size_t kFormersMax = 8;
+
 // While the version is staged, `path` is where it will be installed.
 struct Ledger : VersionStatus {
   crypto::PublicKey publisher{};
@@ -28,6 +35,7 @@ struct Ledger : VersionStatus {
   bool switching = false;      // while staged: the switch may have happened, so only the trees can tell
   Repair repair = Repair::none;
   std::map<std::uint32_t, std::uint32_t> restored;  // by entry: how often a repair has undone a program's change
+  std::vector<Former> formers;                      // still to be copied from. Their segments count meanwhile
 
   static Ledger empty(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static Ledger published(const crypto::PublicKey& publisher, const bundle::SignedHead& head, const std::string& top);

@@ -3,6 +3,7 @@
 #include "bundle/names.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
+#include "store/state_folder.hpp"
 
 namespace kestrel::store {
 
@@ -32,9 +33,9 @@ Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outp
   }
 }
 
-void Originals::add_publication(std::string record, std::string path) {
+void Originals::add_publication(const bundle::SignedHead& head, std::string path) {
   const std::scoped_lock lock(mutex_);
-  publications_.push_back({std::move(record), std::move(path)});
+  publications_.push_back({head, std::move(path)});
 }
 
 Status Originals::check_way(const bundle::SignedHead& head, const std::string& target, bool installed) const {
@@ -69,10 +70,23 @@ std::optional<std::string> Originals::in_the_way(const std::string& target, bool
     const auto found = disk_.stat(path);
     return found || !means_absent(found.error());
   };
-  for (const auto& [record, path] : overlapping) {
-    if (remains(record) && remains(path)) return path;
+  for (const Publication& one : overlapping) {
+    if (remains(paths::version(state_, one.head.id())) && remains(one.path) &&
+        !leaves_out(one, disk::parent_of(target)))
+      return one.path;
   }
   return std::nullopt;
+}
+
+bool Originals::leaves_out(const Publication& publication, const std::string& folder) const {
+  if (!folder.starts_with(publication.path + '/')) return false;
+  const std::pair key(publication.head.id(), folder.substr(publication.path.size() + 1));
+  std::unique_lock lock(mutex_);
+  if (const auto known = left_out_.find(key); known != left_out_.end()) return known->second;
+  lock.unlock();
+  const auto index = read_index(disk_, state_, publication.head);
+  lock.lock();
+  return index && (left_out_[key] = !index->tree.find(key.second));
 }
 
 std::optional<std::vector<std::string>> Originals::answering_seeds(Time asked_at) {

@@ -19,8 +19,10 @@ class Originals {
  public:
   Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work);
 
-  // `record` is the version's folder in the state folder, which goes when a later version is complete.
-  void add_publication(std::string record, std::string path);
+  // It counts until the version's record goes, which is when a later version is complete.
+  void add_publication(const bundle::SignedHead& head, std::string path);
+  // The seed or published path that a change at `target` would touch, if there is one.
+  [[nodiscard]] std::optional<std::string> in_the_way(const std::string& target, bool installed) const;
   // Fails if an install or a removal at `target` would move or change a seed, published files or the state folder.
   // Files that were published from an `installed` copy do not stop its upkeep.
   [[nodiscard]] Status check_way(const bundle::SignedHead& head, const std::string& target, bool installed) const;
@@ -31,7 +33,8 @@ class Originals {
 
  private:
   struct Publication {
-    std::string record, path;
+    bundle::SignedHead head;
+    std::string path;
   };
   struct Seed {
     std::string path;
@@ -40,7 +43,8 @@ class Originals {
     std::atomic<bool> hung = false;
   };
 
-  [[nodiscard]] std::optional<std::string> in_the_way(const std::string& target, bool installed) const;
+  // Whether the publication has `folder` beneath it, but not among what was signed.
+  [[nodiscard]] bool leaves_out(const Publication& publication, const std::string& folder) const;
 
   disk::FileSystem& disk_;
   std::string state_;
@@ -48,6 +52,7 @@ class Originals {
   std::deque<Seed> seeds_;
   mutable std::mutex mutex_;
   std::vector<Publication> publications_;
+  mutable std::map<std::pair<VersionId, std::string>, bool> left_out_;  // by version and relative path
 };
 
 }  // namespace kestrel::store

@@ -24,7 +24,9 @@ Status Removal::uninstall_bundle() {
   KESTREL_TRY(history_.settle_unless_full());
   KESTREL_TRY(history_.drop_unfinished(ledger, nullptr, 0));
   const std::string target = paths::installed(context_.config.out, ledger.head);
-  if (context_.originals.check_way(ledger.head, target, false)) KESTREL_TRY(uninstall(context_, ledger.head));
+  const bool is_twin = KESTREL_TRY(exists(context_.disk, target)) && !KESTREL_TRY(is_listed(context_.disk, target));
+  if (!is_twin && context_.originals.check_way(ledger.head, target, false))
+    KESTREL_TRY(uninstall(context_, ledger.head));
   history_.restart_pruning();
   phase_ = Phase::pruning;
   return {};

@@ -46,8 +46,8 @@ void add_word(Versions& versions, const crypto::PublicKey& publisher, const Peer
 // version is as good as staged.
 void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle, bool running) {
   VersionStatus& newest = bundle.newest;
-  if (!bundle.installed || newest.place == Place::staged || !disk.stat(bundle.installed->path)) return;
-  if (paths::within(newest.path, bundle.installed->path) || paths::within(bundle.installed->path, newest.path)) return;
+  const std::string& older = bundle.installed ? bundle.installed->path : bundle.withdrawn_path;
+  if (older.empty() || newest.place == Place::staged || newest.path == older || !disk.stat(older)) return;
   newest.place = Place::staged;
   newest.origin = std::exchange(newest.path, "");
   newest.complete = false;

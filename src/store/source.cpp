@@ -6,7 +6,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kSeedPatience = 30s;
+constexpr Duration kPatience = 20s;
 
 // Stops a survey at its first finding, with an error that names it.
 class Inspector final : public Survey::Visitor {
@@ -60,8 +60,9 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
                                  unannounced_, none, none});
 }
 
-std::string Source::find_difference(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
-  return Inspector(top, tree).run(disk, Place::seed);
+std::string Source::find_difference(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                                    Place place) {
+  return Inspector(top, tree).run(disk, place);
 }
 
 void Source::set_obstacle(const std::string& obstacle) {
@@ -73,10 +74,11 @@ void Source::set_obstacle(const std::string& obstacle) {
   context_.outputs.notify(Remark{obstacle});
 }
 
-bool Source::lapsed(Time now) const { return place_ == Place::seed && now - kSeedPatience >= wrong_since_; }
+bool Source::lapsed(Time now) const { return now - kPatience >= wrong_since_; }
 
 Result<Time> Source::step(Time now) {
-  wrong_since_ = complaint_.empty() ? kNever : std::min(wrong_since_, now);
+  const bool wrong = !complaint_.empty() && (place_ == Place::seed || !context_.disk.stat(location_->top));
+  wrong_since_ = !wrong ? kNever : std::min(wrong_since_, now);
   if (scrubber_.surveyed_once() && proof_.has_suspects()) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
     KESTREL_TRY(check(*proof_.next_suspect()));

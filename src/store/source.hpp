@@ -14,7 +14,8 @@ class Source final : public Holding {
   Source(const Context& context, Account& account, std::shared_ptr<Location> location, Place place);
 
   // How the files at `top` differ from the tree in names, kinds, sizes, modes or links. Empty if they do not.
-  static std::string find_difference(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);
+  static std::string find_difference(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                                     Place place);
 
   Result<Time> step(Time now) override;
   Status recover() override { return commit(); }
@@ -27,7 +28,8 @@ class Source final : public Holding {
   void set_obstacle(const std::string& obstacle);
   // A seed that has not been whole since this process began is only good for its parts.
   [[nodiscard]] bool disappointed() const { return place_ == Place::seed && !was_whole_ && !complaint_.empty(); }
-  // So is one that has been wrong or away for more than a moment.
+  // So is one that has been wrong or away for more than a moment. Published files lapse only by being away, since their
+  // owner edits them for the next version.
   [[nodiscard]] bool lapsed(Time now) const;
 
  private:

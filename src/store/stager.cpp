@@ -158,16 +158,19 @@ Status Stager::sync_data() {
   return synced;
 }
 
-// Published files that are still to be copied are on this disk and are served, so they count.
+// What is still to be copied from published files, or from another output folder, is on this machine and so counts.
 void Stager::set_totals() {
   Bitmap counted = held_;
   std::uint64_t counted_bytes = held_bytes_;
-  if (salvage_ && !location_.origin.empty()) {
+  if (salvage_ && (!location_.origin.empty() || !ledger_.formers.empty())) {
     const Bitmap& local = salvage_->local();
     for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) {
+      const auto has = [&](const Former& former) { return former.held.test(at); };
+      if (location_.origin.empty() && std::ranges::none_of(ledger_.formers, has)) continue;
       if (counted.set(at)) counted_bytes += bytes_of(at);
     }
   }
+  if (!copying()) account_.end_move();
   account_.set_held(held_, counted_bytes, packets_.saved_bytes(counted));
 }
 

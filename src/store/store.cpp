@@ -118,7 +118,7 @@ class Store::Parts {
     // Files that were moved out of the way of their own copy are not there any more.
     const bool replaced = ledger.in_out() && (paths::within(origin, ledger.path) || paths::within(ledger.path, origin));
     if (!origin.empty() && !replaced && !ledger.head->withdrawn) {
-      originals_.add_publication(paths::version(config_.state, ledger.head.id()), origin);
+      originals_.add_publication(ledger.head, origin);
     }
     if (concerns(ledger.head)) found_[ledger.head->name].push_back(std::move(ledger));
   }

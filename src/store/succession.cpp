@@ -86,7 +86,7 @@ void Succession::serve_from(const ServeFrom& request) {
   is_target(id) ? void(keeper_.release()) : void(history_.take(id));
   lender_.hand_over(id);
   unsaved_.insert(id);
-  context_.originals.add_publication(paths::version(context_.config.state, id), request.path);
+  context_.originals.add_publication(request.head, request.path);
   add({Ledger::published(context_.config.publisher, request.head, request.path)});
 }
 

@@ -67,6 +67,21 @@ TEST(LetterCase, NamesThatTheFileSystemWouldMergeAreRefusedUpFront) {
   }
 }
 
+TEST(LetterCase, AWithdrawalLeavesTheBundleWhoseNameDiffersOnlyInCase) {
+  const Release live = Release::make(folder_v1().files, 1, "Maps"), end = Release::withdrawal(2);
+  Peer peer;
+  CaseBlindDisk blind(peer.disk);
+  peer.through = &blind;
+  peer.offer(live);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(live));
+  const std::size_t puts = peer.puts;
+  peer.offer(end);
+  ASSERT_TRUE(peer.complete(end));
+  EXPECT_EQ(list_tree(peer.disk, "/out/Maps"), live.listing);
+  EXPECT_EQ(peer.puts, puts);
+}
+
 TEST(LetterCase, OtherBundlesInstallThere) {
   const Release release = Release::make({{"README", noise(100, 1)}, {"Docs/readme", noise(100, 2)}});
   Peer peer;

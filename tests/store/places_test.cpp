@@ -25,5 +25,59 @@ TEST(Places, ASeedThatStaysAwayIsFetchedButOneThatComesBackIsNot) {
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
 }
 
+TEST(Places, PublishedFilesThatStayAwayAreFetched) {
+  Peer peer;
+  must(peer.start());
+  peer.publish(folder_v1(), "/top");
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.offer(folder_v1());
+  must(peer.disk.outside().rename("/top", "/away"));
+  peer.run(10s);
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
+}
+
+TEST(Places, PublishedFilesThatComeBackAreServedInPlaceThoughNoCopyWouldFit) {
+  Peer peer;
+  must(peer.start());
+  peer.publish(folder_v1(), "/top");
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.leave_free(100'000);
+  must(peer.disk.outside().rename("/top", "/away"));
+  peer.run(2min);
+  must(peer.disk.outside().rename("/away", "/top"));
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  EXPECT_EQ(must(read_bundles(peer.disk.outside(), "/state")).at(0).newest.path, "/top");
+}
+
+TEST(Places, AnotherOutputFolderCostsNoProgressWheneverThePowerIsCut) {
+  for (const std::size_t segments : {std::size_t{4}, folder_v1().blobs.size()}) {
+    for (std::uint64_t calls = 0, cut = 1; cut != 0 && !HasFailure(); calls += 3) {
+      SCOPED_TRACE(calls);
+      Peer peer(calls);
+      peer.offer(folder_v1());
+      peer.puts_left = segments;
+      must(peer.start());
+      peer.run(10s);
+      const Progress before = peer.progress(folder_v1());
+      ASSERT_GT(before.decoded_bytes, 0);
+
+      peer.config.out = "/new";
+      peer.stop();
+      peer.disk.cut_power_after(calls);
+      if (peer.start()) peer.run(3s);
+      cut = peer.disk.running() ? 0 : 1;
+      if (cut == 0) peer.disk.cut_power_after(UINT32_MAX);
+      must(peer.start());
+      peer.run(10s);
+      EXPECT_EQ(peer.progress(folder_v1()).decoded_bytes, before.decoded_bytes);
+      peer.puts_left = SIZE_MAX;
+      ASSERT_TRUE(peer.complete(folder_v1()));
+      EXPECT_EQ(peer.puts, folder_v1().blobs.size());
+      EXPECT_THAT(peer.discards, testing::IsEmpty());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::store

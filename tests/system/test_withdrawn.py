@@ -81,3 +81,35 @@ def test_withdrawn_files_do_not_return_from_a_backup_but_the_name_is_the_users(s
     own = snapshot(write_random(laptop.out / "maps/maps/north.bin", 600_000, seed=9).parents[1])
     laptop.start(peers=[source]).wait_for("withdrawn")
     assert snapshot(laptop.out / "maps") == own
+
+
+def test_an_output_folder_that_a_publication_leaves_out_is_still_kept_up(fleet, source, tmp_path):
+    camp = fleet.machine()
+    camp.out = write_random(tmp_path / "data/guide", 1000).parent / "bundles"
+    camp.start(peers=[source]).wait_for("complete")
+    camp.publish(tmp_path / "data", "guides", "--exclude", "/bundles")
+    camp.wait_for("complete", name="guides")
+    source.publish(write_tree(tmp_path / "v2", seed=2))
+    camp.wait_for("complete", name="maps", version=2)
+    withdraw(source)
+    camp.wait_for("withdrawn")
+    assert not (camp.out / "maps").exists()
+
+
+def test_a_withdrawal_that_a_seed_stands_in_the_way_of_is_not_called_done(source, laptop):
+    seed = write_random(laptop.out / "maps/mine/other", 1000).parent
+    withdraw(source)
+    source.wait_for("withdrawn")
+    laptop.start("--seed-from", seed, peers=[source]).wait_for_log("cannot be removed")
+    wait_until(lambda: laptop.status()[0]["problem"], "status to say why")
+    assert not laptop.status()[0]["complete"]
+    assert not laptop.events("withdrawn")
+    assert (seed / "other").exists()
+
+
+def test_a_stopped_publisher_with_withdrawn_files_is_not_complete(laptop, tmp_path):
+    withdraw(laptop)
+    laptop.publish(write_tree(tmp_path / "v3", seed=3))
+    assert not laptop.status()[0]["complete"]
+    laptop.start().wait_for("complete", version=3)
+    assert not signed_files_in(laptop.out)
