@@ -12,13 +12,33 @@ constexpr std::uint8_t kFormat = 2;                                 // format 1 
 constexpr std::uint64_t kNumberMax = (std::uint64_t{1} << 53) - 1;  // exact in any reader of JSON
 
 // A reader may skip an even tag that it does not know. An odd one changes what the head means.
-enum class Tag : std::uint8_t { floor = 1, withdrawn = 3, is_private = 5, ancestors = 8, unseen = 10 };
+enum class Tag : std::uint8_t {
+  floor = 1,
+  withdrawn = 3,
+  is_private = 5,
+  ancestors = 8,
+  handovers = 12,
+  salt = 14,
+  signed_at = 16
+};
 
 struct Decoded {
   Head head;
   bool later = false;  // only a later release can tell what it means
   bool well_formed = false;
 };
+
+std::vector<Ancestry::Mark> read_marks(Reader& in) {
+  std::vector<Ancestry::Mark> marks;
+  while (in.left() > 0) marks.push_back(in.array<sizeof(Ancestry::Mark)>());
+  return marks;
+}
+
+void write_marks(Writer& out, Tag tag, const std::vector<Ancestry::Mark>& marks) {
+  Bytes bytes;
+  for (const Ancestry::Mark& mark : marks) Writer(bytes).raw(mark);
+  if (!bytes.empty()) write_field(out, tag, bytes);
+}
 
 // Reads the bytes before the signature.
 Decoded decode(ByteView bytes) {
@@ -51,10 +71,16 @@ Decoded decode(ByteView bytes) {
           head.is_private = true;
           break;
         case Tag::ancestors:
-          while (value.left() > 0) head.ancestry.marks.push_back(value.array<sizeof(Ancestry::Mark)>());
+          head.ancestry.marks = read_marks(value);
           break;
-        case Tag::unseen:
-          head.ancestry.unseen_up_to = value.varint();
+        case Tag::handovers:
+          head.ancestry.handovers = read_marks(value);
+          break;
+        case Tag::salt:
+          head.salt = value.varint();
+          break;
+        case Tag::signed_at:
+          head.signed_at_ms = value.varint();
           break;
         default:
           decoded.later |= static_cast<unsigned>(tag) % 2 == 1;
@@ -105,10 +131,13 @@ bool BlobRef::matches(ByteView blob) const {
   return blob.size() == bytes && *this == (is_short ? short_of(blob) : of(blob));
 }
 
-Ancestry Ancestry::after(const VersionId& id) const {
+Ancestry Ancestry::after(const VersionId& id, const std::optional<VersionId>& own) const {
   Ancestry next = *this;
   next.marks.insert(next.marks.begin(), mark_of(id));
   next.marks.resize(std::min(next.marks.size(), kAncestorsMax));
+  next.handovers.insert(next.handovers.begin(), mark_of(id));
+  if (own) std::erase(next.handovers, mark_of(*own));
+  next.handovers.resize(std::min(next.handovers.size(), kHandoversMax));
   return next;
 }
 
@@ -146,10 +175,10 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   write_number_field(out, Tag::floor, head.floor);
   if (head.withdrawn) write_field(out, Tag::withdrawn);
   if (head.is_private) write_field(out, Tag::is_private);
-  Bytes marks;
-  for (const Ancestry::Mark& mark : head.ancestry.marks) Writer(marks).raw(mark);
-  if (!marks.empty()) write_field(out, Tag::ancestors, marks);
-  write_number_field(out, Tag::unseen, head.ancestry.unseen_up_to);
+  write_marks(out, Tag::ancestors, head.ancestry.marks);
+  write_marks(out, Tag::handovers, head.ancestry.handovers);
+  write_number_field(out, Tag::salt, head.salt);
+  write_number_field(out, Tag::signed_at, head.signed_at_ms);
   out.raw(crypto::sign(publisher_key, made.bytes_));
   made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 
 #include "base/result.hpp"
@@ -20,7 +21,7 @@ constexpr std::uint32_t kPageBytesMax = 64 << 10;  // of an index page or a list
 constexpr std::size_t kBundleNameBytesMax = 64;
 constexpr std::size_t kHeadBytesMax = 512;
 constexpr std::size_t kShortHashBytes = 12;
-constexpr std::size_t kAncestorsMax = 32;
+constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24;
 
 // Names a segment or an index page: bytes that travel as one coded unit and are checked alone.
 struct BlobRef {
@@ -39,12 +40,15 @@ struct Ancestry {
   using Mark = std::array<std::uint8_t, 4>;
   static Mark mark_of(const VersionId& id) { return Reader(id).array<sizeof(Mark)>(); }
 
-  std::vector<Mark> marks;         // of the version before this one, of the one before that, and so on
-  std::uint64_t unseen_up_to = 0;  // the line began with a publisher that knew no version, and passed these numbers
+  std::vector<Mark> marks;      // of the version before this one, of the one before that, and so on
+  std::vector<Mark> handovers;  // of the last that each other machine published, however long ago
 
-  [[nodiscard]] bool has(const VersionId& id) const { return std::ranges::count(marks, mark_of(id)) > 0; }
-  // That of a version which replaces the one that has this ancestry and this id.
-  [[nodiscard]] Ancestry after(const VersionId& id) const;
+  [[nodiscard]] bool has(const VersionId& id) const {
+    return std::ranges::count(marks, mark_of(id)) + std::ranges::count(handovers, mark_of(id)) > 0;
+  }
+  // That of a version which replaces the one that has this ancestry and this id. `own` is the last that the signing
+  // machine published.
+  [[nodiscard]] Ancestry after(const VersionId& id, const std::optional<VersionId>& own) const;
 };
 
 struct Head {
@@ -59,6 +63,8 @@ struct Head {
   bool withdrawn = false;   // the bundle ends here. Its content is an empty folder
   bool is_private = false;  // only one group of a machine's users may read it
   Ancestry ancestry;
+  std::uint64_t salt = 0;          // random, so that a version which is signed again is not its own ancestor
+  std::uint64_t signed_at_ms = 0;  // by the publisher's calendar. It plays no part in the order
 };
 
 // A bundle's name is also a file name on every peer: letters, digits, '.', '_' and '-', from a letter or digit.

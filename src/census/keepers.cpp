@@ -13,7 +13,6 @@ constexpr Duration kSilenceMin = 40s, kUnansweredMin = 3s;
 constexpr int kFarewells = 8;
 constexpr std::size_t kAbsentMax = 8192;  // one peer may be the only keeper of a fleet that is prepared in turns
 constexpr Duration kAbsentFor = 24h;
-constexpr std::size_t kCrowd = 8;  // so many neighbours do not all fall silent at once
 
 bool has_lost_a_copy(const Bytes& earlier_card, const PeerStatus& status) {
   const PeerStatus earlier = Card::parse(earlier_card).value_or(Card{}).status;
@@ -43,7 +42,6 @@ void Keepers::leave(Time now) {
 
 void Keepers::on_connected(link::ConnectionId connection) {
   std::erase_if(absent_, [&](const auto& pair) { return pair.first == neighbours_.remote(connection).id; });
-  neighbours_max_ = std::max(neighbours_max_, neighbours_.all().size());
   due_at_ = kLongAgo;
 }
 
@@ -54,8 +52,7 @@ void Keepers::on_closed(Time now, link::ConnectionId connection) {
   const link::Remote& remote = neighbours_.remote(connection);
   const Duration silence = now - remote.heard_at;
   const bool fell_silent = silence >= kSilenceMin || remote.unanswered_since <= now - kUnansweredMin;
-  if (kept && (remote.stopped || (fell_silent && !cut_off(now, silence / 2))))
-    note_absent(now, remote, kept.mapped().card);
+  if (kept && (remote.stopped || fell_silent)) note_absent(now, remote, kept.mapped().card);
 }
 
 void Keepers::note_absent(Time now, const link::Remote& remote, SharedBytes card) {
@@ -63,13 +60,6 @@ void Keepers::note_absent(Time now, const link::Remote& remote, SharedBytes card
   if (absent_.size() == kAbsentMax) absent_.pop_front();
   absent_.emplace_back(remote.id, Entry{.card = std::move(card), .gone_since = remote.heard_at});
   vouch_(now, absent_.back().second);
-}
-
-// Whether the silence is more likely this peer's own, as after a closed lid.
-bool Keepers::cut_off(Time now, Duration for_how_long) const {
-  return neighbours_max_ >= kCrowd && std::ranges::none_of(neighbours_.all(), [&](link::ConnectionId connection) {
-           return now - neighbours_.remote(connection).heard_at < for_how_long;
-         });
 }
 
 void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {

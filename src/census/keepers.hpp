@@ -45,7 +45,6 @@ class Keepers {
 
   void recruit();
   void note_absent(Time now, const link::Remote& remote, SharedBytes card);
-  [[nodiscard]] bool cut_off(Time now, Duration for_how_long) const;
 
   Neighbours& neighbours_;
   bool keeps_;
@@ -55,7 +54,6 @@ class Keepers {
   std::vector<link::ConnectionId> unwilling_;
   std::map<link::ConnectionId, Kept> kept_;  // for neighbours
   std::deque<std::pair<link::PeerId, Entry>> absent_;
-  std::size_t neighbours_max_ = 0;
   Time due_at_ = kNever;
 };
 

@@ -261,7 +261,7 @@ bool Tree::uses(link::ConnectionId connection) const {
 }
 
 std::uint64_t Tree::outstanding() const {
-  std::uint64_t count = awaited_.size();
+  std::uint64_t count = awaited_.empty() ? 0 : 1;
   for (const auto& [connection, inbox] : children_) count += inbox.outstanding();
   return count;
 }

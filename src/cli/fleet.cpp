@@ -130,7 +130,7 @@ class ShowFleet final : public Command {
   // A version may have been published here since the watch began, so a go takes a fresh look at the state folder.
   Result<console::Assessment> assess(census::Census& census, Time now) {
     for (const Bytes& bytes : census.take_heads()) {
-      if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) heard_.try_emplace(head->id(), *head);
+      if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) hear(*head);
     }
     console::Assessment fleet = console::assess(census.view(now), goal_);
     const bool in_doubt = request_successors(census, now, fleet);
@@ -138,6 +138,8 @@ class ShowFleet final : public Command {
     KESTREL_TRY(read_state());
     return console::assess(census.view(now), goal_);
   }
+
+  void hear(const bundle::SignedHead& head) { goal_.heads.try_emplace(census::short_id(head.id()), head); }
 
   // Only its head tells whether another version has replaced one that was published here. Returns whether there is one.
   bool request_successors(census::Census& census, Time now, const console::Assessment& fleet) {
@@ -147,7 +149,7 @@ class ShowFleet final : public Command {
       const auto own = std::ranges::find(goal_.publications, version.bundle, &store::Publication::bundle);
       if (!version.newest || own == goal_.publications.end() || census::short_id(own->id) == version.id) continue;
       any = true;
-      if (!due) continue;
+      if (!due || goal_.heads.contains(version.id)) continue;
       requested_at_ = now;
       census.request_head(now, version.bundle);
     }
@@ -166,17 +168,13 @@ class ShowFleet final : public Command {
       const bundle::SignedHead& head = status.newest.head;
       goal_.known.push_back(
           {head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
-      heard_.try_emplace(head.id(), head);
+      hear(head);
     }
-    for (const auto& entry : heard_) {
-      const bundle::SignedHead& head = entry.second;
-      std::erase_if(goal_.publications, [&](const store::Publication& own) {
-        return own.bundle == head->name && own.id != head.id() && head->number >= own.number && !own.ignored_for(head);
-      });
-    }
-    if (report->damaged.empty()) return {};
-    for (const store::Publication& own : goal_.publications) {  // the damaged ledger may be that of any
-      goal_.known.push_back({own.bundle, own.number, census::short_id(own.id), own.total_bytes});
+    for (const store::Publication& own : goal_.publications) {  // its ledger may be damaged or lost
+      const auto known = std::ranges::find(goal_.known, own.bundle, &console::Version::bundle);
+      if (own.damaged || (known != goal_.known.end() && known->number >= own.number)) continue;
+      goal_.known.push_back({own.bundle, own.number, census::short_id(own.id), own.total_bytes,
+                             own.kind == store::Publication::Kind::withdrawal});
     }
     return {};
   }
@@ -193,7 +191,6 @@ class ShowFleet final : public Command {
   std::optional<link::Address> listen_;
   crypto::PublicKey publisher_{};
   console::Goal goal_;
-  std::map<bundle::VersionId, bundle::SignedHead> heard_;  // from the state folder, and from neighbours
   Time requested_at_ = kLongAgo;
   Duration timeout_ = Duration::max();
   bool wait_ = false, all_ = false, json_ = false;

@@ -32,7 +32,7 @@ bool soon(const std::function<bool()>& done) {
 }  // namespace
 
 LocalPeer::LocalPeer(std::string state, const crypto::PublicKey& publisher, const std::string& name)
-    : state_(std::move(state)), publisher_(publisher) {
+    : state_(std::move(state)), name_(name), publisher_(publisher) {
   status(name);
 }
 
@@ -51,6 +51,8 @@ std::vector<bundle::SignedHead> LocalPeer::heads(const std::string& name) {
   }
   return heads;
 }
+
+bool LocalPeer::has_neighbours() { return status(name_).value_or(control::PeerStatus{}).neighbours > 0; }
 
 // It counts once the peer's own record says so.
 Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& top) {

@@ -12,6 +12,7 @@ class LocalPeer final : public release::RunningPeer {
   LocalPeer(std::string state, const crypto::PublicKey& publisher, const std::string& name);
 
   std::vector<bundle::SignedHead> heads(const std::string& name) override;
+  bool has_neighbours() override;
   Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
 
   // The peer may be another user, or have other mounts, than this command. Fails too if that leaves it in doubt.
@@ -29,7 +30,7 @@ class LocalPeer final : public release::RunningPeer {
   std::optional<host::control::PeerStatus> status(const std::string& name);
   Status check_answers_or_sees_the_same(const std::string& top);
 
-  std::string state_;
+  std::string state_, name_;
   crypto::PublicKey publisher_;
   bool answers_ = true;
 };

@@ -21,22 +21,19 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
   std::ranges::sort(heads);
   // A new record comes with a new head, and one that blocks a go may be deleted at any time.
   const bool stale = heads != heads_ || !overriding.empty();
-  if ((stale && queued_ < 2) || !peer.newly_taken.empty()) {
+  if (stale && queued_ < 2) {
     heads_ = std::move(heads);
     ++queued_;
-    worker_.post([this, taken = peer.newly_taken, overriding, successors] {
-      reread(taken, overriding, successors);
+    worker_.post([this, overriding, successors] {
+      reread(overriding, successors);
       --queued_;
     });
   }
   return overriding.empty() || any_ignored_;
 }
 
-void PublicationWatch::reread(const std::vector<store::Publication>& taken,
-                              const std::vector<bundle::SignedHead>& overriding,
+void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
                               const std::vector<bundle::SignedHead>& successors) {
-  // One that fails comes again with the next tick, and the store reports a full or failing disk.
-  for (const store::Publication& publication : taken) std::ignore = store::note_taken(disk_, state_, publication);
   std::vector<store::Publication> publications = store::read_publications(disk_, state_, publisher_);
   for (const bundle::SignedHead& head : successors) {
     const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
@@ -50,10 +47,9 @@ void PublicationWatch::reread(const std::vector<store::Publication>& taken,
     confirmed.push_back(head.id());
     if (std::ranges::count(warned_of_, head.id()) > 0) continue;
     screen_.warn(
-        fmt::format("the fleet ignored what was last published here, since it has {}, which does not follow from it. "
-                    "There is no go until you publish again, or "
+        fmt::format("{}. Nothing shows that its {} came later. There is no go until you publish or withdraw again, or "
                     "delete {} to accept the fleet's version",
-                    version_text(*head), store::publication_path(state_, head->name)));
+                    own->complaint(), version_text(*head), store::publication_path(state_, head->name)));
   }
   any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);

@@ -21,8 +21,7 @@ class PublicationWatch {
   bool on_tick(const node::NodeStatus& peer);
 
  private:
-  void reread(const std::vector<store::Publication>& taken, const std::vector<bundle::SignedHead>& overriding,
-              const std::vector<bundle::SignedHead>& successors);
+  void reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
 
   std::string state_;
   crypto::PublicKey publisher_;

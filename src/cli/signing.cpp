@@ -7,7 +7,9 @@
 #include "cli/places.hpp"
 #include "cli/text.hpp"
 #include "disk/files.hpp"
+#include "host/clock.hpp"
 #include "host/parallel.hpp"
+#include "host/system.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::cli {
@@ -53,16 +55,24 @@ Status Signing::read_keys() {
   request.key = KESTREL_TRY(read_publisher_key(key_path_, fleet));
   request.secrets = {key_path_, fleet_path_};
   request.fleet_secret = fleet.secret;
+  request.salt = host::random_seed();
+  request.date_ms = host::calendar_ms();
   request.build.parallel = host::parallel_for;
   return bundle::check_bundle_name(request.name);
 }
 
 Status Signing::enter_state() {
   KESTREL_TRY(cli::enter_state(disk, request.state));
-  if (store::peer_is_running(disk, request.state)) {
-    request.peer = &peer.emplace(request.state, crypto::public_key(request.key), request.name);
-  }
+  request.peer = find_peer();
+  request.find_peer = [this] { return find_peer(); };
   return {};
+}
+
+LocalPeer* Signing::find_peer() {
+  if (!peer && store::peer_is_running(disk, request.state)) {
+    peer.emplace(request.state, crypto::public_key(request.key), request.name);
+  }
+  return peer ? &*peer : nullptr;
 }
 
 Exit Signing::report(Screen& screen, const std::string& event, const release::Published& published,

@@ -27,6 +27,9 @@ class Signing {
   bool json = false;
 
  private:
+  // Null unless one runs now, or did when last looked for.
+  LocalPeer* find_peer();
+
   std::string key_path_, fleet_path_;
 };
 

@@ -50,8 +50,9 @@ struct Peer {
 // Why a complete copy does not count for a go. Empty if nothing is known against it.
 std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
   const auto published = store::read_publication(disk, state, head->name);
-  if (published && bundle::SignedHead::parse(head.bytes(), published->publisher) && published->ignored_for(head)) {
-    return fmt::format("the fleet ignored v{} as it was published here. Publish again", published->number);
+  if (published && (published->damaged || bundle::SignedHead::parse(head.bytes(), published->publisher)) &&
+      published->ignored_for(head)) {
+    return published->complaint() + ". Publish again";
   }
   return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }

@@ -64,7 +64,13 @@ void add(Tally& sum, const Peer& peer) {
 bool ignores_a_publication(const Targets& targets, const Goal& goal) {
   return std::ranges::any_of(goal.publications, [&](const store::Publication& publication) {
     const Version* target = targets.find(publication.bundle);
-    return target != nullptr && target->number >= publication.number && target->id != census::short_id(publication.id);
+    if (target == nullptr || target->made_up) return false;
+    if (publication.damaged) return true;
+    if (publication.replaced || target->number < publication.number || target->id == census::short_id(publication.id)) {
+      return false;
+    }
+    const auto head = goal.heads.find(target->id);
+    return head == goal.heads.end() || publication.ignored_for(head->second);
   });
 }
 
@@ -111,10 +117,10 @@ void decide(Assessment& all, const Targets& targets, const Goal& goal) {
     object(Reason::no_bundle, "No peer has the bundle, or knows of it, or it has been withdrawn.");
   }
   if (ignores_a_publication(targets, goal) || all.states.at(static_cast<std::size_t>(State::publication_ignored)) > 0) {
-    object(Reason::publication_ignored,
-           " The fleet ignored a publication, since its own version does not follow from it: publish again, beside a "
-           "running "
-           "peer.");
+    object(
+        Reason::publication_ignored,
+        " The fleet ignored a publication or a withdrawal, or nothing shows that its own version came later: make it "
+        "again, beside a running peer.");
   }
   if (std::ranges::any_of(all.peers, [&](const Peer& peer) { return targets.outdone_by(peer.row.status); })) {
     object(Reason::unknown_version, " A peer knows of a version that has not reached this watcher.");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "census/status.hpp"
@@ -16,6 +17,7 @@ struct Version {
   bool withdrawn = false;
   bool newest = false;
   std::size_t verified = 0, fetching = 0;  // peers
+  bool made_up = false;                    // it stands for the lowest number that the goal accepts
 };
 
 // What must be true before the answer is go.
@@ -25,7 +27,8 @@ struct Goal {
   std::uint64_t version = 0;                     // the lowest that counts, for when its publisher may be out of sight
   Duration forget_after = Duration::max();       // peers silent for longer are left out
   std::vector<Version> known;                    // versions that exist, even if no peer has heard of them yet
-  std::vector<store::Publication> publications;  // made on this machine, and not known to have been replaced
+  std::vector<store::Publication> publications;  // made on this machine
+  std::map<std::uint64_t, bundle::SignedHead> heads;  // by short id: only a head shows what it has replaced
 };
 
 // `unconfirmed`: every known peer is ready, but no number was given, and nobody can list a peer that was never heard

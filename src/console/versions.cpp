@@ -79,8 +79,11 @@ std::vector<Version> list_versions(const std::vector<census::Row>& rows, const s
     const bool first = versions.empty() || versions.back().bundle != version.bundle;
     const bool too_old = first && version.number < goal.version && !version.withdrawn;
     if (too_old) {
-      versions.push_back(
-          {.bundle = version.bundle, .number = goal.version, .total_bytes = version.total_bytes, .newest = true});
+      versions.push_back({.bundle = version.bundle,
+                          .number = goal.version,
+                          .total_bytes = version.total_bytes,
+                          .newest = true,
+                          .made_up = true});
     }
     versions.push_back(version);
     versions.back().newest = first && !too_old;

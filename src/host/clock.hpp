@@ -19,10 +19,11 @@ inline Time now() {
   return Time(duration_of(time));
 }
 
-// The date, in Unix time. It may be wrong, so it is only for showing to people and for spanning a reboot.
-inline std::uint64_t calendar_seconds() {
-  return std::max<std::int64_t>(std::chrono::system_clock::now().time_since_epoch() / 1s, 0);
+// The date, in Unix time. It may be wrong, so nothing that matters may rest on it alone.
+inline std::uint64_t calendar_ms() {
+  return std::max<std::int64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms, 0);
 }
+inline std::uint64_t calendar_seconds() { return calendar_ms() / 1000; }
 
 // How long to sleep on the way to a deadline. Timeouts stand still while the machine is suspended, so a sleep is kept
 // short: that is how late a deadline can be after waking.

@@ -50,7 +50,6 @@ struct NodeStatus {
   std::uint32_t neighbours = 0, parents = 0, children = 0;  // the first counts all contacts
   Time heard_at = kLongAgo;  // from any of them. kLongAgo while it is cut off from the fleet
   census::Currency currency = census::Currency::unknown;  // confirmed only with Role::enquires
-  std::vector<store::Publication> newly_taken;            // by other peers, although their records do not say so yet
   double loss = 0;                                        // share of data packets lost on their way here
   std::uint64_t data_bytes_sent = 0, control_bytes_sent = 0, bytes_received = 0;  // with IP and UDP headers
   std::uint64_t datagrams_dropped = 0;                                            // not authentic, or malformed

@@ -28,22 +28,9 @@ void Holdings::set_publications(const std::vector<store::Publication>& publicati
   for (const store::Publication& publication : publications) publications_[publication.bundle] = publication;
 }
 
-std::vector<store::Publication> Holdings::newly_taken() const {
-  std::vector<store::Publication> found;
-  for (const auto& [name, publication] : publications_) {
-    if (!publication.taken && taken(publication.id)) found.push_back(publication);
-  }
-  return found;
-}
-
 census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
-  if (const auto last = publications_.find(head->name); last != publications_.end()) {
-    store::Publication publication = last->second;
-    publication.taken |= taken(publication.id);
-    if (publication.ignored_for(head)) {
-      return census::Obstacle::publication_ignored;
-    }
-  }
+  const auto last = publications_.find(head->name);
+  if (last != publications_.end() && last->second.ignored_for(head)) return census::Obstacle::publication_ignored;
   if (!has_hook_ || head->withdrawn) return census::Obstacle::none;
   const auto hook = hooks_.find(head->name);
   const bool ended = hook != hooks_.end() && hook->second.version == head.id();

@@ -142,17 +142,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     return all;
   }
 
-  void note_taken() {
-    for (const catalogue::Version& version : swarm_.catalogue().versions()) {
-      const bundle::VersionId& id = version.head.id();
-      if (holdings_.taken(id)) continue;
-      if (swarm_.uploader().packets_sent(version.slot) > 0 || swarm_.fetcher().is_offered(id)) holdings_.note_taken(id);
-    }
-  }
-
   // Tells membership which neighbours matter, and whether it should look for others.
   void review(Time now) {
-    note_taken();
     for (const auto& neighbour : swarm_.neighbours()) {
       const link::ConnectionId connection = neighbour->connection();
       const Time traded_at =
@@ -236,7 +227,6 @@ void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const
 }
 
 void Node::notify(Time now, const store::Notice& notice) {
-  if (std::holds_alternative<store::Opened>(notice)) parts_->note_taken();  // before the earlier version is forgotten
   parts_->swarm_.notify(now, notice);
   if (!parts_->progress_.notify(now, notice)) return;
   parts_->census_.status_changed();
@@ -257,10 +247,7 @@ Time Node::poll(Time now) {
   return timers.next_wake();
 }
 
-void Node::leave(Time now) {
-  parts_->note_taken();
-  parts_->membership_.leave(now);
-}
+void Node::leave(Time now) { parts_->membership_.leave(now); }
 
 NodeStatus Node::status(Time now) const {
   const Swarm& swarm = parts_->swarm_;
@@ -273,7 +260,6 @@ NodeStatus Node::status(Time now) const {
           .children = swarm.uploader().admission().children(),
           .heard_at = parts_->census_.heard_at(),
           .currency = parts_->census_.witnesses().currency(now),
-          .newly_taken = parts_->holdings_.newly_taken(),
           .loss = downlink.bytes_received() > 0 ? downlink.loss().share : 0,
           .data_bytes_sent = counters.data_bytes_sent,
           .control_bytes_sent = counters.control_bytes_sent,

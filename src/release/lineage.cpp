@@ -28,6 +28,15 @@ Status Lineage::lock() {
   return failure(Error::Kind::busy, "{} is being published by another command: wait for it to end", request_.name);
 }
 
+RunningPeer* Lineage::peer() const {
+  return request_.peer != nullptr || !request_.find_peer ? request_.peer : request_.find_peer();
+}
+
+std::optional<bundle::VersionId> Lineage::last_signed_here() const {
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  return last && !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
+}
+
 Status Lineage::refresh() {
   std::vector<store::BundleStatus> bundles;
   if (!request_.dry_run || disk_.stat(request_.state)) {
@@ -37,21 +46,17 @@ Status Lineage::refresh() {
   if (const auto known = std::ranges::find(bundles, request_.name, name_of); known != bundles.end()) recorded_ = *known;
 
   std::vector<bundle::SignedHead> heads;
-  if (request_.peer != nullptr) heads = request_.peer->heads(request_.name);
+  if (RunningPeer* running = peer()) heads = running->heads(request_.name);
   if (recorded_) heads.push_back(recorded_->newest.head);
   for (const bundle::SignedHead& head : heads) {
     if (!newest_ || head.supersedes(*newest_)) newest_ = head;
   }
-  if (newest_) return {};
-
-  // A slip here would give every machine a second bundle.
+  twin_.reset();
+  if (newest_ && !(*newest_)->withdrawn) return {};
   const auto folded = [](unsigned char letter) { return std::tolower(letter); };
   for (const store::BundleStatus& known : bundles) {
-    if (known.newest.head->withdrawn || !std::ranges::equal(name_of(known), request_.name, {}, folded, folded))
-      continue;
-    return failure(Error::Kind::bad_input,
-                   "{0} differs from the bundle {1} only in letter case: use the name {1}, or a wholly new one",
-                   request_.name, name_of(known));
+    if (known.newest.head->withdrawn || name_of(known) == request_.name) continue;
+    if (std::ranges::equal(name_of(known), request_.name, {}, folded, folded)) twin_ = name_of(known);
   }
   return {};
 }
@@ -79,26 +84,47 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     return failure(Error::Kind::bad_input, "the next version of {} must have the number {} or a higher one",
                    request_.name, next);
   }
-  if (newest_) head.floor = (*newest_)->floor;
-  head.ancestry = newest_ ? (*newest_)->ancestry.after(newest_->id()) : bundle::Ancestry{{}, head.number - 1};
+  if (twin_ && (!newest_ || !head.withdrawn)) {  // a slip here would give every machine a second bundle
+    return failure(Error::Kind::bad_input,
+                   "{0} differs from the bundle {1} only in letter case: use the name {1}, or a wholly new one",
+                   request_.name, *twin_);
+  }
+  head.salt = request_.salt;
+  head.signed_at_ms = request_.date_ms;
+  if (newest_) {
+    head.floor = (*newest_)->floor;
+    head.ancestry = (*newest_)->ancestry.after(newest_->id(), last_signed_here());
+  }
   if (head.withdrawn) head.floor = head.number;
   return head;
 }
 
+// While a peer runs, a version's record is its alone. One that starts meanwhile may have read the record before.
+Result<bool> Lineage::move(const Indexed& newest, const std::string& top) {
+  if (peer() == nullptr) {
+    KESTREL_TRY(store::record_publication(disk_, request_.state, crypto::public_key(request_.key), newest.head,
+                                          newest.index, top));
+  }
+  RunningPeer* running = peer();
+  return running == nullptr || running->serve_from(newest.head, top).has_value();
+}
+
 Status Lineage::reaffirm() {
-  // A running peer has heard the fleet already, and reads the note again only while that blocks a go.
-  const auto last = store::read_publication(disk_, request_.state, request_.name);
-  if (request_.dry_run || (request_.peer != nullptr && !(last && last->ignored_for(*newest_)))) return {};
+  if (request_.dry_run) return {};
   auto publication = store::Publication::of(crypto::public_key(request_.key), *newest_);
   publication.repeated = true;
+  publication.signed_elsewhere = last_signed_here() != newest_->id();
+  if (RunningPeer* running = peer(); running != nullptr && running->has_neighbours()) {
+    publication.repeated_at_ms = request_.date_ms;
+  }
   return store::note_publication(disk_, request_.state, publication);
 }
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
-  // First, since a peer looks once it sees the head.
-  KESTREL_TRY(store::note_publication(disk_, request_.state, store::Publication::of(publisher, head)));
-  return store::record_publication(disk_, request_.state, publisher, head, index, top);
+  return store::note_publication(disk_, request_.state, store::Publication::of(publisher, head), [&] {
+    return store::record_publication(disk_, request_.state, publisher, head, index, top);
+  });
 }
 
 }  // namespace kestrel::release

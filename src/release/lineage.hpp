@@ -29,8 +29,10 @@ class Lineage {
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
-  // For files that the newest version already has. If the fleet turns out to have passed that version, this
-  // publication then counts as ignored, as a new version would.
+  // Has the newest version served from `top`. False if a running peer does not confirm that.
+  Result<bool> move(const Indexed& newest, const std::string& top);
+  // For files or a withdrawal that the newest version already has. If the fleet turns out to have passed that version,
+  // this publication then counts as ignored, as a new version would.
   Status reaffirm();
 
   // A file of the publisher's own, such as "maps.chunks".
@@ -39,12 +41,15 @@ class Lineage {
  private:
   Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
   Status lock();
+  [[nodiscard]] RunningPeer* peer() const;
+  [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;
   std::unique_ptr<disk::File> lock_;
   std::optional<store::BundleStatus> recorded_;
   std::optional<bundle::SignedHead> newest_;
+  std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case
 };
 
 }  // namespace kestrel::release

@@ -65,9 +65,7 @@ Result<bool> hold_again(Lineage& lineage, const PublishRequest& request, const L
   if (record == nullptr) return false;
   if (record->place == Place::installed) return record->complete;
   if (request.dry_run || (record->place == Place::published && record->path == top)) return true;
-  if (request.peer != nullptr) return request.peer->serve_from(newest.head, top).has_value();
-  KESTREL_TRY(lineage.record(newest.head, newest.index, top));
-  return true;
+  return lineage.move(newest, top);
 }
 
 Published as_unchanged(Published published, const bundle::SignedHead& newest) {
@@ -150,6 +148,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
 Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request) {
   Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
   const std::optional<bundle::SignedHead>& newest = lineage.newest();
+  KESTREL_TRY(lineage.as_next({.withdrawn = true}));
   if (!newest && !request.number) {
     return failure(Error::Kind::not_found,
                    "this machine knows no bundle named {}: check the name with kestrel status. If the state folder "
@@ -161,17 +160,20 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
   Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
   if (newest) published.previous_number = (*newest)->number;
-  if (newest && (*newest)->withdrawn && !request.number) return as_unchanged(std::move(published), *newest);
-  published.head = KESTREL_TRY(lineage.as_next(empty.head));
-  if (request.dry_run) return published;
+  const bool unchanged = newest && (*newest)->withdrawn && !request.number;
+  if (!unchanged) published.head = KESTREL_TRY(lineage.as_next(empty.head));
+  if (request.dry_run) return unchanged ? as_unchanged(std::move(published), *newest) : published;
 
-  Status recorded = sign_and_record(lineage, request, empty.index, top, published);
+  const auto record = [&] {
+    return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
+  };
+  Status recorded = record();
   if (!recorded && recorded.error().kind == Error::Kind::no_space && disk.remove(lineage.own_file(kSpareFile))) {
-    recorded = sign_and_record(lineage, request, empty.index, top, published);
+    recorded = record();
   }
   KESTREL_TRY(recorded);
   std::ignore = disk.remove(memo_path(lineage, request.name));
-  return published;
+  return unchanged ? as_unchanged(std::move(published), *newest) : published;
 }
 
 }  // namespace kestrel::release

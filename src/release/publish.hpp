@@ -12,6 +12,7 @@ class RunningPeer {
   virtual ~RunningPeer() = default;
   // The heads of a name that it knows, which a full disk may have kept out of its records.
   virtual std::vector<bundle::SignedHead> heads(const std::string& name) = 0;
+  [[nodiscard]] virtual bool has_neighbours() { return false; }
   // Has it serve a version that it knows from these files. While it runs, that version's record is its alone.
   virtual Status serve_from(const bundle::SignedHead& head, const std::string& top) = 0;
 };
@@ -32,6 +33,8 @@ struct PublishRequest {
   bool allow_shrink = false;   // signs even a version that drops most of the one before
   bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
   RunningPeer* peer = nullptr;
+  std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
+  std::uint64_t salt = 0, date_ms = 0;      // for the head
 };
 
 struct Published {

@@ -1,18 +1,27 @@
 #include "store/publications.hpp"
 
+#include <set>
+
 #include "disk/files.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
 
-constexpr std::string_view kFirstLine = "kestrel publication 1\n", kLastEnding = ".last";
-// Such a file counts only while it has the same bytes as the record itself.
-constexpr std::string_view kTakenEnding = ".taken", kReplacedEnding = ".replaced";
-constexpr std::uint64_t kRecordBytesMax = 256;
+constexpr std::string_view kFirstLine = "kestrel publication 2\n", kFirstLineOfFormat1 = "kestrel publication 1\n";
+constexpr std::string_view kLastEnding = ".last";
+constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
+constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
+constexpr std::uint64_t kRecordBytesMax = 512;
 
 std::string folder_in(const std::string& state) { return disk::join(state, "publications"); }
 std::string path_in(const std::string& state, const std::string& bundle, std::string_view ending) {
   return disk::join(folder_in(state), bundle + std::string(ending));
+}
+
+Publication::Kind kind_of(const bundle::Head& head) {
+  if (head.withdrawn) return Publication::Kind::withdrawal;
+  return head.is_private ? Publication::Kind::closed : Publication::Kind::open;
 }
 
 Bytes encode(const Publication& publication) {
@@ -25,18 +34,32 @@ Bytes encode(const Publication& publication) {
   out.raw(publication.id);
   out.raw(publication.content_hash);
   out.u8(publication.repeated ? 1 : 0);
+  out.u8(static_cast<std::uint8_t>(publication.kind));
+  out.varint(publication.repeated_at_ms);
+  out.u8(publication.signed_elsewhere ? 1 : 0);
+  out.raw(crypto::sha256(record));
   return record;
+}
+
+// Nothing if there is no such file.
+std::optional<Publication> read_file(disk::FileSystem& disk, const std::string& state, const std::string& bundle,
+                                     std::string_view ending) {
+  const Result<Bytes> record = disk::read_file(disk, path_in(state, bundle, ending), kRecordBytesMax);
+  if (!record && record.error().kind == Error::Kind::not_found) return std::nullopt;
+  const auto publication = record ? Publication::parse(*record) : std::nullopt;
+  return publication && publication->bundle == bundle ? publication : Publication{.bundle = bundle, .damaged = true};
 }
 
 }  // namespace
 
 Publication Publication::of(const crypto::PublicKey& publisher, const bundle::SignedHead& head) {
-  return {publisher, head->name, head->number, head->total_bytes, head.id(), head->root.hash};
+  return {publisher, head->name, head->number, head->total_bytes, head.id(), head->root.hash, kind_of(*head)};
 }
 
 std::optional<Publication> Publication::parse(ByteView record) {
   Reader in(record);
-  if (as_text(in.raw(kFirstLine.size())) != kFirstLine) return std::nullopt;
+  const std::string_view first_line = as_text(in.raw(kFirstLine.size()));
+  if (first_line != kFirstLine && first_line != kFirstLineOfFormat1) return std::nullopt;
   Publication publication{.publisher = in.array<sizeof(crypto::PublicKey)>(),
                           .bundle = std::string(as_text(in.sized(bundle::kBundleNameBytesMax))),
                           .number = in.varint(),
@@ -44,8 +67,33 @@ std::optional<Publication> Publication::parse(ByteView record) {
                           .id = in.array<sizeof(bundle::VersionId)>(),
                           .content_hash = in.array<sizeof(crypto::Hash)>(),
                           .repeated = in.varint(1) == 1};
+  if (first_line == kFirstLine) {
+    publication.kind = static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::withdrawal)));
+    publication.repeated_at_ms = in.varint();
+    publication.signed_elsewhere = in.varint(1) == 1;
+    const crypto::Hash sum = crypto::sha256(record.first(record.size() - in.left()));
+    if (in.array<sizeof sum>() != sum) return std::nullopt;
+  }
   if (!in.done() || !bundle::check_bundle_name(publication.bundle)) return std::nullopt;
   return publication;
+}
+
+// A repeat signs nothing that a later head could name. So that head must have been unknown to a peer that was hearing
+// the fleet, and must have a later date too.
+bool Publication::is_replaced_by(const bundle::Head& head) const {
+  if (damaged || head.number <= number || !head.ancestry.has(id)) return false;
+  return !repeated || (repeated_at_ms > 0 && head.signed_at_ms > repeated_at_ms);
+}
+
+bool Publication::ignored_for(const bundle::SignedHead& newest) const {
+  const bool same = newest->root.hash == content_hash && (kind == Kind::unknown || kind == kind_of(*newest));
+  return damaged || (newest->number >= number && !same && !replaced && !is_replaced_by(*newest));
+}
+
+std::string Publication::complaint() const {
+  if (damaged) return "the record of what was last published here is damaged, so the fleet may have ignored it";
+  return fmt::format("the fleet ignored v{} as it was {} here", number,
+                     kind == Kind::withdrawal ? "withdrawn" : "published");
 }
 
 std::string publication_path(const std::string& state, const std::string& bundle) {
@@ -53,15 +101,22 @@ std::string publication_path(const std::string& state, const std::string& bundle
 }
 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
-  KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));          // its files' names are those of the bundles
-  for (const std::string_view ending : {kTakenEnding, kReplacedEnding}) {  // it may be the same version once more
-    KESTREL_TRY(disk::remove_tree(disk, path_in(state, publication.bundle, ending)));
-  }
-  return disk::replace_file(disk, publication_path(state, publication.bundle), encode(publication));
+  return note_publication(disk, state, publication, [&] {  // it may be the same record once more
+    return disk::remove_tree(disk, path_in(state, publication.bundle, kReplacedEnding));
+  });
 }
 
-Status note_taken(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
-  return disk::replace_file(disk, path_in(state, publication.bundle, kTakenEnding), encode(publication));
+Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication,
+                        const std::function<Status()>& record_version) {
+  KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));  // its files' names are those of the bundles
+  const std::string next = path_in(state, publication.bundle, kNextEnding);
+  KESTREL_TRY(disk::replace_file(disk, next, encode(publication)));  // first, since a peer looks once it sees the head
+  if (Status recorded = record_version(); !recorded) {
+    std::ignore = disk.remove(next);
+    return recorded;
+  }
+  KESTREL_TRY(disk.rename(next, publication_path(state, publication.bundle)));
+  return disk.sync_folder(folder_in(state));
 }
 
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
@@ -70,24 +125,28 @@ Status note_replaced(disk::FileSystem& disk, const std::string& state, const Pub
 
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
                                             const std::string& bundle) {
-  const Bytes record = disk::read_file(disk, publication_path(state, bundle), kRecordBytesMax).value_or(Bytes{});
-  auto publication = Publication::parse(record);
-  if (!publication) return std::nullopt;
-  const auto noted = [&](std::string_view ending) {
-    return disk::read_file(disk, path_in(state, bundle, ending), kRecordBytesMax) == record;
-  };
-  publication->taken = noted(kTakenEnding);
-  publication->replaced = noted(kReplacedEnding);
+  std::optional<Publication> publication = read_file(disk, state, bundle, kNextEnding);
+  if (!publication || !disk.stat(paths::ledger(paths::version(state, publication->id)))) {
+    publication = read_file(disk, state, bundle, kLastEnding);
+  }
+  if (!publication || publication->damaged) return publication;
+  publication->replaced = read_file(disk, state, bundle, kReplacedEnding) == publication;
   return publication;
 }
 
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher) {
-  std::vector<Publication> publications;
+  std::set<std::string> names;
   for (const disk::Entry& entry : disk.list(folder_in(state)).value_or(std::vector<disk::Entry>{})) {
-    if (!entry.name.ends_with(kLastEnding)) continue;
-    auto publication = read_publication(disk, state, entry.name.substr(0, entry.name.size() - kLastEnding.size()));
-    if (publication && publication->publisher == publisher) publications.push_back(std::move(*publication));
+    for (const std::string_view ending : {kLastEnding, kNextEnding}) {
+      if (entry.name.ends_with(ending)) names.insert(entry.name.substr(0, entry.name.size() - ending.size()));
+    }
+  }
+  std::vector<Publication> publications;
+  for (const std::string& name : names) {
+    auto publication = bundle::check_bundle_name(name) ? read_publication(disk, state, name) : std::nullopt;
+    if (!publication || (!publication->damaged && publication->publisher != publisher)) continue;
+    publications.push_back(std::move(*publication));
   }
   return publications;
 }

@@ -1,9 +1,10 @@
-// The last publication of each name that was made on this machine, and what became of it.
+// The last `publish` or `withdraw` of each name that succeeded on this machine, and what became of it.
 //
 // A publisher that does not know the fleet's newest number, as after its disk was restored, signs a version that every
 // peer passes over. Its own peer then fetches the fleet's version and deletes the ledger, so this record stands apart.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "bundle/head.hpp"
@@ -12,40 +13,46 @@
 namespace kestrel::store {
 
 struct Publication {
+  enum class Kind : std::uint8_t { unknown, open, closed, withdrawal };  // a record of format 1 does not say
+
   crypto::PublicKey publisher{};
   std::string bundle;
   std::uint64_t number = 0, total_bytes = 0;
   bundle::VersionId id{};
   crypto::Hash content_hash{};
-  bool repeated = false;  // the version was there already, so a head that names it may still be the earlier
-  bool taken = false;     // by another peer
+  Kind kind = Kind::unknown;
+  bool repeated = false;             // the version was there already, so a head that names it may still be the earlier
+  std::uint64_t repeated_at_ms = 0;  // the date of that, if the peer was hearing the fleet
+  bool signed_elsewhere = false;     // the version that was repeated
+  // Not in the record.
   bool replaced = false;  // this peer has seen a head that replaces it
+  bool damaged = false;   // nothing is known of it but the name
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static std::optional<Publication> parse(ByteView record);
 
-  // Whether that head is known to have been signed after this was published: it names this version among its ancestors.
-  // Where its ancestry cannot tell the order, it is enough that this version spread first.
-  [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const {
-    if (head.number <= number) return false;
-    return repeated || number <= head.ancestry.unseen_up_to ? taken : head.ancestry.has(id);
-  }
+  // Whether that head is known to have been signed after this was published, by a publisher who knew of it.
+  [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const;
   // Given the newest head of its name.
-  [[nodiscard]] bool ignored_for(const bundle::SignedHead& newest) const {
-    return newest->number >= number && newest->root.hash != content_hash && !replaced && !is_replaced_by(*newest);
-  }
+  [[nodiscard]] bool ignored_for(const bundle::SignedHead& newest) const;
+  // Why it prevents a go, for people.
+  [[nodiscard]] std::string complaint() const;
+  bool operator==(const Publication&) const = default;
 };
 
-// All are durable. Only the command that publishes calls the first, and only the peer the others.
+// All are durable. Only the command that publishes calls the first two, and only the peer the last.
+// For a version that is on record already.
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication);
-Status note_taken(disk::FileSystem& disk, const std::string& state, const Publication& publication);
+// For a new one, which `record_version` writes. The note before stays in force unless that succeeds.
+Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication,
+                        const std::function<Status()>& record_version);
 // A head names only so many ancestors.
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 
-// Nothing if the record is missing or damaged.
+// Nothing if there is no record.
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
                                             const std::string& bundle);
-// Leaves out what is damaged, or was signed for another fleet.
+// Leaves out what was signed for another fleet.
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher);
 // Deleting this file accepts the fleet's version.

@@ -92,5 +92,16 @@ TEST(Keeper, SpeaksForAWholeFleetThatWasPreparedInTurns) {
   EXPECT_EQ(fleet[0].census.view(fleet.now()).rows.size(), kPeers);
 }
 
+TEST(Keeper, SpeaksForACampThatLostItsPowerAllAtOnce) {
+  constexpr std::uint32_t kPeers = 20;
+  Fleet fleet({.peers = kPeers, .sites = 1, .dials = 0, .loss = 0});
+  for (std::uint32_t i = 1; i < kPeers; ++i) fleet[i].endpoint.dial(fleet.now(), fleet.address_of(0));
+  fleet.run_for(2s);
+  for (std::uint32_t i = 1; i < kPeers; ++i) fleet.kill(i);
+  fleet.run_for(5min);
+  fleet[0].census.watch(fleet.now());
+  EXPECT_EQ(fleet[0].census.view(fleet.now()).rows.size(), kPeers);
+}
+
 }  // namespace
 }  // namespace kestrel::census::testing

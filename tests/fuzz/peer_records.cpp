@@ -14,7 +14,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   };
   std::ignore = cli::HookAttempts::parse(after("kestrel hook attempts 1\n"));
   if (cli::LastContact::parse(after("kestrel last contact 1\n")).since_text().empty()) std::abort();
-  const auto publication = store::Publication::parse(after("kestrel publication 1\n"));
-  if (publication && publication->bundle.find('/') != std::string::npos) std::abort();  // it becomes a file's name
+  for (const std::string_view first_line : {"kestrel publication 1\n", "kestrel publication 2\n"}) {
+    const auto publication = store::Publication::parse(after(first_line));
+    if (publication && publication->bundle.find('/') != std::string::npos) std::abort();  // it becomes a file's name
+  }
   return 0;
 }

@@ -16,25 +16,38 @@ class Publishers : public Office, private RunningPeer {
     next.state = state;
     next.number = number;
     next.peer = this;
+    next.date_ms = ++date_ms;
     return must(publish(disk, next)).signed_head.value();
   }
   store::Publication last(const std::string& state) { return store::read_publication(disk, state, "kit").value(); }
-  void spread(const std::string& state) { must(store::note_taken(disk, state, last(state))); }
+  // Publishes the last content once more, beside a peer that has neighbours or has none.
+  void repeat(const std::string& state, bool with_neighbours) {
+    heard_.reset();
+    with_neighbours_ = with_neighbours;
+    PublishRequest same = request("/note");
+    same.state = state;
+    same.peer = this;
+    same.date_ms = ++date_ms;
+    ASSERT_TRUE(must(publish(disk, same)).unchanged);
+  }
+
+  std::uint64_t date_ms = 1000;
 
  private:
   std::vector<bundle::SignedHead> heads(const std::string& /*name*/) override {
     return heard_ ? std::vector{*heard_} : std::vector<bundle::SignedHead>{};
   }
+  bool has_neighbours() override { return with_neighbours_; }
   Status serve_from(const bundle::SignedHead& /*head*/, const std::string& /*top*/) override { return {}; }
 
   std::optional<bundle::SignedHead> heard_;
   int notes_ = 0;
+  bool with_neighbours_ = false;
 };
 
-TEST_F(Publishers, OneThatALaggingLaptopTookIsIgnoredHoweverFarTheFleetIsAhead) {
+TEST_F(Publishers, OneFromARestoredDiskIsIgnoredHoweverFarTheFleetIsAhead) {
   const bundle::SignedHead first = sign("/office");
   sign("/restored", first);
-  spread("/restored");
   EXPECT_TRUE(last("/restored").ignored_for(sign("/office", {}, 5)));
   for (std::size_t i = 0; i < 2 * bundle::kAncestorsMax; ++i) {
     const bundle::SignedHead fleets = must(bundle::SignedHead::parse(sign("/office").bytes(), publisher));
@@ -42,25 +55,86 @@ TEST_F(Publishers, OneThatALaggingLaptopTookIsIgnoredHoweverFarTheFleetIsAhead) 
   }
 }
 
-TEST_F(Publishers, OneThatNoPeerTookIsReplacedByAPublisherWhoHadIt) {
+TEST_F(Publishers, OneIsReplacedByAPublisherWhoHadItHoweverManyVersionsFollow) {
   bundle::SignedHead fleets = sign("/office");
-  for (std::size_t i = 0; i < bundle::kAncestorsMax; ++i) {
-    fleets = must(bundle::SignedHead::parse(sign("/camp", fleets).bytes(), publisher));
+  for (std::size_t i = 0; i < 4 * bundle::kAncestorsMax; ++i) {
+    const std::string camp = i % 3 == 0 ? "/north" : "/south";
+    fleets = must(bundle::SignedHead::parse(sign(camp, fleets).bytes(), publisher));
+    repeat(camp, false);
     EXPECT_FALSE(last("/office").ignored_for(fleets)) << fleets->number;
   }
-  fleets = sign("/camp");
-  EXPECT_TRUE(last("/office").ignored_for(fleets));
-  must(store::note_replaced(disk, "/office", last("/office")));
-  EXPECT_FALSE(last("/office").ignored_for(fleets));
+  EXPECT_LE(fleets->ancestry.handovers.size(), 2);
 }
 
-TEST_F(Publishers, OneThatABlankPublisherPassedIsReplacedOnlyIfItHadSpread) {
+TEST_F(Publishers, TheLongestHeadFits) {
+  bundle::Head head = *sign("/office");
+  head.name.assign(bundle::kBundleNameBytesMax, 'x');
+  head.floor = head.number = std::uint64_t{1} << 52;
+  head.total_bytes = bundle::kBundleBytesMax / 4;
+  head.segment_count = bundle::kSegmentsMax;
+  head.is_private = true;
+  head.salt = head.signed_at_ms = UINT64_MAX;
+  head.ancestry.marks.resize(bundle::kAncestorsMax);
+  head.ancestry.handovers.resize(bundle::kHandoversMax);
+  EXPECT_TRUE(bundle::SignedHead::parse(must(bundle::SignedHead::sign(head, key)).bytes(), publisher));
+}
+
+TEST_F(Publishers, OneThatABlankPublisherPassedIsIgnored) {
   sign("/office");
   sign("/spare", {}, 7);
-  const bundle::SignedHead fleets = must(bundle::SignedHead::parse(sign("/spare").bytes(), publisher));
-  EXPECT_TRUE(last("/office").ignored_for(fleets));
-  spread("/office");
-  EXPECT_FALSE(last("/office").ignored_for(fleets));
+  EXPECT_TRUE(last("/office").ignored_for(sign("/spare")));
+}
+
+TEST_F(Publishers, ARepeatYieldsOnlyToALaterHeadAndOnlyIfTheFleetWasHeard) {
+  const bundle::SignedHead first = sign("/office");
+  repeat("/office", false);
+  const store::Publication unheard = last("/office");
+  repeat("/office", true);
+  EXPECT_TRUE(unheard.ignored_for(sign("/north", first)));
+  EXPECT_FALSE(last("/office").ignored_for(sign("/south", first)));
+  date_ms = 0;
+  EXPECT_TRUE(last("/office").ignored_for(sign("/east", first)));
+}
+
+TEST_F(Publishers, AnyFlippedBitInTheRecordPreventsAGo) {
+  const bundle::SignedHead own = sign("/office");
+  const std::string path = store::publication_path("/office", "kit");
+  const Bytes sound = must(disk::read_file(disk, path, 1000));
+  for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    Bytes flipped = sound;
+    flipped[bit / 8] ^= 1U << bit % 8;
+    disk.put(path, flipped);
+    EXPECT_TRUE(store::read_publications(disk, "/office", publisher).at(0).ignored_for(own)) << bit;
+  }
+}
+
+TEST_F(Publishers, ARecordOfTheFirstFormatStillCounts) {
+  const bundle::SignedHead own = sign("/office");
+  Bytes record = to_bytes(as_bytes("kestrel publication 1\n"));
+  Writer out(record);
+  out.raw(publisher);
+  out.sized(as_bytes("kit"));
+  out.varint(1);
+  out.varint(own->total_bytes);
+  out.raw(own.id());
+  out.raw(own->root.hash);
+  out.u8(0);
+  disk.put(store::publication_path("/office", "kit"), record);
+  const bundle::SignedHead stranger = sign("/spare", {}, 7);
+  EXPECT_FALSE(last("/office").ignored_for(own));
+  EXPECT_TRUE(last("/office").ignored_for(stranger));
+  must(store::note_replaced(disk, "/office", last("/office")));
+  EXPECT_FALSE(last("/office").ignored_for(stranger));
+}
+
+TEST_F(Publishers, OneThatCannotBeRecordedLeavesTheLastInForce) {
+  const bundle::SignedHead own = sign("/office");
+  const auto failing = store::Publication::of(publisher, sign("/spare", own));
+  EXPECT_FALSE(store::note_publication(disk, "/office", failing, [&]() -> Status {
+    EXPECT_EQ(last("/office").id, own.id());
+    return failure(Error::Kind::no_space, "the disk is full");
+  }));
+  EXPECT_EQ(last("/office").id, own.id());
 }
 
 TEST_F(Publishers, ABlankOneDoesNotEmptyTheFleetsCopies) {

@@ -130,7 +130,6 @@ TEST_F(NextVersion, IsNotMadeOfTheSameFilesButTheirNewPlaceIsRecorded) {
 
 TEST_F(NextVersion, TheSameFilesOnARestoredDiskCountAsIgnoredIfTheFleetHasPassedThem) {
   const auto last = [&] { return store::read_publication(disk, "/office", "kit").value(); };
-  must(store::note_taken(disk, "/office", last()));
   disk.put("/later/maps", noise(900'000, 3));
   PublishRequest later = elsewhere("/later");
   later.allow_shrink = true;

@@ -33,7 +33,6 @@ def test_no_go_for_an_ignored_publication_that_a_lagging_laptop_took_first(fleet
     restored.publish(write_random(tmp_path / "correction", 1000, seed=9))
     laptop = join(fleet, restored.start("--name", "restored"), "laptop")
     laptop.wait_for("complete", version=2)
-    wait_until((restored.state / "publications/maps.taken").exists)
 
     office.start(peers=[restored, laptop])
     restored.wait_for_log("the fleet ignored")

@@ -1,0 +1,133 @@
+"""What the operator last published or withdrew is in the fleet's newest version, or there is no go."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import KESTREL, events_in, kestrel, wait_until, write_random
+from test_fleet import join, own_cache  # noqa: F401
+
+
+@pytest.fixture
+def edition(tmp_path):
+    return lambda number: write_random(tmp_path / f"v{number}/doses", 1000, seed=number).parent
+
+
+def signing(machine, *words):
+    return [*words, "--key", machine.fleet.key, *machine.places[:6]]
+
+
+def reasons(machine, *options, code):
+    """Of the question on that machine, once the fleet has agreed."""
+    done = kestrel("fleet", *machine.places[:6], "--json", *options, code=code)
+    return events_in(done.stdout)[-1]["reasons"]
+
+
+def is_ignored(office, holder, version):
+    office.start(peers=[holder]).wait_for("complete", version=version)
+    office.wait_for_log("There is no go until")
+    return "publication_ignored" in reasons(office, "--expect", "1", code=1)
+
+
+@pytest.fixture
+def restored(fleet, edition, tmp_path):
+    """A publisher that is back at version 1, and a laptop that has its version 3."""
+    office = fleet.machine()
+    office.publish(edition(1))
+    shutil.copytree(office.state, tmp_path / "backup")
+    for number in (2, 3):
+        office.publish(edition(number))
+    laptop = join(fleet, office.start(), "laptop")
+    laptop.wait_for("complete", version=3)
+    office.stop()
+    shutil.rmtree(office.state)
+    (tmp_path / "backup").rename(office.state)
+    return office, laptop
+
+
+def test_files_that_are_signed_again_under_their_old_number_are_not_taken_for_an_ancestor(restored, edition):
+    office, laptop = restored
+    assert office.publish(edition(2))["version"] == 2
+    assert is_ignored(office, laptop, 3)
+
+
+def test_the_same_files_made_private_are_not_in_an_open_version(restored, edition):
+    office, laptop = restored
+    edition(3).chmod(0o750)
+    assert office.publish(edition(3))["private"]
+    assert is_ignored(office, laptop, 3)
+
+
+def test_a_damaged_record_prevents_a_go_until_the_next_publication(restored, edition):
+    office, laptop = restored
+    office.publish(edition(9))
+    record = office.state / "publications/maps.last"
+    record.write_bytes(record.read_bytes()[:-1])
+    assert is_ignored(office, laptop, 3)
+    office.publish(edition(9))
+    assert reasons(office, "--expect", "2", "--wait", code=0) == []
+
+
+def test_a_withdrawal_that_is_repeated_behind_the_fleet_is_ignored(fleet, edition):
+    office = fleet.source(edition(1))
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    kestrel(*signing(office, "withdraw", "maps"))
+    camp.wait_for("withdrawn")
+    office.stop()
+    camp.publish(edition(3))
+    assert "Already withdrew" in kestrel(*signing(office, "withdraw", "maps")).stdout
+    assert is_ignored(office, camp, 3)
+
+
+def test_a_publisher_that_was_off_for_many_versions_does_not_prevent_a_go(fleet, edition):
+    office = fleet.source(edition(1))
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    for machine in (office, camp):
+        machine.stop()
+    for number in range(2, 37):
+        camp.publish(edition(number))
+    office.start(peers=[camp.start()]).wait_for("complete", version=36)
+    assert reasons(office, "--expect", "2", "--wait", code=0) == []
+
+
+def test_a_version_that_is_only_asked_for_is_not_blamed_on_a_publication(fleet, edition):
+    assert "publication_ignored" not in reasons(fleet.source(edition(1)), "--expect", "1", "--min-version", "5", code=1)
+
+
+def test_a_spelling_that_was_withdrawn_cannot_come_back_beside_its_twin(fleet, edition):
+    office = fleet.machine()
+    office.publish(edition(1), "Maps")
+    kestrel(*signing(office, "withdraw", "Maps"))
+    office.publish(edition(1), "maps")
+    assert "letter case" in kestrel(*signing(office, "publish", edition(2), "--name", "Maps"), code=2).stderr
+    kestrel(*signing(office, "withdraw", "Maps"))
+
+
+def test_a_peer_that_starts_while_publish_reads_moved_files_serves_them(fleet, tmp_path):
+    office = fleet.machine()
+    office.publish(write_random(tmp_path / "old/tiles", 40_000_000).parent)
+    (tmp_path / "old").rename(tmp_path / "new")
+
+    def has_begun(command):
+        try:
+            return any(os.readlink(fd).endswith("maps.lock") for fd in Path(f"/proc/{command.pid}/fd").iterdir())
+        except OSError:
+            return False
+
+    words = [KESTREL, *map(str, signing(office, "publish", tmp_path / "new", "--name", "maps"))]
+    with subprocess.Popen(words, stdout=subprocess.DEVNULL) as command:
+        while not has_begun(command) and command.poll() is None:
+            pass
+        command.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(office.start().log, "the peer to miss the files")
+            office.wait_for("progress")
+        finally:
+            command.send_signal(signal.SIGCONT)
+    assert command.returncode == 0
+    join(fleet, office, "laptop").wait_for("complete")
