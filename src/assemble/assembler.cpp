@@ -94,7 +94,10 @@ void Assembler::on_planned(wire::Slot slot, const store::Planned& planned) {
 
 void Assembler::on_held(wire::Slot slot, const store::Held& held) {
   Assembly& assembly = assemblies_.at(slot);
-  for (const std::uint32_t segment : held.segments) settle(assembly, segment, SegmentState::held);
+  for (const std::uint32_t segment : held.segments) {
+    assembly.reused_bytes += assembly.blob_of(segment, true).bytes;
+    settle(assembly, segment, SegmentState::held);
+  }
 }
 
 void Assembler::on_lost(wire::Slot slot, const store::Lost& lost) {

@@ -6,9 +6,10 @@
 
 namespace kestrel::bundle {
 
-bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up) {
+bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up, std::uint64_t reused_bytes) {
   // One symbol stands for the effort on each earlier version, even if that never got past its index.
-  const std::uint64_t effort = saved_bytes + (given_up > 0 ? head.geometry.symbol_bytes : 0);
+  const std::uint64_t effort =
+      saved_bytes - std::min(reused_bytes, saved_bytes) + (given_up > 0 ? head.geometry.symbol_bytes : 0);
   const double resolve = std::ldexp(static_cast<double>(effort), static_cast<int>(std::min(given_up, 64U)));
   return resolve >= static_cast<double>(head.total_bytes - std::min(saved_bytes, head.total_bytes));
 }

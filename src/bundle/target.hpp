@@ -28,7 +28,8 @@ inline bool withdraws(const SignedHead& later, const SignedHead& head) {
 
 // Whether to finish a version before turning to a newer one. `given_up` counts the versions that the machine has left
 // unfinished since it last had a whole one. Each doubles its resolve, so no pace of new versions can starve it.
-bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up);
+// `reused_bytes` are among those saved, but came from local files, and so were no effort.
+bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up, std::uint64_t reused_bytes = 0);
 
 // The machine's target: the newest version that it can get, unless the current one is worth finishing first. It is
 // never below a floor, a withdrawal or a whole version. Requires a candidate, and each head at most once.

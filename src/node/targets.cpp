@@ -76,14 +76,14 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   if (is_newest || !obtainable) pursuit.starved.reset();
   if (is_newest && !obtainable) pursuit.starved = target.head.id();
   // What is saved lags some seconds behind what has come.
-  const std::uint64_t bytes =
-      std::max(pursuit.saved_bytes, assembly.useful_packets * target.head->geometry.symbol_bytes);
+  const std::uint64_t bytes = std::max(
+      pursuit.saved_bytes, assembly.reused_bytes + assembly.useful_packets * target.head->geometry.symbol_bytes);
   return {.head = &target.head,
           .whole = target.whole,
           .obtainable = obtainable,
           .current = true,
           .worth_finishing = assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
-                             bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up)};
+                             bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up, assembly.reused_bytes)};
 }
 
 void Targets::choose(Time now, const std::string& name, const Supplies& supplies) {

@@ -82,3 +82,20 @@ def test_a_head_without_a_holder_leaves_a_new_peer_with_the_older_version(fleet,
     done = len(peer.events())
     wait_until(lambda: sum(e["event"] == "progress" for e in peer.events()[done:]) >= 3, "it to wait for version 2")
     assert [(bundle["version"], bundle["complete"]) for bundle in peer.status() if "version" in bundle] == [(2, False)]
+
+
+def test_a_correction_takes_over_from_a_mistake_that_shares_most_of_its_bytes(fleet, tmp_path):
+    for version in ("v1", "v2", "v3"):
+        write_random(tmp_path / version / "base", 40_000_000)
+    write_random(tmp_path / "v2/mistake", 25_000_000, 2)
+    write_random(tmp_path / "v3/right", 1000, 3)
+    source = fleet.source(tmp_path / "v1")
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    peer.stop()
+    source.publish(tmp_path / "v2")
+    peer.start("--down", "1mbit", peers=[source])
+    peer.wait_for("progress", lambda event: event["decoded_bytes"] > 38_000_000, version=2)
+    source.publish(tmp_path / "v3")
+    peer.wait_for("complete", version=3)
+    assert not [event for event in peer.events("complete") if event["version"] == 2]
