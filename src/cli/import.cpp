@@ -19,6 +19,9 @@ class Import final : public Command {
     options.fleet(fleet_path_);
     options.state(request_.state);
     options.out(request_.out);
+    Option& seeds = options.list("seed-from", "PATH", request_.seeds, parse_path,
+                                 "A seed of this machine's peer, which is never installed over. May be repeated");
+    seeds.is_path = seeds.configurable = true;
     options.json(json_);
   }
 
@@ -38,6 +41,7 @@ class Import final : public Command {
       screen.result(discarded_event(head, bytes, reason), "");
       screen.warn(fmt::format("{}: discarded {}: {}", version_text(head), size_text(bytes), reason));
     };
+    request_.remark = [&](const std::string& message) { screen.warn(message); };
     const release::Outcome outcome = KESTREL_TRY(release::import_bundles(disk, request_));
     for (const release::Carried& one : outcome.carried) {
       screen.result(complete_event(*one.head, one.path),
