@@ -44,8 +44,9 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
 std::string_view phase_text(Phase phase) {
   constexpr std::array kTexts{"complete",         "receiving",      "fetching the index", "checking files",
                               "no peer in reach", "no peer has it", "slow disk",          "disk full",
-                              "disk error",       "bad data",       "modified",           "waiting for a turn"};
-  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::waiting) + 1);
+                              "disk error",       "bad data",       "modified",           "waiting for a turn",
+                              "files in use"};
+  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::in_use) + 1);
   return kTexts.at(static_cast<std::size_t>(phase));
 }
 

@@ -168,6 +168,8 @@ State state_of(node::Phase phase, census::Obstacle obstacle) {
       return State::disk_error;
     case node::Phase::modified:
       return State::modified;
+    case node::Phase::in_use:
+      return State::in_use;
     case node::Phase::bad_data:
       return State::bad_data;
     default:
@@ -183,11 +185,10 @@ State state_of(const census::Holding& holding) {
 
 std::string_view name_of(State state) {
   constexpr std::array<std::string_view, kStateCount> kNames{
-      "silent",       "disk_full",   "disk_error", "publication_ignored",
-      "modified",     "hook_failed", "bad_data",   "old_version",
-      "no_bundle",    "unlisted",    "no_source",  "slow_disk",
-      "slow_link",    "indexing",    "receiving",  "checking",
-      "hook_running", "verified"};
+      "silent",      "disk_full", "disk_error",  "publication_ignored", "modified", "in_use",
+      "hook_failed", "bad_data",  "old_version", "no_bundle",           "unlisted", "no_source",
+      "slow_disk",   "slow_link", "indexing",    "receiving",           "checking", "hook_running",
+      "verified"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 

@@ -52,6 +52,7 @@ enum class State : std::uint8_t {
   disk_error,
   publication_ignored,
   modified,
+  in_use,
   hook_failed,
   bad_data,
   old_version,

@@ -7,6 +7,15 @@ constexpr std::array<std::string_view, 2> kSuffixes{"-wal", "-journal"};
 
 }  // namespace
 
+Result<Journal> journal_of(FileSystem& disk, const std::string& path) {
+  constexpr std::size_t kWriteVersionAt = 18;
+  std::array<std::uint8_t, kWriteVersionAt + 1> first{};
+  const auto file = KESTREL_TRY(disk.open(path, Access::read));
+  KESTREL_TRY(file->read(0, first));
+  if (!as_text(first).starts_with("SQLite format 3")) return Journal::none;
+  return first[kWriteVersionAt] == 2 ? Journal::write_ahead : Journal::rollback;
+}
+
 std::optional<std::string> logged_file(std::string_view name) {
   for (const std::string_view suffix : kSuffixes) {
     if (name.size() > suffix.size() && name.ends_with(suffix)) {

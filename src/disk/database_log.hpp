@@ -8,6 +8,10 @@
 
 namespace kestrel::disk {
 
+enum class Journal : std::uint8_t { none, rollback, write_ahead };
+// Which log a file's header asks for. `none` if it does not begin as an SQLite database does.
+Result<Journal> journal_of(FileSystem& disk, const std::string& path);
+
 // The name or path of the file that `name` would be the log of: "a.db" for "a.db-wal" and for "a.db-journal".
 std::optional<std::string> logged_file(std::string_view name);
 

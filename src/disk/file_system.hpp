@@ -139,9 +139,10 @@ class File {
   // one: on Linux a read lease on a local disk, which only the file's owner and root get. This handle must be for
   // reading.
   [[nodiscard]] virtual Writers writers() { return Writers::unknown; }
-  // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it. One at which no
-  // program can be made to wait is watched for `quiet` first, and has a writer if one comes or goes in that time.
-  virtual std::unique_ptr<Barrier> bar_writers(std::span<File* const> files, Duration quiet) = 0;
+  // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it. It waits up to
+  // `patience` for a moment at which none has a writer. A file at which no program can be made to wait is watched for
+  // that long instead, and has a writer if one comes or goes.
+  virtual std::unique_ptr<Barrier> bar_writers(std::span<File* const> files, Duration patience) = 0;
 
   // A write through a memory mapping moves the file's times only if its page is clean. This cleans a range, so that the
   // next such write shows. It may use up this handle's notice of a failed write, so the handle must be for reading.

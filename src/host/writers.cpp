@@ -114,26 +114,27 @@ class Activity {
 
 class Leases final : public disk::Barrier {
  public:
-  Leases(std::vector<int> fds, Duration quiet) : fds_(std::move(fds)), found_(fds_.size()), held_(fds_.size()) {
+  Leases(std::vector<int> fds, Duration patience) : fds_(std::move(fds)), found_(fds_.size()), held_(fds_.size()) {
     // The files that have no lease go first, since that takes time in which a lease would keep programs waiting.
     std::vector<std::size_t> unleased;
     for (std::size_t file = 0; file < fds_.size(); ++file) {
       if (take_read_lease(fds_[file], sight_of(fds_[file])) == Lease::unavailable) unleased.push_back(file);
       ::fcntl(fds_[file], F_SETLEASE, F_UNLCK);
     }
-    if (!unleased.empty()) look_elsewhere(unleased, quiet);
-    for (std::size_t file = 0; file < fds_.size(); ++file) {
-      if (std::ranges::binary_search(unleased, file)) continue;
-      const Sight sight = sight_of(fds_[file]);
-      held_[file] = take_read_lease(fds_[file], sight) == Lease::granted;
-      if (!held_[file] || (sight != Sight::all && meets_lock(fds_[file], F_RDLCK))) found_[file] = Writers::some;
+    if (!unleased.empty()) look_elsewhere(unleased, std::min(patience, kQuietMax));
+    const auto deadline = std::chrono::steady_clock::now() + patience;
+    std::optional<std::size_t> open = take_leases(unleased);
+    for (; open && std::chrono::steady_clock::now() < deadline; open = take_leases(unleased)) {
+      release();
+      std::this_thread::sleep_for(1ms);
     }
+    if (open) found_[*open] = Writers::some;
     if (const auto opened = activity_.first_within({})) found_[*opened] = Writers::some;
   }
   Leases(const Leases&) = delete;
   Leases& operator=(const Leases&) = delete;
   ~Leases() override {
-    for (const int fd : fds_) ::fcntl(fd, F_SETLEASE, F_UNLCK);
+    release();
     OpenFiles::forget();  // what follows a move must not go by a reading from before it
   }
 
@@ -142,6 +143,26 @@ class Leases final : public disk::Barrier {
   void keep_up(Duration time) override { std::this_thread::sleep_for(time); }
 
  private:
+  static constexpr Duration kQuietMax = 1s;
+
+  // Stops at the first file that has a writer, and returns it.
+  std::optional<std::size_t> take_leases(const std::vector<std::size_t>& skipped) {
+    for (std::size_t file = 0; file < fds_.size(); ++file) {
+      if (std::ranges::binary_search(skipped, file)) continue;
+      const Sight sight = sight_of(fds_[file]);
+      held_[file] = take_read_lease(fds_[file], sight) == Lease::granted;
+      if (!held_[file] || (sight != Sight::all && meets_lock(fds_[file], F_RDLCK))) return file;
+    }
+    return std::nullopt;
+  }
+
+  void release() {
+    for (std::size_t file = 0; file < fds_.size(); ++file) {
+      if (held_[file]) ::fcntl(fds_[file], F_SETLEASE, F_UNLCK);
+      held_[file] = false;
+    }
+  }
+
   // Nothing makes a program wait here, so one that comes and goes counts as a writer too.
   void look_elsewhere(const std::vector<std::size_t>& files, Duration quiet) {
     for (const std::size_t file : files) activity_.watch(file, fds_[file], IN_CLOSE_WRITE | IN_MODIFY);
@@ -178,8 +199,8 @@ Writers find_writers(int fd) {
   return table->complete() ? Writers::none : Writers::no_handle;
 }
 
-std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration quiet) {
-  return std::make_unique<Leases>(std::move(fds), quiet);
+std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration patience) {
+  return std::make_unique<Leases>(std::move(fds), patience);
 }
 
 }  // namespace kestrel::host

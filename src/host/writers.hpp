@@ -9,6 +9,6 @@ namespace kestrel::host {
 disk::Writers find_writers(int fd);
 
 // As disk::FileSystem::bar_writers. The descriptors must be for reading, and outlast the barrier.
-std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration quiet);
+std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration patience);
 
 }  // namespace kestrel::host

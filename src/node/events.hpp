@@ -31,6 +31,7 @@ enum class Phase : std::uint8_t {
   bad_data,  // segments have lately failed their hash
   modified,  // a program has changed the installed files, and they are left as they are
   waiting,   // for its turn at the only peers that it can reach
+  in_use,    // the installed files must stay for now, since a program is using them
 };
 
 struct BundleStatus {

@@ -6,6 +6,7 @@
 #include "disk/database_log.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
+#include "store/lone_logs.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -164,7 +165,8 @@ Status Download::recover() {
   KESTREL_TRY(std::move(ready));
   if (installed()) return watcher_.run();
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
-  return scrubber_.retry_cached();
+  KESTREL_TRY(scrubber_.retry_cached());
+  return stager_.whole() ? installer_.approach() : Status{};
 }
 
 Result<Time> Download::survey(Time now) {
@@ -195,6 +197,7 @@ Status Download::finish_staged() {
   KESTREL_TRY(files.survey_run());
   KESTREL_TRY(scrubber_.retry_cached());
   if (!stager_.whole()) return {};
+  KESTREL_TRY(installer_.approach());
   // This commit also tells a restart that an install may follow. Later ones do not, unless it has been tried.
   const bool tried = ledger_.switching;
   stager_.mark_unsaved();
@@ -234,7 +237,13 @@ Status Download::announce_complete(std::int64_t changed_ns) {
   assert(installed() && stager_.whole());
   // A lone file's logs must have left with the file that they belong to.
   const bool lone_file = location_->index->tree.entries().front().kind == bundle::Entry::Kind::file;
-  if (lone_file && KESTREL_TRY(disk::unfolded_log(context_.disk, ledger_.path))) KESTREL_TRY(installer_.settle());
+  if (lone_file && KESTREL_TRY(disk::unfolded_log(context_.disk, ledger_.path))) {
+    KESTREL_TRY(installer_.settle());
+    if (KESTREL_TRY(own_log(context_.disk, ledger_.path))) {
+      withdraw_completion();
+      return watcher_.run();
+    }
+  }
   phase_ = Phase::complete;
   account_.set_complete(true);
   account_.set_modified("");

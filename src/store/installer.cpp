@@ -1,9 +1,10 @@
 #include "store/installer.hpp"
 
+#include "bundle/names.hpp"
 #include "disk/database_log.hpp"
 #include "store/aside.hpp"
-#include "store/dates.hpp"
 #include "store/in_use.hpp"
+#include "store/lone_logs.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/replaced.hpp"
@@ -11,17 +12,8 @@
 namespace kestrel::store {
 namespace {
 
-// A bundle of one file has its companions beside it in the output folder, where a name may also be another bundle's.
-Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {
-  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, from));
-  if (log && !disk::has_log_header(disk, *log).value_or(false)) return {};
-  for (const std::string_view suffix : kCompanionSuffixes) {
-    const auto found = disk.stat(from + std::string(suffix));
-    if (!found || found->kind != disk::Kind::file || (is_stamped(*found) && !coarsely_dated(*found))) continue;
-    KESTREL_TRY(disk.rename(from + std::string(suffix), to + std::string(suffix)));
-    KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
-  }
-  return {};
+Gate gate_for(const Context& context, const bundle::SignedHead& head) {
+  return {context.disk, paths::installed(context.config.out, head), paths::staged(context.config.out, head)};
 }
 
 // A replaced tree shares files with the installed one, which may be closed to others later. A program or a container
@@ -41,9 +33,7 @@ Status retire(const Context& context, const std::string& from, const bundle::Sig
   for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
     KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
   }
-  if (found->kind == disk::Kind::file) {
-    KESTREL_TRY(move_companions(context.disk, paths::installed(context.config.out, successor), to));
-  }
+  if (found->kind == disk::Kind::file) KESTREL_TRY(hand_over_logs(context, successor, to));
   KESTREL_TRY(move_tree(context.disk, from, to));
   return context.disk.sync_folder(paths::workshop(context.config.out));
 }
@@ -67,6 +57,14 @@ Result<bool> exists(disk::FileSystem& disk, const std::string& path) {
   return found.has_value();
 }
 
+Installer::Installer(const Context& context, Account& account, Location& location)
+    : context_(context), account_(account), location_(location), gate_(gate_for(context, account.ledger().head)) {}
+
+Status Installer::approach() {
+  KESTREL_TRY(bring_back(context_, account_.ledger()));
+  return gate_.approach();
+}
+
 Status Installer::move_top(const std::string& to, bool exchange) {
   const std::scoped_lock gate(location_.gate);
   KESTREL_TRY(exchange ? context_.disk.exchange(location_.top, to) : context_.disk.rename(location_.top, to));
@@ -74,30 +72,30 @@ Status Installer::move_top(const std::string& to, bool exchange) {
   return {};
 }
 
-// A sync that has failed cannot just be repeated: the names must change again. So this undoes the move.
-Status Installer::move_durably(bool exchange) {
-  const std::string from = location_.top;
-  KESTREL_TRY(move_top(account_.ledger().path, exchange));
-  Status synced = context_.disk.sync_folder(context_.config.out);
-  account_.set_switching(!synced);  // a power cut may keep the move, and not its undoing
-  if (!synced) std::ignore = move_top(from, exchange);
-  return synced;
-}
-
-Status Installer::switch_trees() {
+Status Installer::move_in() {
   const Ledger& ledger = account_.ledger();
-  KESTREL_TRY(bring_back(context_, ledger));
-  if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return move_durably(false);
-
-  Status exchanged = move_durably(true);
+  if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return move_top(ledger.path, false);
+  Status exchanged = move_top(ledger.path, true);
   if (exchanged || exchanged.error().kind != Error::Kind::bad_input) return exchanged;
 
   // This file system cannot exchange. The name is missing for a moment, and never a mix of both.
   Status moved = move_tree(context_.disk, ledger.path, paths::leaving(context_.config.out, ledger.head));
   if (moved) moved = context_.disk.sync_folder(context_.config.out);
-  if (moved) moved = move_durably(false);
-  if (!moved && location_.top != ledger.path) std::ignore = bring_back(context_, ledger);
+  if (moved && context_.disk.stat(ledger.path)) {
+    moved = failure(Error::Kind::busy, "a program has just made {} anew", bundle::shown(ledger.path));
+  }
+  if (moved) moved = move_top(ledger.path, false);
+  if (!moved) std::ignore = bring_back(context_, ledger);
   return moved;
+}
+
+Status Installer::move_out() {
+  const Ledger& ledger = account_.ledger();
+  const std::string staged = paths::staged(context_.config.out, ledger.head);
+  account_.set_switching(true);  // a power cut may keep the move, and not its undoing
+  const bool exchanged = KESTREL_TRY(exists(context_.disk, staged));
+  KESTREL_TRY(move_top(staged, exchanged));
+  return bring_back(context_, ledger);
 }
 
 Status Installer::mark_switch() {
@@ -112,7 +110,25 @@ Status Installer::mark_switch() {
 
 Status Installer::install() {
   const Ledger& ledger = account_.ledger();
-  Status switched = switch_trees();
+  const auto found = context_.disk.stat(ledger.path);
+  if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
+  const bool lone_file = found && found->kind == disk::Kind::file;
+  const auto there = [&]() -> Status {
+    if (lone_file) KESTREL_TRY(save_log(context_, ledger.head));
+    return move_in();
+  };
+  // A sync that has failed cannot just be repeated: the names must change again. So the gate then undoes the move.
+  const auto keep = [&] {
+    Status synced = context_.disk.sync_folder(context_.config.out);
+    account_.set_switching(!synced);
+    return synced;
+  };
+  // No program may find the old file's log beside the new one. If this fails, the next settle() says so.
+  const auto finish = [&] {
+    account_.set_place(Place::installed, location_.top);
+    if (lone_file && own_log(context_.disk, ledger.path).value_or(ledger.path)) std::ignore = settle();
+  };
+  Status switched = gate_.pass({there, [&] { return move_out(); }, keep, finish});
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
   return switched;
 }
@@ -120,13 +136,12 @@ Status Installer::install() {
 // The ledger goes first. It still foretells the switch, so that a restart looks for itself where the files are.
 Status Installer::undo() {
   const Ledger& ledger = account_.ledger();
-  const std::string staged = paths::staged(context_.config.out, ledger.head);
-  const bool exchanged = KESTREL_TRY(exists(context_.disk, staged));
+  KESTREL_TRY(gate_.approach());
   account_.set_place(Place::staged, ledger.path);
   Status undone = account_.save();
-  if (undone) undone = move_top(staged, exchanged);
+  if (undone) undone = gate_.pass({[&] { return move_out(); }, [&] { return move_in(); }, [] { return Status{}; }});
   if (location_.top == ledger.path) account_.set_place(Place::installed, ledger.path);
-  return undone ? bring_back(context_, ledger) : undone;
+  return undone;
 }
 
 Status Installer::settle() {
@@ -182,7 +197,16 @@ Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& 
 }
 
 Status uninstall(const Context& context, const bundle::SignedHead& successor) {
-  KESTREL_TRY(retire(context, paths::installed(context.config.out, successor), successor, false));
+  const std::string top = paths::installed(context.config.out, successor);
+  Gate gate = gate_for(context, successor);
+  KESTREL_TRY(gate.approach());
+  const auto back = [&]() -> Status {
+    const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context, successor->name));
+    if (trees.empty()) return {};
+    KESTREL_TRY(move_tree(context.disk, trees.back().top, top));
+    return move_companions(context.disk, trees.back().top, top);
+  };
+  KESTREL_TRY(gate.pass({[&] { return retire(context, top, successor, false); }, back, [] { return Status{}; }}));
   return context.disk.sync_folder(context.config.out);
 }
 

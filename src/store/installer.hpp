@@ -3,15 +3,17 @@
 #pragma once
 
 #include "store/account.hpp"
+#include "store/gate.hpp"
 #include "store/server.hpp"
 
 namespace kestrel::store {
 
 class Installer {
  public:
-  Installer(const Context& context, Account& account, Location& location)
-      : context_(context), account_(account), location_(location) {}
+  Installer(const Context& context, Account& account, Location& location);
 
+  // Comes first. Fails with `busy` while OUT/NAME must stay as it is, and so may install() and undo().
+  Status approach();
   // An exchange gives the installed tree the staged one's name. This says so beforehand, beside the trees themselves,
   // since the records may not outlast them. The ledger must foretell the switch for as long as the mark is there.
   Status mark_switch();
@@ -23,13 +25,14 @@ class Installer {
   Status settle();
 
  private:
-  Status switch_trees();
-  Status move_durably(bool exchange);
+  Status move_in();
+  Status move_out();
   Status move_top(const std::string& to, bool exchange);
 
   const Context& context_;
   Account& account_;
   Location& location_;
+  Gate gate_;
 };
 
 // Durably takes the mark away. The tree under the staged name, if there is one, must never have been installed.
@@ -40,6 +43,7 @@ Status unmark_switch(const Context& context, const bundle::SignedHead& head);
 Status settle_switch(const Context& context, const Ledger& ledger);
 
 // Makes OUT/NAME one of the replaced trees, with nothing in its place. `successor` is the version that ends it.
+// Fails with `busy` while the tree must stay.
 Status uninstall(const Context& context, const bundle::SignedHead& successor);
 
 // SQLite opens a log by its path. So a program that has had a database open since before a switch may begin its log

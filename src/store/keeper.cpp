@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 8s;
-constexpr Duration kBackoffMaxWhenFull = 1s;
+constexpr Duration kBackoffMaxWhileWaiting = 1s;
 constexpr Duration kPruneRetry = 8s;
 constexpr Duration kCalm = 3s;             // a failure this long after a recovery starts the backoff afresh
 constexpr Duration kSeedCheckEvery = 2ms;  // while a probe is under way
@@ -138,7 +138,8 @@ Time Keeper::pursue(Time now) {
   if (stage_ == Stage::refused) return kNever;
   if (problem_) {
     if (retry_at_ == kNever) {
-      const Duration most = problem_->kind == Error::Kind::no_space ? kBackoffMaxWhenFull : kBackoffMax;
+      const bool passing = problem_->kind == Error::Kind::no_space || problem_->kind == Error::Kind::busy;
+      const Duration most = passing ? kBackoffMaxWhileWaiting : kBackoffMax;
       backoff_ = now - unblocked_at_ > kCalm + backoff_ ? kBackoffMin : std::min(2 * backoff_, most);
       retry_at_ = now + backoff_;
     }
@@ -421,7 +422,10 @@ void Keeper::note(const Status& status) {
   const Status room = status.error().kind == Error::Kind::no_space && download_ ? download_->check_space() : Status{};
   const Error& error = room ? status.error() : room.error();
   if (!problem_) retry_at_ = kNever;
-  if (problem_ && problem_->kind == error.kind && stage_ != Stage::refused) return;
+  // A switch may be held by one file after another.
+  const bool same = problem_ && problem_->kind == error.kind &&
+                    (error.kind != Error::Kind::busy || problem_->message == error.message);
+  if (same && stage_ != Stage::refused) return;
   problem_ = error;
   context_.outputs.notify(Blocked{head().id(), problem_});
   if (saved_) account_->record_problem(problem_->message);

@@ -19,10 +19,7 @@ Status copy_file(disk::FileSystem& disk, const std::string& from, const std::str
 }  // namespace
 
 bool is_database(disk::FileSystem& disk, const std::string& path) {
-  constexpr std::string_view kMagic = "SQLite format 3";
-  std::array<std::uint8_t, kMagic.size()> first{};
-  const auto file = disk.open(path, disk::Access::read);
-  return file && (*file)->read(0, first) && as_text(first) == kMagic;
+  return disk::journal_of(disk, path).value_or(disk::Journal::none) != disk::Journal::none;
 }
 
 Result<std::optional<std::string>> find_stray_log(disk::FileSystem& disk, const std::string& successor,

@@ -227,6 +227,13 @@ def _repair_must_wait(stick: Record, version: Record) -> bool:
     return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
 
 
+def _switch_must_wait(stick: Record, version: Record) -> bool:
+    """The import names a database of that bundle which a user's program has open."""
+    tops = [known["path"] for known in stick["knew"] if known["path"] and known["name"] == version["name"]]
+    named = [path for path in stick.get("open", []) if f'has the database "{path}" open for writing' in stick["log"]]
+    return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
+
+
 def sticks_carry_versions(history: History) -> Findings:
     for stick in history.of("stick"):
         history.tally["imports that installed" if stick["claims"] else "imports that did not"] += 1
@@ -241,5 +248,9 @@ def sticks_carry_versions(history: History) -> Findings:
             if stick["claims"] and any(known["version"] > version["version"] for known in others):
                 yield stick, f"import took {version['name']} back to version {version['version']}"
             due = stick["sound"] and all(known["version"] < version["version"] for known in others)
-            if due and not stick["claims"] and not _repair_must_wait(stick, version):
+            if (
+                due
+                and not stick["claims"]
+                and not (_repair_must_wait(stick, version) or _switch_must_wait(stick, version))
+            ):
                 yield stick, f"import refused a sound export of {version['name']} {version['version']}"

@@ -55,11 +55,18 @@ def test_a_database_that_is_open_across_two_updates_keeps_every_row(fleet, tmp_p
             database.execute("insert into note values(?)", [f"before {version}"])
             write_random(tmp_path / "tree/map", 1000, seed=version)
             source.publish(tmp_path / "tree")
-            peer.wait_for("complete", version=version)
+            peer.wait_for("progress", version=version, phase="files in use")
         database.execute("insert into note values('after')")
-    wait_until(lambda: not list(peer.out.glob(".kestrel/*.0.old")))
+    peer.wait_for("complete", version=3)
+    peer.wait_for_log("is now kept as")
     assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["before 2", "before 3", "after"]]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
+
+
+def swap(first, second):
+    between = first.rename(first.with_name("between"))
+    second.rename(first)
+    between.rename(second)
 
 
 def test_a_log_that_is_begun_after_an_update_joins_the_database_that_it_belongs_to(fleet, tmp_path):
@@ -70,10 +77,18 @@ def test_a_log_that_is_begun_after_an_update_joins_the_database_that_it_belongs_
     source = fleet.source(tmp_path / "v1")
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
+    source.publish(tmp_path / "v2")
+    peer.wait_for("complete", version=2)
+    peer.stop()
+    # As an earlier release left it, which switched under an open connection.
+    [old] = peer.out.glob(".kestrel/*.old")
+    for memo in peer.out.glob(".kestrel/*.closed"):
+        memo.unlink()
+    swap(old, peer.out / "maps")
     with open_database(peer.out / "maps/notes.db") as database:
-        source.publish(tmp_path / "v2")
-        peer.wait_for("complete", version=2)
+        swap(old, peer.out / "maps")
         database.execute("insert into note values('late')")
+        peer.start(peers=[source])
         wait_until(lambda: list(peer.out.glob(".kestrel/*.old/notes.db-wal")))
     wait_until(lambda: len(list(peer.out.glob("_aside/*/notes.db*"))) == 3)
     assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["late"]]

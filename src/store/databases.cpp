@@ -1,0 +1,93 @@
+#include "store/databases.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "disk/database_log.hpp"
+#include "disk/files.hpp"
+#include "store/in_use.hpp"
+#include "store/proof.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::uint64_t kLeastPageBytes = 512;
+
+// All that shows of one that is still empty, or is encrypted and idle.
+bool has_database_name(std::string path) {
+  constexpr std::array kEndings{".db", ".db3", ".s3db", ".sqlite", ".sqlite3", ".sqlitedb", ".gpkg", ".mbtiles"};
+  std::ranges::transform(path, path.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return std::ranges::any_of(kEndings, [&](std::string_view ending) { return path.ends_with(ending); });
+}
+
+}  // namespace
+
+Status Databases::search(const std::string& top) {
+  top_ = top;
+  folders_.clear();
+  found_.clear();
+  return refresh();
+}
+
+Status Databases::refresh() {
+  if (top_.empty()) return {};
+  const Result<disk::Stat> top = disk_.stat(top_);
+  if (!top && !means_absent(top.error())) return tl::unexpected(top.error());
+  if (!top || top->kind != disk::Kind::folder) {
+    const auto exists = [&](const std::string& path) { return disk_.stat(path).has_value(); };
+    for (const std::string& path : {top_, top_ + "-wal"}) examine(path, exists);
+    return {};
+  }
+  std::vector<std::string> changed;
+  if (folders_.empty()) changed.push_back(top_);
+  for (const auto& [folder, stat] : folders_) {
+    if (disk_.stat(folder) != stat) changed.push_back(folder);
+  }
+  return search_folders(std::move(changed));
+}
+
+Status Databases::search_folders(std::vector<std::string> todo) {
+  while (!todo.empty()) {
+    const std::string folder = std::move(todo.back());
+    todo.pop_back();
+    folders_[folder] = disk_.stat(folder).value_or(disk::Stat{});
+    const auto entries = disk_.list(folder);
+    if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
+    if (!entries) continue;
+    std::set<std::string> files;
+    for (const disk::Entry& entry : *entries) {
+      std::string path = disk::join(folder, entry.name);
+      if (entry.kind == disk::Kind::file) files.insert(path);
+      if (entry.kind == disk::Kind::folder && !folders_.contains(path)) todo.push_back(std::move(path));
+    }
+    for (const std::string& path : files) examine(path, [&](const std::string& it) { return files.contains(it); });
+  }
+  return {};
+}
+
+void Databases::examine(const std::string& path, const std::function<bool(const std::string&)>& exists) {
+  const Result<disk::Stat> stat = disk_.stat(path);
+  if (stat ? stat->kind != disk::Kind::file : means_absent(stat.error())) return;
+  if (const std::string principal(principal_of(path)); principal != path && path.ends_with("-wal")) {
+    // The program of a database that has been removed still goes by this name.
+    if (!exists(principal)) found_[path] = false;
+  } else if (exists(path + "-wal") || exists(path + "-shm")) {
+    found_[path] = true;
+  } else if (!stat || exists(path + "-journal")) {
+    found_[path] = false;
+  } else if (stat->size % kLeastPageBytes == 0) {
+    // One that cannot be read may be a database too.
+    const Result<disk::Journal> journal = stat->size == 0 ? disk::Journal::none : disk::journal_of(disk_, path);
+    if (journal != disk::Journal::none || has_database_name(path)) found_[path] = journal == disk::Journal::write_ahead;
+  }
+}
+
+std::vector<Database> Databases::list() const {
+  std::vector<Database> all;
+  all.reserve(found_.size());
+  for (const auto& [path, write_ahead] : found_) all.push_back({path, write_ahead});
+  std::ranges::stable_partition(all, &Database::write_ahead);
+  return all;
+}
+
+}  // namespace kestrel::store

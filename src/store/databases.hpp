@@ -1,0 +1,38 @@
+// Finds the files of a tree that may be SQLite databases, whoever put them there.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "disk/file_system.hpp"
+
+namespace kestrel::store {
+
+struct Database {
+  std::string path;
+  bool write_ahead = false;  // it is known to use such a log, which SQLite begins even for a file that has moved
+};
+
+class Databases {
+ public:
+  explicit Databases(disk::FileSystem& disk) : disk_(disk) {}
+
+  // Looks at every file at or beneath `top`, which need not exist, and may be empty.
+  Status search(const std::string& top);
+  // Looks again, but only where names have changed since.
+  Status refresh();
+  // Those with a write-ahead log come first.
+  [[nodiscard]] std::vector<Database> list() const;
+
+ private:
+  Status search_folders(std::vector<std::string> todo);
+  void examine(const std::string& path, const std::function<bool(const std::string&)>& exists);
+
+  disk::FileSystem& disk_;
+  std::string top_;
+  std::map<std::string, disk::Stat> folders_;
+  std::map<std::string, bool> found_;  // by path: whether it has a write-ahead log
+};
+
+}  // namespace kestrel::store

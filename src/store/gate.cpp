@@ -1,0 +1,159 @@
+#include "store/gate.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "bundle/names.hpp"
+#include "disk/files.hpp"
+#include "store/in_use.hpp"
+#include "store/proof.hpp"
+#include "store/survey.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kLookEvery = 1ms;
+// An open that has found the old file shows only when it reaches the barrier, and its thread may be held up between.
+constexpr Duration kGrace = 50ms;
+constexpr Duration kQuiet = 500ms;
+// All the tries together must be over before the system lets a waiting program through.
+constexpr Duration kPatience = 8s;
+constexpr int kTriesMax = 4;
+constexpr std::size_t kGuardedMax = 400;  // open files for each tree. Any more are only checked on the approach
+
+std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) {
+  return all.subspan(first, std::min(all.size() - first, kGuardedMax));
+}
+
+}  // namespace
+
+// A barrier at some databases.
+class Gate::Guard {
+ public:
+  static Result<Guard> raise(disk::FileSystem& disk, std::span<const Database> databases, Duration patience = {}) {
+    Guard guard;
+    std::vector<disk::File*> files;
+    for (const Database& database : databases) {
+      auto file = disk.open(database.path, disk::Access::read);
+      if (file) {
+        files.push_back(guard.files_.emplace_back(std::move(*file)).get());
+        guard.barred_.push_back(database);
+      } else if (file.error().kind == Error::Kind::denied) {
+        guard.unreadable_.push_back(database);
+      } else if (!means_absent(file.error())) {
+        return tl::unexpected(file.error());
+      }
+    }
+    if (!files.empty()) guard.barrier_ = files.front()->bar_writers(files, patience);
+    return guard;
+  }
+
+  [[nodiscard]] std::vector<Database> with(disk::Writers writers) const {
+    std::vector<Database> found = writers == disk::Writers::unknown ? unreadable_ : std::vector<Database>{};
+    for (std::size_t at = 0; at < barred_.size(); ++at) {
+      if (barrier_->found(at) == writers) found.push_back(barred_[at]);
+    }
+    return found;
+  }
+
+  // A database for which a program is waiting, or comes to wait within this time. Null if there is none.
+  const Database* challenged(Duration time = {}, const std::set<std::string>& ignored = {}) {
+    const auto matters = [&](const Database& database) { return !ignored.contains(database.path); };
+    if (std::ranges::none_of(barred_, matters)) return nullptr;
+    for (;; time -= kLookEvery) {
+      for (std::size_t at = 0; at < barred_.size(); ++at) {
+        if (matters(barred_[at]) && barrier_->challenged(at)) return &barred_[at];
+      }
+      if (time <= 0s) return nullptr;
+      barrier_->keep_up(kLookEvery);
+    }
+  }
+
+ private:
+  std::vector<Database> barred_, unreadable_;
+  std::vector<std::unique_ptr<disk::File>> files_;
+  std::unique_ptr<disk::Barrier> barrier_;
+};
+
+Gate::Gate(disk::FileSystem& disk, std::string top, std::string arriving)
+    : disk_(disk), top_(std::move(top)), arriving_(std::move(arriving)), leaving_(disk), coming_(disk) {}
+
+std::string Gate::successor_of(const Database& database) const { return arriving_ + database.path.substr(top_.size()); }
+
+Status Gate::hold(const Database& database) {
+  holder_ = database;
+  return failure(Error::Kind::busy,
+                 "a program has the database {} open for writing, and could lose rows if it were moved now. The peer "
+                 "carries on by itself once that program has closed it",
+                 bundle::shown(database.path));
+}
+
+Status Gate::judge(const Guard& guard) {
+  if (const auto open = guard.with(disk::Writers::some); !open.empty()) return hold(open.front());
+  // An idle connection takes no lock. With a rollback journal, SQLite refuses its writes once the file has moved.
+  for (const Database& database : guard.with(disk::Writers::unknown)) {
+    if (!database.write_ahead || has_outlasted_programs(disk_, arriving_)) continue;
+    holder_ = database;
+    return failure(Error::Kind::busy,
+                   "the peer cannot tell whether a program has the database {} open for writing, so it carries on once "
+                   "this machine has been restarted. To spare that, close the programs that use it, and move it out of "
+                   "the output folder with its -wal and -shm files",
+                   bundle::shown(database.path));
+  }
+  return {};
+}
+
+Status Gate::approach() {
+  if (const std::optional<Database> last = std::exchange(holder_, {})) {
+    const Guard guard = KESTREL_TRY(Guard::raise(disk_, {&*last, 1}, kGrace));
+    KESTREL_TRY(judge(guard));
+  }
+  KESTREL_TRY(leaving_.search(top_));
+  const std::vector<Database> all = leaving_.list();
+  KESTREL_TRY(coming_.search(all.empty() ? "" : arriving_));
+  // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
+  const bool open_ended = std::ranges::any_of(all, [&](const Database& database) {
+    const std::string next = successor_of(database);
+    return !disk_.stat(next) && disk_.stat(disk::parent_of(next));
+  });
+  for (std::size_t first = 0; first < all.size(); first += kGuardedMax) {
+    Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(all, first), kQuiet));
+    KESTREL_TRY(judge(guard));
+    if (const Database* used = open_ended ? guard.challenged(kQuiet) : nullptr) return hold(*used);
+  }
+  return {};
+}
+
+// A program that the barrier has stopped gets the file that it found, whatever the name means by then. So the name must
+// mean that file again before the program is let through.
+Status Gate::pass(const Move& move) {
+  KESTREL_TRY(leaving_.refresh());
+  const std::vector<Database> old_ones = leaving_.list();
+  std::vector<Database> new_ones = coming_.list();
+  std::set<std::string> shared;  // a file that both trees have is the right one either way
+  for (const Database& database : old_ones) {
+    const std::string next = successor_of(database);
+    if (same_file(disk_, disk_.stat(database.path).value_or(disk::Stat{}), next)) shared.insert({database.path, next});
+  }
+  std::erase_if(new_ones, [&](const Database& database) { return shared.contains(database.path); });
+
+  Guard ahead = KESTREL_TRY(Guard::raise(disk_, batch_of(new_ones)));
+  if (const auto open = ahead.with(disk::Writers::some); !open.empty()) return hold(open.front());
+  for (int tries = 1;; ++tries) {
+    Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), tries == 1 ? 2 * kGrace : kPatience));
+    KESTREL_TRY(judge(behind));
+    if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
+    KESTREL_TRY(move.there());
+    const Database* late = behind.challenged(kGrace, shared);
+    Status kept = late != nullptr ? Status{} : move.keep();
+    if (late == nullptr) late = behind.challenged({}, shared);
+    if (late == nullptr && kept && move.finish) move.finish();
+    if (late == nullptr && (kept || ahead.challenged() != nullptr)) return kept;
+    KESTREL_TRY(move.back());
+    if (late == nullptr) return kept;
+    // If a second program is waiting for a new file, the first must finish its work, and the move be made after all.
+    if (tries == kTriesMax || ahead.challenged(kGrace) == nullptr) return hold(*late);
+  }
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,44 @@
+// Keeps OUT/NAME in its place while a program has one of its SQLite databases open for writing.
+//
+// SQLite finds a database's log by its path, whenever it needs one. So a program that opened the database before a move
+// can begin its log beside the next file of that name, or join that file's log. Its rows then fit neither file, and
+// nothing that the peer does afterwards can part them. Every move of an installed tree must therefore pass here.
+#pragma once
+
+#include <functional>
+
+#include "store/databases.hpp"
+
+namespace kestrel::store {
+
+class Gate {
+ public:
+  struct Move {
+    std::function<Status()> there, back;
+    std::function<Status()> keep;  // makes `there` durable
+    std::function<void()> finish;  // optional: what must follow before a program opens the new databases
+  };
+
+  // `arriving` is a free name in the workshop, or that of the tree which is to take the name `top`.
+  Gate(disk::FileSystem& disk, std::string top, std::string arriving);
+
+  // Finds the databases, which takes time. Fails with `busy`, and names the file, if the tree must stay for now.
+  Status approach();
+  // Follows a successful approach. It makes the move, or fails as that does, or with the move's own error. After a
+  // failure the move has been undone, unless that failed too, or a program is already opening a new database.
+  Status pass(const Move& move);
+
+ private:
+  class Guard;
+
+  [[nodiscard]] std::string successor_of(const Database& database) const;
+  Status judge(const Guard& guard);
+  Status hold(const Database& database);
+
+  disk::FileSystem& disk_;
+  std::string top_, arriving_;
+  Databases leaving_, coming_;
+  std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,84 @@
+#include "store/lone_logs.hpp"
+
+#include "disk/database_log.hpp"
+#include "store/dates.hpp"
+#include "store/in_use.hpp"
+#include "store/installer.hpp"
+#include "store/paths.hpp"
+#include "store/proof.hpp"
+#include "store/sharing.hpp"
+
+namespace kestrel::store {
+namespace {
+
+Result<bool> same_bytes(disk::FileSystem& disk, const std::string& first, const std::string& second) {
+  constexpr std::size_t kPieceBytes = 1 << 20;
+  const auto one = KESTREL_TRY(disk.open(first, disk::Access::read));
+  const auto other = KESTREL_TRY(disk.open(second, disk::Access::read));
+  Bytes ours(kPieceBytes), theirs(kPieceBytes);
+  for (std::uint64_t offset = 0; !ours.empty(); offset += kPieceBytes) {
+    ours.resize(KESTREL_TRY(one->read(offset, ours)));
+    theirs.resize(KESTREL_TRY(other->read(offset, theirs)));
+    if (ours != theirs) return false;
+  }
+  return true;
+}
+
+std::string copy_path(const Context& context, const bundle::SignedHead& successor, std::string_view suffix) {
+  return fmt::format("{}{}{}", paths::staged(context.config.out, successor), paths::kSavedLogSuffix, suffix);
+}
+
+}  // namespace
+
+Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path) {
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, path));
+  const Result<bool> applies = log ? disk::has_log_header(disk, *log) : false;
+  if (!applies && applies.error().kind == Error::Kind::io) return tl::unexpected(applies.error());
+  return applies.value_or(false) ? log : std::nullopt;
+}
+
+Status save_log(const Context& context, const bundle::SignedHead& successor) {
+  disk::FileSystem& disk = context.disk;
+  for (const std::string_view suffix : kCompanionSuffixes) {  // of an earlier try
+    if (!KESTREL_TRY(exists(disk, copy_path(context, successor, suffix)))) continue;
+    KESTREL_TRY(disk.remove(copy_path(context, successor, suffix)));
+    KESTREL_TRY(disk.sync_folder(paths::workshop(context.config.out)));
+  }
+  const std::string path = paths::installed(context.config.out, successor);
+  const std::optional<std::string> log = KESTREL_TRY(own_log(disk, path));
+  if (!log) return {};
+  const auto original = KESTREL_TRY(disk.open(*log, disk::Access::read));
+  const std::uint64_t size = KESTREL_TRY(original->stat()).size;
+  const auto fill = [&](disk::File& copy) { return copy_range(*original, copy, 0, size); };
+  return disk::replace_file(disk, copy_path(context, successor, log->substr(path.size())), fill,
+                            disk::Access::create_private);
+}
+
+Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to) {
+  for (const std::string_view suffix : kCompanionSuffixes) {
+    const std::string copy = copy_path(context, successor, suffix);
+    if (!KESTREL_TRY(exists(context.disk, copy))) continue;
+    KESTREL_TRY(context.disk.rename(copy, to + std::string(suffix)));
+    KESTREL_TRY(context.disk.sync_folder(disk::parent_of(to)));
+  }
+  return move_companions(context.disk, paths::installed(context.config.out, successor), to);
+}
+
+Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, from));
+  if (log && !KESTREL_TRY(own_log(disk, from))) return {};
+  const std::optional<std::string> present = KESTREL_TRY(disk::unfolded_log(disk, to));
+  if (log && present && !KESTREL_TRY(same_bytes(disk, *log, *present))) return {};
+  for (const std::string_view suffix : kCompanionSuffixes) {
+    const std::string companion = from + std::string(suffix);
+    const auto found = disk.stat(companion);
+    if (!found || found->kind != disk::Kind::file || (present && found->size == 0)) continue;
+    // A date proves less than a log's header: tar keeps whole seconds, and half of those look like the store's.
+    if (!log && is_stamped(*found) && !coarsely_dated(*found)) continue;
+    KESTREL_TRY(disk.rename(companion, to + std::string(suffix)));
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
+  }
+  return {};
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,74 @@
+"""SQLite databases in a bundle, programs that write to them, and where their rows end up."""
+
+import shutil
+import sqlite3
+import subprocess
+import sys
+import tempfile
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+
+from harness import wait_until
+
+
+def make_database(path, version=1, journal="wal"):
+    """Each version has another layout, so that the log of one ruins any other."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.unlink(missing_ok=True)
+    with closing(sqlite3.connect(path)) as database:
+        padding = "".join(f"create table depot{n}(name);" for n in range(version % 7))
+        database.executescript(
+            f"pragma journal_mode={journal}; {padding} create table note(text); pragma user_version={version};"
+        )
+    return path
+
+
+@contextmanager
+def program(path):
+    """Another process, with one connection that has read nothing yet. Gives a function that commits a row."""
+    code = """import sqlite3, sys
+database = sqlite3.connect(sys.argv[1], isolation_level=None, timeout=100)
+print(flush=True)
+for line in sys.stdin:
+    database.execute("insert into note values(?)", [line.strip()])
+    print(flush=True)
+database.close()"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", code, path], **pipes) as process:
+
+        def commit(text):
+            print(text, file=process.stdin, flush=True)
+            assert process.stdout.readline()
+
+        commit.process = process
+        assert process.stdout.readline()
+        yield commit
+
+
+def rows_under(folder):
+    """Of every sound database, each read from a copy with the logs that lie beside it. The peer must have stopped."""
+    rows = set()
+    for path in folder.rglob("*"):
+        if not path.is_file() or not path.read_bytes().startswith(b"SQLite format 3"):
+            continue
+        with tempfile.TemporaryDirectory() as probe:
+            for suffix in ("", "-wal", "-journal"):
+                with suppress(FileNotFoundError):
+                    shutil.copyfile(f"{path}{suffix}", Path(probe, "db" + suffix))
+            with closing(sqlite3.connect(Path(probe, "db"))) as database, suppress(sqlite3.DatabaseError):
+                if database.execute("pragma integrity_check").fetchall() == [("ok",)]:
+                    rows |= {text for (text,) in database.execute("select text from note")}
+    return rows
+
+
+@contextmanager
+def tampered(peer, call, how):
+    """Has strace delay or kill the peer at a system call. Gives a function that waits for the peer to enter it."""
+    trace = peer.folder / "trace"
+    command = ["strace", "-f", "-o", trace, "-e", f"trace={call}", "-e", f"inject={call}:{how}"]
+    with subprocess.Popen([*command, "-p", str(peer.process.pid)], stderr=subprocess.PIPE) as strace:
+        assert b"attached" in strace.stderr.readline()
+        try:
+            yield lambda text=call: wait_until(lambda: text in trace.read_text(), text)
+        finally:
+            strace.terminate()

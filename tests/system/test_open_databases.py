@@ -1,0 +1,267 @@
+"""OUT/NAME stays in its place while a program can write one of its databases, so no committed row is lost."""
+
+import os
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, nullcontext
+
+import pytest
+from databases import make_database, program, rows_under, tampered
+from harness import events_in, kestrel, snapshot, wait_until, write_random
+from mounted import BLIND, WITHOUT_LEASES, mounted
+
+SWITCHES = int(os.environ.get("KESTREL_SWITCHES", "15"))
+HELD = "open for writing, and could lose rows"
+
+
+class Site:
+    """A publisher, and a peer that has the first version of a bundle with a database."""
+
+    def __init__(self, fleet, lone=False, journal="wal", under=(), peer=None):
+        self.fleet, self.journal, self.under, self.version = fleet, journal, under, 1
+        self.signed = make_database(fleet.folder / "tree/notes", journal=journal)
+        write_random(fleet.folder / "tree/readme", 100)
+        self.top = self.signed if lone else self.signed.parent
+        self.source, self.peer = fleet.source(self.top), peer or fleet.machine()
+        self.database = self.peer.out / ("maps" if lone else "maps/notes")
+        self.start().wait_for("complete")
+
+    def start(self):
+        self.peer.launch([*self.under, *self.peer.command(peers=[self.source])])
+        return self.peer
+
+    def update(self):
+        self.version += 1
+        make_database(self.signed, self.version, self.journal)
+        self.source.publish(self.top, "maps", "--allow-shrink")
+
+    def wait_until_held(self, path=None, why=HELD):
+        shown = wait_until(lambda: why in str(status := self.peer.status()[0]) and status)
+        assert not shown["complete"]
+        assert str(path or self.database) in str(shown)
+
+    def settled_rows(self):
+        self.peer.wait_for("complete", version=self.version)
+        self.peer.stop()
+        return rows_under(self.peer.out)
+
+
+@pytest.mark.parametrize("lone", [False, True])
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+def test_an_update_waits_for_an_idle_connection_and_then_carries_on(fleet, lone, journal):
+    site = Site(fleet, lone, journal)
+    with program(site.database) as commit:
+        site.update()
+        site.wait_until_held()
+        with program(site.database) as second:
+            second("second")
+            commit("first")
+        assert [event["version"] for event in site.peer.events("complete")] == [1]
+    assert site.settled_rows() == {"first", "second"}
+    assert snapshot(site.peer.out / "maps") == snapshot(site.top)
+
+
+def test_the_fleets_view_says_that_the_files_are_in_use_and_gives_no_go(fleet):
+    site = Site(fleet)
+    with program(site.database):
+        site.update()
+        site.wait_until_held()
+        command = ["fleet", *site.source.places[:6], "--expect", "2", "--json"]
+        wait_until(lambda: '"in_use"' in kestrel(*command, code=1).stdout)
+        assert events_in(kestrel(*command, code=1).stdout)[-1]["verdict"] == "no_go"
+
+
+def test_a_repair_of_another_file_waits_too(fleet):
+    site = Site(fleet)
+    with program(site.database) as commit:
+        (site.peer.out / "maps/readme").unlink()
+        site.wait_until_held()
+        commit("mine")
+    wait_until((site.peer.out / "maps/readme").exists)
+    assert site.settled_rows() == {"mine"}
+
+
+def test_a_withdrawal_waits_too(fleet):
+    site = Site(fleet)
+    with program(site.database) as commit:
+        kestrel("withdraw", "maps", "--key", fleet.key, *site.source.places[:6])
+        site.peer.wait_for_log(HELD)
+        commit("mine")
+    wait_until(lambda: list(site.peer.out.glob("_aside/*/notes")))
+    site.peer.stop()
+    assert not (site.peer.out / "maps").exists()
+    assert rows_under(site.peer.out) == {"mine"}
+
+
+@pytest.mark.parametrize(
+    ("name", "size", "companion"), [("new.db", 0, None), ("secret.sqlite", 4096, None), ("secret", 4096, "-wal")]
+)
+def test_an_added_database_counts_even_if_it_is_empty_or_encrypted(fleet, name, size, companion):
+    site = Site(fleet)
+    added = write_random(site.peer.out / "maps" / name, size)
+    if companion:
+        added.with_name(name + companion).touch()
+    with added.open("r+b"):
+        site.update()
+        site.wait_until_held(added)
+    site.peer.wait_for("complete", version=2)
+
+
+def test_a_reader_and_a_writer_of_another_file_hold_nothing_up(fleet):
+    site = Site(fleet)
+    reader = sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)
+    with closing(reader), write_random(site.peer.out / "maps/app.log", 4096).open("ab"):
+        reader.execute("select * from note").fetchall()
+        site.update()
+        site.peer.wait_for("complete", version=2)
+
+
+def ran_apart(request, tmp_path):
+    """Runs the test again with a process table of its own. A machine may have processes that even root cannot see."""
+    if os.getpid() == 1:
+        return False
+    test = f"{request.node.path}::{request.node.name}"
+    pytest_command = [sys.executable, "-m", "pytest", "-qs", f"--basetemp={tmp_path}/apart", test]
+    subprocess.run(["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", *pytest_command], check=True)
+    return True
+
+
+def test_without_a_lease_the_process_table_shows_the_program(fleet, request, tmp_path):
+    if ran_apart(request, tmp_path):
+        return
+    site = Site(fleet, under=WITHOUT_LEASES)
+    os.chown(site.database, 12345, -1)
+    with program(site.database) as commit:
+        site.update()
+        site.wait_until_held()
+        commit("mine")
+    assert site.settled_rows() == {"mine"}
+
+
+def test_without_either_a_lock_shows_a_transaction(fleet):
+    site = Site(fleet, journal="delete", under=BLIND)
+    os.chown(site.database, 12345, -1)
+    with closing(sqlite3.connect(site.database)) as database:
+        database.execute("insert into note values('mine')")
+        site.update()
+        site.wait_until_held()
+        database.commit()
+    assert site.settled_rows() == {"mine"}
+
+
+def test_where_nothing_would_show_a_program_the_update_waits_for_a_restart_of_the_machine(fleet):
+    site = Site(fleet, under=BLIND)
+    os.chown(site.database, 12345, -1)
+    with program(site.database) as commit:
+        site.update()
+        site.wait_until_held(why="once this machine has been restarted")
+        commit("mine")
+    [memo] = site.peer.out.glob(".kestrel/*.boot")
+    memo.write_text("an earlier start of the machine")
+    assert site.settled_rows() == {"mine"}
+
+
+def commit_once(path, text):
+    """It starts a program that may have to wait in its call of open."""
+    code = (
+        "import sqlite3, sys; d = sqlite3.connect(sys.argv[1]); d.execute('insert into note values(?)', sys.argv[2:])"
+    )
+    return subprocess.Popen([sys.executable, "-c", code + "; d.commit(); d.close()", path, text])
+
+
+@pytest.mark.parametrize("second_program", [False, True])
+def test_a_program_that_opens_the_database_at_the_moment_of_the_switch_keeps_its_row(fleet, second_program):
+    site = Site(fleet)
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_enter=2s:delay_exit=2s:when=1") as entered:
+        site.update()
+        entered()
+        programs = {"old": commit_once(site.database, "old")}
+        if second_program:
+            wait_until(lambda: site.database.stat().st_ino != old or programs["old"].poll() is not None)
+            programs["new"] = commit_once(site.database, "new")
+        assert [process.wait() for process in programs.values()] == [0] * len(programs)
+        entered("DELAYED")
+    assert site.settled_rows() == set(programs)
+    assert not list(site.peer.out.rglob("*.with-later-log"))
+
+
+def crash_with_a_log(site):
+    site.peer.stop()
+    with program(site.database) as commit:
+        commit("mine")
+        commit.process.kill()
+
+
+def test_a_lone_databases_log_leaves_with_it_whatever_its_date(fleet):
+    site = Site(fleet, lone=True)
+    crash_with_a_log(site)
+    os.utime(f"{site.database}-wal", (1_700_000_000,) * 2)  # as tar leaves it, one time in two
+    site.update()
+    site.start().wait_for("complete", version=2)
+    assert not (site.peer.out / "maps-wal").exists()
+    assert site.settled_rows() == {"mine"}
+
+
+def test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches(fleet):
+    site = Site(fleet, lone=True)
+    old = site.database.stat().st_ino
+    with program(site.database) as commit:
+        commit("mine")
+        site.update()
+        wait_until(lambda: HELD in site.peer.log() or site.database.stat().st_ino != old)
+        with tampered(site.peer, "renameat2", "delay_exit=100s"):
+            commit.process.kill()
+            wait_until(lambda: site.database.stat().st_ino != old)
+            site.peer.process.kill()
+    site.peer.wait_for_exit()
+    subprocess.run(["sqlite3", site.database, "select * from note"], check=False, capture_output=True)
+    site.start()
+    wait_until(lambda: list(site.peer.out.glob("_aside/*/maps-wal")))
+    assert site.settled_rows() >= {"mine"}
+
+
+CLERK = """import itertools, os, random, sqlite3, sys, time
+path, name, stop, pause = sys.argv[1:]
+for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count()):
+    time.sleep(random.expovariate(1 / float(pause)))
+    try:
+        database = sqlite3.connect(f"file:{path}?mode=rw", uri=True, isolation_level=None, timeout=100)
+    except sqlite3.Error:
+        continue
+    time.sleep(random.random() * 0.01)
+    try:
+        database.execute("insert into note values(?)", [f"{name}-{n}"])
+        print(f"{name}-{n}", flush=True)
+    except sqlite3.Error:
+        pass
+    database.close()"""
+
+
+@pytest.mark.parametrize("setting", ["wal", "rollback", "lone", "overlay", "bindfs", "no leases"])
+def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fleet, request, tmp_path, setting):
+    peer, leaseless = fleet.machine(), setting == "no leases"
+    if leaseless and ran_apart(request, tmp_path):
+        return
+    with mounted(setting, peer.out) if setting in ("overlay", "bindfs") else nullcontext():
+        journal = "delete" if setting == "rollback" else "wal"
+        site = Site(fleet, setting == "lone", journal, WITHOUT_LEASES if leaseless else (), peer)
+        command = [sys.executable, "-c", CLERK, site.database]
+        with (tmp_path / "committed").open("a") as committed:
+            pause = "2" if leaseless else "0.06"
+            clerks = [subprocess.Popen([*command, name, tmp_path / "stop", pause], stdout=committed) for name in "abc"]
+        try:
+            for _ in range(SWITCHES // 3 if leaseless else SWITCHES):
+                if leaseless:
+                    os.chown(site.database, 12345, -1)
+                site.update()
+                peer.wait_for("complete", version=site.version)
+            wait_until((tmp_path / "committed").read_text)
+        finally:
+            (tmp_path / "stop").touch()
+            for clerk in clerks:
+                clerk.wait()
+        rows = set((tmp_path / "committed").read_text().split())
+        print(f"{len(rows)} rows")
+        assert rows - site.settled_rows() == set()
