@@ -60,7 +60,7 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
   host::PosixFileSystem disk;
   const auto recorded = [&] {
     const auto ledger = store::read_ledger(disk, state_, to_hex(head.id()));
-    return ledger && ledger->place == store::Place::published && ledger->path == top;
+    return ledger && (ledger->place == store::Place::published ? ledger->path : ledger->origin) == top;
   };
   if (answers_ && soon(recorded)) return {};
   return failure(Error::Kind::busy, "the peer has not taken up {}", bundle::shown(top));

@@ -63,8 +63,10 @@ Result<bool> hold_again(Lineage& lineage, const PublishRequest& request, const L
   using Place = store::VersionStatus::Place;
   const store::VersionStatus* record = lineage.record();
   if (record == nullptr) return false;
+  // A copy in the output folder is made and mended from where it was published.
+  if ((record->place == Place::published ? record->path : record->origin) == top) return true;
   if (record->place == Place::installed) return record->complete;
-  if (request.dry_run || (record->place == Place::published && record->path == top)) return true;
+  if (request.dry_run) return true;
   return lineage.move(newest, top);
 }
 

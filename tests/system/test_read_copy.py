@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 from harness import snapshot, wait_until, write_random, write_tree
+from small_disk import SmallDisk
 from test_fleet import get
 
 
@@ -117,3 +118,16 @@ def test_an_edit_under_a_publishers_output_folder_does_not_stall_the_fleet(fleet
     assert snapshot(laptop.out / "maps") == snapshot(new)
     wait_until(lambda: len([e for e in second.events("complete") if e["version"] == 2]) > 1, "the repair")
     assert snapshot(second.out / "maps") == snapshot(new)
+
+
+def test_unchanged_files_make_no_new_version_while_their_copy_is_unfinished(fleet, tmp_path):
+    first, second = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
+    new = write_tree(tmp_path / "v2", size=5_000_000, seed=2)
+    with SmallDisk(second.out) as disk:
+        second.launch([*disk.enter, *second.command(peers=[first])])
+        second.wait_for("complete")
+        assert second.publish(new)["version"] == 2
+        wait_until(lambda: second.status()[0]["problem"], "the copy to lack room")
+        assert second.publish(new)["version"] == 2
+        assert second.publish(new.rename(tmp_path / "moved"))["version"] == 2
+        second.stop()
