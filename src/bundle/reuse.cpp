@@ -59,9 +59,14 @@ void Reuse::offer(const BlobRef& plain, Place place) {
 void Reuse::cut_unknown_copy() {
   LocalCopy& copy = copies_[unknown_.back()];
   if (!copy.index) {
-    copy.top = disk_.resolve(copy.top).value_or(copy.top);
-    Result<Scan> found = scan(disk_, copy.top, {.unfit = Unfit::skip});
-    copy.index = std::make_shared<const Index>(Index{.tree = found ? std::move(found->tree) : Tree{}});
+    const auto seen = std::make_shared<std::pair<std::string, Tree>>(copy.top, Tree{});
+    const bool answered = attempt(unknown_.back(), [seen](disk::FileSystem& disk) {
+      auto& [top, tree] = *seen;
+      top = disk.resolve(top).value_or(top);
+      if (Result<Scan> found = scan(disk, top, {.unfit = Unfit::skip})) tree = std::move(found->tree);
+    });
+    if (answered) copy.top = seen->first;
+    copy.index = std::make_shared<const Index>(Index{.tree = answered ? std::move(seen->second) : Tree{}});
     cut_bytes_ = 0;
   }
   const std::uint64_t left = copy.index->tree.total_bytes() - cut_bytes_;
@@ -71,7 +76,7 @@ void Reuse::cut_unknown_copy() {
     offer(BlobRef::of(segment), {unknown_.back(), cut_bytes_});
     cut_bytes_ += segment.size();
   }
-  if (batch.size() == left) unknown_.pop_back();
+  if (batch.size() == left || hung_.contains(unknown_.back())) unknown_.pop_back();
 }
 
 void Reuse::finish_plan() {
@@ -84,6 +89,7 @@ void Reuse::finish_plan() {
 }
 
 void Reuse::survey(const Stretch& stretch) {
+  if (hung_.contains(stretch.start.copy)) return;
   const Bytes bytes = read(stretch.start, stretch.bytes);
   const Seams seams =
       seams_between(copies_[stretch.start.copy].index->tree.slices(stretch.start.offset, stretch.bytes));
@@ -109,18 +115,29 @@ void Reuse::step() {
   if (chunks_.size() == kKnownChunksMax) unsurveyed_.clear();
 }
 
+bool Reuse::attempt(std::size_t copy, const std::function<void(disk::FileSystem&)>& task) const {
+  if (!copies_[copy].guard) {
+    task(disk_);
+  } else if (!hung_.contains(copy) && !copies_[copy].guard(copies_[copy].top, task)) {
+    hung_.insert(copy);
+  }
+  return !hung_.contains(copy);
+}
+
 // What cannot be read is left as zeros, and fails whatever hash it is held against.
 Bytes Reuse::read(Place place, std::size_t bytes) const {
   const LocalCopy& copy = copies_[place.copy];
-  const Tree& tree = copy.index->tree;
-  Bytes out(bytes);
-  const ByteSpan part = ByteSpan(out).first(std::min<std::uint64_t>(bytes, tree.total_bytes() - place.offset));
+  const auto out = std::make_shared<Bytes>(bytes);
+  const ByteSpan part =
+      ByteSpan(*out).first(std::min<std::uint64_t>(bytes, copy.index->tree.total_bytes() - place.offset));
   if (copy.read) {
     copy.read(place.offset, part);
-  } else {
-    read_what_is_there(disk_, copy.top, tree, place.offset, part);
+    return std::move(*out);
   }
-  return out;
+  const auto fill = [out, part, place, top = copy.top, index = copy.index](disk::FileSystem& disk) {
+    read_what_is_there(disk, top, index->tree, place.offset, part);
+  };
+  return attempt(place.copy, fill) ? std::move(*out) : Bytes(bytes);
 }
 
 std::optional<Reuse::Whole> Reuse::read_whole(std::uint32_t segment) const {

@@ -5,12 +5,17 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/bitmap.hpp"
 #include "bundle/chunk_list.hpp"
 #include "disk/file_system.hpp"
 
 namespace kestrel::bundle {
+
+// Runs a task that reads the files at `top`, and gives up, with false, if they have stopped answering. The task is then
+// left behind, so it must own all that it uses but the disk that it is given.
+using Guard = std::function<bool(const std::string& top, std::function<void(disk::FileSystem&)> task)>;
 
 // A file or folder that may hold some of the bytes.
 struct LocalCopy {
@@ -19,6 +24,7 @@ struct LocalCopy {
   std::optional<Bitmap> held;          // if it holds only some segments of that version
   // If its files do not hold the plain bytes: fills `out` from the stream of `index`, as far as it can.
   std::function<void(std::uint64_t offset, ByteSpan out)> read;
+  Guard guard;  // if it may lie on a share that hangs
 };
 
 // For one thread at a time. Call step() until surveyed(). Once planned(), the bitmaps are final.
@@ -73,7 +79,11 @@ class Reuse {
   void survey(const Stretch& stretch);
   [[nodiscard]] Bytes read(Place place, std::size_t bytes) const;
 
+  // Returns whether the copy has answered.
+  bool attempt(std::size_t copy, const std::function<void(disk::FileSystem&)>& task) const;
+
   disk::FileSystem& disk_;
+  mutable std::set<std::size_t> hung_;  // copies, which are not asked again
   std::shared_ptr<const Index> index_;
   std::vector<LocalCopy> copies_;
   Bitmap missing_, local_, reusable_;

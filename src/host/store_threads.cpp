@@ -9,6 +9,8 @@
 
 #include "host/clock.hpp"
 
+#include "host/share_guard.hpp"
+
 namespace kestrel::host {
 namespace {
 
@@ -27,6 +29,7 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
       : disk_(std::move(disk)), on_notice_(std::move(on_notice)) {}
 
   Status open(store::Config config) {
+    config.seed_guard = while_it_answers;
     store_ = KESTREL_TRY(store::Store::open(*disk_, std::move(config), *this));
     return {};
   }

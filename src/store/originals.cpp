@@ -11,6 +11,11 @@ void probe(disk::FileSystem& disk, const std::string& path) {
   if (!disk.list(path)) std::ignore = disk.open(path, disk::Access::read);
 }
 
+Remark hung_seed_remark(const std::string& path) {
+  return {fmt::format("the seed {} does not answer, so bundles are fetched without it: check its drive or share",
+                      bundle::shown(path))};
+}
+
 Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work)
     : disk_(disk), state_(config.state), work_(work) {
   for (const std::string& path : config.seed_from) {
@@ -23,11 +28,7 @@ Originals::Originals(disk::FileSystem& disk, const Config& config, Outputs& outp
     };
     const auto on_hang = [&outputs, &seed](bool hung) {
       seed.hung = hung;
-      if (!hung) return;
-      outputs.notify(
-          Remark{fmt::format("the seed {} does not answer, so bundles are fetched without it: check its "
-                             "drive or share",
-                             bundle::shown(seed.path))});
+      if (hung) outputs.notify(hung_seed_remark(seed.path));
     };
     seed.probe = work.add({ask, on_hang});
   }

@@ -15,6 +15,8 @@ constexpr Duration kDiskPatience = 15s;
 // Opens a path, which asks a share's server, where a look at its name may be answered from a cache.
 void probe(disk::FileSystem& disk, const std::string& path);
 
+Remark hung_seed_remark(const std::string& path);
+
 class Originals {
  public:
   Originals(disk::FileSystem& disk, const Config& config, Outputs& outputs, Schedule& work);

@@ -15,9 +15,18 @@ Bitmap complement(const Bitmap& set) {
   return others;
 }
 
-std::vector<bundle::LocalCopy> unsealed(std::vector<bundle::LocalCopy> copies, const Config& config) {
+std::vector<bundle::LocalCopy> with_seeds_prepared(std::vector<bundle::LocalCopy> copies, const Context& context) {
+  const Config& config = context.config;
   for (const bundle::LocalCopy& seed : config.sealed_seeds) {
     std::ranges::replace(copies, seed.top, seed, &bundle::LocalCopy::top);
+  }
+  for (bundle::LocalCopy& copy : copies) {
+    if (!config.seed_guard || std::ranges::count(config.seed_from, copy.top) == 0) continue;
+    copy.guard = [&context](const std::string& top, const auto& task) {
+      const bool answered = context.config.seed_guard(top, task);
+      if (!answered) context.outputs.notify(hung_seed_remark(top));
+      return answered;
+    };
   }
   return copies;
 }
@@ -29,7 +38,7 @@ Salvage::Salvage(const Context& context, const VersionId& version, std::shared_p
     : context_(context),
       version_(version),
       index_(std::move(index)),
-      reuse_(context.disk, index_, complement(held), unsealed(std::move(copies), context.config)) {}
+      reuse_(context.disk, index_, complement(held), with_seeds_prepared(std::move(copies), context)) {}
 
 PagesWanted Salvage::start(Planned& plan) {
   plan.local = local_ = reuse_.local();

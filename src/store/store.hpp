@@ -43,6 +43,7 @@ struct Config {
   std::string only_name;               // if set, the records and files of all other bundles are left alone
   // How to read those seeds whose files do not hold their plain bytes.
   std::vector<bundle::LocalCopy> sealed_seeds;
+  bundle::Guard seed_guard;  // without one, a seed that hangs while it gives its bytes holds up that bundle
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.

@@ -1,6 +1,6 @@
 // Preloaded into a peer to stand for a network share whose server goes away: while the file SHIM_SHARE.away exists,
 // sync(2) and calls that open something beneath the folder SHIM_SHARE do not return. Each that waits makes
-// SHIM_SHARE.waiting.
+// SHIM_SHARE.waiting. While SHIM_SHARE.frail exists, the server goes away as soon as a file is to be read.
 #include <dlfcn.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -14,6 +14,9 @@ namespace {
 long call_once_it_answers(const char* name, const char* path, long flags, long mode) {
   const char* const share = std::getenv("SHIM_SHARE");
   if (share != nullptr && std::string_view(path).starts_with(share)) {
+    if (name == std::string_view("open") && ::access((std::string(share) + ".frail").c_str(), F_OK) == 0) {
+      ::mkdir((std::string(share) + ".away").c_str(), 0700);
+    }
     while (::access((std::string(share) + ".away").c_str(), F_OK) == 0) {
       ::mkdir((std::string(share) + ".waiting").c_str(), 0700);
       ::usleep(20'000);

@@ -59,6 +59,18 @@ def test_a_hung_seed_is_named_and_done_without(fleet, tmp_path, share, at_start)
     assert peer.stop() == 0
 
 
+def test_a_seed_that_hangs_while_it_gives_its_bytes_is_done_without(fleet, tmp_path, share):
+    write_tree(share / "old", size=500_000)
+    peer = fleet.machine().start("--seed-from", share / "old", env=with_share(share))
+    share.with_suffix(".frail").touch()
+    fleet.source(write_tree(tmp_path / "maps"), peers=[peer])
+    peer.wait_for("complete")
+    assert share.with_suffix(".waiting").exists()
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "maps")
+    assert f'"{share}/old" does not answer' in peer.log()
+    assert peer.stop() == 0
+
+
 def test_status_names_an_output_folder_that_does_not_answer(fleet, tmp_path, share):
     laptop = fleet.machine()
     laptop.out = share / "out"
