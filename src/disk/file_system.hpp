@@ -149,6 +149,9 @@ class File {
   virtual void expose_mapped_writes(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
   // Whether such a write can leave the times alone even so, as on tmpfs, where no page is ever cleaned.
   [[nodiscard]] virtual bool hides_mapped_writes() { return false; }
+  // For such a file: a number that changes whenever a program lets go of a handle or mapping that could write it, from
+  // the first call on. 0 if the system does not tell.
+  [[nodiscard]] virtual std::uint64_t last_closing() { return 0; }
 
   // Hints, which promise nothing.
   virtual void start_writeback(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}

@@ -26,6 +26,7 @@
 #include "disk/files.hpp"
 #include "host/access.hpp"
 #include "host/boot.hpp"
+#include "host/closings.hpp"
 #include "host/medium.hpp"
 #include "host/mounts.hpp"
 #include "host/writers.hpp"
@@ -153,6 +154,7 @@ class PosixFile final : public disk::File {
     const std::uint32_t type = file_system_type(fd_.get());
     return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
   }
+  std::uint64_t last_closing() override { return host::last_closing(fd_.get()); }
 
   // It must not wait: that would report a failed write here, and so hide it from the next sync.
   void start_writeback(std::uint64_t offset, std::uint64_t size) override {

@@ -59,9 +59,19 @@ Status check_log_folded(disk::FileSystem& disk, const std::string& database) {
 // A log counts even if it is left out, since its database is then the less whole.
 Status check_logs_folded(disk::FileSystem& disk, const Input& input) {
   const bundle::Tree& tree = input.scan.tree;
-  const auto check = [&](const std::string& log) {
+  const auto check = [&](const std::string& log) -> Status {
     const std::optional<std::string> database = disk::logged_file(log);
-    return database && tree.find(*database) ? check_log_folded(disk, disk::join(input.top, *database)) : Status{};
+    if (!database) return Status{};
+    const std::string path = disk::join(input.top, *database);
+    if (tree.find(*database)) return check_log_folded(disk, path);
+    const bool left_out = std::ranges::count(input.scan.excluded, *database, &bundle::Scan::Excluded::path) > 0;
+    if (!left_out || !tree.find(log) || !disk::has_log_header(disk, disk::join(input.top, log)).value_or(true)) {
+      return Status{};
+    }
+    return failure(Error::Kind::bad_input,
+                   "the database {} is left out, but its log {} has rows of it, and would go to every machine: leave "
+                   "that out too, by ending the pattern with *",
+                   shown(path), shown(disk::join(input.top, log)));
   };
   if (input.scan.stats[0].kind == disk::Kind::file) return check_log_folded(disk, input.top);
   for (const bundle::Scan::Excluded& excluded : input.scan.excluded) KESTREL_TRY(check(excluded.path));

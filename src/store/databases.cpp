@@ -9,18 +9,12 @@
 #include "store/proof.hpp"
 
 namespace kestrel::store {
-namespace {
 
-constexpr std::uint64_t kLeastPageBytes = 512;
-
-// All that shows of one that is still empty, or is encrypted and idle.
 bool has_database_name(std::string path) {
   constexpr std::array kEndings{".db", ".db3", ".s3db", ".sqlite", ".sqlite3", ".sqlitedb", ".gpkg", ".mbtiles"};
   std::ranges::transform(path, path.begin(), [](unsigned char letter) { return std::tolower(letter); });
   return std::ranges::any_of(kEndings, [&](std::string_view ending) { return path.ends_with(ending); });
 }
-
-}  // namespace
 
 Status Databases::search(const std::string& top) {
   top_ = top;

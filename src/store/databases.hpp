@@ -9,6 +9,11 @@
 
 namespace kestrel::store {
 
+constexpr std::uint64_t kLeastPageBytes = 512;
+
+// All that shows of one that is still empty, or is encrypted and idle.
+bool has_database_name(std::string path);
+
 struct Database {
   std::string path;
   bool write_ahead = false;  // it is known to use such a log, which SQLite begins even for a file that has moved

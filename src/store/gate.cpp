@@ -7,6 +7,7 @@
 #include "disk/files.hpp"
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
+#include "store/super_journals.hpp"
 #include "store/survey.hpp"
 
 namespace kestrel::store {
@@ -119,6 +120,9 @@ Status Gate::approach() {
   for (std::size_t first = 0; first < all.size(); first += kGuardedMax) {
     Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(all, first), kQuiet));
     KESTREL_TRY(judge(guard));
+    for (const Database& database : batch_of(all, first)) {
+      KESTREL_TRY(free_from_super_journal(disk_, top_, database.path));
+    }
     if (const Database* used = open_ended ? guard.challenged(kQuiet) : nullptr) return hold(*used);
   }
   return {};
@@ -148,11 +152,11 @@ Status Gate::pass(const Move& move) {
     Status kept = late != nullptr ? Status{} : move.keep();
     if (late == nullptr) late = behind.challenged({}, shared);
     if (late == nullptr && kept && move.finish) move.finish();
-    if (late == nullptr && (kept || ahead.challenged() != nullptr)) return kept;
+    const bool last = tries == kTriesMax;
+    if (late == nullptr && (kept || (last && ahead.challenged() != nullptr))) return kept;
     KESTREL_TRY(move.back());
-    if (late == nullptr) return kept;
-    // If a second program is waiting for a new file, the first must finish its work, and the move be made after all.
-    if (tries == kTriesMax || ahead.challenged(kGrace) == nullptr) return hold(*late);
+    // If a program is waiting for a new file, the others must finish their work, and the move be made after all.
+    if (last || ahead.challenged(kGrace) == nullptr) return late != nullptr ? hold(*late) : kept;
   }
 }
 

@@ -33,7 +33,8 @@ Status retire(const Context& context, const std::string& from, const bundle::Sig
   for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
     KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
   }
-  if (found->kind == disk::Kind::file) KESTREL_TRY(hand_over_logs(context, successor, to));
+  const bool barred = from == paths::installed(context.config.out, successor);
+  if (found->kind == disk::Kind::file) KESTREL_TRY(hand_over_logs(context, successor, to, barred));
   KESTREL_TRY(move_tree(context.disk, from, to));
   return context.disk.sync_folder(paths::workshop(context.config.out));
 }
@@ -123,12 +124,14 @@ Status Installer::install() {
     account_.set_switching(!synced);
     return synced;
   };
-  // No program may find the old file's log beside the new one. If this fails, the next settle() says so.
-  const auto finish = [&] {
-    account_.set_place(Place::installed, location_.top);
-    if (lone_file && own_log(context_.disk, ledger.path).value_or(ledger.path)) std::ignore = settle();
+  // No program may find the old file's companions beside the new one. If this fails, settle() tries again.
+  const auto finish = [&]() -> Status {
+    if (!lone_file) return {};
+    close_workshop(context_);
+    const std::string to = KESTREL_TRY(next_replaced_path(context_, ledger.head, repairs(ledger)));
+    return hand_over_logs(context_, ledger.head, to, true);
   };
-  Status switched = gate_.pass({there, [&] { return move_out(); }, keep, finish});
+  Status switched = gate_.pass({there, [&] { return move_out(); }, keep, [&] { std::ignore = finish(); }});
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
   return switched;
 }

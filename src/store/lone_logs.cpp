@@ -54,14 +54,16 @@ Status save_log(const Context& context, const bundle::SignedHead& successor) {
                             disk::Access::create_private);
 }
 
-Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to) {
+Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred) {
   for (const std::string_view suffix : kCompanionSuffixes) {
     const std::string copy = copy_path(context, successor, suffix);
     if (!KESTREL_TRY(exists(context.disk, copy))) continue;
     KESTREL_TRY(context.disk.rename(copy, to + std::string(suffix)));
     KESTREL_TRY(context.disk.sync_folder(disk::parent_of(to)));
   }
-  return move_companions(context.disk, paths::installed(context.config.out, successor), to);
+  const std::string path = paths::installed(context.config.out, successor);
+  if (!barred && (!KESTREL_TRY(own_log(context.disk, path)) || has_writer(context.disk, path))) return {};
+  return move_companions(context.disk, path, to);
 }
 
 Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {

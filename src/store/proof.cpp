@@ -50,7 +50,10 @@ void Proof::observe(std::uint32_t entry, const disk::Stat& stat) {
   if (as_last_seen(entry, stat)) return;
   const bool first_look = digests_[entry] == 0;
   remember(entry, stat);
-  if (first_look) return;  // no segment can have been proven before it
+  if (!first_look) suspect_file(entry);  // no segment can have been proven before that
+}
+
+void Proof::suspect_file(std::uint32_t entry) {
   const auto [first, end] = index_.segments_of(entry);
   for (std::uint32_t segment = first; segment < end; ++segment) suspect(segment);
 }

@@ -34,6 +34,8 @@ class Proof {
   // If the file is not as last seen, its segments become suspect. An empty Stat says that it is missing.
   void observe(std::uint32_t entry, const disk::Stat& stat);
   [[nodiscard]] bool as_last_seen(std::uint32_t entry, const disk::Stat& stat) const;
+  // It may have been written, although it looks the same.
+  void suspect_file(std::uint32_t entry);
   // The store itself changed the file. Unless it was surely `alone` in that, the file's segments are no longer proven.
   void changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool alone);
 

@@ -1,6 +1,7 @@
 #include "store/source.hpp"
 
 #include "bundle/names.hpp"
+#include "disk/database_log.hpp"
 #include "disk/files.hpp"
 
 namespace kestrel::store {
@@ -141,8 +142,12 @@ std::string Source::inspect() {
   if (faults.empty() && place_ == Place::published) return "";
   std::string difference = Inspector(location_->top, index_.tree).run(context_.disk, place_);
   if (!difference.empty() || faults.empty()) return difference;
-  return fmt::format("programs read {} with the changes in its log",
-                     bundle::shown(disk::join(location_->top, index_.tree.path(*faults.begin()))));
+  const std::string path = disk::join(location_->top, index_.tree.path(*faults.begin()));
+  if (!disk::unfolded_log(context_.disk, path).value_or(std::nullopt)) {
+    return fmt::format("a program has {} open for writing, and on this file system its writes need not show",
+                       bundle::shown(path));
+  }
+  return fmt::format("programs read {} with the changes in its log", bundle::shown(path));
 }
 
 Status Source::finish() {

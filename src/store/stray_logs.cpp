@@ -2,6 +2,7 @@
 
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
+#include "store/databases.hpp"
 #include "store/dates.hpp"
 #include "store/sharing.hpp"
 
@@ -19,7 +20,9 @@ Status copy_file(disk::FileSystem& disk, const std::string& from, const std::str
 }  // namespace
 
 bool is_database(disk::FileSystem& disk, const std::string& path) {
-  return disk::journal_of(disk, path).value_or(disk::Journal::none) != disk::Journal::none;
+  if (disk::journal_of(disk, path).value_or(disk::Journal::none) != disk::Journal::none) return true;
+  const auto found = disk.stat(path);
+  return has_database_name(path) && found && found->kind == disk::Kind::file && found->size % kLeastPageBytes == 0;
 }
 
 Result<std::optional<std::string>> find_stray_log(disk::FileSystem& disk, const std::string& successor,

@@ -6,7 +6,7 @@
 
 namespace kestrel::store {
 
-// Whether it begins as an SQLite database does.
+// Whether it begins as an SQLite database does, or is named and sized like an encrypted one.
 bool is_database(disk::FileSystem& disk, const std::string& path);
 
 // The log beside `successor`, unless the dates show that it cannot be that of the file that this replaced. It cannot if

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/modes.hpp"
@@ -41,8 +42,25 @@ Status Watcher::fault(std::uint32_t entry) {
   return {};
 }
 
+// On tmpfs a write through a mapping moves no time. But it needs a writer, who is either there still or has left.
+Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat) {
+  if (stat.device == dating_device_ || stat.size == 0) return {};
+  const auto file = bundle::open_entry(disk_, top_, tree_, entry, disk::Access::read);
+  if (!file) return {};  // reading it fails too
+  if (!(*file)->hides_mapped_writes()) {
+    dating_device_ = stat.device;
+    return {};
+  }
+  const bool open = (*file)->writers() == disk::Writers::some;
+  const std::uint64_t closing = (*file)->last_closing();
+  closings_.resize(tree_.entries().size());
+  if (std::exchange(closings_[entry], closing) != closing) proof_.suspect_file(entry);
+  return open ? fault(entry) : Status{};
+}
+
 Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   proof_.observe(entry, stat);
+  KESTREL_TRY(look_for_hidden_writes(entry, stat));
   changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   const bundle::Entry& wanted = tree_.entries()[entry];
   if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(top_), wanted, stat)) return fault(entry);

@@ -21,7 +21,8 @@ class Watcher : private Survey::Visitor {
   // Another tree has the name now.
   void forget();
 
-  // Entries that are missing or misshapen, or have a log. One stays here until a whole pass has found it right.
+  // Entries that are missing or misshapen, or have a log, or a writer whose writes would not show. One stays here until
+  // a whole pass has found it right.
   [[nodiscard]] const std::set<std::uint32_t>& faults() const { return faults_; }
   // The latest time of change of any file, in the last whole pass.
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
@@ -33,6 +34,7 @@ class Watcher : private Survey::Visitor {
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
   Status fault(std::uint32_t entry);
+  Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat);
 
   disk::FileSystem& disk_;
   const bundle::Tree& tree_;
@@ -42,6 +44,8 @@ class Watcher : private Survey::Visitor {
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
   std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
   bool top_is_wrong_ = false;
+  std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times
+  std::vector<std::uint64_t> closings_;         // by entry, on any other
 };
 
 }  // namespace kestrel::store

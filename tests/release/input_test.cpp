@@ -49,6 +49,7 @@ TEST_F(Signed, NotADatabaseWithAnUnfoldedLogEvenIfTheLogIsLeftOut) {
   EXPECT_THAT(publish(disk, request()), FailsWith("north-wal"));
   EXPECT_THAT(publish(disk, request("/in/maps/north")), FailsWith("north-wal"));
   EXPECT_THAT(publish(disk, excluding({"*-wal"})), FailsWith("north-wal"));
+  EXPECT_THAT(publish(disk, excluding({"north"})), FailsWith("has rows of it"));
   EXPECT_TRUE(publish(disk, excluding({"north*"})));
   disk.put("/in/maps/north-wal", {});
   disk.put("/in/maps/north-journal", as_bytes("Day 1: we drove north."));

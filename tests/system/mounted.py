@@ -16,7 +16,7 @@ def run(*command):
 
 
 @contextmanager
-def mounted(kind, point):
+def mounted(kind, point, lower=None):
     """Gives a folder beside `point`, which has what lies beneath the mount."""
     beneath = point.with_name(point.name + "-beneath")
     for folder in (point, beneath):
@@ -26,7 +26,9 @@ def mounted(kind, point):
     elif kind == "overlay":
         for layer in ("lower", "upper", "work"):
             (beneath / layer).mkdir()
-        layers = f"lowerdir={beneath}/lower,upperdir={beneath}/upper,workdir={beneath}/work"
+        layers = (
+            f"lowerdir={lower or beneath / 'lower'},upperdir={beneath}/upper,workdir={beneath}/work,redirect_dir=off"
+        )
         run("mount", "-t", "overlay", "none", "-o", layers, point)
     elif kind == "tmpfs":
         run("mount", "-t", "tmpfs", "-o", "size=200m", "none", point)

@@ -6,7 +6,7 @@ import sys
 from contextlib import contextmanager, suppress
 
 import pytest
-from harness import kestrel, wait_until, write_random
+from harness import PATIENCE_S, kestrel, wait_until, write_random
 from mounted import BLIND, WITHOUT_LEASES, mapped, mounted, run
 
 WORK = b"patient 17: insulin at 14:00"
@@ -115,3 +115,28 @@ signal.sigwait([signal.SIGIO])"""
     with subprocess.Popen([sys.executable, "-c", server, tiles], stdout=subprocess.PIPE) as holder:
         assert holder.stdout.readline()
         publish(fleet, fleet.machine(), tiles.parent)
+
+
+@pytest.mark.parametrize("whose", ["installed", "published"])
+def test_on_tmpfs_a_file_counts_only_without_a_writer_and_is_read_again_after_one(fleet, tmp_path, whose):
+    with mounted("tmpfs", tmp_path / "memory"):
+        # The peer's slow rereading would need longer for these than a test may take.
+        for number in range(40 * PATIENCE_S + 500):
+            write_random(tmp_path / f"memory/tree/a{number}", 2000, seed=number)
+        path = write_random(tmp_path / "memory/tree/records", 50_000)
+        machine = source = fleet.source(path.parent)
+        if whose == "installed":
+            machine = fleet.machine()
+            machine.out = tmp_path / "memory/out"
+            machine.start(peers=[source]).wait_for("complete")
+            path = machine.out / "maps/records"
+        with mapped(path):
+            wait_until(lambda: not machine.status()[0]["complete"])
+        wait_until(lambda: machine.status()[0]["complete"])
+        with mapped(path) as write:
+            write(WORK)
+        if whose == "installed":
+            wait_until(lambda: holders(machine.out / "_aside"))
+        else:
+            machine.wait_for_log("differs from what was signed")
+        machine.stop()

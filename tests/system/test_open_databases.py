@@ -187,6 +187,29 @@ def test_a_program_that_opens_the_database_at_the_moment_of_the_switch_keeps_its
     assert not list(site.peer.out.rglob("*.with-later-log"))
 
 
+def test_a_lone_database_that_is_opened_just_after_the_switch_keeps_its_own_companions(fleet):
+    site = Site(fleet, lone=True)
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "fsync", "delay_exit=300ms"):
+        site.update()
+        wait_until(lambda: site.database.stat().st_ino != old)
+        with closing(sqlite3.connect(site.database)) as database:
+            database.execute("select * from note").fetchall()
+            wait_until(lambda: list(site.peer.out.glob(".kestrel/*.old")))
+            assert sorted(path.name for path in site.peer.out.glob("maps*")) == ["maps", "maps-shm", "maps-wal"]
+
+
+def test_a_log_that_is_left_where_a_lone_database_was_does_not_pass_for_complete(fleet, tmp_path):
+    site = Site(fleet, lone=True)
+    crash_with_a_log(site)
+    site.database.unlink()
+    site.update()
+    site.source.wait_for("complete", version=2)
+    kestrel("export", tmp_path / "stick", *site.source.places[:6])
+    kestrel("import", tmp_path / "stick", *site.peer.places)
+    assert not (site.peer.out / "maps-wal").exists()
+
+
 def crash_with_a_log(site):
     site.peer.stop()
     with program(site.database) as commit:
@@ -222,6 +245,36 @@ def test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches(flee
     assert site.settled_rows() >= {"mine"}
 
 
+def cut_a_transfer_short(first, second):
+    """The program is killed in its commit, when it has written the first database and not the second."""
+    kill = ["strace", "-o", "/dev/null", "-P", second, "-e", "inject=pwrite64,write:signal=KILL:when=1"]
+    rows = "insert into main.note values('taken'); insert into other.note values('given');"
+    subprocess.run([*kill, "sqlite3", first, f"attach '{second}' as other; begin; {rows} commit"], check=False)
+    assert b"taken" in first.read_bytes()
+    assert b"given" not in second.read_bytes()
+
+
+def test_a_commit_to_two_databases_that_was_cut_short_is_undone_in_both_after_their_move(fleet):
+    site = Site(fleet, journal="delete")
+    site.peer.stop()
+    cut_a_transfer_short(site.database, make_database(site.database.with_name("other"), journal="delete"))
+    site.start()
+    wait_until(lambda: list(site.peer.out.glob("_aside/*/other-journal")))
+    assert site.settled_rows() == set()
+
+
+def test_such_a_commit_holds_the_tree_while_a_database_outside_depends_on_it(fleet, tmp_path):
+    site = Site(fleet, journal="delete")
+    site.peer.stop()
+    outside = make_database(tmp_path / "mine/other", journal="delete")
+    cut_a_transfer_short(site.database, outside)
+    site.start()
+    site.wait_until_held(why="was cut short")
+    for path in (outside, site.database):
+        subprocess.run(["sqlite3", path, "select * from note"], check=True)
+    assert site.settled_rows() == rows_under(outside.parent) == set()
+
+
 CLERK = """import itertools, os, random, sqlite3, sys, time
 path, name, stop, pause = sys.argv[1:]
 for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count()):
@@ -249,7 +302,7 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
         site = Site(fleet, setting == "lone", journal, WITHOUT_LEASES if leaseless else (), peer)
         command = [sys.executable, "-c", CLERK, site.database]
         with (tmp_path / "committed").open("a") as committed:
-            pause = "2" if leaseless else "0.06"
+            pause = "5" if leaseless else "0.06"
             clerks = [subprocess.Popen([*command, name, tmp_path / "stop", pause], stdout=committed) for name in "abc"]
         try:
             for _ in range(SWITCHES // 3 if leaseless else SWITCHES):

@@ -1,0 +1,83 @@
+"""Open bugs of the switch, and of finding a file's writers."""
+
+import subprocess
+
+from databases import tampered
+from harness import KESTREL, expect, known_bug, wait_until, write_random
+from mounted import BLIND, mounted
+from test_hidden_writers import another_users_old_file
+from test_open_databases import Site
+
+
+@known_bug("two programs that open a database on either side of a switch get different files, if the first stays")
+def test_two_programs_that_open_a_database_at_the_moment_of_the_switch_get_the_same_file(fleet):
+    site = Site(fleet)
+    old = site.database.stat().st_ino
+    # It gives the file that it got, and the one that had the name by then.
+    report = ["sh", "-c", 'exec 3<>"$0"; stat -L -c %i /dev/fd/3 "$0"; read _', site.database]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=3s:when=1") as entered:
+        site.update()
+        entered()
+        with subprocess.Popen(report, **pipes):
+            wait_until(lambda: site.database.stat().st_ino != old)
+            with subprocess.Popen(report, **pipes) as second:
+                got, named = second.stdout.readline(), second.stdout.readline()
+    assert got
+    expect(got == named, "the second program has another file than its path names")
+
+
+@known_bug("publish signs another user's file whose copy has stalled for five minutes")
+def test_publish_refuses_a_stalled_copy_that_it_cannot_see(fleet, tmp_path):
+    places = [*fleet.machine().places[:6], "--key", fleet.key]
+    with another_users_old_file(tmp_path / "drive") as tiles, tiles.open("ab"):
+        done = subprocess.run([*BLIND, KESTREL, "publish", tiles, "--name", "maps", *places], check=False)
+    expect(done.returncode != 0, "it signed a file that is open for writing")
+
+
+@known_bug("other users cannot read an installed database that is in WAL mode")
+def test_another_user_can_read_an_installed_database(fleet):
+    site = Site(fleet)
+    # The folders above are closed to that user, so the bundle is shown to it in a mount namespace of its own.
+    script = 'mount --bind "$0" /mnt && exec setpriv --reuid 12345 --regid 12345 --clear-groups sh -c "$1"'
+
+    def as_another_user(command):
+        return subprocess.run(["unshare", "--mount", "sh", "-c", script, site.database.parent, command], check=False)
+
+    assert as_another_user("cat /mnt/notes >/dev/null").returncode == 0
+    expect(as_another_user("sqlite3 -readonly /mnt/notes 'select * from note'").returncode == 0, "SQLite refuses")
+
+
+@known_bug("OUT/NAME is missing for a moment in each update where names cannot be exchanged")
+def test_a_bundle_on_exfat_is_there_throughout_an_update(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "tree/doses", 100).parent), fleet.machine()
+    with mounted("exfat", peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        there = is_whole_throughout(source, peer, write_random(tmp_path / "tree/doses", 100, seed=2).parent)
+    expect(there, "OUT/maps was missing")
+
+
+@known_bug("a bundle in the lower layer of an overlay is a part of a version during its first update")
+def test_a_bundle_in_a_lower_layer_is_whole_throughout_an_update(fleet, tmp_path):
+    for name in ("doses", "forms"):
+        write_random(tmp_path / "tree" / name, 100)
+    source, peer = fleet.source(tmp_path / "tree"), fleet.machine()
+    peer.start(peers=[source]).wait_for("complete")
+    peer.stop()
+    with mounted("overlay", peer.out, lower=peer.out.rename(tmp_path / "lower")):
+        peer.start(peers=[source]).wait_for("complete")
+        whole = is_whole_throughout(source, peer, write_random(tmp_path / "tree/doses", 100, seed=2).parent)
+    expect(whole, "OUT/maps was a part of a version")
+
+
+def is_whole_throughout(source, peer, tree):
+    """Each rename is drawn out, so that no look misses what it leaves."""
+
+    def partial():
+        return not all((peer.out / "maps" / path.name).exists() for path in tree.iterdir())
+
+    with tampered(peer, "rename", "delay_exit=500ms"):
+        source.publish(tree)
+        outcome = wait_until(lambda: "partial" * partial() or len(peer.events("complete")) > 1)
+    peer.stop()
+    return outcome != "partial"
