@@ -18,3 +18,6 @@ copy of the withdrawn files is removed if it is put at `OUT/NAME`. No format cha
 version missed the import with another `--out`: the store began to move the installed version to that folder before it had looked at the
 withdrawal, and so forgot the path. The keeper now takes requests between opening a version and placing it. Leaving a withdrawn version
 out of `status` at first made a stopped publisher look complete above it.
+
+The first version also removed the copy before the new head was on the disk, so for a moment `status` called a missing copy complete, and a
+power cut could have brought it back. The fault suite found that, at seeds 578 and 582 of 1,500.

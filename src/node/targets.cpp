@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kStarvedAfter = 10s;
 // One that no neighbour even names is not worth waiting for that long, if there is a newer one.
 constexpr Duration kUnnamedPatience = 3s;
+// A repair of the installed version gets this long, and then the newest gets another try.
+constexpr Duration kMendingLasts = 10min;
 // A version is kept for this long after a neighbour's last request, which outlasts a short cut or a restart.
 constexpr Duration kPinLasts = 20s;
 constexpr std::size_t kPinsMax = 4;  // of one bundle
@@ -44,6 +46,7 @@ void Targets::on_completed(Time now, const bundle::SignedHead& head) {
     return;
   }
   pursuits_[name].given_up = 0;
+  pursuits_[name].mending_since = kLongAgo;
   pursuits_[name].opened.reset();
   choose(now, name, gather_supplies(&name)[name]);
 }
@@ -86,6 +89,34 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
                              bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up, assembly.reused_bytes)};
 }
 
+const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,
+                                           const Supplies& supplies) const {
+  const auto has_holder = [&](const bundle::SignedHead& head) {
+    const auto supply = supplies.find(head.id());
+    return supply != supplies.end() && supply->second.whole;
+  };
+  const catalogue::Version* installed = nullptr;
+  for (const wire::Slot slot : catalogue_.bundles().at(wanted->name).open) {
+    const catalogue::Version& version = catalogue_.versions().at(slot);
+    if (version.whole && (installed == nullptr || version.head.supersedes(installed->head))) installed = &version;
+  }
+  if (installed == nullptr || !wanted.supersedes(installed->head) || !bundle::may_precede(installed->head, wanted) ||
+      has_holder(wanted) || pursuit.starved != wanted.id()) {
+    return nullptr;
+  }
+  if (pursuit.aim && pursuit.aim->id() == installed->head.id()) {
+    if (now - pursuit.mending_since < kMendingLasts) return &installed->head;
+    pursuit.starved.reset();
+    return nullptr;
+  }
+  const assemble::Assembly& assembly = assembler_.at(installed->slot);
+  const bool damaged =
+      assembly.blobs && !assembly.segments.hidden() && !assembly.segments.marks()[wire::Mark::held].all();
+  if (!damaged || !has_holder(installed->head)) return nullptr;
+  pursuit.mending_since = now;
+  return &installed->head;
+}
+
 void Targets::choose(Time now, const std::string& name, const Supplies& supplies) {
   const catalogue::Bundle& known = catalogue_.bundles().at(name);
   Pursuit& pursuit = pursuits_[name];
@@ -106,7 +137,9 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
   add(known.newest, false);
   for (const auto& [id, supply] : supplies) add(*supply.head, false);
 
-  const bundle::SignedHead& chosen = bundle::choose_target(candidates);
+  const bundle::SignedHead& wanted = bundle::choose_target(candidates);
+  const bundle::SignedHead* mended = to_mend(now, wanted, pursuit, supplies);
+  const bundle::SignedHead& chosen = mended != nullptr ? *mended : wanted;
   if (pursuit.aim && pursuit.aim->id() == chosen.id()) return;
   if (pursuit.aim && pursuit.aim->supersedes(chosen)) {
     outputs_.submit(store::FallBack{chosen});

@@ -36,6 +36,7 @@ class Targets {
     Time quiet_since = kLongAgo;               // it has wanted packets since, and has had none
     unsigned given_up = 0;                     // unfinished versions, since the last whole one
     std::optional<bundle::VersionId> starved;  // the newest, if it has been tried and nothing came
+    Time mending_since = kLongAgo;             // the installed version, while no newer one can be had
   };
   // What neighbours say of one version.
   struct Supply {
@@ -48,6 +49,9 @@ class Targets {
   [[nodiscard]] std::map<std::string, Supplies> gather_supplies(const std::string* name) const;
   bundle::Candidate judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
                                  const Supplies& supplies) const;
+  // The installed version, if it is damaged and is to be the target in place of `wanted`.
+  const bundle::SignedHead* to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,
+                                    const Supplies& supplies) const;
   void choose(Time now, const std::string& name, const Supplies& supplies);
   void review_pins(Time now);
 

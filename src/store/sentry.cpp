@@ -22,6 +22,7 @@ Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<con
 }
 
 Time Sentry::step(Time now) {
+  failed_.reset();
   if (paused_until_ == kNever) paused_until_ = now + kFirstLookAfter;
   if (now < paused_until_) return paused_until_;
   const Result<Time> next = look(now);
@@ -50,6 +51,7 @@ Result<Time> Sentry::look(Time now) {
   const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(segment)).flaws;
   if (!flaws.empty()) {
     wrong_[segment] = describe(context_.disk, location_.top, location_.index->tree, flaws);
+    failed_ = segment;
     read_at_ = now + kPauseAfterFlaw;
   } else if (proof.proven().test(segment)) {
     wrong_.erase(segment);
@@ -67,8 +69,7 @@ std::string Sentry::find_problem() const {
 
 void Sentry::tell(std::string problem) {
   if (!problem.empty()) {
-    problem += fmt::format(", so version {} of {} is not whole here. The newer version will replace it", head_->number,
-                           head_->name);
+    problem += fmt::format(", so version {} of {} is not whole here", head_->number, head_->name);
   }
   if (problem == problem_) return;
   context_.outputs.notify(Watched{head_.id(), head_, problem.empty()});

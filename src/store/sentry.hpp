@@ -1,5 +1,5 @@
-// Watches the version that programs read in OUT/NAME while a newer one is the target. It changes no file: the newer
-// version's install puts them right.
+// Watches the version that programs read in OUT/NAME while a newer one is the target. It changes no file: only a
+// target is repaired, so the Node makes it that again if the newer version cannot be had.
 #pragma once
 
 #include "store/account.hpp"
@@ -14,6 +14,8 @@ class Sentry {
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
+  // The segment that the last step found wrong, if it did.
+  [[nodiscard]] std::optional<std::uint32_t> failed() const { return failed_; }
   // Whether the ledger says something else than has been found.
   [[nodiscard]] bool contradicts(const Ledger& ledger) const;
   Status record(SavedVersion& version) const;
@@ -32,6 +34,7 @@ class Sentry {
   Bitmap right_;
   std::map<std::uint32_t, std::string> wrong_;  // by segment
   std::optional<std::string> problem_;          // empty once every byte has passed
+  std::optional<std::uint32_t> failed_;
   Time paused_until_ = kNever, read_at_ = kLongAgo;
 };
 

@@ -54,10 +54,11 @@ void Succession::learn(const bundle::SignedHead& head) {
                                               Ledger::empty(context_.config.publisher, head)));
 }
 
-void Succession::choose(const Test& obtainable) {
+void Succession::choose(const Test& obtainable, const std::optional<VersionId>& mending) {
   std::vector<bundle::Candidate> candidates;
   for (const Ledger* ledger : ledgers()) {
-    candidates.push_back({&ledger->head, ledger->whole(), obtainable(*ledger), ledger == keeper_.ledger()});
+    const bool to_mend = mending == ledger->head.id() && ledger->in_out();
+    candidates.push_back({&ledger->head, ledger->whole() && !to_mend, obtainable(*ledger), ledger == keeper_.ledger()});
   }
   const VersionId chosen = bundle::choose_target(candidates).id();
   record_at_ = kLongAgo;
@@ -93,7 +94,7 @@ void Succession::serve_from(const ServeFrom& request) {
 bool Succession::handle(const Request& request) {
   const auto aim_at = [&](const bundle::SignedHead& head) {
     learn(head);
-    choose([&](const Ledger& ledger) { return ledger.head.id() == head.id(); });
+    choose([&](const Ledger& ledger) { return ledger.head.id() == head.id(); }, head.id());
   };
   const Ledger* target = keeper_.ledger();
   if (const auto* adopt = std::get_if<Adopt>(&request)) {
@@ -193,6 +194,7 @@ Time Succession::watch_installed(Time now) {
   }
   if (!sentry_) return kNever;
   const Time next = sentry_->step(now);
+  if (const auto segment = sentry_->failed()) lender_.doubt({id, *segment}, target);
   if ((unrecorded_ || sentry_->contradicts(*ledger)) && now >= record_findings_at_) {
     SavedVersion& version = *history_.find(id);
     lender_.lend(version, target);  // the Node hears only of versions that are open

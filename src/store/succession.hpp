@@ -42,7 +42,8 @@ class Succession {
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;
   [[nodiscard]] const Ledger& newest() const;
   [[nodiscard]] bool is_target(const VersionId& version) const;
-  void choose(const Test& obtainable);
+  // An installed version is open to be chosen again only by `mending`.
+  void choose(const Test& obtainable, const std::optional<VersionId>& mending = std::nullopt);
   // Brings the records of the other versions into line with the target.
   Status record_others();
   void announce_drop(const SavedVersion& version);

@@ -47,3 +47,18 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     source.publish(records.parent)
     first = peer.start(peers=[source]).wait_for("complete")
     expect(first["version"] == 1, "what had crossed the link was wasted")
+
+
+@known_bug("damage to the installed version waits for a newer one that is on its way")
+def test_the_installed_version_is_repaired_during_a_slow_update(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    other = fleet.machine().start("--down", "4mbit", peers=[source])
+    peer = fleet.machine().start("--down", "4mbit", peers=[source, other])
+    for machine in (other, peer):
+        machine.wait_for("complete")
+    write_random(write_tree(tmp_path / "v2") / "more", 150_000_000, 5)
+    source.publish(tmp_path / "v2")
+    peer.wait_for("progress", version=2)
+    (peer.out / "maps/notes.txt").unlink()
+    peer.wait_for_log("notes.txt")
+    expect(comes_true((peer.out / "maps/notes.txt").exists, 15), "the file is not restored")

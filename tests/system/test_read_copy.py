@@ -131,3 +131,23 @@ def test_unchanged_files_make_no_new_version_while_their_copy_is_unfinished(flee
         assert second.publish(new)["version"] == 2
         assert second.publish(new.rename(tmp_path / "moved"))["version"] == 2
         second.stop()
+
+
+def test_the_installed_version_is_repaired_while_a_newer_one_cannot_be_had(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    other = fleet.machine().start("--down", "8mbit", peers=[source])
+    peer = fleet.machine().start("--down", "8mbit", peers=[source, other])
+    for machine in (other, peer):
+        machine.wait_for("complete")
+    write_random(write_tree(tmp_path / "v2") / "more", 30_000_000, 5)
+    source.publish(tmp_path / "v2")
+    peer.wait_for("progress", version=2)
+    source.stop()
+    (peer.out / "maps/maps/north.bin").unlink()
+    wait_until(lambda: len(peer.events("complete")) > 1, "the repair")
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
+    assert not peer.status()[0]["complete"]
+
+    source.start(peers=[peer])
+    peer.wait_for("complete", version=2)
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
