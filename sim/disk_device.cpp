@@ -12,6 +12,7 @@ constexpr int kLinkDepthMax = 40;
 
 Status Device::admit(Call call, const std::string& path) {
   bool fails = !running;
+  counts.looks += call == Call::look ? 1 : 0;
   if (running && call == Call::read) fails = random.chance(options.read_failure);
   if (running && (call == Call::change || call == Call::sync)) {
     const std::uint64_t index = counts.changes++;

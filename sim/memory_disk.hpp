@@ -35,6 +35,7 @@ class MemoryDisk final : public disk::FileSystem {
     std::uint64_t syncs = 0, bytes_read = 0, bytes_written = 0, bytes_cloned = 0;
     std::uint64_t failed_changes = 0;   // by a fault, and not for lack of space
     std::uint64_t bytes_read_back = 0;  // those of bytes_read that the medium gave
+    std::uint64_t looks = 0;            // calls that only examine names
   };
 
   explicit MemoryDisk(std::uint64_t seed = 0);

@@ -63,6 +63,23 @@ Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::
   return lock(disk, paths::workshop(out), disk::Access::create, "output");
 }
 
+// Making or removing a version's folder is not one step. One without a ledger may also be a publication that is under
+// way, but not for a day. One that has its label stays, to tell of the damage.
+void remove_abandoned_folders(disk::FileSystem& disk, const std::string& state, std::int64_t now_ns) {
+  constexpr std::int64_t kAbandonedAfterNs = std::chrono::nanoseconds(24h).count();
+  for (const disk::Entry& entry : disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
+    const std::string folder = disk::join(paths::versions(state), entry.name);
+    const auto found = disk.stat(folder);
+    if (!found || entry.name.size() != 2 * sizeof(VersionId) || found->modified_ns > now_ns - kAbandonedAfterNs)
+      continue;
+    const auto names = disk.list(folder);
+    const auto counts = [](const disk::Entry& it) {
+      return it.name == paths::ledger("") || it.name.find(paths::kLabelMark) != std::string::npos;
+    };
+    if (names && std::ranges::none_of(*names, counts)) std::ignore = disk::remove_tree(disk, folder);
+  }
+}
+
 Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& config) {
   const Records records(Records::Kind::identity);
   const std::string path = paths::identity(config.state);
@@ -113,6 +130,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(disk.open(paths::running(config.state), disk::Access::create));
   std::ignore = claim.running_->set_mode(0644 & ~disk.creation_mask());  // which tells root's commands the peer's umask
+  if (const auto started = claim.running_->stat()) remove_abandoned_folders(disk, config.state, started->changed_ns);
   claim.show_running();
   claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.

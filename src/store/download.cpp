@@ -14,7 +14,8 @@ namespace {
 
 // Each leaves a whole copy in _aside, and a program that has changed a file this often will do so again.
 constexpr std::uint32_t kRestoresMax = 3;
-constexpr std::size_t kFilesCountedMax = 1000;  // in the ledger. All others share the count of entry 0
+constexpr std::ptrdiff_t kDecayedCopiesMax = 10;  // of one file, which would otherwise fill a failing disk
+constexpr std::size_t kFilesCountedMax = 1000;    // in the ledger. All others share the count of entry 0
 constexpr std::size_t kFilesNamedMax = 4;
 constexpr std::uint64_t kWaitingBytesMax = 64 << 20;
 constexpr Duration kSurveyDelayMax = 5s;
@@ -176,6 +177,11 @@ Result<Time> Download::survey(Time now) {
   if (now < scrubber_.survey_at()) return scrubber_.survey_at();
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
   scrubber_.end_survey(now + watcher_.pause());
+  // What is closed now may be removed before the next switch.
+  if (installed() && watcher_.touched_ns() != wishes_noted_ns_ &&
+      Wishes(context_, ledger_.head->name).note(ledger_.head->is_private)) {
+    wishes_noted_ns_ = watcher_.touched_ns();
+  }
   // Pruning moves the time of change of each file that an earlier tree shared.
   if (completed() && !damaged() && stager_.whole() && account_.note_proven(watcher_.changed_ns()))
     stager_.mark_unsaved();
@@ -283,13 +289,22 @@ std::vector<std::uint32_t> Download::missing() const {
 Download::Damage Download::assess() const {
   Damage damage{.entries = watcher_.faults()};
   for (const auto& [segment, entries] : stager_.blamed()) damage.entries.insert(entries.begin(), entries.end());
-  std::vector<std::string> open, given_up;
+  std::vector<std::string> open, given_up, decayed;
+  const std::vector<std::string> aside = list_aside(context_.disk, context_.config.out, ledger_.head->name);
   for (const std::uint32_t entry : damage.entries) {
     const std::string path = disk::join(ledger_.path, location_->index->tree.path(entry));
     const auto found = context_.disk.stat(path);
     if (!found) continue;
     if (in_use(context_.disk, path)) open.push_back(path);
-    if (untouched(*found, ledger_.stamps, ledger_.proven_ns) && !watcher_.faults().contains(entry)) continue;
+    if (untouched(*found, ledger_.stamps, ledger_.proven_ns) && !watcher_.faults().contains(entry)) {
+      const auto has_copy = [&](const std::string& folder) {
+        return context_.disk
+            .stat(disk::join(folder, entry == 0 ? ledger_.head->name : location_->index->tree.path(entry)))
+            .has_value();
+      };
+      if (std::ranges::count_if(aside, has_copy) >= kDecayedCopiesMax) decayed.push_back(path);
+      continue;
+    }
     damage.changed.push_back(entry);
     const auto restored = ledger_.restored.find(counted_as(ledger_, entry));
     if (restored != ledger_.restored.end() && restored->second >= kRestoresMax) given_up.push_back(path);
@@ -303,6 +318,10 @@ Download::Damage Download::assess() const {
     damage.left = name_files(
         given_up, "keeps being changed, so it is no longer restored. Move it away to get the signed file back",
         "keep being changed, so they are no longer restored. Move them away to get the signed files back");
+  } else if (!decayed.empty()) {
+    damage.left =
+        name_files(decayed, "has", "have") +
+        " decayed again: have the disk checked. Repairs go on once you have removed the earlier copies from _aside";
   }
   return damage;
 }

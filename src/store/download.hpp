@@ -109,6 +109,7 @@ class Download final : public Holding {
   std::vector<std::uint32_t> restoring_;  // entries, while relinking
   Time tend_at_ = kLongAgo;
   Time check_at_ = kLongAgo;
+  std::int64_t wishes_noted_ns_ = 0;
 };
 
 }  // namespace kestrel::store

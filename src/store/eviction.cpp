@@ -6,6 +6,7 @@
 #include "store/installer.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
+#include "store/wishes.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -117,6 +118,7 @@ Result<bool> Eviction::evict(const Suspect& suspect, const Ledger& target) {
   if (out == context_.config.out) {
     KESTREL_TRY(history_.settle_unless_full());
     KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(out)));
+    std::ignore = Wishes(context_, ledger.head->name).note(ledger.head->is_private);  // a full disk must not hold it up
     KESTREL_TRY(uninstall(context_, target.head));
     history_.restart_pruning();
   } else {

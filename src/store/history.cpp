@@ -11,27 +11,6 @@ bool may_foretell_switch(const Ledger& ledger) {
   return ledger.switching || (ledger.place == Place::staged && ledger.held.all());
 }
 
-// Whether a tree without a record can only be a staged one. Release 0.1.0 marked no switch, so each file with content
-// must also be read-only and have a stamp.
-bool only_staged(disk::FileSystem& disk, const std::string& top) {
-  if (exists(disk, top + std::string(paths::kSwitchingSuffix)).value_or(true)) return false;
-  const bool has_modes = !disk.may_lack_modes(top);
-  for (std::vector todo{top}; !todo.empty();) {
-    const std::string path = std::move(todo.back());
-    todo.pop_back();
-    const auto found = disk.stat(path);
-    if (!found) return false;
-    if (found->kind == disk::Kind::folder) {
-      const auto entries = disk.list(path);
-      if (!entries) return false;
-      for (const disk::Entry& entry : *entries) todo.push_back(disk::join(path, entry.name));
-    } else if (found->kind == disk::Kind::file && found->size > 0) {
-      if (!is_stamped(*found) || (has_modes && (found->mode & 0222) != 0)) return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 void History::add(std::unique_ptr<SavedVersion> version) {
@@ -149,12 +128,41 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   std::vector<std::string> others = seeds;
   others.push_back(paths::installed(out, newest.head));
   if (newest.place != Place::published) others.push_back(newest.path);
-  if (newest.stamp_ns == 0 && !newest.in_out())
-    others.push_back(paths::staged(out, newest.head));  // its ledger may have been lost
+  if (newest.stamp_ns == 0 && !newest.in_out()) {  // its ledger may have been lost
+    others.push_back(paths::staged(out, newest.head));
+    for (const Replaced& tree : list_replaced(context_, newest.head->name).value_or(std::vector<Replaced>{})) {
+      if (tree.replaced_by(out, newest.head)) others.push_back(tree.top);
+    }
+  }
+  for (const MarkedTree& orphan : orphans(newest)) others.push_back(orphan.top);
   for (const std::string& top : others) {
     if (is_new(top)) copies.push_back({.top = top});
   }
   return copies;
+}
+
+std::vector<MarkedTree> History::orphans(const Ledger& newest) const {
+  std::vector<MarkedTree> trees = list_never_installed(context_, newest.head->name);
+  std::erase_if(trees, [&](const MarkedTree& tree) {
+    const auto owns = [&](const bundle::SignedHead& head) {
+      return paths::staged(context_.config.out, head) == tree.top;
+    };
+    return owns(newest.head) || std::ranges::any_of(versions_, owns, &SavedVersion::head);
+  });
+  return trees;
+}
+
+Status History::clear_staged_name(const Ledger& newest) {
+  const std::string top = paths::staged(context_.config.out, newest.head);
+  if (newest.stamp_ns != 0 || newest.in_out() || !KESTREL_TRY(exists(context_.disk, top))) return {};
+  if (std::ranges::count(list_never_installed(context_, newest.head->name), top, &MarkedTree::top) > 0) return {};
+  KESTREL_TRY(hand_to_pruner(top, newest));
+  return context_.disk.sync_folder(disk::parent_of(top));
+}
+
+Status History::hand_to_pruner(const std::string& top, const Ledger& newest) {
+  restart_pruning();
+  return context_.disk.rename(top, KESTREL_TRY(next_replaced_path(context_, newest.head, false)));
 }
 
 Status History::settle() {
@@ -269,7 +277,10 @@ bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle
     return list_replaced(context_, newest.head->name).value_or(std::vector<Replaced>{}).size();
   };
   const std::size_t before = count();
-  if (before == 0) return false;
+  if (before == 0) {
+    const auto removed = [&](const MarkedTree& tree) { return disk::remove_tree(context_.disk, tree.top).has_value(); };
+    return std::ranges::any_of(orphans(newest), removed);
+  }
   retention(newest).give_up();
   while (retention_->step(now_, index).value_or(kNever) <= now_) continue;
   swept_ = false;
@@ -302,6 +313,11 @@ Status History::sweep(const Ledger& newest) {
       KESTREL_TRY(drop(at));
     }
   }
+  // The records may have been set back, and the peer hear of a later version again.
+  for (const MarkedTree& orphan : orphans(newest)) {
+    if (orphan.number <= newest.head->number) KESTREL_TRY(disk::remove_tree(context_.disk, orphan.top));
+    if (orphan.number > newest.head->number) tops.push_back(orphan.top);
+  }
   std::vector<disk::Entry> entries = KESTREL_TRY(context_.disk.list(paths::workshop(out)));
   std::ranges::sort(entries, {}, &disk::Entry::name);  // so each tree comes before its mark
   for (const disk::Entry& entry : entries) {
@@ -310,7 +326,7 @@ Status History::sweep(const Ledger& newest) {
     if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
     // For a moment after an exchange, the replaced tree has the staged one's name.
     const bool has_staged_name = entry.name.find('.', name.size()) == std::string::npos;
-    if (has_staged_name ? only_staged(context_.disk, path) : !path.ends_with(paths::kLeavingSuffix)) {
+    if (!has_staged_name && !path.ends_with(paths::kLeavingSuffix)) {
       // The last move that such a memo or mark was for may not be durable yet.
       if (path.ends_with(paths::kAsideMemoSuffix) || path.ends_with(paths::kSwitchingSuffix)) {
         KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));
@@ -318,9 +334,9 @@ Status History::sweep(const Ledger& newest) {
       KESTREL_TRY(disk::remove_tree(context_.disk, path));
       continue;
     }
-    restart_pruning();  // it was installed once, by a version whose record is lost
-    return context_.disk.rename(path, KESTREL_TRY(next_replaced_path(context_, newest.head, false)));
+    return hand_to_pruner(path, newest);  // it may have been installed once, by a version whose record is lost
   }
+  KESTREL_TRY(remove_idle_marks(context_, name));
   swept_ = true;
   return {};
 }

@@ -9,6 +9,7 @@
 
 #include "bundle/reuse.hpp"
 #include "store/retention.hpp"
+#include "store/staging_mark.hpp"
 
 namespace kestrel::store {
 
@@ -43,6 +44,8 @@ class History {
   // The trees and records of these versions stay, for as long as there is room.
   void keep(std::set<VersionId> ids);
 
+  // Before `newest` is staged: a tree under that name for which nothing vouches becomes a replaced one.
+  Status clear_staged_name(const Ledger& newest);
   // Ends the switches that a crash may have cut short.
   Status settle();
   // The same before a removal, which must work on a full disk.
@@ -66,6 +69,9 @@ class History {
   // Without a record of this publisher's, it tries that of another: the machine may have moved to a new fleet.
   [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger, const Ledger& newest) const;
   [[nodiscard]] std::size_t count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const;
+  // Staged trees whose versions have no record.
+  [[nodiscard]] std::vector<MarkedTree> orphans(const Ledger& newest) const;
+  Status hand_to_pruner(const std::string& top, const Ledger& newest);
   Retention& retention(const Ledger& newest);
   Status sweep(const Ledger& newest);
   Status drop(std::size_t at);

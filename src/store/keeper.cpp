@@ -278,6 +278,7 @@ Status Keeper::download() {
   if (!installed) {
     KESTREL_TRY(history_.settle());
     if (ledger.place != Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
+    KESTREL_TRY(history_.clear_staged_name(ledger));
     KESTREL_TRY(drop_unfinished());
   }
   const bool own = ledger.place == Place::staged || ledger.place == Place::installed;

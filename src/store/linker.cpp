@@ -26,6 +26,7 @@ Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& f
       made_(static_cast<std::uint32_t>(tree_.entries().size())) {}
 
 Result<bool> Linker::step() {
+  KESTREL_TRY(files_.mark());
   for (cost_ = 0; entry_ < made_.size(); cost_ += kEntryCostBytes) {
     if (cost_ >= kStepBytes) return false;
     const Result<bool> done = try_entry();

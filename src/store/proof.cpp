@@ -7,8 +7,6 @@
 namespace kestrel::store {
 namespace {
 
-// Linux dates files by a clock that ticks at least every 10 ms.
-constexpr Duration kTick = 20ms;
 constexpr Duration kCoarseTick = 2s + kTick;
 
 }  // namespace

@@ -17,6 +17,9 @@
 
 namespace kestrel::store {
 
+// Linux dates files by a clock that ticks at least every 10 ms.
+constexpr Duration kTick = 20ms;
+
 // FAT32 and ext3 keep whole seconds, or every other one. That leaves a program time enough to write a file and put the
 // store's stamp back unseen, so there the stamp proves nothing.
 inline bool coarsely_dated(const disk::Stat& stat) { return stat.changed_ns % 1'000'000'000 == 0; }

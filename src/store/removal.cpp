@@ -2,6 +2,7 @@
 
 #include "store/installer.hpp"
 #include "store/paths.hpp"
+#include "store/wishes.hpp"
 
 namespace kestrel::store {
 
@@ -25,8 +26,12 @@ Status Removal::uninstall_bundle() {
   KESTREL_TRY(history_.drop_unfinished(ledger, nullptr, 0));
   const std::string target = paths::installed(context_.config.out, ledger.head);
   const bool is_twin = KESTREL_TRY(exists(context_.disk, target)) && !KESTREL_TRY(is_listed(context_.disk, target));
-  if (!is_twin && context_.originals.check_way(ledger.head, target, false))
+  if (!is_twin && context_.originals.check_way(ledger.head, target, false)) {
+    // A full disk must not hold it up.
+    if (const auto old = history_.earlier(ledger))
+      std::ignore = Wishes(context_, ledger.head->name).note(old->is_private);
     KESTREL_TRY(uninstall(context_, ledger.head));
+  }
   history_.restart_pruning();
   phase_ = Phase::pruning;
   return {};

@@ -64,8 +64,10 @@ Status Survey::run(const std::string& top) {
   return {};
 }
 
-Status Survey::visit_path(const std::string& top, std::uint32_t entry) {
-  if (entry != 0) KESTREL_TRY(visit_path(top, tree_.entries()[entry].parent));
+Status Survey::visit_path(const std::string& top, std::uint32_t entry, bool only_missing) {
+  const std::uint32_t parent = tree_.entries()[entry].parent;
+  const bool is_there = only_missing && reachable_.test(parent) && disk_.stat(disk::join(top, tree_.path(parent)));
+  if (entry != 0 && !is_there) KESTREL_TRY(visit_path(top, parent, only_missing));
   KESTREL_TRY(visit(top, entry));
   return {};
 }

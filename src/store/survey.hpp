@@ -33,8 +33,9 @@ class Survey {
   // One whole pass, from the start.
   Status run(const std::string& top);
   void rewind() { next_ = 0; }
-  // Visits one entry and the folders above it, out of turn.
-  Status visit_path(const std::string& top, std::uint32_t entry);
+  // Visits one entry and the folders above it, out of turn. `only_missing` spares the folders that exist, for a
+  // caller who has seen that no link or file is in the way.
+  Status visit_path(const std::string& top, std::uint32_t entry, bool only_missing = false);
   // The visitor has made this entry.
   void made(std::uint32_t entry) { listed_.set(entry); }
 

@@ -6,6 +6,7 @@
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
 #include "store/paths.hpp"
+#include "store/staging_mark.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -46,6 +47,7 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
 }
 
 void TreeWriter::begin(const Earlier* installed) {
+  marked_ = false;
   modes_.follow(installed);
   earlier_stamp_ns_ = installed != nullptr ? installed->stamp_ns : 0;
   linked_ = Bitmap(linked_.size());
@@ -93,9 +95,16 @@ std::string TreeWriter::path_of(std::uint32_t entry) const {
   return disk::join(location_.top, index_.tree.path(entry));
 }
 
+Status TreeWriter::mark() {
+  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
+  if (!marked_) KESTREL_TRY(mark_staging(context_, ledger_.head));
+  marked_ = true;
+  return {};
+}
+
 Status TreeWriter::prepare() {
   assert(ledger_.place == Place::staged);
-  KESTREL_TRY(disk::make_folders(context_.disk, disk::parent_of(location_.top)));
+  KESTREL_TRY(mark());
   KESTREL_TRY(survey_.visit_path(location_.top, 0));
   KESTREL_TRY(choose_stamp());
   dirty_ = dirty_ || !synced_once_;
@@ -121,6 +130,7 @@ void TreeWriter::follow_move() {
 
 Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
   assert(ledger_.place == Place::staged);
+  if (origin != nullptr && origin->top == location_.top) origin = nullptr;  // to open it would meet our own lease
   for (const bundle::Slice& slice : index_.slices(segment)) {
     KESTREL_TRY(write_slice(slice, plain.subspan(slice.range_offset, slice.size), origin));
   }
@@ -176,7 +186,8 @@ Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
   };
   auto file = open_to_read();
   if (!file && means_absent(file.error())) {
-    KESTREL_TRY(survey_.visit_path(location_.top, entry));
+    if (entry != 0) KESTREL_TRY(survey_.visit_path(location_.top, 0));  // the one link that an open would follow
+    KESTREL_TRY(survey_.visit_path(location_.top, entry, file.error().kind == Error::Kind::not_found));
     if (const auto made = dirty_files_.find(entry); made != dirty_files_.end()) return made->second.get();
     file = open_to_read();
   }

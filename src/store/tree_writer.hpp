@@ -36,6 +36,8 @@ class TreeWriter : private Survey::Visitor {
   [[nodiscard]] bool linked(std::uint32_t entry) const { return linked_.test(entry) && !to_reshape_.contains(entry); }
   Modes& modes() { return modes_; }
 
+  // Must come before anything is made under the staged name. See staging_mark.hpp.
+  Status mark();
   // Makes the top of a staged copy, if it is missing.
   Status prepare();
   // Writes a segment, which is not durable before sync().
@@ -109,6 +111,7 @@ class TreeWriter : private Survey::Visitor {
   disk::Stat top_file_;  // of a bundle of one file, at the last look
 
   const bool can_sync_all_;
+  bool marked_ = false;
   bool dirty_ = false;
   bool too_many_ = false;  // more has changed than is worth syncing one by one
   Status files_synced_;    // the first failure of sync_files, which the next sync reports

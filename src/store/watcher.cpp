@@ -15,7 +15,7 @@ Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, Proof& proof,
 Result<bool> Watcher::step() {
   if (!survey_.under_way()) {
     modes_tried_ns_ = try_modes(disk_, disk::parent_of(top_), modes_tried_ns_);
-    changed_ns_ = 0;
+    changed_ns_ = folders_changed_ns_ = 0;
     top_is_wrong_ = false;
   }
   if (!KESTREL_TRY(survey_.step(top_))) return false;
@@ -68,6 +68,11 @@ Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   // Beside a bundle of one file, that name may be another bundle's.
   const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk_, top_));
   return log && disk::has_log_header(disk_, *log).value_or(false) ? fault(entry) : Status{};
+}
+
+Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
+  folders_changed_ns_ = std::max(folders_changed_ns_, stat.changed_ns);
+  return {};
 }
 
 Status Watcher::on_missing(std::uint32_t entry) {

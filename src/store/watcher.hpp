@@ -26,10 +26,13 @@ class Watcher : private Survey::Visitor {
   [[nodiscard]] const std::set<std::uint32_t>& faults() const { return faults_; }
   // The latest time of change of any file, in the last whole pass.
   [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
+  // The same of any file or folder.
+  [[nodiscard]] std::int64_t touched_ns() const { return std::max(changed_ns_, folders_changed_ns_); }
   [[nodiscard]] Duration pause() const { return survey_.pause(); }
 
  private:
   Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
+  Status on_folder(std::uint32_t entry, const disk::Stat& stat) override;
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
@@ -42,7 +45,7 @@ class Watcher : private Survey::Visitor {
   std::string top_;
   Survey survey_;
   std::set<std::uint32_t> faults_, found_;  // the second in this pass
-  std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
+  std::int64_t changed_ns_ = 0, folders_changed_ns_ = 0, modes_tried_ns_ = 0;
   bool top_is_wrong_ = false;
   std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times
   std::vector<std::uint64_t> closings_;         // by entry, on any other

@@ -77,6 +77,20 @@ TEST(ProofOfFiles, AnEditIsNotDeletedBecauseTheInstalledFileHasItToo) {
   EXPECT_THAT(files_with(peer, edit), ElementsAre("/out/_aside/maps-1/a"));
 }
 
+TEST(ProofOfFiles, CopiesOfOneThatKeepsDecayingDoNotFillTheDisk) {
+  Peer peer;
+  install(peer, folder_v1());
+  for (int time = 0; time < 13; ++time) {
+    peer.run(10s);
+    peer.disk.flip("/out/maps/a/big", 1000 + time);
+    must(peer.start());
+    EXPECT_EQ(peer.complete(folder_v1(), 20s), time < 10);
+  }
+  EXPECT_EQ(peer.disk.files("/out/_aside").size(), 10);
+  must(disk::remove_tree(peer.disk.outside(), "/out/_aside"));
+  EXPECT_TRUE(peer.complete(folder_v1(), 20s));
+}
+
 // The next version has one file more, or another content in one, so that all the others are shared.
 Release next_of_folder(bool adds) {
   Files files = folder_v1().files;
@@ -163,6 +177,49 @@ TEST(ProofOfASwitch, AStagedTreeThatHasGoneOrLacksAFolderIsNoSignOfOne) {
           prune_all(peer);
           EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
         });
+  }
+}
+
+// As after a crash of release 0.1.0 just after the exchange, and the loss of the state folder.
+TEST(ProofOfATree, OneUnderAStagedNameWithNeitherMarkNorRecordIsExamined) {
+  const Release first = three_files(1), second = three_files(2);
+  for (const Release* next : {&first, &second}) {
+    Peer peer;
+    const std::string path = paths::staged("/out", first.head) + "/a";
+    peer.disk.put(path, noise(90, 77));
+    const auto file = must(peer.disk.outside().open(path, disk::Access::read));
+    must(file->set_mode(0444));
+    must(file->set_modified(4'000'000'000));
+    install(peer, *next);
+    prune_all(peer);
+    EXPECT_THAT(files_with(peer, noise(90, 77)), ElementsAre("/out/_aside/maps-1/a"));
+  }
+}
+
+TEST(ProofOfATree, ALaterVersionsDownloadOutlastsRecordsThatWereSetBack) {
+  const Release next = Release::make({{"other", noise(400'000, 5)}}, 2), third = three_files(3);
+  for (const Release* then : {&next, &third}) {
+    Peer peer;
+    install(peer, folder_v1());
+    Files backup;
+    for (const std::string& path : peer.disk.files("/state")) backup[path] = *peer.disk.get(path);
+    peer.puts_left = next.index.segments.size() - 1;
+    peer.offer(next);
+    peer.run(5s);
+    peer.stop();
+
+    Peer restored;
+    for (const std::string& path : peer.disk.files("/out/.kestrel")) restored.disk.put(path, *peer.disk.get(path));
+    for (const auto& [path, bytes] : backup) restored.disk.put(path, bytes);
+    folder_v1().put(restored.disk, "/out/maps");
+    install(restored, folder_v1());
+    restored.run(10s);
+    restored.puts = 0;
+    install(restored, *then);
+    EXPECT_LE(restored.puts, 3);
+    prune_all(restored);
+    EXPECT_THAT(restored.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+    EXPECT_THAT(restored.disk.files("/out/_aside"), IsEmpty());
   }
 }
 

@@ -85,6 +85,26 @@ def test_a_closed_folder_stays_closed_when_it_skips_a_version(site):
     assert site.can_read("patients/list")
 
 
+def test_a_closed_folder_stays_closed_after_a_withdrawal(site):
+    site.start().publish()
+    site.peer.stop()
+    (site.top / "patients").chmod(0o750)
+    kestrel("withdraw", "maps", "--key", site.fleet.key, *site.source.places[:6])
+    site.version += 1
+    site.start().peer.wait_for("withdrawn")
+    site.publish()
+    assert site.access("patients")[0] == 0o750
+
+
+def test_a_closed_file_that_was_removed_comes_back_closed(site):
+    site.start().publish()
+    (site.top / "about").chmod(0o440)
+    wait_until((site.peer.state / "access/maps").exists, "the peer's next look")
+    (site.top / "about").unlink()
+    wait_until((site.top / "about").exists, "the repair")
+    assert site.access("about")[0] == 0o440
+
+
 def test_a_user_whom_an_access_list_shuts_out_stays_out(site):
     site.start().publish()
     run("setfacl", "-m", "user:61002:-", site.top / "patients/list")

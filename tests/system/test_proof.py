@@ -75,3 +75,11 @@ def test_a_file_that_is_saved_in_the_old_folder_long_after_an_update_is_set_asid
     (old / "late").write_text("after")
     peer.wait_for_log('late" was added')
     assert [path.read_text() for path in peer.out.glob("_aside/*/late")] == ["after"]
+
+
+def test_a_versions_folder_that_has_long_had_no_ledger_is_removed(fleet):
+    peer = fleet.machine()
+    old, young = (write_random(peer.state / "versions" / (digit * 64) / "pages", 100).parent for digit in "12")
+    os.utime(old, (1_600_000_000, 1_600_000_000))
+    peer.start()
+    assert list(old.parent.iterdir()) == [young], "which may be a publication that is under way"
