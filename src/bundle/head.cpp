@@ -17,6 +17,7 @@ enum class Tag : std::uint8_t {
   withdrawn = 3,
   is_private = 5,
   ancestors = 8,
+  unseen = 10,
   handovers = 12,
   salt = 14,
   signed_at = 16
@@ -72,6 +73,9 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::ancestors:
           head.ancestry.marks = read_marks(value);
+          break;
+        case Tag::unseen:
+          head.unseen_up_to = value.varint();
           break;
         case Tag::handovers:
           head.ancestry.handovers = read_marks(value);
@@ -176,6 +180,7 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.withdrawn) write_field(out, Tag::withdrawn);
   if (head.is_private) write_field(out, Tag::is_private);
   write_marks(out, Tag::ancestors, head.ancestry.marks);
+  write_number_field(out, Tag::unseen, head.unseen_up_to);
   write_marks(out, Tag::handovers, head.ancestry.handovers);
   write_number_field(out, Tag::salt, head.salt);
   write_number_field(out, Tag::signed_at, head.signed_at_ms);

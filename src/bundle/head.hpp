@@ -63,6 +63,7 @@ struct Head {
   bool withdrawn = false;   // the bundle ends here. Its content is an empty folder
   bool is_private = false;  // only one group of a machine's users may read it
   Ancestry ancestry;
+  std::uint64_t unseen_up_to = 0;  // the publisher passed numbers up to this unseen, and one may be a withdrawal
   std::uint64_t salt = 0;          // random, so that a version which is signed again is not its own ancestor
   std::uint64_t signed_at_ms = 0;  // by the publisher's calendar. It plays no part in the order
 };

@@ -19,7 +19,8 @@ const SignedHead& choose_target(std::span<const Candidate> candidates) {
   const auto is_open = [&](const Candidate& one) {
     const SignedHead& head = *one.head;
     return !one.whole && std::ranges::none_of(candidates, [&](const Candidate& other) {
-      return other.head->supersedes(head) && (other.whole || !may_precede(head, *other.head));
+      const bool unseen = head->number <= (*other.head)->unseen_up_to && !head->withdrawn;
+      return other.head->supersedes(head) && (other.whole || unseen || !may_precede(head, *other.head));
     });
   };
   const auto newest_that = [&](auto fits) {

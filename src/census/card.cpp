@@ -17,16 +17,18 @@ constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 // A holding's last byte.
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2;
 
-// No field has a tag yet. docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t {};
+// docs/formats/census.md has those that are set aside.
+enum class Tag : std::uint8_t { earlier_runs = 7, machine = 8 };
 
 // A run's top bits count the starts, from 1 and round again. The rest are random, in case a count is lost.
 constexpr int kRandomRunBits = 20;
 constexpr std::uint32_t kStartsCycle = (1U << (32 - kRandomRunBits)) - 1;
 
+std::uint32_t random_bits(std::uint32_t run) { return run % (1U << kRandomRunBits); }
+
 std::uint32_t run_of(std::uint32_t starts, std::uint32_t random) {
   const std::uint32_t count = starts == 0 ? 0 : (starts - 1) % kStartsCycle + 1;
-  return count << kRandomRunBits | random % (1U << kRandomRunBits);
+  return count << kRandomRunBits | random_bits(random);
 }
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
@@ -74,17 +76,38 @@ void append_pulse_unit(Bytes& pulse, const Holding& holding, std::uint8_t rate_s
   out.u8(rate_step);
 }
 
-void read_holdings(Reader& in, PeerStatus& status) {
+double rate_of(std::uint8_t last_byte) {
+  const unsigned step = last_byte & kLow7;
+  return step == 0 ? 0 : std::exp2(step / kRateStepsPerDoubling);
+}
+
+void read_holdings(Reader& in, Card& card) {
+  PeerStatus& status = card.status;
   status.digest = ListDigest::read(in);
   status.unlisted = in.varint();
   status.unlisted_unready = in.varint(status.unlisted);
   status.holdings.resize(in.varint(kHoldingsMax));
   for (Holding& holding : status.holdings) holding = read_holding(in);
-  read_fields<Tag>(in, [](Tag, Reader&) {});
+  read_fields<Tag>(in, [&](Tag tag, Reader& value) {
+    if (tag == Tag::machine) status.machine = value.varint();
+    while (tag == Tag::earlier_runs && value.left() > 0) card.earlier_runs.push_back(value.varint32());
+  });
+}
+
+Bytes fields_of(const link::EndpointConfig& config) {
+  Bytes runs;
+  for (std::size_t i = 1; i < config.starts.tokens.size(); ++i)
+    Writer(runs).varint(random_bits(config.starts.tokens[i]));
+  Bytes fields;
+  Writer out(fields);
+  if (!runs.empty()) write_field(out, Tag::earlier_runs, runs);
+  write_number_field(out, Tag::machine, config.machine);
+  return fields;
 }
 
 // One more byte said that some were left out, and nothing else about them.
-void read_holdings_of_format_1(Reader& in, PeerStatus& status) {
+void read_holdings_of_format_1(Reader& in, Card& card) {
+  PeerStatus& status = card.status;
   while (in.left() > 1 && status.holdings.size() < kHoldingsMax) status.holdings.push_back(read_holding(in));
   if (in.left() == 0) return;
   in.varint(0);
@@ -132,9 +155,13 @@ std::optional<Card> Card::parse(ByteView bytes) {
             .run = in.fixed<std::uint32_t>(),
             .serial = in.varint(),
             .status = {.name = read_label(in), .site = read_label(in)}};
-  (version == 1 ? read_holdings_of_format_1 : read_holdings)(in, card.status);
+  (version == 1 ? read_holdings_of_format_1 : read_holdings)(in, card);
   if (!in.done()) return std::nullopt;
   return card;
+}
+
+bool Card::follows(std::uint32_t other_run) const {
+  return std::ranges::count(earlier_runs, random_bits(other_run)) > 0;
 }
 
 std::optional<bool> started_later(std::uint32_t run, std::uint32_t other) {
@@ -164,15 +191,20 @@ Bytes read_pulse(Reader& in) {
   return pulse;
 }
 
+double pulse_rate(ByteView pulse) {
+  double sum = 0;
+  for (std::size_t end = kPulseUnitBytes; end <= pulse.size(); end += kPulseUnitBytes) sum += rate_of(pulse[end - 1]);
+  return sum;
+}
+
 void apply_pulse(ByteView pulse, PeerStatus& status) {
   Reader in(pulse);
   for (Holding& holding : status.holdings) {
     if (holding.verified || in.left() < kPulseUnitBytes) continue;
     const auto [low, high, last] = in.array<kPulseUnitBytes>();
-    const unsigned rate = last & kLow7;
     holding.progress = static_cast<double>((low & kLow7) | (high & kLow4) << 7) / kProgressMax;
     holding.phase = high >> 4;
-    holding.bytes_per_second = rate == 0 ? 0 : std::exp2(rate / kRateStepsPerDoubling);
+    holding.bytes_per_second = rate_of(last);
   }
 }
 
@@ -180,8 +212,9 @@ CardSigner::CardSigner(const link::PeerId& id, const link::EndpointConfig& confi
     : id_(id),
       key_(config.identity),
       cryptography_(config.cryptography),
-      run_(run_of(config.starts, random)),
-      samples_(random) {}
+      run_(run_of(config.starts.count, config.starts.tokens.empty() ? random : config.starts.tokens[0])),
+      samples_(random),
+      fields_(fields_of(config)) {}
 
 Entry CardSigner::describe(const PeerStatus& status) {
   ++samples_;
@@ -193,7 +226,8 @@ Entry CardSigner::describe(const PeerStatus& status) {
   status.digest.write(out);
 
   auto order = ranked(status.holdings);
-  const std::span listed = std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - statement.size()));
+  const std::span listed =
+      std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - fields_.size() - statement.size()));
   const std::span unlisted = std::span(order).subspan(listed.size());
   out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::earlier_version; }));
   out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::ready; }));
@@ -203,6 +237,7 @@ Entry CardSigner::describe(const PeerStatus& status) {
     write_holding(out, *holding);
     if (!holding->verified) append_pulse_unit(pulse, *holding, rate_step(pulse.size() / kPulseUnitBytes, *holding));
   }
+  out.raw(fields_);
 
   if (statement != statement_) {
     statement_ = std::move(statement);

@@ -26,7 +26,10 @@ struct Card {
   std::uint32_t run = 0;     // differs for each start
   std::uint64_t serial = 0;  // orders the cards of one run
   PeerStatus status;
+  std::vector<std::uint32_t> earlier_runs;  // the random bits of the last few
 
+  // Whether its peer remembers that run, which proves that it came before.
+  [[nodiscard]] bool follows(std::uint32_t other_run) const;
   // Also reads format 1, which saved rosters hold. Does not check the signature.
   static std::optional<Card> parse(ByteView bytes);
 };
@@ -39,6 +42,8 @@ struct Card {
 // Never an empty one. A pulse of one byte stands for the one before it, with that as its first byte.
 void write_pulse(Writer& out, ByteView pulse);
 Bytes read_pulse(Reader& in);
+// Of all its holdings, in bytes a second.
+double pulse_rate(ByteView pulse);
 // Fills in the holdings that are not verified. Nothing in a pulse can make one verified.
 void apply_pulse(ByteView pulse, PeerStatus& status);
 
@@ -62,7 +67,7 @@ class CardSigner {
   link::Cryptography cryptography_;
   std::uint32_t run_, samples_;
   std::uint64_t serial_ = 0;
-  Bytes statement_;
+  Bytes fields_, statement_;
   SharedBytes card_;
   std::vector<Rate> rates_;
 };

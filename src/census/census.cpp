@@ -233,6 +233,9 @@ View Census::view(Time now) const {
   View view{.rows = roster_.rows(now),
             .settled = watching_ && watching_->settled && !was_paused(now),
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
+  view.refused = watching_ && !view.reached && std::ranges::any_of(neighbours_.all(), [&](link::ConnectionId each) {
+                   return neighbours_.remote(each).unanswered_since > now - kAwaitStrangers;
+                 });
   for (Row& row : view.rows) row.status.list = find_list(row.status.digest.hash);
   return view;
 }

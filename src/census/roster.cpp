@@ -58,11 +58,13 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
 
   const bool same_run = known.card && known.run == card->run;
   bool wins = same_run ? card->serial > known.serial : heard_at > known.heard_at;
-  // The calendar may be wrong, and so may the count of starts, after a backup was restored.
-  const bool by_calendar = entry.gone_since && (known.dated_by_calendar || origin == Origin::saved);
-  if (known.card && !same_run && by_calendar && started_later(card->run, known.run).value_or(wins) != wins) {
-    add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at}
-                          : Rival{entry.card, card->run, card->serial, heard_at});
+  if (known.card && !same_run && entry.gone_since && (known.dated_by_calendar || origin == Origin::saved)) {
+    const std::optional<bool> later = is_later(*card, known, wins, origin);
+    if (!later) {
+      add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at}
+                            : Rival{entry.card, card->run, card->serial, heard_at});
+    }
+    wins = later.value_or(wins);
   }
   known.only_saved &= origin == Origin::saved;
   if (wins) {
@@ -80,9 +82,20 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
     if (card->serial == known.serial && !entry.gone_since) known.pulse = entry.pulse;
   }
   if (entry.gone_since) return;
+  if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
   known.present_at = now;
   known.dated_by_calendar = false;
   for (const Rival& rival : std::exchange(known.rivals, {})) bytes_ -= rival.card->size();
+}
+
+// The calendar may be wrong, and so may the count of starts, after a backup was restored. Where both put a saved card
+// after one that a keeper still speaks for, the peer should remember that run.
+std::optional<bool> Roster::is_later(const Card& card, const Known& known, bool by_calendar, Origin origin) {
+  if (card.follows(known.run)) return true;
+  if (Card::parse(*known.card).value_or(Card{}).follows(card.run)) return false;
+  const bool saved_outranks_news = !by_calendar && origin != Origin::saved;
+  if (saved_outranks_news || started_later(card.run, known.run) != by_calendar) return std::nullopt;
+  return by_calendar;
 }
 
 void Roster::add_rival(Known& known, Rival rival) {
@@ -109,7 +122,7 @@ std::vector<Row> Roster::rows(Time now) const {
     if (auto card = Card::parse(*known.card)) {
       apply_pulse(known.pulse, card->status);
       for (const Rival& rival : known.rivals) doubt_copies(card->status, *rival.card);
-      rows.push_back({id, std::move(card->status), unheard_for(now, known)});
+      rows.push_back({id, std::move(card->status), unheard_for(now, known), known.last_rate});
     }
   }
   return rows;
@@ -146,11 +159,18 @@ Bytes Roster::save(Time now) const {
 void Roster::restore(Time now, ByteView saved, Duration elapsed) {
   Reader in(saved);
   if (as_text(in.raw(kSavedMagic.size())) != kSavedMagic) return;
-  while (in.left() > 0) {
+  for (std::optional<link::PeerId> last; in.left() > 0;) {
     const Entry entry{.card = std::make_shared<const Bytes>(to_bytes(in.sized(kCardBytesMax))),
                       .pulse = to_bytes(in.sized(kPulseBytesMax)),
                       .gone_since = now - elapsed - std::chrono::seconds(in.varint32())};
-    if (in.ok() && authentic(*entry.card)) note(now, entry, Origin::saved);
+    const auto card = in.ok() && authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
+    if (!card) continue;
+    const auto known = known_.find(card->id);
+    if (std::exchange(last, card->id) != card->id) {
+      note(now, entry, Origin::saved);
+    } else if (known != known_.end() && !Card::parse(*known->second.card).value_or(Card{}).follows(card->run)) {
+      add_rival(known->second, {entry.card, card->run, card->serial, entry.gone_since.value_or(now)});
+    }
   }
 }
 

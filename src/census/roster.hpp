@@ -45,6 +45,7 @@ class Roster {
     std::uint32_t run = 0;
     std::uint64_t serial = 0;
     ListDigest needs;  // the card's, if it leaves out some bundles
+    double last_rate = 0;
     Time heard_at = kLongAgo;
     Time present_at = kLongAgo;      // when some branch of the tree last had it
     bool dated_by_calendar = false;  // restored, and not heard since
@@ -55,6 +56,8 @@ class Roster {
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   void note(Time now, const Entry& entry, Origin origin);
+  // Whether a card of another run is later than the known one, given what the calendar says. Nothing if in doubt.
+  static std::optional<bool> is_later(const Card& card, const Known& known, bool by_calendar, Origin origin);
   void add_rival(Known& known, Rival rival);
   static Duration unheard_for(Time now, const Known& known);
 

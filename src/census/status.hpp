@@ -51,6 +51,7 @@ struct PeerStatus {
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
   std::uint64_t unlisted = 0, unlisted_unready = 0;  // names for which its card had no room
   ListDigest digest;
+  std::uint64_t machine = 0;  // the same under any key and name, or 0
   // Not on the card.
   SharedList list;                                                   // the one that has this digest, where it is known
   bool publisher = false;                                            // one of those heads was published on this machine
@@ -82,6 +83,7 @@ struct Row {
   link::PeerId id{};
   PeerStatus status;
   Duration unheard_for{};
+  double last_bytes_per_second = 0;  // at which this watcher last saw it receive
 
   [[nodiscard]] bool silent() const { return unheard_for >= kSilentAfter; }
 };
@@ -90,6 +92,7 @@ struct View {
   std::vector<Row> rows;  // every peer ever heard of, in order of id
   bool settled = false;   // the first wave of answers has passed
   bool reached = false;   // at least one neighbour is answering
+  bool refused = false;   // none is, though some are connected
 };
 
 }  // namespace kestrel::census

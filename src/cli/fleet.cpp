@@ -16,7 +16,7 @@ namespace {
 
 constexpr Duration kRequestEvery = 500ms;
 constexpr Duration kLookEvery = 250ms, kPrintEvery = 2s, kSaveEvery = 30s;
-constexpr Duration kSearchFor = 15s;  // for a first answer
+constexpr Duration kSearchFor = 15s, kAwaitTurnFor = 90s;  // for a first answer
 constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
 
 Result<link::Address> parse_listen(std::string_view text) { return parse_local_address(text, "::", 0); }
@@ -106,12 +106,17 @@ class ShowFleet final : public Command {
       console::Assessment fleet = KESTREL_TRY(assess(onlooker.census(), now));
       const bool counting = fleet.verdict == console::Verdict::counting;
       const bool over = interrupted || now - started_at >= timeout_;
-      const bool alone = counting && !fleet.reached && (over || now - started_at >= kSearchFor);
+      const bool refused = counting && !fleet.reached && onlooker.census().view(now).refused;
+      const bool alone =
+          counting && !fleet.reached && (over || now - started_at >= (refused ? kAwaitTurnFor : kSearchFor));
       if (alone && !std::exchange(warned, true)) {
         screen.warn(
-            fmt::format("no answer from {}. Check that a peer runs there, that UDP gets through, and that it has the "
-                        "same fleet.toml",
-                        contacts_.size() == 1 ? contacts_[0].text() : "any contact"));
+            refused ? fmt::format("the fleet is in reach but has not answered: it serves {} watchers at a time",
+                                  census::kWatchersMax)
+                    : fmt::format(
+                          "no answer from {}. Check that a peer runs there, that UDP gets through, and that it has the "
+                          "same fleet.toml",
+                          contacts_.size() == 1 ? contacts_[0].text() : "any contact"));
       }
       if (over || (wait_ ? fleet.verdict == console::Verdict::go : !counting || alone)) return fleet;
 

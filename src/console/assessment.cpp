@@ -36,16 +36,20 @@ Peer assess_peer(census::Row row, bool replaced, const Targets& targets) {
 
 void mark_slow_links(std::vector<Peer>& peers) {
   std::vector<double> rates;
-  std::size_t verified = 0;
+  std::size_t verified = 0, seen_finishing = 0;
   for (const Peer& peer : peers) {
     if (peer.state == State::receiving) rates.push_back(peer.tally.bytes_per_second);
     verified += peer.tally.verified;
+    if (peer.state != State::verified || peer.row.last_bytes_per_second == 0) continue;
+    rates.push_back(peer.row.last_bytes_per_second);
+    ++seen_finishing;
   }
   if (rates.empty()) return;
   const auto median = rates.begin() + static_cast<std::ptrdiff_t>(rates.size() / 2);
   std::ranges::nth_element(rates, median);
-  // Once nine in ten have finished, those still far from it are slow whatever their median is.
-  const bool left_behind = verified * 10 >= peers.size() * 9;
+  // If nine in ten have finished at rates that are not known, those still far from it are slow whatever their median
+  // is.
+  const bool left_behind = 2 * seen_finishing < verified && verified * 10 >= peers.size() * 9;
   for (Peer& peer : peers) {
     if (peer.state != State::receiving || peer.tally.seconds_left.value_or(kSlowSecondsMin) < kSlowSecondsMin) continue;
     if (left_behind || peer.tally.bytes_per_second < *median * kSlowShare) peer.state = State::slow_link;
@@ -84,9 +88,12 @@ std::string count_text(const Assessment& all, std::size_t needed) {
   const auto unheard_of = [](const Version& v) { return v.newest && !v.withdrawn && v.verified + v.fetching == 0; };
   if (std::ranges::any_of(all.versions, unheard_of))
     text += " No peer has heard of it: is the publisher's peer running?";
+  const std::size_t silent = all.states.at(static_cast<std::size_t>(State::silent)) - all.replaced;
+  if (silent > 0) text += fmt::format(" Silent, and not ready when last heard: {}.", silent);
   if (all.replaced > 0 && all.fleet.verified < needed) {
     text += fmt::format(
-        " Not counted, since another peer has the same name and site: {}. Each machine needs a --name of its own.",
+        " Not counted, since another peer is the same machine, or has the same name and site: {}. Each machine needs a "
+        "--name of its own.",
         all.replaced);
   }
   return all.reached ? text : text + " No peer is answering now.";

@@ -73,7 +73,8 @@ bool is_listed(const Peer& peer, const Listing& listing) {
     return !std::ranges::search(text, listing.search, {}, fold, fold).empty();
   };
   const census::PeerStatus& status = peer.row.status;
-  if (listing.site && status.site != *listing.site) return false;
+  const auto lower = [](unsigned char letter) { return std::tolower(letter); };
+  if (listing.site && !std::ranges::equal(status.site, *listing.site, {}, lower, lower)) return false;
   return listing.search.empty() || matches(status.name) || matches(status.site) || matches(name_of(peer.state)) ||
          (listing.search.size() >= 6 && to_hex(peer.row.id).starts_with(listing.search));
 }
@@ -112,7 +113,7 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
       points.push_back({(now - point.at) / 1s, share(point.progress), share(point.verified), share(point.stragglers)});
     }
   }
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return json.dump(-1, ' ', true, Json::error_handler_t::replace);
 }
 
 }  // namespace kestrel::console

@@ -21,18 +21,28 @@ const census::Row* undisputed(const std::vector<const census::Row*>& lives) {
   return std::ranges::all_of(lives, agrees) ? latest : nullptr;
 }
 
-}  // namespace
-
-std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
-  std::map<std::pair<std::string_view, std::string_view>, std::vector<const census::Row*>> machines;
-  for (const census::Row& row : rows) machines[{row.status.name, row.status.site}].push_back(&row);
-  std::set<link::PeerId> replaced;
+template <class Key>
+void add_replaced(const std::map<Key, std::vector<const census::Row*>>& machines, std::set<link::PeerId>& replaced) {
   for (const auto& [machine, lives] : machines) {
     const census::Row* kept = undisputed(lives);
     for (const census::Row* row : lives) {
       if (row != kept && row->unheard_for > 0s) replaced.insert(row->id);
     }
   }
+}
+
+}  // namespace
+
+std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
+  std::map<std::pair<std::string_view, std::string_view>, std::vector<const census::Row*>> by_name;
+  std::map<std::uint64_t, std::vector<const census::Row*>> by_mark;
+  for (const census::Row& row : rows) {
+    by_name[{row.status.name, row.status.site}].push_back(&row);
+    if (row.status.machine != 0) by_mark[row.status.machine].push_back(&row);
+  }
+  std::set<link::PeerId> replaced;
+  add_replaced(by_name, replaced);
+  add_replaced(by_mark, replaced);
   return replaced;
 }
 

@@ -17,7 +17,7 @@ class Count {
          .id = holding.version_id,
          .total_bytes = holding.total_bytes,
          .withdrawn = holding.withdrawn,
-         .verified = holding.verified ? peers : 0,
+         .verified = holding.ready() ? peers : 0,
          .fetching = holding.verified ? 0 : peers});
   }
 

@@ -51,7 +51,7 @@ std::vector<Mount> parse_mounts(std::string_view text) {
     const std::string of_disk = fmt::format(",{},", words.back());
     const auto has = [&](std::string_view option) { return of_disk.find(option) != std::string::npos; };
     mounts.push_back({words[2], unescaped(words[3]), unescaped(words[4]), dash[1], dash[2], words[5].starts_with("ro"),
-                      has(",ro,") || has(",emergency_ro,") || has(",shutdown,")});
+                      has(",ro,") || has(",emergency_ro,") || has(",shutdown,"), words.back()});
   }
   return mounts;
 }

@@ -14,6 +14,7 @@ struct Mount {
   std::string type, source;
   bool read_only = false;
   bool disk_read_only = false;  // under every mount, as after a fault
+  std::string options;          // of the file system
 
   // Of a disk of this machine's own, as opposed to a share, memory or the kernel's tables.
   [[nodiscard]] bool is_local_disk() const;

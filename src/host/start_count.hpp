@@ -2,10 +2,11 @@
 #pragma once
 
 #include "disk/file_system.hpp"
+#include "link/endpoint.hpp"
 
 namespace kestrel::host {
 
-// Adds this start to the state folder's count, and returns that. Returns 0 if the disk does not take it.
-std::uint32_t count_start(disk::FileSystem& disk, const std::string& state);
+// Adds this start to the state folder's record. The count is 0 if the disk does not take that.
+link::Starts count_start(disk::FileSystem& disk, const std::string& state);
 
 }  // namespace kestrel::host

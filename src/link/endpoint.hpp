@@ -131,10 +131,17 @@ struct Cryptography {
   decltype(&crypto::verify) verify = crypto::verify;
 };
 
+// Of one identity, with the present start.
+struct Starts {
+  std::uint32_t count = 0;            // 0 if unknown
+  std::vector<std::uint32_t> tokens;  // a random number for each of the last few, the present one first
+};
+
 struct EndpointConfig {
   crypto::Secret fleet_secret{};
   crypto::Secret identity{};  // this peer's lasting private key
-  std::uint32_t starts = 0;   // of this identity, with the present one. 0 if unknown
+  Starts starts;
+  std::uint64_t machine = 0;  // a mark that outlasts the identity. 0 if unknown
   crypto::Secret entropy{};   // fresh for each start: the static key derives from it
   // The system's generator, asked for each ephemeral key. Null only in simulations, where those derive from `entropy`.
   crypto::Secret (*draw_secret)() = nullptr;

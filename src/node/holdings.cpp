@@ -46,16 +46,8 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
         status.holdings.emplace_back(holding_of(heads.emplace_back(listed(bundle.head)), bundle));
     const auto published = publications_.find(newest.bundle);
     status.publisher |= published != publications_.end() && published->second.id == bundle.head.id();
-    if (newest.verified) {
-      verified_[newest.bundle] = newest;
-    } else if (const auto before = verified_.find(newest.bundle); before == verified_.end()) {
-      continue;
-    } else if (before->second.version_id == newest.version_id) {
-      verified_.erase(before);  // it has been found damaged
-    } else if (bundle.sound &&
-               census::Holding::ready_copy(listed(*bundle.sound)).version_id == before->second.version_id) {
-      older.push_back(before->second);
-    }
+    if (newest.verified || !bundle.sound || bundle.sound->id() == bundle.head.id()) continue;
+    older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle = obstacle(*bundle.sound);
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
 

@@ -16,8 +16,8 @@ class Holdings {
   void set_publications(const std::vector<store::Publication>& publications);
 
   [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head) const;
-  // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that this
-  // process last verified, which stays installed until then.
+  // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that is
+  // installed and sound.
   census::PeerStatus describe(const std::vector<BundleStatus>& bundles);
 
  private:
@@ -29,7 +29,6 @@ class Holdings {
   bool has_hook_;
   std::map<std::string, Hook> hooks_;
   std::map<std::string, store::Publication> publications_;
-  std::map<std::string, census::Holding> verified_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
   std::shared_ptr<std::map<std::string, Bytes>> signed_heads_;

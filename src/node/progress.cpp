@@ -104,7 +104,8 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
   if (hung_.contains(assembly.head->name)) return Phase::disk_error;
   if (record.complete) return Phase::complete;
-  if (record.modified) return Phase::modified;
+  const bool repairing = assembly.lacking() && now - assembly.gained_at < kStalledAfter;
+  if (record.modified && !repairing) return Phase::modified;
   if (assembly.blocked && assembly.blocked->kind == Error::Kind::busy) return Phase::in_use;
   if (assembly.blocked) return assembly.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
   if (!assembly.lacking()) return Phase::checking;

@@ -4,6 +4,8 @@
 
 #include "disk/files.hpp"
 #include "store/publications.hpp"
+#include "store/report.hpp"
+#include "store/versions.hpp"
 
 namespace kestrel::release {
 
@@ -37,6 +39,20 @@ std::optional<bundle::VersionId> Lineage::last_signed_here() const {
   return last && !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
 }
 
+// A version whose ledger is damaged or gone has left its number in a label, or in the note of its publication.
+std::uint64_t Lineage::highest_lost() const {
+  const crypto::PublicKey publisher = crypto::public_key(request_.key);
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  std::uint64_t highest = last && last->publisher == publisher ? last->number : 0;
+  const auto versions = store::read_versions(disk_, request_.state, publisher);
+  if (!versions || versions->without_ledger.empty()) return highest;
+  const store::Report report = store::read_report(disk_, request_.state, publisher).value_or(store::Report{});
+  for (const store::DamagedRecord& record : report.damaged) {
+    if (record.name == request_.name) highest = std::max(highest, record.number);
+  }
+  return highest;
+}
+
 Status Lineage::refresh() {
   std::vector<store::BundleStatus> bundles;
   if (!request_.dry_run || disk_.stat(request_.state)) {
@@ -51,6 +67,7 @@ Status Lineage::refresh() {
   for (const bundle::SignedHead& head : heads) {
     if (!newest_ || head.supersedes(*newest_)) newest_ = head;
   }
+  highest_ = std::max(newest_ ? (*newest_)->number : 0, highest_lost());
   twin_.reset();
   if (newest_ && !(*newest_)->withdrawn) return {};
   const auto folded = [](unsigned char letter) { return std::tolower(letter); };
@@ -62,7 +79,9 @@ Status Lineage::refresh() {
 }
 
 const store::VersionStatus* Lineage::record() const {
-  return recorded_ && recorded_->newest.head.id() == newest_->id() ? &recorded_->newest : nullptr;
+  return recorded_ && recorded_->newest.head.id() == newest_->id() && recorded_->newest.head->number == highest_
+             ? &recorded_->newest
+             : nullptr;
 }
 
 std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
@@ -77,7 +96,7 @@ std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
 }
 
 Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
-  const std::uint64_t next = newest_ ? (*newest_)->number + 1 : 1;
+  const std::uint64_t next = highest_ + 1;
   head.name = request_.name;
   head.number = request_.number.value_or(next);
   if (head.number < next) {
@@ -95,6 +114,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.floor = (*newest_)->floor;
     head.ancestry = (*newest_)->ancestry.after(newest_->id(), last_signed_here());
   }
+  head.unseen_up_to = newest_ && (*newest_)->number == highest_ ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
   return head;
 }

@@ -43,12 +43,14 @@ class Lineage {
   Status lock();
   [[nodiscard]] RunningPeer* peer() const;
   [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
+  [[nodiscard]] std::uint64_t highest_lost() const;
 
   disk::FileSystem& disk_;
   const PublishRequest& request_;
   std::unique_ptr<disk::File> lock_;
   std::optional<store::BundleStatus> recorded_;
   std::optional<bundle::SignedHead> newest_;
+  std::uint64_t highest_ = 0;        // number that is known to be taken
   std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case
 };
 

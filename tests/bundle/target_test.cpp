@@ -31,6 +31,13 @@ TEST(Target, IsFinishedFirstOnlyWhileItCanBeHad) {
   EXPECT_EQ(target({current, {.head = &kV2, .obtainable = true}}), 2);
 }
 
+TEST(Target, NoFallBackToANumberThatThePublisherPassedUnseen) {
+  const SignedHead blind =
+      must(SignedHead::sign({.name = "maps", .number = 3, .root = {{9}, 80}, .unseen_up_to = 1}, {1}));
+  EXPECT_EQ(target({{.head = &kV1, .obtainable = true}, {&blind}}), 3);
+  EXPECT_EQ(target({{.head = &kV2, .obtainable = true}, {&blind}}), 2);
+}
+
 TEST(Target, IsNeverBelowAFloorAWithdrawalOrAWholeVersion) {
   const Candidate nearly_done{.head = &kV1, .obtainable = true, .current = true, .worth_finishing = true};
   const SignedHead raised = version(3, 2), withdrawal = version(2, 2, true);

@@ -7,8 +7,8 @@ namespace {
 
 constexpr Time kNow{1h};
 
-CardSigner signer(std::uint8_t key, std::uint32_t run = 1, std::uint32_t starts = 0) {
-  const link::EndpointConfig config{.identity = {key}, .starts = starts};
+CardSigner signer(std::uint8_t key, std::uint32_t run = 1, std::uint32_t starts = 0, std::uint32_t run_before = 0) {
+  const link::EndpointConfig config{.identity = {key}, .starts = {starts, {run, run_before}}};
   return {crypto::public_key(config.identity), config, run};
 }
 
@@ -127,16 +127,16 @@ PeerStatus believed(const Entry& saved, Duration by_calendar, Entry hearsay, Dur
   return status;
 }
 
-Entry run_with(std::uint32_t starts, bool maps, bool forms = false) {
+Entry run_with(std::uint32_t starts, bool maps, bool forms = false, std::uint32_t remembered = 9999) {
   PeerStatus both = status(maps);
   both.holdings.push_back({"forms", 1, 78, 10, forms});
-  return signer(1, starts, starts).describe(both);
+  return signer(1, starts, starts, remembered).describe(both);
 }
 
 TEST(Roster, WithARightDateTheLaterRunIsBelieved) {
   for (const bool had : {false, true}) {
     EXPECT_EQ(believed(run_with(7, had), 10h, run_with(8, !had), 5h).holdings[0].verified, !had);
-    EXPECT_EQ(believed(run_with(8, !had), 10h, run_with(7, had), 11h).holdings[0].verified, !had);
+    EXPECT_EQ(believed(run_with(8, !had, false, 7), 10h, run_with(7, had), 11h).holdings[0].verified, !had);
   }
 }
 
@@ -159,6 +159,13 @@ TEST(Roster, NorDoesACountOfStartsThatABackupSetBack) {
       EXPECT_FALSE(believed(earlier, 10h, later, 5h).holdings[0].verified);
       EXPECT_FALSE(believed(later, 10h, earlier, 11h).holdings[0].verified);
     }
+  }
+}
+
+TEST(Roster, NorDoBothFaultsTogether) {
+  for (const std::uint32_t starts : {0, 1, 6, 7}) {
+    const Entry later = signer(1, 1234, starts).describe(status(false));
+    EXPECT_FALSE(believed(run_with(7, true), 0h, later, 5h).holdings[0].verified) << starts;
   }
 }
 

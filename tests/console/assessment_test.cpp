@@ -158,5 +158,23 @@ TEST(History, StaysBoundedAndKeepsItsStart) {
   EXPECT_GT(history.points().back().at, Time{47h});
 }
 
+TEST(Assessment, ALinkIsJudgedByTheRatesAtWhichOthersFinished) {
+  for (const int finished : {2, 20}) {
+    for (const double others_rate : {0.5, 100.0}) {
+      std::vector<census::Row> rows{peer("late", {fetching(0.1, 1)})};
+      for (int i = 0; i < finished; ++i) {
+        rows.emplace_back(peer(fmt::format("p{}", i), {verified()})).last_bytes_per_second = others_rate;
+      }
+      EXPECT_EQ(assess(settled(rows), {}).peers[0].state, others_rate > 1 ? State::slow_link : State::receiving);
+    }
+  }
+}
+
+TEST(Assessment, AGoMentionsASilentPeerWithoutACopy) {
+  const Assessment all = assess(settled({peer("a", {verified()}), peer("b", {fetching(0.1, 1)}, 1h)}), {.expected = 1});
+  EXPECT_EQ(all.verdict, Verdict::go);
+  EXPECT_THAT(all.summary, testing::HasSubstr("not ready when last heard: 1"));
+}
+
 }  // namespace
 }  // namespace kestrel::console

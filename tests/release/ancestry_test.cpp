@@ -69,7 +69,7 @@ TEST_F(Publishers, OneIsReplacedByAPublisherWhoHadItHoweverManyVersionsFollow) {
 TEST_F(Publishers, TheLongestHeadFits) {
   bundle::Head head = *sign("/office");
   head.name.assign(bundle::kBundleNameBytesMax, 'x');
-  head.floor = head.number = std::uint64_t{1} << 52;
+  head.unseen_up_to = head.floor = head.number = std::uint64_t{1} << 52;
   head.total_bytes = bundle::kBundleBytesMax / 4;
   head.segment_count = bundle::kSegmentsMax;
   head.is_private = true;

@@ -131,3 +131,15 @@ def test_a_peer_that_starts_while_publish_reads_moved_files_serves_them(fleet, t
             command.send_signal(signal.SIGCONT)
     assert command.returncode == 0
     join(fleet, office, "laptop").wait_for("complete")
+
+
+@pytest.mark.parametrize("note_too", [False, True])
+def test_a_publication_over_a_damaged_record_takes_the_next_number_and_is_served(fleet, edition, note_too):
+    office = fleet.machine()
+    office.publish(edition(1), "maps", "--number", "3")
+    for ledger in office.state.glob("versions/*/ledger"):
+        ledger.write_bytes(bytes(ledger.stat().st_size))
+    if note_too:
+        shutil.rmtree(office.state / "publications")
+    assert office.start().publish(edition(1))["version"] == 4
+    join(fleet, office, "laptop").wait_for("complete", version=4)

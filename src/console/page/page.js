@@ -15,6 +15,7 @@ const TONES = {
 
 // The goal and the filters live in the address, so that a bookmark keeps them.
 const query = new URLSearchParams(location.search);
+for (const name of new Set(query.keys())) query.set(name, query.get(name));  // of a repeated one, the first counts
 let skip = 0;
 let timer;
 let asked = 0;
@@ -64,9 +65,10 @@ function element(tag, className, ...children) {
   return made;
 }
 
-function button(className, label, action) {
+function button(className, label, filter, value) {
   const made = element('button', className, label);
-  made.addEventListener('click', action);
+  made.value = value;
+  made.addEventListener('click', () => ask(filter, value));
   return made;
 }
 
@@ -92,16 +94,35 @@ function showVerdict(kind, word, summary) {
 
 const withholdGo = () => showVerdict('unconfirmed', 'UNCONFIRMED', 'Press Enter once the expected number is complete.');
 
+// A go for less than everything must not look like one for all.
+function scope() {
+  const parts = [];
+  if (query.get('bundle')) parts.push(`Only the bundle ${query.get('bundle')} is looked at.`);
+  if (query.has('version')) parts.push(`Versions below ${query.get('version')} do not count.`);
+  if (query.has('forget')) parts.push(`Peers that have been silent for over ${span(Number(query.get('forget')))} are left out.`);
+  return parts;
+}
+
+// Keeps the keyboard's focus on the button that does the same, or else on the one in the same place.
+function fill(id, children) {
+  const buttons = () => [...byId(id).querySelectorAll('button')];
+  const focused = document.activeElement;
+  const place = buttons().indexOf(focused);
+  byId(id).replaceChildren(...children);
+  if (place < 0) return;
+  (buttons().find((each) => each.value === focused.value) ?? buttons()[place] ?? buttons().at(-1))?.focus({ preventScroll: true });
+}
+
 function drawBanner(fleet) {
   if (typing && fleet.verdict === 'go') withholdGo();
-  else showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), fleet.summary);
+  else showVerdict(fleet.verdict, fleet.verdict.replace('_', '-').toUpperCase(), [fleet.summary, ...scope()].join(' '));
   const states = Object.entries(fleet.states).filter(([, peers]) => peers > 0).reverse();
   const whole = Math.max(fleet.known, fleet.expected ?? 0);
   byId('split').replaceChildren(...states.map(([state, peers]) => slice(toneOf(state), peers / whole)));
-  byId('states').replaceChildren(...states.map(([state, peers]) =>
-    button(`tag ${toneOf(state)}`, `${count(peers)} ${wordsFor(state)}`, () => ask('search', state.replace('_', ' ')))));
-  byId('progress').textContent = percent(fleet.progress);
-  byId('left').textContent = timeLeft(fleet);
+  fill('states', states.map(([state, peers]) =>
+    button(`tag ${toneOf(state)}`, `${count(peers)} ${wordsFor(state)}`, 'search', wordsFor(state))));
+  byId('progress').textContent = percent(fleet.progress * (fleet.known / (whole || 1)));
+  byId('left').textContent = timeLeft({ ...fleet, known: whole, stalled: fleet.stalled + whole - fleet.known });
   byId('rate').textContent = rate(fleet.bytes_per_second);
 }
 
@@ -145,7 +166,7 @@ function versionRow(version) {
 
 function siteRow(site) {
   return row(
-    cell(button('', named(site.name, 'no label'), () => ask('site', site.name))),
+    cell(button('', named(site.name, 'no label'), 'site', site.name)),
     meter(site.verified === site.known ? 'good' : 'moving', site.progress),
     figure(`${count(site.verified)} / ${count(site.known)}`),
     figure(site.stragglers > 0 ? element('span', 'toned bad', count(site.stragglers)) : '–'),
@@ -169,7 +190,7 @@ function peerRow(peer) {
 function draw(fleet) {
   drawBanner(fleet);
   byId('versions').replaceChildren(...fleet.versions.slice(0, PAGE_ROWS).map(versionRow));
-  byId('sites').replaceChildren(...fleet.sites.slice(0, SITES_MAX).map(siteRow));
+  fill('sites', fleet.sites.slice(0, SITES_MAX).map(siteRow));
   byId('peers').replaceChildren(...fleet.peers.map(peerRow));
   drawPlot(fleet.history);
   const end = skip + fleet.peers.length;
@@ -196,9 +217,11 @@ async function refresh() {
   let fleet;
   let trouble = NO_ANSWER;
   const askedAt = Date.now();
+  const question = new URLSearchParams([...query, ['limit', PAGE_ROWS], ['skip', skip]]);
+  const state = Object.keys(WORDS).find((each) => WORDS[each] === query.get('search')?.toLowerCase());
+  if (state) question.set('search', state);
   try {
-    const response = await fetch(`fleet.json?${new URLSearchParams([...query, ['limit', PAGE_ROWS], ['skip', skip]])}`,
-      { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const response = await fetch(`fleet.json?${question}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (response.ok) fleet = await response.json();
     else trouble = await response.text();
   } catch {

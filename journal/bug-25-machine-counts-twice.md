@@ -1,0 +1,18 @@
+# Bug 25: one machine counts twice, or is credited with a copy that it has lost
+
+**Found by** a model going through the documents' caveats.
+
+**Twice.** A laptop that lost its state folder and came back under another name had two rows, since only the name and site joined them.
+A card now carries a mark of the machine: a hash of its built-in network card's address and of the disk and path of its output folder.
+Rows with one mark are treated like rows with one name. `/etc/machine-id` was not used, since clones of an image share it. A machine
+that also gets another output folder or disk still counts twice while its old row lasts.
+
+**A lost copy.** With the date set back and the count of starts lost, both put a saved card after a keeper's newer one. A card now names
+its four runs before, which proves the order. A saved card no longer beats a keeper's without that proof.
+
+The mirror case remains: the saved card has the loss, a keeper still speaks for the run before it, the count was lost and the date jumped
+ahead. It looks exactly like a laptop that restarted often, finished and was packed, which must count. Only a list of all runs could tell them apart.
+
+**Tests.** `tests/system/test_counted_once.py`, and `NorDoBothFaultsTogether`.
+
+**Cost.** A card grows by about 25 bytes, in tags that older readers skip.

@@ -1,0 +1,19 @@
+# Bug 28: a lasting false NO-GO, or a count that never ends
+
+**Found by** models testing the fleet's view, field use and large numbers.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A laptop that was stopped at 35% loss vanished | If its three farewells were lost, its goodbye looked like a change of neighbour | The goodbye itself says that the peer is stopping. Eight farewells |
+| A keeper forgot all but 32 laptops, and all of them if they lost power together. Seen with 200 real peers | A small bound, and a guess that the silence was its own | 8,192, and no guess |
+| The page's restart forgot a finished laptop | See bug 24 | |
+| The page counted for ever once all were off | A watch settled only with a child | A peer answers alone after 8 s |
+| NO-GO on a publisher that was off for 32 versions | Heads named only 32 ancestors | They also name each other publisher's last version |
+| Clones of an image made with `import` counted once | `import` made the identity | Only a peer makes it |
+| The ninth watcher gave up and blamed the network | It took a refusal for silence | It waits up to 90 s, and names the limit |
+
+**Tests.** `tests/census/fresh_count_test.cpp`, `test_fresh_go.py`, `test_last_word.py` and `test_counted_once.py`.
+
+**Still open,** in `test_open_go.py`. Machines that share a name count only while they run. Telling them apart by their marks would count
+a broken laptop beside the spare that took its name, which is a false GO. A laptop whose three keepers were all switched off before
+anybody watched is on no list. Handing cards on at each stop would cost traffic that grows with the square of the fleet.

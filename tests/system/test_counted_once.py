@@ -1,0 +1,48 @@
+"""A machine counts once, and only for a copy that it still has."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from test_fleet import ask, ask_json, join
+from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("wiped", [["state"], ["state", "out"]])
+def test_a_machine_that_was_wiped_and_renamed_counts_once(fleet, office, wiped):
+    laptop = join(fleet, office, "laptop", "--exit-when-complete")
+    assert laptop.wait_for_exit() == 0
+    for folder in wiped:
+        shutil.rmtree(laptop.folder / folder)
+    laptop.start("--name", "north", "--site", "camp", peers=[office]).wait_for("complete")
+    assert ask_json(fleet, office, "--expect", "3", code=1)["verified"] == 2
+
+
+@pytest.mark.parametrize("starts_before", [1, 3])
+def test_a_wrong_date_and_a_lost_count_of_starts_do_not_bring_back_a_copy(fleet, office, cache, starts_before):
+    laptop = fleet.machine()
+    for _ in range(starts_before - 1):
+        assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    laptop.start("--name", "laptop", peers=[office])
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+    (laptop.state / "starts").unlink()
+    (laptop.out / "maps").unlink()
+    start_unfinished(laptop, office)
+    laptop.stop()
+    time.sleep(3)  # with the date set back, the saved card seems new, so the keeper's must be older than that
+
+    move_the_date(cache, -HOUR_S)
+    assert not laptop_counts(office, "--expect", "2", code=1)
+    office.stop()
+    assert not laptop_counts(office.start("--name", "office"), "--expect", "2", code=1)  # from the saved roster alone
+
+
+def test_more_watchers_than_the_fleet_serves_wait_for_their_turns(fleet, office):
+    join(fleet, office, "laptop").wait_for("complete")
+    with ThreadPoolExecutor(20) as pool:
+        answers = list(pool.map(lambda _: ask(fleet, office, "--expect", "2").stdout, range(20)))
+    assert all(answer.startswith("GO") for answer in answers)

@@ -1,0 +1,67 @@
+"""Open bugs of the fleet's view. See the README's known issues."""
+
+import shutil
+import signal
+
+from harness import expect, known_bug, wait_until, write_random
+from test_fleet import ask_json, by_name, join
+from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
+
+# ruff: noqa: F811
+
+
+@known_bug("of finished laptops that share a name and are off, only one counts")
+def test_two_finished_laptops_with_one_name_both_count(fleet, office):
+    for _ in range(2):
+        assert join(fleet, office, "debian", "--exit-when-complete").wait_for_exit() == 0
+    expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 3, "one of them does not count")
+
+
+@known_bug("what a laptop last said is lost when the peers that keep it stop before anybody has watched")
+def test_a_loss_that_was_reported_outlasts_a_restart_of_its_keeper(fleet, office):
+    laptop = join(fleet, office, "laptop")
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+    (laptop.out / "maps").unlink()
+    start_unfinished(laptop, office)
+    laptop.stop()
+    office.stop()
+    expect(not laptop_counts(office.start("--name", "office"), "--expect", "9", code=1), "it counts for the lost copy")
+
+
+@known_bug("a machine that gets a new state folder, name and output folder counts twice")
+def test_a_machine_that_is_set_up_anew_counts_once(fleet, office):
+    laptop = join(fleet, office, "laptop", "--exit-when-complete")
+    assert laptop.wait_for_exit() == 0
+    shutil.rmtree(laptop.state)
+    laptop.out = laptop.out.rename(laptop.folder / "elsewhere")
+    laptop.start("--name", "north", peers=[office]).wait_for("complete")
+    expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 2, "it counts twice")
+
+
+@known_bug("a date that jumped ahead and a lost count of starts bring back a copy that a keeper still speaks for")
+def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, office, cache):
+    camp, laptop = join(fleet, office, "camp"), fleet.machine()
+    camp.wait_for("complete")
+    camp.stop()
+    for _ in range(2):
+        assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    office.process.send_signal(signal.SIGSTOP)  # so it goes on speaking for that run
+    for lost in (laptop.out / "maps", laptop.state / "starts", laptop.state / "contacts", camp.state / "contacts"):
+        lost.unlink(missing_ok=True)
+    start_unfinished(laptop, camp.start("--name", "camp"))
+    assert not laptop_counts(camp, "--expect", "9", code=1)
+    laptop.stop()
+    camp.stop()
+    office.process.send_signal(signal.SIGCONT)
+
+    move_the_date(cache, HOUR_S)
+    expect(not laptop_counts(office, "--expect", "9", code=1), "it counts for the lost copy")
+
+
+@known_bug("a publisher whose files were edited is shown as on its way")
+def test_a_publisher_whose_files_were_edited_is_a_straggler(fleet, office, tmp_path):
+    write_random(tmp_path / "bundle", 4_000_000, seed=2)
+    wait_until(lambda: not office.status()[0]["complete"])
+    row = by_name(ask_json(fleet, office, "--expect", "9", code=1))["office"]
+    expect(row["straggler"], f"it is {row['state']}")
