@@ -8,6 +8,7 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "release/select.hpp"
+#include "store/lone_logs.hpp"
 #include "store/paths.hpp"
 #include "store/read_back.hpp"
 #include "store/report.hpp"
@@ -105,10 +106,9 @@ class Comparison {
         std::tie(wanted.kind, wanted.executable, wanted.size, wanted.target)) {
       return failure(Error::Kind::damaged, "it is {}, and should be {}", describe(found), describe(wanted));
     }
-    // Beside a bundle of one file, a log's name may be another bundle's.
     const auto log =
-        i == 0 && wanted.kind == Entry::Kind::file ? KESTREL_TRY(disk::unfolded_log(disk_, path)) : std::nullopt;
-    if (log && disk::has_log_header(disk_, *log).value_or(false)) note_log(i, *log);
+        i == 0 && wanted.kind == Entry::Kind::file ? KESTREL_TRY(store::own_log(disk_, path)) : std::nullopt;
+    if (log) note_log(i, *log);
     if (wanted.kind != Entry::Kind::folder) return {};
     const std::string relative = i == 0 ? "" : index_.tree.path(i) + '/';
     for (const disk::Entry& child : KESTREL_TRY(disk_.list(path))) {

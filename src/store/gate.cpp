@@ -143,8 +143,9 @@ Status Gate::pass(const Move& move) {
 
   Guard ahead = KESTREL_TRY(Guard::raise(disk_, batch_of(new_ones)));
   if (const auto open = ahead.with(disk::Writers::some); !open.empty()) return hold(open.front());
+  Duration patience = 2 * kGrace;
   for (int tries = 1;; ++tries) {
-    Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), tries == 1 ? 2 * kGrace : kPatience));
+    Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), patience));
     KESTREL_TRY(judge(behind));
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
     KESTREL_TRY(move.there());
@@ -155,8 +156,11 @@ Status Gate::pass(const Move& move) {
     const bool last = tries == kTriesMax;
     if (late == nullptr && (kept || (last && ahead.challenged() != nullptr))) return kept;
     KESTREL_TRY(move.back());
-    // If a program is waiting for a new file, the others must finish their work, and the move be made after all.
-    if (last || ahead.challenged(kGrace) == nullptr) return late != nullptr ? hold(*late) : kept;
+    // Programs have seen the new tree, so the move is made after all, once the others have finished their work. That
+    // is worth a long wait if one of them is opening a new database.
+    const bool awaited = ahead.challenged(kGrace) != nullptr;
+    if (last || (late == nullptr && !awaited)) return late != nullptr ? hold(*late) : kept;
+    patience = awaited ? kPatience : kQuiet;
   }
 }
 

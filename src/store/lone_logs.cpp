@@ -31,10 +31,13 @@ std::string copy_path(const Context& context, const bundle::SignedHead& successo
 }  // namespace
 
 Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path) {
-  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, path));
+  std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, path));
   const Result<bool> applies = log ? disk::has_log_header(disk, *log) : false;
   if (!applies && applies.error().kind == Error::Kind::io) return tl::unexpected(applies.error());
-  return applies.value_or(false) ? log : std::nullopt;
+  if (!log || applies.value_or(false)) return log;
+  // Its header may have decayed. A journal's may also have been cleared on purpose, and a text may have such a name.
+  const auto found = disk.stat(*log);
+  return log->ends_with("-wal") && found && !is_stamped(*found) ? log : std::nullopt;
 }
 
 Status save_log(const Context& context, const bundle::SignedHead& successor) {

@@ -6,7 +6,7 @@
 
 namespace kestrel::store {
 
-// The log beside this file that SQLite would apply, if there is one.
+// The log with content beside this file, unless that is another bundle or a text.
 Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path);
 
 // Before the switch to `successor`: keeps a copy of the installed file's log. After a crash, a program that opened the

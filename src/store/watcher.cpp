@@ -5,6 +5,7 @@
 #include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
+#include "store/lone_logs.hpp"
 #include "store/modes.hpp"
 
 namespace kestrel::store {
@@ -65,9 +66,7 @@ Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   const bundle::Entry& wanted = tree_.entries()[entry];
   if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(top_), wanted, stat)) return fault(entry);
   if (entry != 0) return {};
-  // Beside a bundle of one file, that name may be another bundle's.
-  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk_, top_));
-  return log && disk::has_log_header(disk_, *log).value_or(false) ? fault(entry) : Status{};
+  return KESTREL_TRY(own_log(disk_, top_)) ? fault(entry) : Status{};
 }
 
 Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {

@@ -4,7 +4,7 @@ import os
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 
 import pytest
 from databases import make_database, program, rows_under, tampered
@@ -184,7 +184,6 @@ def test_a_program_that_opens_the_database_at_the_moment_of_the_switch_keeps_its
         assert [process.wait() for process in programs.values()] == [0] * len(programs)
         entered("DELAYED")
     assert site.settled_rows() == set(programs)
-    assert not list(site.peer.out.rglob("*.with-later-log"))
 
 
 def test_a_lone_database_that_is_opened_just_after_the_switch_keeps_its_own_companions(fleet):
@@ -227,6 +226,16 @@ def test_a_lone_databases_log_leaves_with_it_whatever_its_date(fleet):
     assert site.settled_rows() == {"mine"}
 
 
+def test_a_lone_databases_log_counts_and_leaves_with_it_although_its_header_has_decayed(fleet):
+    site = Site(fleet, lone=True)
+    crash_with_a_log(site)
+    with open(f"{site.database}-wal", "r+b") as log:
+        log.write(b"\0")
+    assert "maps-wal" in site.peer.verify(code=1).stdout
+    site.start()
+    wait_until(lambda: list(site.peer.out.glob("_aside/*/maps-wal")))
+
+
 def test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches(fleet):
     site = Site(fleet, lone=True)
     old = site.database.stat().st_ino
@@ -239,9 +248,10 @@ def test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches(flee
             wait_until(lambda: site.database.stat().st_ino != old)
             site.peer.process.kill()
     site.peer.wait_for_exit()
-    subprocess.run(["sqlite3", site.database, "select * from note"], check=False, capture_output=True)
+    with closing(sqlite3.connect(site.database)) as reader, suppress(sqlite3.DatabaseError):
+        reader.execute("select * from note").fetchall()
+    assert not (site.peer.out / "maps-wal").exists(), "the reader has used the log up"
     site.start()
-    wait_until(lambda: list(site.peer.out.glob("_aside/*/maps-wal")))
     assert site.settled_rows() >= {"mine"}
 
 

@@ -1,0 +1,37 @@
+# Bug 1: committed SQLite rows are lost across an update or a repair
+
+**Found by** the audit of the previous round, and widened by a model testing the known issues: one program that ends and starts again is enough.
+
+**How it showed.** A connection was open while the trees were exchanged. Its later commits succeeded, and were in no sound database.
+
+**Cause.** SQLite finds its log by path. The peer changed what the path meant, and could only try to mend that afterwards.
+
+**Fix.** `store::Gate` surrounds the switch, its undoing and the withdrawal. [storage.md](../docs/storage.md#the-gate) has the protocol. Bringing
+back a half-moved tree needs no gate, since it restores the old meaning of a name that is missing. A held switch is an error of kind `busy`, so
+`status`, the log and `import` needed nothing new. It is retried by a check of the one file that held it, with no syncs.
+
+**Tests.** `tests/system/test_open_databases.py`. On 087e4df its stress lost rows within 15 switches. The two tests of the moment of the switch
+pass on 087e4df, where the program is not delayed, so they were checked against a build that does not move back.
+
+With `KESTREL_SWITCHES=600` it lost none of 19,732 rows in 2,400 switches (WAL, rollback, one file, overlay), nor any of 1,502 in 100 on bindfs, nor any of
+26 in 33 without leases.
+
+**Cost.** A program that keeps a database open for writing holds up the bundle. Each switch lists the installed tree, and reads the start of each file
+whose size is a multiple of 512. A changed database adds 50 ms, and a removed one or one without a lease about half a second. A database in WAL mode
+for which the peer has neither a lease nor the whole process table needs a restart of the machine for each update. The census has a new phase.
+
+**What failed.**
+
+- One try for a free moment, with the usual backoff, starved the update beside three programs that each committed 15 times a second. The barrier now
+  waits briefly for a gap.
+- Root is not always allowed to examine every process. The tests of the process table therefore run in a PID namespace.
+- The first stress of 300 switches lost 2 of 2,266 rows of a bundle of one file. See [bug 2](bug-02-log-parted-from-database.md).
+
+**Left.**
+
+- Two programs open a changed database just before and just after the exchange, and the first keeps it for over 8 s. Neither direction is then safe.
+  A lock on the new file cannot stop the second, since a write-ahead log has its locks in `-shm`. `test_open_switch.py` shows it by holding the peer
+  in the exchange. Links to folders that never move would cure it, but change the layout and fail on exFAT. That was not tried.
+- By reading, and not shown: an open that is held up in the kernel for longer than the grace and the sync; a kill of the peer while a program waits at
+  the barrier; an idle encrypted database with an unusual name and no log; a connection that is made after the awaited restart and has read nothing;
+  and a write to another file of the new tree in the moment before a move back, if the next tries fail too, since the staged tree's check then undoes it.
