@@ -11,6 +11,7 @@
 | "100%" and "done" while an expected laptop was unheard of | Both count the expected number |
 | A GO did not mention a silent laptop without a copy | The sentence does |
 | A late starter was a `slow_link`, and a slow site was none once others had finished | The median includes the rates at which the watcher saw others finish |
+| A publisher whose files were edited was `checking` for good | It is `modified` |
 | `modified` lasted through the repair | It ends while packets arrive |
 | The installed version left the tables after a restart in mid-update | The card takes it from the store, and not from memory |
 | The words shown found nothing, `?site=` minded letter case, and the table of versions counted a failed hook as verified | Each is mended |

@@ -132,7 +132,8 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   std::ignore = claim.running_->set_mode(0644 & ~disk.creation_mask());  // which tells root's commands the peer's umask
   if (const auto started = claim.running_->stat()) remove_abandoned_folders(disk, config.state, started->changed_ns);
   claim.show_running();
-  claim.identity_ = KESTREL_TRY(load_identity(disk, config));
+  // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
+  if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
   const bool apart = drive && !paths::within(config.state, drive->mount_point);
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt);

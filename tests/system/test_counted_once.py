@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness import kestrel
 from test_fleet import ask, ask_json, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
@@ -39,6 +40,17 @@ def test_a_wrong_date_and_a_lost_count_of_starts_do_not_bring_back_a_copy(fleet,
     assert not laptop_counts(office, "--expect", "2", code=1)
     office.stop()
     assert not laptop_counts(office.start("--name", "office"), "--expect", "2", code=1)  # from the saved roster alone
+
+
+def test_clones_of_an_image_that_was_loaded_from_a_stick_count_each(fleet, office, tmp_path):
+    image = fleet.machine()
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+    kestrel("import", tmp_path / "stick", *image.places)
+    for name in ("one", "two"):
+        clone = fleet.machine()
+        shutil.copytree(image.folder, clone.folder, dirs_exist_ok=True)
+        clone.start("--name", name, peers=[office]).wait_for("complete")
+    assert ask_json(fleet, office, "--expect", "3", "--wait")["known"] == 3
 
 
 def test_more_watchers_than_the_fleet_serves_wait_for_their_turns(fleet, office):

@@ -3,8 +3,8 @@
 import shutil
 import signal
 
-from harness import expect, known_bug, wait_until, write_random
-from test_fleet import ask_json, by_name, join
+from harness import expect, known_bug
+from test_fleet import ask_json, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
 # ruff: noqa: F811
@@ -57,11 +57,3 @@ def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, 
 
     move_the_date(cache, HOUR_S)
     expect(not laptop_counts(office, "--expect", "9", code=1), "it counts for the lost copy")
-
-
-@known_bug("a publisher whose files were edited is shown as on its way")
-def test_a_publisher_whose_files_were_edited_is_a_straggler(fleet, office, tmp_path):
-    write_random(tmp_path / "bundle", 4_000_000, seed=2)
-    wait_until(lambda: not office.status()[0]["complete"])
-    row = by_name(ask_json(fleet, office, "--expect", "9", code=1))["office"]
-    expect(row["straggler"], f"it is {row['state']}")

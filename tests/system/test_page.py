@@ -79,3 +79,10 @@ def test_the_installed_version_is_listed_after_a_restart_in_mid_update(fleet, of
     wait_until(
         lambda: [row["version"] for row in by_name(ask_json(fleet, laptop, code=1))["laptop"]["bundles"]] == [2, 1]
     )
+
+
+def test_a_publisher_whose_files_were_edited_is_a_straggler_until_they_are_put_back(office, tmp_path):
+    write_random(tmp_path / "v1", 1000, seed=2)
+    assert page_once(office, 1, lambda view: state_of("office")(view) == "modified")["stragglers"] == 1
+    write_random(tmp_path / "v1", 1000)
+    page_once(office, 1, lambda view: view["verdict"] == "go")
