@@ -119,7 +119,9 @@ Time Keeper::step(Time now) {
     stage_ = Stage::opened;
     opened_at_ = now;
   }
-  const Time evict_at = head()->withdrawn ? kNever : evict(now);
+  // The head that forbids a version must be on record before that version's files go.
+  const bool recorded = saved_ || problem_ || version_->ledger().place == Place::published;
+  const Time evict_at = head()->withdrawn || !recorded ? kNever : evict(now);
   return evict_at <= now ? now : std::min(evict_at, pursue(now));
 }
 

@@ -83,6 +83,14 @@ Release Release::withdrawal(std::uint64_t number) {
   return {must(bundle::SignedHead::sign(built.head, kKey)), built.index};
 }
 
+Release Release::with_floor(std::uint64_t floor) const {
+  bundle::Head changed = *head;
+  changed.floor = floor;
+  Release release = *this;
+  release.head = must(bundle::SignedHead::sign(changed, kKey));
+  return release;
+}
+
 void Release::put(sim::MemoryDisk& disk, const std::string& top) const { put_files(disk, top, files); }
 
 const Release& folder_v1() {

@@ -32,6 +32,8 @@ struct Release {
   static Release make(const Files& files, std::uint64_t number = 1, const std::string& name = "maps",
                       bool is_private = false);
   static Release withdrawal(std::uint64_t number);
+  // The same, as published after the withdrawal that has the number `floor`.
+  [[nodiscard]] Release with_floor(std::uint64_t floor) const;
   void put(sim::MemoryDisk& disk, const std::string& top) const;
   [[nodiscard]] std::uint64_t bytes() const { return head->total_bytes; }
 };

@@ -50,6 +50,31 @@ TEST(Places, PublishedFilesThatComeBackAreServedInPlaceThoughNoCopyWouldFit) {
   EXPECT_EQ(must(read_bundles(peer.disk.outside(), "/state")).at(0).newest.path, "/top");
 }
 
+TEST(Places, AMissedWithdrawalIsOnRecordBeforeItsFilesGoWheneverThePowerIsCut) {
+  const Release next = Release::make({{"other", noise(50'000, 9)}}, 3).with_floor(2);
+  for (std::uint64_t calls = 0; !HasFailure(); ++calls) {
+    SCOPED_TRACE(calls);
+    Peer peer(calls);
+    peer.offer(folder_v1());
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(folder_v1()));
+    peer.run(3s);
+    peer.disk.put("/out/maps/notes", noise(100, 1));
+    peer.puts_left = 0;
+    peer.disk.cut_power_after(calls);
+    peer.offer(next);
+    peer.run(1s);
+    if (peer.disk.running()) break;
+    const bool known = must(read_bundles(peer.disk.outside(), "/state")).at(0).newest.head->number == 3;
+    EXPECT_TRUE(known || peer.disk.outside().stat("/out/maps"));
+
+    must(peer.start());
+    peer.run(10s);
+    EXPECT_THAT(list_tree(peer.disk, "/out/maps"), testing::IsEmpty());
+    EXPECT_THAT(peer.disk.files("/out/_aside"), testing::ElementsAre(testing::EndsWith("/notes")));
+  }
+}
+
 TEST(Places, AnotherOutputFolderCostsNoProgressWheneverThePowerIsCut) {
   for (const std::size_t segments : {std::size_t{4}, folder_v1().blobs.size()}) {
     for (std::uint64_t calls = 0, cut = 1; cut != 0 && !HasFailure(); calls += 3) {
