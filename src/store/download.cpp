@@ -264,8 +264,7 @@ Status Download::announce_complete(std::int64_t changed_ns) {
 }
 
 Status Download::install() {
-  Status switched = installer_.install();
-  stager_.files().follow_move();
+  Status switched = stager_.files().follow_move([&] { return installer_.install(); });
   watcher_.forget();
   if (installed()) phase_ = switched ? Phase::verifying : Phase::installing;
   return switched;

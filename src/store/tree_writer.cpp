@@ -118,14 +118,26 @@ Status TreeWriter::choose_stamp() {
   return {};
 }
 
-// A file's time of change moves with its name.
-void TreeWriter::follow_move() {
-  const auto top = context_.disk.stat(location_.top);
-  if (!top || top->kind != disk::Kind::file) return;
-  const bool alone = top->inode == top_file_.inode && top->modified_ns == top_file_.modified_ns && is_stamped(*top) &&
-                     top->size == top_file_.size;
-  proof_.changed_by_store(0, *top, alone);
-  changed_ns_ = std::max(changed_ns_, top->changed_ns);
+// A file's time of change moves with its name, and so would hide a write whose date is put back. Such a write shows
+// again a tick after the move, so writers are kept out until then, or else the file is read once more.
+Status TreeWriter::follow_move(const std::function<Status()>& move) {
+  if (index_.tree.entries().front().kind != Entry::Kind::file) return move();
+  const auto file = context_.disk.open(location_.top, disk::Access::read);
+  const bool has_leases = file && (*file)->writers() == disk::Writers::none;  // first, since asking ends a barrier
+  const auto barrier = has_leases ? (*file)->bar_writers(std::array{file->get()}, {}) : nullptr;
+  const bool barred = barrier && barrier->found(0) == disk::Writers::none && (*file)->stat() == top_file_;
+  Status moved = move();
+  const disk::Stat top = context_.disk.stat(location_.top).value_or(disk::Stat{});
+  if (barred) barrier->keep_up(kTick);
+  // The system lets a writer through that has waited very long, and the folder has the time of the move.
+  const auto folder = context_.disk.stat(disk::parent_of(location_.top));
+  const bool as_moved = folder && std::chrono::nanoseconds(top.changed_ns - folder->changed_ns) < kTick;
+  const bool alone = barred && (!barrier->challenged(0) || as_moved) && top.inode == top_file_.inode &&
+                     top.modified_ns == top_file_.modified_ns && is_stamped(top) && !coarsely_dated(top);
+  proof_.changed_by_store(0, top, alone);
+  if (!alone) proof_.put_off(kTick);
+  changed_ns_ = std::max(changed_ns_, top.changed_ns);
+  return moved;
 }
 
 Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* origin) {

@@ -44,8 +44,8 @@ class TreeWriter : private Survey::Visitor {
   Status write(std::uint32_t segment, ByteView plain, const Origin* origin = nullptr);
   // This file has failed a check, or cannot be checked, so a link will not do for it.
   void distrust(std::uint32_t entry);
-  // The top has been given another name.
-  void follow_move();
+  // Calls `move`, which gives the top another name, and keeps the proof true across that.
+  Status follow_move(const std::function<Status()>& move);
   [[nodiscard]] bool dirty() const { return dirty_; }
   // After a failure, nothing written since the last success is durable until it is written again.
   Status sync();

@@ -3,6 +3,7 @@
 import ctypes
 import itertools
 import os
+import re
 import stat
 import subprocess
 
@@ -83,3 +84,20 @@ def test_a_versions_folder_that_has_long_had_no_ledger_is_removed(fleet):
     os.utime(old, (1_600_000_000, 1_600_000_000))
     peer.start()
     assert list(old.parent.iterdir()) == [young], "which may be a publication that is under way"
+
+
+def test_a_write_with_its_date_put_back_while_a_lone_file_is_installed_is_noticed(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "tiles", 100_000)), fleet.machine()
+    peer.out.mkdir()
+    # Each sync is slow, and one comes between the rename and the peer's look at the file's times.
+    calls = tmp_path / "calls"
+    slow = ["strace", "-D", "-f", "-o", calls, "-e", "trace=fsync,/^rename", "-e", "inject=fsync:delay_enter=200ms"]
+    peer.launch([*slow, *peer.command(peers=[source])])
+    wait_until((peer.out / "maps").exists, "the install")
+    before = (peer.out / "maps").stat()
+    with (peer.out / "maps").open("r+b") as file:
+        since_rename = calls.read_text().partition(f'{peer.out}/maps"')[2]
+        assert re.search("fsync.*= 0", since_rename), "the open must wait for that look"
+        file.write(b"wrong")
+    os.utime(peer.out / "maps", ns=(before.st_atime_ns, before.st_mtime_ns))
+    peer.wait_for("discarded")
