@@ -2,9 +2,10 @@
 
 **Found by** models testing histories and the documents' caveats. Two of its forms are fixed, and two are open.
 
-**A seed that is unplugged** was never fetched, since only a seed that had never been whole was given up. Now one that stays wrong or away
+**A seed that is unplugged** was never fetched, since only a seed that had never been whole was given up. Now one that stays missing or empty
 for 20 s becomes a download, unless it lies at `OUT/NAME`. If it returns before anything has arrived, it is served in place again, so a
 disk that is too small for a copy is not stuck. Test: `Places.ASeedThatStaysAwayIsFetchedButOneThatComesBackIsNot`.
+At first a changed seed was given up too. A program then read its own changes there while the copy in `OUT` got a go.
 
 **A seed that hangs while it gives bytes to a download** held up the bundle, since only the first probe was guarded. Now each scan and
 read of a seed runs on a thread that can be left behind. It is given up when a probe beside it gets no answer either, so a share that is

@@ -9,6 +9,12 @@ namespace {
 
 constexpr Duration kPatience = 20s;
 
+// An empty folder is what an unmounted drive leaves.
+bool is_away(disk::FileSystem& disk, const std::string& top) {
+  const auto found = disk.stat(top);
+  return !found || (found->kind == disk::Kind::folder && disk.list(top).value_or(std::vector<disk::Entry>{}).empty());
+}
+
 // Stops a survey at its first finding, with an error that names it.
 class Inspector final : public Survey::Visitor {
  public:
@@ -75,11 +81,10 @@ void Source::set_obstacle(const std::string& obstacle) {
   context_.outputs.notify(Remark{obstacle});
 }
 
-bool Source::lapsed(Time now) const { return now - kPatience >= wrong_since_; }
+bool Source::lapsed(Time now) const { return now - kPatience >= away_since_; }
 
 Result<Time> Source::step(Time now) {
-  const bool wrong = !complaint_.empty() && (place_ == Place::seed || !context_.disk.stat(location_->top));
-  wrong_since_ = !wrong ? kNever : std::min(wrong_since_, now);
+  away_since_ = !complaint_.empty() && is_away(context_.disk, location_->top) ? std::min(away_since_, now) : kNever;
   if (scrubber_.surveyed_once() && proof_.has_suspects()) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
     KESTREL_TRY(check(*proof_.next_suspect()));

@@ -28,8 +28,8 @@ class Source final : public Holding {
   void set_obstacle(const std::string& obstacle);
   // A seed that has not been whole since this process began is only good for its parts.
   [[nodiscard]] bool disappointed() const { return place_ == Place::seed && !was_whole_ && !complaint_.empty(); }
-  // So is one that has been wrong or away for more than a moment. Published files lapse only by being away, since their
-  // owner edits them for the next version.
+  // Whether the files have been away for more than a moment. Changed files do not lapse: a program may be reading
+  // them, and a copy elsewhere would hide that.
   [[nodiscard]] bool lapsed(Time now) const;
 
  private:
@@ -52,7 +52,7 @@ class Source final : public Holding {
   std::string obstacle_;
   bool unsaved_ = false;
   bool completed_ = false, was_whole_ = false;
-  Time finish_at_ = kLongAgo, wrong_since_ = kNever;
+  Time finish_at_ = kLongAgo, away_since_ = kNever;
 };
 
 }  // namespace kestrel::store

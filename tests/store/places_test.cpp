@@ -25,6 +25,18 @@ TEST(Places, ASeedThatStaysAwayIsFetchedButOneThatComesBackIsNot) {
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
 }
 
+TEST(Places, ASeedThatAProgramChangesIsNotMadeUpForByACopyElsewhere) {
+  Peer peer;
+  folder_v1().put(peer.disk, "/seed");
+  peer.config.seed_from = {"/seed"};
+  must(peer.start());
+  peer.offer(folder_v1());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.disk.put("/seed/a/b/small", noise(300, 99));
+  peer.run(10s);
+  EXPECT_FALSE(peer.complete(folder_v1()));
+}
+
 TEST(Places, PublishedFilesThatStayAwayAreFetched) {
   Peer peer;
   must(peer.start());
