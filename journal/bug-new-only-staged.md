@@ -20,3 +20,6 @@ source of bytes, until that version or a later one is complete or its room is ne
 **What went wrong on the way.** A mark named `NAME@ID.staging` was mistaken for the tree by tests that look for `NAME@*`. Ignoring a failure
 to make it set empty files aside after a power cut. And the bytes were kept but hardly reused: an open now waits for a lease, and the
 writer opened the staged file as a source while it held its own lease on it, for 5 s a segment.
+
+**Without a test.** A switch was not marked if `OUT/NAME` appeared only between the last look and the move. It now is. I found that by reading, and have
+no test that hits the moment.

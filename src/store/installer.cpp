@@ -76,6 +76,9 @@ Status Installer::move_top(const std::string& to, bool exchange) {
 Status Installer::move_in() {
   const Ledger& ledger = account_.ledger();
   if (!KESTREL_TRY(exists(context_.disk, ledger.path))) return move_top(ledger.path, false);
+  // It may have appeared only just now.
+  if (!KESTREL_TRY(exists(context_.disk, paths::switching(context_.config.out, ledger.head))))
+    KESTREL_TRY(mark_switch());
   Status exchanged = move_top(ledger.path, true);
   if (exchanged || exchanged.error().kind != Error::Kind::bad_input) return exchanged;
 

@@ -15,19 +15,22 @@ bool spans_files(const bundle::Segment& segment) { return !segment.slice_checks.
 
 }  // namespace
 
+void parse_slice_hashes(ByteView body, const bundle::Index& index, bundle::SliceHashes& known) {
+  Reader in(body);
+  const std::uint32_t segment = in.varint32();
+  if (segment >= index.segments.size()) return;
+  std::vector<crypto::Hash> hashes(index.segments[segment].slice_checks.size());
+  for (crypto::Hash& hash : hashes) hash = in.array<sizeof(crypto::Hash)>();
+  if (in.done() && !hashes.empty()) known[segment] = std::move(hashes);
+}
+
 bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string& state,
                                       const bundle::VersionId& version, const bundle::Index& index) {
   bundle::SliceHashes known;
   if (std::ranges::none_of(index.segments, spans_files)) return known;
   const auto file = disk.open(record_path(state, version), disk::Access::read);
   if (!file) return known;
-  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) {
-    Reader in(body);
-    const std::uint32_t segment = in.varint32(static_cast<std::uint32_t>(index.segments.size() - 1));
-    std::vector<crypto::Hash> hashes(index.segments[segment].slice_checks.size());
-    for (crypto::Hash& hash : hashes) hash = in.array<sizeof(crypto::Hash)>();
-    if (in.done() && !hashes.empty()) known[segment] = std::move(hashes);
-  };
+  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { parse_slice_hashes(body, index, known); };
   std::ignore = Records(Records::Kind::slices, version).scan(**file, Unreadable::skip, visit);
   return known;
 }

@@ -7,6 +7,8 @@
 
 namespace kestrel::store {
 
+// Adds a record's body to `known`, unless it does not fit the index.
+void parse_slice_hashes(ByteView body, const bundle::Index& index, bundle::SliceHashes& known);
 // What can be read of it.
 bundle::SliceHashes read_slice_hashes(disk::FileSystem& disk, const std::string& state,
                                       const bundle::VersionId& version, const bundle::Index& index);

@@ -23,7 +23,9 @@ Bytes encode(const std::string& relative, const Wish& wish) {
   return body;
 }
 
-void parse(ByteView body, std::map<std::string, Wish>& record) {
+}  // namespace
+
+void parse_wish(ByteView body, std::map<std::string, Wish>& record) {
   Reader in(body);
   const std::string relative(as_text(in.sized()));
   Wish wish{.closed = in.varint32(kGroup | kOthers)};
@@ -35,8 +37,6 @@ void parse(ByteView body, std::map<std::string, Wish>& record) {
   }
   if (in.done()) record[relative] = std::move(wish);
 }
-
-}  // namespace
 
 Wishes::Wishes(const Shared& shared, const std::string& bundle_name)
     : disk_(shared.disk),
@@ -50,7 +50,7 @@ Status Wishes::load() {
   begun_ = false;
   const auto file = disk_.open(path_, disk::Access::read);
   if (!file && !means_absent(file.error())) return tl::unexpected(file.error());
-  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { parse(body, record_); };
+  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { parse_wish(body, record_); };
   // A damaged record may have lost a wish, so it opens nothing.
   if (file) begun_ = KESTREL_TRY(Records(Records::Kind::access).scan(**file, Unreadable::skip, visit));
   loaded_ = true;

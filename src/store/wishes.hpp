@@ -17,6 +17,9 @@ struct Wish {
   bool operator==(const Wish&) const = default;
 };
 
+// Adds a record's body to `record`, under its path, unless it is malformed.
+void parse_wish(ByteView body, std::map<std::string, Wish>& record);
+
 class Wishes {
  public:
   Wishes(const Shared& shared, const std::string& bundle_name);

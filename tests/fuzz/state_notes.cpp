@@ -1,8 +1,10 @@
-// The bodies of the state folder's `stuck` and `drive` records.
+// The bodies of the state folder's `stuck`, `drive`, `slices` and `access` records.
 #include <cstdlib>
 
 #include "store/drive.hpp"
+#include "store/slice_hashes.hpp"
 #include "store/stuck_list.hpp"
+#include "store/wishes.hpp"
 
 using namespace kestrel;
 
@@ -10,6 +12,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ByteView input(data, size);
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = store::StuckList::Content::parse(input);
+  std::map<std::string, store::Wish> wishes;
+  store::parse_wish(input, wishes);
+  bundle::SliceHashes hashes;
+  store::parse_slice_hashes(input, {.segments = {{}, {.slice_checks = {1, 2}}}}, hashes);
+  if (hashes.contains(0) || (hashes.contains(1) && hashes[1].size() != 2)) std::abort();
 
   // After a signed head, so that what lies behind the signature is reached.
   static const crypto::Secret key{1};
