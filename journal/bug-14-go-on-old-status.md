@@ -33,4 +33,4 @@ awaited neighbour counted as an entry, 5,000 simulated peers did not settle in t
 awaited, and a peer that waits counts as one entry.
 
 **What remains.** A laptop that changes while it is cut off from all its keepers counts by its last word, like one that is off.
-A keeper without `--http` forgets the cards when it restarts.
+A keeper that stops saves its bad news for a watcher on its own machine. A watcher elsewhere does not get that, and a keeper that is killed forgets it: see `test_open_go.py`.

@@ -245,14 +245,18 @@ std::uint64_t Census::refresh(Time now) {
   return roster_.edition();
 }
 
-void Census::list_kept(Time now) {
+bool Census::list_kept(Time now, bool ready_ones_too) {
   std::vector<Entry> entries = keepers_.absent(now);
   for (const link::ConnectionId connection : neighbours_.all()) {
     if (auto entry = keepers_.last_word(connection)) entries.push_back(std::move(*entry));
   }
+  std::erase_if(entries, [&](const Entry& entry) {
+    return !ready_ones_too && Card::parse(*entry.card).value_or(Card{}).status.all_ready();
+  });
   Table unused;
   std::optional<Slot> none;
   for (const Entry& entry : entries) roster_.put(now, unused, none, entry);
+  return !entries.empty();
 }
 
 Bytes Census::save(Time now) const { return roster_.save(now); }

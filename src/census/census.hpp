@@ -52,8 +52,9 @@ class Census {
   [[nodiscard]] View view(Time now) const;
   // Takes this peer's status afresh. The result rises whenever a card in the view has changed.
   std::uint64_t refresh(Time now);
-  // Puts the cards that this peer keeps for others into the view, watched or not. For a last save().
-  void list_kept(Time now);
+  // Puts the cards that this peer keeps for others into the view, watched or not. For a last save(). Returns
+  // whether there were any.
+  bool list_kept(Time now, bool ready_ones_too);
   // Asks the neighbours for their newest head of this name. What they have sent since the last call to take_heads is
   // unchecked.
   void request_head(Time now, const std::string& bundle);

@@ -63,10 +63,13 @@ FleetService::FleetService(host::Daemon& daemon, const std::string& state, const
 
 FleetService::~FleetService() {
   stopping_ = true;
-  if (!server_) return;
+  const bool has_page = server_ != nullptr;
   server_.reset();
+  // Any peer saves bad news, or `kestrel fleet` beside it would go back to what it last saw itself.
   census::Census& census = daemon_.idle_node().census();
-  census.list_kept(host::now());
+  const bool any_kept = census.list_kept(host::now(), has_page);
+  if (!has_page && !any_kept) return;
+  if (!has_page) console::SavedRoster(roster_path_).restore_to(census, host::now());
   save(census.save(host::now()));
 }
 

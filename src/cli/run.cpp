@@ -103,7 +103,8 @@ class Run final : public Command, private host::Observer {
     start_helpers();
 
     report_->on_listening(host::now(), daemon_->address(), fleet.fingerprint());
-    if (http_) KESTREL_TRY(page_.emplace(*daemon_, config_.store.state, fleet, *screen_).serve(*http_));
+    page_.emplace(*daemon_, config_.store.state, fleet, *screen_);
+    if (http_) KESTREL_TRY(page_->serve(*http_));
     host::notify_service_manager("READY=1");
     daemon_->run(signals);
     report_->await_output();

@@ -42,6 +42,18 @@ def test_a_wrong_date_and_a_lost_count_of_starts_do_not_bring_back_a_copy(fleet,
     assert not laptop_counts(office.start("--name", "office"), "--expect", "2", code=1)  # from the saved roster alone
 
 
+def test_a_loss_that_was_reported_outlasts_a_restart_of_its_keeper(fleet, office):
+    laptop = join(fleet, office, "laptop")
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+    (laptop.out / "maps").unlink()
+    start_unfinished(laptop, office)
+    laptop.stop()
+    office.stop()
+    beside = kestrel("fleet", *office.start("--name", "office").places[:6], "--expect", "2", code=1)
+    assert beside.stdout.startswith("NO-GO: 1 of 2")
+
+
 def test_clones_of_an_image_that_was_loaded_from_a_stick_count_each(fleet, office, tmp_path):
     image = fleet.machine()
     kestrel("export", tmp_path / "stick", *office.places[:6])

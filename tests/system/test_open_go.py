@@ -17,15 +17,15 @@ def test_two_finished_laptops_with_one_name_both_count(fleet, office):
     expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 3, "one of them does not count")
 
 
-@known_bug("what a laptop last said is lost when the peers that keep it stop before anybody has watched")
-def test_a_loss_that_was_reported_outlasts_a_restart_of_its_keeper(fleet, office):
+@known_bug("what a laptop last said is lost when the peers that keep it are killed before anybody has watched")
+def test_a_loss_that_was_reported_outlasts_a_crash_of_its_keeper(fleet, office):
     laptop = join(fleet, office, "laptop")
     assert laptop_counts(office, "--expect", "2", "--wait", code=0)
     laptop.stop()
     (laptop.out / "maps").unlink()
     start_unfinished(laptop, office)
     laptop.stop()
-    office.stop()
+    office.kill()
     expect(not laptop_counts(office.start("--name", "office"), "--expect", "9", code=1), "it counts for the lost copy")
 
 
