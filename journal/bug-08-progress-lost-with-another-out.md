@@ -14,4 +14,10 @@ totals no longer fall either.
 
 **Not chosen.** Passing the old tree as a local copy without recording it would lose it again at a kill during the copy.
 
-The other half of this bug, a drive that holds the state folder too, has another cause, and this change does not touch it.
+## A drive that holds the state folder too
+
+Started without its drive, the peer took a new identity and fetched everything into the bare mount point. The record of the drive was on
+the drive. Now every command that writes to a state folder notes its mount point in the user's cache folder, and none makes a state
+folder beneath a noted point that is not mounted. The test is `tests/system/test_state_drive.py`, which fails on 087e4df.
+
+The peer exits, and does not wait for the drive. A user whose cache folder is on that drive, or cannot be written, is not protected.

@@ -1,5 +1,6 @@
 #include "cli/places.hpp"
 
+#include "cli/state_drive.hpp"
 #include "disk/files.hpp"
 #include "host/access.hpp"
 #include "host/system.hpp"
@@ -42,6 +43,7 @@ Status check_writable(disk::FileSystem& disk, const std::string& folder, std::st
 }
 
 Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_peer) {
+  KESTREL_TRY(check_state_drive(disk, state, default_places().cache));
   // A new folder is root's own, unless it is where the service will look for it.
   const bool inherited = disk.stat(state) || state == default_places().state;
   if (host::is_administrator() && inherited) {

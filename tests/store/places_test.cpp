@@ -89,7 +89,7 @@ TEST(Places, AMissedWithdrawalIsOnRecordBeforeItsFilesGoWheneverThePowerIsCut) {
 
 TEST(Places, AnotherOutputFolderCostsNoProgressWheneverThePowerIsCut) {
   for (const std::size_t segments : {std::size_t{4}, folder_v1().blobs.size()}) {
-    for (std::uint64_t calls = 0, cut = 1; cut != 0 && !HasFailure(); calls += 3) {
+    for (std::uint64_t calls = 0, cut = 1; cut != 0 && !HasFailure(); ++calls) {
       SCOPED_TRACE(calls);
       Peer peer(calls);
       peer.offer(folder_v1());
@@ -100,11 +100,11 @@ TEST(Places, AnotherOutputFolderCostsNoProgressWheneverThePowerIsCut) {
       ASSERT_GT(before.decoded_bytes, 0);
 
       peer.config.out = "/new";
-      peer.stop();
+      must(peer.start());
       peer.disk.cut_power_after(calls);
-      if (peer.start()) peer.run(3s);
+      peer.run(3s);
       cut = peer.disk.running() ? 0 : 1;
-      if (cut == 0) peer.disk.cut_power_after(UINT32_MAX);
+      EXPECT_TRUE(cut != 0 || calls > 0);
       must(peer.start());
       peer.run(10s);
       EXPECT_EQ(peer.progress(folder_v1()).decoded_bytes, before.decoded_bytes);

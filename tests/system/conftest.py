@@ -5,6 +5,12 @@ from harness import Fleet
 from namespaces import Lab
 
 
+@pytest.fixture(autouse=True)
+def cache_of_the_test(tmp_path_factory, monkeypatch):
+    """What one test's commands note in the user's cache folder must not reach another."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
+
+
 @pytest.fixture
 def make_fleet(tmp_path):
     """Makes fleets that do not know each other. All their processes end with the test."""

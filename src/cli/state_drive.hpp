@@ -1,0 +1,13 @@
+// A drive that holds the state folder takes every record with it when it is unmounted. So the mount points that have
+// held one are noted in the user's cache folder.
+#pragma once
+
+#include "disk/file_system.hpp"
+
+namespace kestrel::cli {
+
+// Notes the drive that has `state`. Fails if that folder would have to be made beneath the bare mount point of a drive
+// that was noted before.
+Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::string& cache);
+
+}  // namespace kestrel::cli
