@@ -17,3 +17,5 @@
 **Still open,** in `test_open_go.py`. Machines that share a name count only while they run. Telling them apart by their marks would count
 a broken laptop beside the spare that took its name, which is a false GO. A laptop whose three keepers were all switched off before
 anybody watched is on no list. Handing cards on at each stop would cost traffic that grows with the square of the fleet.
+A silent laptop that missed an update does not count for a `--bundle` that its card omits, since nobody has its list any more. A publisher
+restored from a backup over 32 versions old cannot tell its last publication from one that was ignored. Neither was attempted.

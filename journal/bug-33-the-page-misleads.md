@@ -18,3 +18,5 @@
 | The JSON was not ASCII (bug 59) | It is escaped |
 
 **Tests.** `tests/system/test_page.py` and `tests/console/assessment_test.cpp`. It cost nothing.
+
+**Still open.** The search ignores letter case only for ASCII. See `test_open_go.py`.

@@ -1,10 +1,11 @@
 """Open bugs of the fleet's view. See the README's known issues."""
 
+import json
 import shutil
 import signal
 
-from harness import expect, known_bug
-from test_fleet import ask_json, join
+from harness import expect, known_bug, write_random
+from test_fleet import ask_json, by_name, get, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
 # ruff: noqa: F811
@@ -57,3 +58,47 @@ def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, 
 
     move_the_date(cache, HOUR_S)
     expect(not laptop_counts(office, "--expect", "9", code=1), "it counts for the lost copy")
+
+
+@known_bug("a finished laptop is on no list if its keepers were switched off before anybody watched")
+def test_a_finished_laptop_counts_after_its_only_keeper_has_left_too(fleet, office):
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    office.stop()
+    laptop = join(fleet, camp, "laptop")
+    laptop.wait_for("complete")
+    laptop.stop()
+    office.start("--name", "office", peers=[camp]).wait_for("complete")
+    camp.stop()
+    expect("laptop" in by_name(ask_json(fleet, office, "--expect", "9", code=1)), "it is not listed")
+
+
+@known_bug("a laptop that is off and missed an update does not count for a bundle that its status has no room for")
+def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed(fleet, cache, tmp_path):
+    names = [f"{i:02}".ljust(64, "x") for i in range(14)]
+    source = fleet.machine()
+    for name in names:
+        source.publish(write_random(tmp_path / "small", 100), name)
+    assert join(fleet, source.start("--name", "hq"), "laptop", "--exit-when-complete").wait_for_exit() == 0
+    source.publish(write_random(tmp_path / "other", 100, seed=2), names[0])
+    view = ask_json(fleet, source, "--expect", "9", "--bundle", names[-1], code=1)
+    expect(by_name(view)["laptop"]["state"] == "verified", "it does not count")
+
+
+@known_bug("a publisher that is restored from a backup over 32 versions old prevents a go")
+def test_a_restored_publisher_that_has_signed_nothing_since_prevents_no_go(fleet, cache, tmp_path):
+    source = fleet.machine()
+    for number in range(1, 36):
+        source.publish(write_random(tmp_path / f"v{number}", 100, seed=number))
+        if number == 1:
+            restored = fleet.machine()
+            shutil.copytree(source.state, restored.state)
+    restored.start(peers=[source.start()]).wait_for("complete", version=35)
+    expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
+
+
+@known_bug("the page's search minds the case of letters that are not ASCII")
+def test_the_search_ignores_the_case_of_any_letter(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "small", 100), "--name", "\u00c9cole", "--http", "0")
+    assert json.loads(get(source, "fleet.json?search=%C3%89COLE"))["matching"] == 1
+    expect(json.loads(get(source, "fleet.json?search=%C3%A9cole"))["matching"] == 1, "it finds nothing")
