@@ -12,16 +12,16 @@ has gives its peer 8 s to connect. The number of outstanding entries was the lar
 
 **Tests.** `tests/census/fresh_count_test.cpp`, and the first of `tests/system/test_fresh_go.py`, which fails on 087e4df.
 
-**Cost.** Measured with 200 real peers on loopback, 35% loss, 100 ms and a busy machine. Each answer is GO.
+**Cost.** Measured with 200 real peers on loopback, 35% loss and 100 ms, in one run each. The machine was busy for the first and idle for the second. Each answer is GO.
 
 | Question | Before | After |
 |---|---|---|
-| All running, five new watchers | 10.0 to 19.6 s | 13.6 to 15.1 s |
-| Half stopped, a watcher that had seen them | 13.6 s | 21.5 s |
-| The rest killed, likewise | 5.5 s | 9.8 s |
-| 90 s later | 3.8 s | 9.1 s |
+| All running, five new watchers | 10.0 to 19.6 s | 12.1 to 16.6 s |
+| Half stopped, a watcher that had seen them | 13.6 s | 22.9 s |
+| The rest killed, likewise | 5.5 s | 12.8 s |
+| 90 s later | 3.8 s | 8.8 s |
 
-A watcher that had never looked got no go after the laptops were off, before or after: it knew 158 and 157 of 200 with half stopped,
+A watcher that had never looked got no go after the laptops were off, before or after: it knew 158 and 159 of 200 with half stopped,
 since the others' keepers had stopped too. With 5,000 simulated peers and 50 deaths a minute, the count took 44 s and not 40, and 2.2 MB and not 1.4.
 
 **Not chosen.** Having keepers hand over every card at the start would send each card four times, and would not wait for a camp
