@@ -80,11 +80,11 @@ void Daemon::run(StopSignals& signals) {
 void Daemon::shut_down() {
   control_.reset();
   const Time now = reader_.advance(host::now());
+  save_contacts();  // while it still has them
   node_->census().leave(now);
   node_->leave(now);
   node_->poll(now);
   network_.flush(now);
-  save_contacts();
 
   // The store's last commit may complete a bundle or announce a loss. Pruning can take minutes, so after a signal it
   // is left for the next start.
