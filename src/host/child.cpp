@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -76,6 +77,14 @@ Result<Pipe> pipe_for(const Child::Launch& launch, bool wanted, int flags) {
   return Pipe{Fd(ends[0]), Fd(ends[1])};
 }
 
+// From a file in /proc that has lines such as "VmHWM: 123 kB".
+std::optional<std::int64_t> number_after(std::string_view label, const std::string& path) {
+  const std::string text = read_input(path, 1 << 16).value_or("");
+  const std::size_t at = text.find(label);
+  if (at == std::string::npos) return std::nullopt;
+  return std::strtoll(&text[at + label.size()], nullptr, 10);
+}
+
 Duration duration_of(const timeval& time) { return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec); }
 
 }  // namespace
@@ -118,12 +127,15 @@ void Child::send_line() {
   input_ = {};
 }
 
+// /proc may be that of an outer namespace, in which this process's numbers belong to strangers.
+int Child::id() const {
+  const Fd handle(static_cast<int>(::syscall(SYS_pidfd_open, id_, 0)));
+  return static_cast<int>(number_after("\nPid:", fmt::format("/proc/self/fdinfo/{}", handle.get())).value_or(id_));
+}
+
 std::uint64_t Child::peak_resident_bytes() const {
   // Not wait4's ru_maxrss, which starts from the parent's size.
-  constexpr std::string_view kLabel = "VmHWM:";
-  const std::string status = read_input(fmt::format("/proc/{}/status", id_), 1 << 16).value_or("");
-  const std::size_t at = status.find(kLabel);
-  return at == std::string::npos ? 0 : std::strtoull(&status[at + kLabel.size()], nullptr, 10) * 1024;
+  return static_cast<std::uint64_t>(number_after("VmHWM:", fmt::format("/proc/{}/status", id())).value_or(0)) * 1024;
 }
 
 void Child::ask_to_stop() const {

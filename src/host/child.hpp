@@ -38,7 +38,8 @@ class Child {
 
   // Sends an empty line, and ends its input.
   void send_line();
-  [[nodiscard]] int id() const { return id_; }
+  // As /proc lists it. Only before wait.
+  [[nodiscard]] int id() const;
 
   // The most that it has had in memory so far. Only before wait.
   [[nodiscard]] std::uint64_t peak_resident_bytes() const;

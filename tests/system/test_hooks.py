@@ -132,6 +132,18 @@ def test_a_command_that_outlives_its_peer_is_waited_for(fleet, office, tmp_path,
     assert lines(steps) == ["begins", "ends"] * 2
 
 
+def test_a_stranger_is_not_taken_for_the_command_where_proc_is_an_outer_namespaces(fleet, office, tmp_path):
+    """The outer namespace has a lasting process under every number that the inner one gives out."""
+    laptop, runs = fleet.machine(), tmp_path / "runs"
+    hook = f"echo >> {runs}; [ $KESTREL_ATTEMPT != 1 ] || kill -9 $PPID"
+    peer = laptop.command("--exit-when-complete", "--on-complete", hook, peers=[office])
+    outer = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c"]
+    strangers = 'for _ in $(seq 300); do sleep 1000 & done; exec "$@"'
+    laptop.launch([*outer, strangers, "sh", "unshare", "--pid", "--kill-child", "sh", "-c", '"$@"; "$@"', "sh", *peer])
+    assert laptop.wait_for_exit() == 0
+    assert len(lines(runs)) == 2
+
+
 def test_a_daemon_that_a_command_leaves_behind_is_not_waited_for(fleet, office, gate):
     options = ["--exit-when-complete", "--on-complete", f"({until(gate)}) & [ $KESTREL_ATTEMPT != 1 ]"]
     laptop = fleet.machine()
