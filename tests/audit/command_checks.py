@@ -201,8 +201,20 @@ def _killed_before_recording(history: History, end: Record) -> bool:
     return killed and not any(began <= e["at"] <= exited_at for e in events)
 
 
+def _spoiled_by_the_recorder(history: History, end: Record) -> bool:
+    """The recorder changed a signed file of that very copy during the run, and the peer refused the run for that."""
+    began = max(b["at"] for b in _hooks(history, "begins") if _same(b, end, "machine") and b["at"] <= end["at"])
+    refusal = f"--on-complete for {end['name']} v{end['version']}: its run does not count"
+    later = [r for r in history.of("log", "hook") if _same(r, end, "machine") and r["at"] >= end["at"]]
+    verdict = next((r for r in later if r.get("name") == end["name"] or refusal in r.get("text", "")), None)
+    if verdict is None or verdict["kind"] == "hook":
+        return False
+    harms = [h for h in history.of("damage") if h.get("top") == end["path"] and h["how"] != "add"]
+    return any(began - PRINT_LAG_S <= harm["at"] <= verdict["at"] + PRINT_LAG_S for harm in harms)
+
+
 def hooks_run_once(history: History) -> Findings:
-    """One at a time, and never again after a success."""
+    """One at a time, and never again after a success on a whole copy."""
     begins, ends = _hooks(history, "begins"), _hooks(history, "ends")
     for hook in begins:
         started_at = history.before(hook, "start")[-1]["at"]
@@ -216,7 +228,9 @@ def hooks_run_once(history: History) -> Findings:
             continue
         for end in ends:
             earlier = end["at"] < hook["at"] and _same(end, hook, "machine", "name", "version", "content_hash")
-            if earlier and (end["at"] > started_at or not _killed_before_recording(history, end)):
+            if not earlier or _spoiled_by_the_recorder(history, end):
+                continue
+            if end["at"] > started_at or not _killed_before_recording(history, end):
                 yield hook, f"ran the command again for {hook['name']} {hook['version']}"
 
 

@@ -97,7 +97,7 @@ def at_once(at, *records):
 
 def stick(snapshot=None, sound=True, knew=1):
     claims = [complete(snapshot)] if snapshot else []
-    about = {"exported": [version(2)], "sound": sound, "knew": [version(knew)]}
+    about = {"exported": [version(2)], "sound": sound, "knew": [{**version(knew), "path": None}]}
     return record("stick", **about, claims=claims, code=int(not claims))
 
 
@@ -156,6 +156,8 @@ OTHER_RUNS = [
     {**complete(ONE, 1), "name": "meds", "path": "/peer/out/meds"},
     *hook("begins", number=1, name="meds"),
 ]
+EDITED = record("damage", place="installed", how="patch", top="/peer/out/maps", entry="a", left=None)
+REFUSED = record("log", text="--on-complete for maps v2: its run does not count")
 OTHER_ENDS = hook("ends", number=1, name="meds")
 SKIPPED = [*OTHER_RUNS, complete(ONE, 1), complete(TWO), *OTHER_ENDS, *hook("begins", "ends")]
 BILL = record("bill", None, site="camp", loss=0)
@@ -332,6 +334,18 @@ CASES = [
         "hooks_follow_completions",
         [HOOKED, complete(TWO), *hook("begins", "fails", "begins", "ends"), *[LISTENING] * 9],
         [HOOKED, complete(TWO), *hook("begins", "fails"), *[LISTENING] * 9],
+    ),
+    *(
+        (
+            "hooks_run_once",
+            [complete(TWO), *hook("begins"), EDITED, *hook("ends"), REFUSED, *hook("begins")],
+            [complete(TWO), *hook("begins"), harm, *hook("ends"), verdict, *hook("begins")],
+        )
+        for harm, verdict in [
+            (EDITED, HOOK_RECORDED),
+            ({**EDITED, "top": "/peer/out/meds"}, REFUSED),
+            ({**EDITED, "how": "add"}, REFUSED),
+        ]
     ),
     ("hooks_run_once", [complete(TWO), *hook("begins")], [complete(TWO), *hook("begins", "begins")]),
     ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),
