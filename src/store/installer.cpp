@@ -16,6 +16,12 @@ Gate gate_for(const Context& context, const bundle::SignedHead& head) {
   return {context.disk, paths::installed(context.config.out, head), paths::staged(context.config.out, head)};
 }
 
+Status check_no_hook(const Context& context, const bundle::SignedHead& head) {
+  if (!context.config.hook_holds || !context.config.hook_holds(head->name)) return {};
+  return failure(Error::Kind::busy, "the --on-complete command is still using {}",
+                 bundle::shown(paths::installed(context.config.out, head)));
+}
+
 // A replaced tree shares files with the installed one, which may be closed to others later. A program or a container
 // that has the old folder open needs no way through the workshop.
 void close_workshop(const Context& context) {
@@ -63,6 +69,7 @@ Installer::Installer(const Context& context, Account& account, Location& locatio
 
 Status Installer::approach() {
   KESTREL_TRY(bring_back(context_, account_.ledger()));
+  KESTREL_TRY(check_no_hook(context_, account_.ledger().head));
   return gate_.approach();
 }
 
@@ -118,6 +125,7 @@ Status Installer::install() {
   if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
   const bool lone_file = found && found->kind == disk::Kind::file;
   const auto there = [&]() -> Status {
+    KESTREL_TRY(check_no_hook(context_, ledger.head));
     if (lone_file) KESTREL_TRY(save_log(context_, ledger.head));
     return move_in();
   };
@@ -204,6 +212,7 @@ Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& 
 
 Status uninstall(const Context& context, const bundle::SignedHead& successor) {
   const std::string top = paths::installed(context.config.out, successor);
+  KESTREL_TRY(check_no_hook(context, successor));
   Gate gate = gate_for(context, successor);
   KESTREL_TRY(gate.approach());
   const auto back = [&]() -> Status {

@@ -44,6 +44,8 @@ struct Config {
   // How to read those seeds whose files do not hold their plain bytes.
   std::vector<bundle::LocalCopy> sealed_seeds;
   bundle::Guard seed_guard;  // without one, a seed that hangs while it gives its bytes holds up that bundle
+  // Whether that bundle's --on-complete command is running, so that its files must stay. Called on any thread.
+  std::function<bool(const std::string& name)> hook_holds;
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.
