@@ -1,5 +1,7 @@
 #include "release/berth.hpp"
 
+#include <strings.h>
+
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
 #include "release/parcel.hpp"
@@ -8,10 +10,26 @@ namespace kestrel::release {
 
 using bundle::shown;
 
+namespace {
+
+// To FAT, names that differ only in letter case are one. So the later of two such gets a longer one, on any disk.
+Result<std::string> choose_folder(disk::FileSystem& disk, const std::string& to, const bundle::SignedHead& head) {
+  const std::string plain = fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix);
+  bool taken = false;
+  for (const disk::Entry& entry : KESTREL_TRY(disk.list(to))) {
+    if (entry.name == plain) return disk::join(to, plain);
+    taken |= ::strcasecmp(entry.name.c_str(), plain.c_str()) == 0;
+  }
+  if (!taken) return disk::join(to, plain);
+  return disk::join(to, fmt::format("{}-v{}.{:.8}{}", head->name, head->number, to_hex(head.id()), kParcelSuffix));
+}
+
+}  // namespace
+
 Result<std::unique_ptr<Berth>> Berth::take(disk::FileSystem& disk, const ExportRequest& request,
                                            const bundle::SignedHead& head) {
   KESTREL_TRY(disk::make_folders(disk, request.to));
-  const std::string folder = disk::join(request.to, fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix));
+  const std::string folder = KESTREL_TRY(choose_folder(disk, request.to, head));
   auto berth = std::make_unique<Berth>(disk, folder, Label{head, crypto::hmac(request.entropy, head.id())});
   KESTREL_TRY(berth->lock());
   KESTREL_TRY(disk::remove_tree(disk, berth->spare_));  // of an export that was cut short

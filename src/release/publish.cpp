@@ -5,14 +5,10 @@
 #include "release/lineage.hpp"
 #include "release/novelty.hpp"
 #include "release/secrets.hpp"
+#include "release/spare_room.hpp"
 
 namespace kestrel::release {
 namespace {
-
-// Each publication sets this much aside, so that a withdrawal can be recorded when the disk has filled up. It is eight
-// clusters of a large FAT32 volume.
-constexpr std::size_t kSpareBytes = 256 << 10;
-constexpr std::string_view kSpareFile = "_spare";
 
 std::string memo_path(const Lineage& lineage, const std::string& name) { return lineage.own_file(name + ".chunks"); }
 
@@ -128,6 +124,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                       old->head->is_private == built.head.is_private;
     if (same && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
+      if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
       return as_unchanged(std::move(published), *newest);
     }
     if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, **newest, old));
@@ -142,8 +139,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   KESTREL_TRY(sign_and_record(lineage, request, built.index, top, published));
   const bundle::VersionId id = published.signed_head->id();
   std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
-  const std::string spare = lineage.own_file(kSpareFile);
-  if (!disk.stat(spare)) std::ignore = disk::replace_file(disk, spare, Bytes(kSpareBytes));
+  set_room_aside(disk, lineage.own_file(""), request.name);
   return published;
 }
 
@@ -170,11 +166,13 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
     return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
   };
   Status recorded = record();
-  if (!recorded && recorded.error().kind == Error::Kind::no_space && disk.remove(lineage.own_file(kSpareFile))) {
+  while (!recorded && recorded.error().kind == Error::Kind::no_space &&
+         give_room_up(disk, lineage.own_file(""), request.name)) {
     recorded = record();
   }
   KESTREL_TRY(recorded);
   std::ignore = disk.remove(memo_path(lineage, request.name));
+  std::ignore = disk.remove(spare_path(lineage.own_file(""), request.name));
   return unchanged ? as_unchanged(std::move(published), *newest) : published;
 }
 

@@ -1,0 +1,14 @@
+// Room that is set aside in the publisher's folder, so that each bundle can be withdrawn when the disk has filled up.
+#pragma once
+
+#include "disk/file_system.hpp"
+
+namespace kestrel::release {
+
+std::string spare_path(const std::string& folder, const std::string& name);
+// Does nothing if it is set aside already, or if there is none.
+void set_room_aside(disk::FileSystem& disk, const std::string& folder, const std::string& name);
+// That bundle's own room, or else another's. False if none is left.
+bool give_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name);
+
+}  // namespace kestrel::release

@@ -1,0 +1,52 @@
+"""`withdraw` works on a full disk."""
+
+import subprocess
+
+import pytest
+from harness import kestrel, write_random
+from small_disk import SmallDisk
+
+
+@pytest.fixture
+def office(fleet):
+    return fleet.machine()
+
+
+@pytest.fixture
+def disk(office):
+    with SmallDisk(office.state) as disk:
+        yield disk
+
+
+@pytest.fixture
+def publish(office, disk, tmp_path):
+    path = write_random(tmp_path / "v1", 100_000)
+    return lambda name: kestrel("publish", path, "--name", name, *office.places[:6], under=disk.enter)
+
+
+def withdraw_when_full(office, disk, name):
+    disk.fill()
+    kestrel("withdraw", name, *office.places[:6], under=disk.enter)
+
+
+def test_every_bundle_can_be_withdrawn_from_a_disk_that_is_kept_full(office, disk, publish):
+    names = ["maps", "triage", "forms"]
+    for name in names:
+        publish(name)
+    for name in names:
+        withdraw_when_full(office, disk, name)
+
+
+def test_a_sparse_copy_keeps_the_room(office, disk, publish):
+    publish("maps")
+    for path in (disk.folder / "publisher").glob("*spare"):
+        subprocess.run(["fallocate", "--dig-holes", path], check=True)
+    withdraw_when_full(office, disk, "maps")
+
+
+def test_publishing_the_same_files_sets_the_room_aside(office, disk, publish):
+    publish("maps")
+    for path in (disk.folder / "publisher").glob("*spare"):
+        path.unlink()
+    publish("maps")
+    withdraw_when_full(office, disk, "maps")

@@ -1,0 +1,20 @@
+"""Exports are found, and kept apart, whatever else on the stick has a like name."""
+
+from harness import kestrel, snapshot, write_random
+
+
+def test_exports_never_differ_only_in_letter_case(fleet, tmp_path):
+    office, camp, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "v1/a", 1000).parent, "Maps")
+    kestrel("export", tmp_path / "first", *office.places[:6])
+    kestrel("import", tmp_path / "first", *camp.places)
+    kestrel("withdraw", "Maps", *office.places[:6])
+    office.publish(tmp_path / "v1", "maps")
+    office.publish(write_random(tmp_path / "v2/a", 1000, seed=2).parent, "maps")
+    for _ in range(2):
+        kestrel("export", stick, *office.places[:6])
+        names = [path.name.lower() for path in stick.iterdir()]
+        assert len(names) == len(set(names)) == 2
+    kestrel("import", stick, *camp.places)
+    assert not (camp.out / "Maps").exists()
+    assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v2")
