@@ -73,6 +73,7 @@ struct PeerStatus {
 enum class Currency : std::uint8_t {
   unknown,    // no witness is in reach
   awaited,    // one is, or a neighbour knows more, and heads or an answer are on their way
+  own_word,   // it has nobody to ask, and is a witness itself, as a publisher
   confirmed,  // since it started, it has known all that a witness knew
 };
 

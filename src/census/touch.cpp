@@ -12,11 +12,18 @@ constexpr Duration kFarewellLasts = 10min;
 
 void Touch::set_contacts(std::vector<link::Address> contacts) {
   contacts_ = std::move(contacts);
+  std::erase_if(answerers_, [&](const auto& pair) { return std::ranges::count(contacts_, pair.first) == 0; });
   has_contacts_ |= !contacts_.empty();
   changed_ = true;
 }
 
 void Touch::become_anchor() { changed_ |= !std::exchange(anchor_, true); }
+
+void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
+  if (std::ranges::count(contacts_, address) == 0) return;
+  answerers_[address] = peer;
+  changed_ = true;
+}
 
 void Touch::on_connected(link::ConnectionId connection) {
   known_.try_emplace(connection);
@@ -34,7 +41,10 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
     known.own.heard = bearing.serial;
     set_hops(known, bearing.hops);
   }
-  if (bearing.leaving && known.hops < hops()) farewell_at_ = now;
+  if (bearing.leaving && known.hops < hops()) {
+    farewell_at_ = now;
+    farewell_hops_ = hops();
+  }
   // A machine may know its own name by another address than others do.
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
   if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) become_anchor();
@@ -57,7 +67,7 @@ Time Touch::poll(Time now) {
   const std::uint32_t own_hops = hops();
   for (auto& [connection, known] : known_) {
     const link::Remote& remote = neighbours_.remote(connection);
-    const auto as_contact = is_contact(connection) ? std::optional(remote.address) : std::nullopt;
+    const auto as_contact = this->as_contact(connection);
     if (known.own.hops != own_hops || known.own.as_contact != as_contact) {
       known.own.hops = own_hops;
       known.own.as_contact = as_contact;
@@ -91,12 +101,27 @@ void Touch::leave(Time now) {
   }
 }
 
-bool Touch::may_have_missed_news(Time now) const {
-  return has_contacts_ && !in_touch() && now >= farewell_at_ + kFarewellLasts;
+bool Touch::may_have_missed_news(Time now) const { return has_contacts_ && !in_touch() && !was_left(now); }
+
+bool Touch::was_left(Time now) const { return now < farewell_at_ + kFarewellLasts && hops() > farewell_hops_; }
+
+std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) const {
+  const link::Remote& remote = neighbours_.remote(connection);
+  if (std::ranges::count(contacts_, remote.address) > 0) return remote.address;
+  for (const auto& [address, peer] : answerers_) {
+    if (peer == remote.id) return address;
+  }
+  return std::nullopt;
 }
 
-bool Touch::is_contact(link::ConnectionId connection) const {
-  return std::ranges::count(contacts_, neighbours_.remote(connection).address) > 0;
+std::vector<link::ConnectionId> Touch::ways(Time now) const {
+  std::vector<link::ConnectionId> nearer;
+  if (!has_contacts_ || !in_touch() || was_left(now)) return nearer;
+  const std::uint32_t own_hops = hops();
+  for (const auto& [connection, known] : known_) {
+    if (known.hops < own_hops) nearer.push_back(connection);
+  }
+  return nearer;
 }
 
 std::uint32_t Touch::hops() const {
@@ -111,6 +136,7 @@ void Touch::set_hops(Known& known, std::uint32_t hops) {
   known.hops = hops;
   if (known.hops < Bearing::kCutOff) ++at_hops_.at(known.hops);
   changed_ |= this->hops() != before;
+  if (this->hops() < before && this->hops() <= farewell_hops_) farewell_at_ = kLongAgo;  // the way is back
 }
 
 }  // namespace kestrel::census

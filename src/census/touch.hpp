@@ -22,6 +22,7 @@ class Touch {
   void set_contacts(std::vector<link::Address> contacts);
   void become_anchor();
 
+  void on_reached(const link::Address& address, const link::PeerId& peer);
   void on_connected(link::ConnectionId connection);
   void on_closed(link::ConnectionId connection);
   void on(Time now, link::ConnectionId from, const Bearing& bearing);
@@ -33,7 +34,12 @@ class Touch {
   // It has first contacts and no way to an anchor, and that is not because one has just said that it is stopping.
   [[nodiscard]] bool may_have_missed_news(Time now) const;
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
-  [[nodiscard]] bool is_contact(link::ConnectionId connection) const;
+  // Its address as a first contact. The connection may go to another, such as the one on its LAN.
+  [[nodiscard]] std::optional<link::Address> as_contact(link::ConnectionId connection) const;
+  [[nodiscard]] bool is_contact(link::ConnectionId connection) const { return as_contact(connection).has_value(); }
+  // The neighbours through which it is in touch, if it depends on any for news. A dead link shows only after a while,
+  // so they may be gone.
+  [[nodiscard]] std::vector<link::ConnectionId> ways(Time now) const;
 
  private:
   struct Known {
@@ -44,17 +50,21 @@ class Touch {
   };
 
   [[nodiscard]] std::uint32_t hops() const;
+  // Its way to an anchor has lately ended, but with a farewell.
+  [[nodiscard]] bool was_left(Time now) const;
   void set_hops(Known& known, std::uint32_t hops);
   void tell(Time now, link::ConnectionId connection, Known& known);
 
   Neighbours& neighbours_;
   std::vector<link::Address> contacts_;
+  std::map<link::Address, link::PeerId> answerers_;  // of the latest dial to each of them
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
   bool has_contacts_ = false, anchor_ = false;
   bool changed_ = false;  // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;
-  Time farewell_at_ = kLongAgo;  // of a neighbour through which it was in touch
+  Time farewell_at_ = kLongAgo;      // of a neighbour through which it was in touch
+  std::uint32_t farewell_hops_ = 0;  // its own distance until then
 };
 
 }  // namespace kestrel::census

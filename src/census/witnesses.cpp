@@ -4,6 +4,8 @@ namespace kestrel::census {
 namespace {
 
 constexpr Duration kAskEvery = 500ms, kCrowdedFor = 1min;
+constexpr Duration kSeekAfter = 2s, kSeekEvery = 10s;
+constexpr std::size_t kWaysAskedMax = 3;
 constexpr int kAsksPerAnswer = 8;  // a neighbour that leaves so many unanswered is not waited for
 constexpr std::size_t kAttestedMax = 4096;
 
@@ -36,6 +38,9 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
                       .met_blank = asker != known_.end() && asker->second.met_blank,
                       .learning = own_bundles_ < role_.stored_bundles,
                       .cut_off = touch_.may_have_missed_news(now)};
+  checks_until_ = now + kAsksPerAnswer * kAskEvery;
+  const std::vector<link::ConnectionId> ways = touch_.ways(now);
+  testimony.learning |= !ways.empty() && std::ranges::none_of(ways, [&](auto way) { return is_clear(now, way); });
   if (question.relay) {
     if (now > relays_until_) relays_since_ = now;
     relays_until_ = now + kAsksPerAnswer * kAskEvery;
@@ -48,7 +53,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
         testimony.learning = true;
       } else if (word->digest == own_ && is_witness(connection, known, *word) &&
                  testimony.backers.size() < kBackersMax) {
-        testimony.backers.push_back(neighbours_.remote(connection).address);
+        testimony.backers.push_back(*touch_.as_contact(connection));
       }
     }
   }
@@ -69,7 +74,8 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
 // While it is fetching, it needs one word from each contact, which may be gone by the end.
 Time Witnesses::poll(Time now) {
   const bool relays = now < relays_until_;
-  if (!role_.enquires && !relays) return kNever;
+  const bool checks = now < checks_until_;
+  if (!role_.enquires && !checks) return kNever;
   if (now < asked_at_ + kAskEvery) return asked_at_ + kAskEvery;
   asked_at_ = now;
   for (const auto& [connection, known] : known_) {
@@ -77,7 +83,37 @@ Time Witnesses::poll(Time now) {
     if (for_itself || (relays && touch_.is_contact(connection)))
       neighbours_.send(now, connection, Question{for_itself});
   }
+  if (checks) check_way(now);
   return now + kAskEvery;
+}
+
+// One that answers is enough.
+void Witnesses::check_way(Time now) {
+  std::vector<link::ConnectionId> ways = touch_.ways(now);
+  const auto clear = std::ranges::find_if(ways, [&](auto way) { return is_clear(now, way); });
+  if (clear != ways.end()) ways = {*clear};
+  const std::size_t first = ways.size() > kWaysAskedMax ? neighbours_.random().below(ways.size()) : 0;
+  for (std::size_t i = 0; i < std::min(ways.size(), kWaysAskedMax); ++i) {
+    neighbours_.send(now, ways[(first + i) % ways.size()], Question{});
+  }
+}
+
+std::vector<link::Address> Witnesses::contacts_to_seek(Time now) {
+  if (!role_.enquires || !complete_ || known_.empty() || currency(now) != Currency::unknown) {
+    seek_at_ = kNever;
+    return {};
+  }
+  if (seek_at_ == kNever) seek_at_ = now + kSeekAfter;
+  if (now < seek_at_) return {};
+  seek_at_ = now + kSeekEvery;
+  std::vector<link::Address> missing = touch_.contacts();
+  for (const auto& [connection, known] : known_) std::erase(missing, touch_.as_contact(connection));
+  return missing;
+}
+
+bool Witnesses::is_clear(Time now, link::ConnectionId way) const {
+  const Testimony* word = recent_word(now, way);
+  return word != nullptr && !word->learning && !word->cut_off && word->digest.height <= own_.height;
 }
 
 Currency Witnesses::currency(Time now) const {
@@ -89,7 +125,8 @@ Currency Witnesses::currency(Time now) const {
                           : stands_for_contact(connection);
   }
   if (confirmed_) return Currency::confirmed;
-  return awaited ? Currency::awaited : Currency::unknown;
+  if (awaited) return Currency::awaited;
+  return publisher_ && !role_.has_contacts ? Currency::own_word : Currency::unknown;
 }
 
 bool Witnesses::stands_for_contact(link::ConnectionId connection) const {

@@ -4,7 +4,8 @@
 // Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
 // whose own publication is among the heads; a first contact, unless it is cut off itself, or was blank when they met
 // and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
-// contacts, every neighbour stands in for one.
+// contacts, every neighbour stands in for one. A peer that hears of versions through others first checks that they
+// still answer, and so do they in turn.
 #pragma once
 
 #include <map>
@@ -31,12 +32,16 @@ class Witnesses {
   void set_contacts(std::vector<link::Address> contacts) { touch_.set_contacts(std::move(contacts)); }
   void set_own(const PeerStatus& status);
 
+  void on_reached(const link::Address& address, const link::PeerId& peer) { touch_.on_reached(address, peer); }
   void on_connected(link::ConnectionId connection);
   void on_deferred(Time now, const link::Address& address, Duration wait);
   void on_closed(link::ConnectionId connection) { known_.erase(connection); }
   void on(Time now, link::ConnectionId from, const Question& question);
   void on(Time now, link::ConnectionId from, const Testimony& testimony);
   Time poll(Time now);
+  // The first contacts to dial now. A peer that has neighbours seldom does, but one may be up by now, or be one of
+  // them.
+  std::vector<link::Address> contacts_to_seek(Time now);
 
   [[nodiscard]] Currency currency(Time now) const;
 
@@ -47,6 +52,9 @@ class Witnesses {
     Time word_at = kLongAgo;
   };
 
+  void check_way(Time now);
+  // Whether its latest testimony shows that no news is held up behind it.
+  [[nodiscard]] bool is_clear(Time now, link::ConnectionId way) const;
   [[nodiscard]] bool stands_for_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const;
   // Its latest testimony, if that is recent.
@@ -62,8 +70,9 @@ class Witnesses {
   bool publisher_ = false, complete_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
-  Time asked_at_ = kLongAgo;
-  Time deferred_until_ = kLongAgo;                          // a first contact is there, and has said to come back
+  Time asked_at_ = kLongAgo, seek_at_ = kNever;
+  Time checks_until_ = kLongAgo;    // it has been asked, and so asks those through which it is in touch
+  Time deferred_until_ = kLongAgo;  // a first contact is there, and has said to come back
   Time relays_since_ = kLongAgo, relays_until_ = kLongAgo;  // it asks its contacts on a neighbour's behalf
 };
 

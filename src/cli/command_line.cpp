@@ -154,7 +154,11 @@ Exit parse_and_run(int argc, const char* const* argv) {
 
 Exit run_command_line(int argc, const char* const* argv) {
   try {
-    return parse_and_run(argc, argv);
+    const Exit exit = parse_and_run(argc, argv);
+    const Status written = host::output_status();
+    if (written) return exit;
+    refuse(written.error().message);
+    return exit == Exit::done ? Exit::incomplete : exit;
   } catch (const std::exception& error) {  // the system is out of memory, threads or descriptors
     refuse(error.what());
     return Exit::incomplete;

@@ -1,5 +1,6 @@
 #include "cli/completion_hook.hpp"
 
+#include <csignal>
 #include <thread>
 
 #include "bundle/target.hpp"
@@ -22,6 +23,11 @@ constexpr int kSignalCodes = 128;  // a shell's exit codes above this stand for 
 // The command begins only once its process is on record, and with the limit on open files that this one was given.
 constexpr std::string_view kLauncher = R"(read -r _ || exit; ulimit -Sn "$2"; exec /bin/sh -c "$1" </dev/null)";
 
+// Only these signals come with a stop. Any other code is the command's own failure, such as the 255 of ssh.
+bool ended_by_a_stop(int code) {
+  return std::ranges::count(std::array{SIGHUP, SIGINT, SIGKILL, SIGTERM}, code - kSignalCodes) > 0;
+}
+
 void sleep_for(Duration pause) { std::this_thread::sleep_for(pause); }
 
 }  // namespace
@@ -39,8 +45,15 @@ CompletionHook::CompletionHook(std::string command, const std::string& state, Ho
 }
 
 CompletionHook::~CompletionHook() {
+  wind_down([] {});
+}
+
+void CompletionHook::wind_down(std::function<void()> then) {
   stopping_ = true;
-  worker_.post([this] { settle_all(); });
+  worker_.post([this, then = std::move(then)] {
+    settle_all();
+    then();
+  });
 }
 
 // ---- On the loop's thread ----
@@ -155,7 +168,7 @@ Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job) {
     return settle(job, kSyncHoldsTurn);
   }
   if (!sync) return tl::unexpected(code.error());  // it never began
-  attempts.cut_short = code.value_or(0) > kSignalCodes || stopping_;
+  attempts.cut_short = ended_by_a_stop(code.value_or(0)) || stopping_;
   if (const Status saved = records_.save_attempts(head->name, attempts); !saved) warn(head, saved.error().message);
   announce(head, KESTREL_TRY(Result<int>(code)));
   return failure(Error::Kind::io, "the command exited with {}", *code);
@@ -226,12 +239,17 @@ Result<CompletionHook::Outcome> CompletionHook::settle(Job& job, Duration patien
   return synced ? Outcome::unrecorded : Outcome::syncing;
 }
 
-// Nothing else uses the jobs by now. One that is still not recorded runs again at the next start.
+// One that is still not recorded runs again at the next start.
 void CompletionHook::settle_all() {
-  const Time deadline = host::now() + kSyncHoldsStop;
-  for (const auto& [name, job] : jobs_) {
+  settle_by_ = std::min(settle_by_, host::now() + kSyncHoldsStop);
+  std::unique_lock lock(mutex_);
+  const auto jobs = jobs_;
+  lock.unlock();
+  for (const auto& [name, job] : jobs) {
     if (!job->sync) continue;
-    if (const auto settled = settle(*job, deadline - host::now()); !settled) warn(job->head, settled.error().message);
+    const Result<Outcome> settled = settle(*job, std::max<Duration>(settle_by_ - host::now(), kSyncHoldsTurn));
+    if (!settled) warn(job->head, settled.error().message);
+    if (settled == Outcome::done) report_(job->head, census::Obstacle::none);
   }
 }
 

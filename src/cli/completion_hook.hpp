@@ -26,9 +26,11 @@ class CompletionHook {
   using Report = std::function<void(const bundle::SignedHead& head, census::Obstacle outcome)>;
 
   CompletionHook(std::string command, const std::string& state, HookHold& hold, Screen& screen, Report report);
-  // Waits for the command that runs, for the versions that have not had their first turn, and for a while for the
-  // disks.
+  // Winds down, and waits for that.
   ~CompletionHook();
+  // Starts no more repeats. Calls `then`, on another thread, after the command that runs, the versions that have not
+  // had their first turn, and a while for the disks.
+  void wind_down(std::function<void()> then);
 
   void on_complete(const node::CompleteEvent& event);
   // Starts the repeats that are due, and the turns of installed versions that a newer one has yet to replace.
@@ -78,6 +80,7 @@ class CompletionHook {
   std::uint64_t process_;
   std::atomic<bool> stopping_ = false;
   bool stray_runs_ = false;  // the worker's own: an earlier peer's command has not ended
+  Time settle_by_ = kNever;  // the worker's own: how long a stop waits for the disks
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Job>> jobs_;  // by name
   host::Worker worker_;                               // last: its thread uses the rest

@@ -14,40 +14,39 @@ class FinishLine {
   static constexpr Duration kSearchFor = 10s;  // for a witness
   static constexpr Duration kAwaitFor = 2min;  // for the word or the heads of one that is connected
 
-  FinishLine(Time started_at, bool has_contacts) : news_at_(started_at), has_contacts_(has_contacts) {}
+  explicit FinishLine(Time started_at) : news_at_(started_at) {}
 
-  void observe(Time now, const node::NodeStatus& peer) {
+  // Returns whether it is time to stop. The answer then stands.
+  bool observe(Time now, const node::NodeStatus& peer) {
     const auto any = [&](census::Obstacle obstacle) {
       return std::ranges::count(peer.bundles, obstacle, &node::BundleStatus::obstacle) > 0;
     };
-    complete_ =
+    const bool complete =
         !peer.bundles.empty() && !any(census::Obstacle::hook_running) &&
         std::ranges::count(peer.bundles, node::Phase::complete, &node::BundleStatus::phase) == std::ssize(peer.bundles);
-    obstructed_ = any(census::Obstacle::hook_failed) || any(census::Obstacle::publication_ignored);
-    currency_ = peer.currency;
-    if (!complete_ || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
+    if (!complete || (peer.neighbours > 0 && !std::exchange(heard_, true))) news_at_ = now;
+    const bool confirmed = peer.currency == census::Currency::confirmed;
+    const Duration patience = peer.currency == census::Currency::awaited ? kAwaitFor : kSearchFor;
+    if (!complete || (!confirmed && now < news_at_ + patience)) return false;
+
+    if (!confirmed && peer.currency != census::Currency::own_word) {
+      doubt_ = heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
+                      : "no peer answered, so the fleet may have newer versions than these";
+    } else if (std::ranges::all_of(peer.bundles, [](const auto& bundle) { return bundle.head->withdrawn; })) {
+      doubt_ = "every bundle has been withdrawn, so nothing is installed";
+    }
+    succeeded_ = doubt_.empty() && !any(census::Obstacle::hook_failed) && !any(census::Obstacle::publication_ignored);
+    return true;
   }
 
-  [[nodiscard]] bool crossed(Time now) const {
-    const Duration patience = currency_ == census::Currency::awaited ? kAwaitFor : kSearchFor;
-    return complete_ && (currency_ == census::Currency::confirmed || now >= news_at_ + patience);
-  }
-  // A peer that has been given nobody to ask, and has found nobody, goes by what it knows.
-  [[nodiscard]] bool current() const {
-    return currency_ == census::Currency::confirmed || (currency_ == census::Currency::unknown && !has_contacts_);
-  }
-  [[nodiscard]] bool succeeded() const { return complete_ && current() && !obstructed_; }
-  // Empty if a witness has confirmed the versions.
-  [[nodiscard]] std::string_view doubt() const {
-    if (currency_ == census::Currency::confirmed) return "";
-    return heard_ ? "no first contact or publisher confirmed these versions, so the fleet may have newer ones"
-                  : "no peer answered, so the fleet may have newer versions than these";
-  }
+  [[nodiscard]] bool succeeded() const { return succeeded_; }
+  // Why it did not succeed, unless the log has that already.
+  [[nodiscard]] std::string_view doubt() const { return doubt_; }
 
  private:
   Time news_at_;
-  census::Currency currency_ = census::Currency::unknown;
-  bool has_contacts_, heard_ = false, complete_ = false, obstructed_ = false;
+  std::string_view doubt_;
+  bool heard_ = false, succeeded_ = false;
 };
 
 }  // namespace kestrel::cli

@@ -11,6 +11,7 @@
 #include "host/clock.hpp"
 #include "host/machine_mark.hpp"
 #include "host/patience.hpp"
+#include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
 #include "release/sealed_seeds.hpp"
 #include "store/claim.hpp"
@@ -21,6 +22,7 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kLabelBytesMax = link::kSiteBytesMax;
+constexpr Duration kReaderHoldsStop = 2s, kReaderHoldsExit = 1min;  // without reading a byte
 
 Result<link::Address> parse_listen(std::string_view text) {
   return parse_local_address(text, "::", host::kDefaultPort);
@@ -93,7 +95,7 @@ class Run final : public Command, private host::Observer {
     KESTREL_TRY(drop_missing_seeds());
     release::unseal_seeds(disk_, {fleet.publisher, fleet.secret}, config_.store);
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
-    finish_.emplace(started_at, !config_.contacts.empty());
+    finish_.emplace(started_at);
     config_.node.has_hook = !hook_command_.empty();
     config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty(), count_stored_bundles()};
     if (http_) KESTREL_TRY(check_http(*http_));
@@ -106,14 +108,19 @@ class Run final : public Command, private host::Observer {
     page_.emplace(*daemon_, config_.store.state, fleet, *screen_);
     if (http_) KESTREL_TRY(page_->serve(*http_));
     host::notify_service_manager("READY=1");
-    daemon_->run(signals);
+    const host::SignalWatch watch(
+        signals, [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
+    daemon_->run();
     report_->await_output();
     page_.reset();
-    host::notify_service_manager("STOPPING=1");
+    if (!watch.signalled()) host::notify_service_manager("STOPPING=1");
     report_->on_stopping();
     publications_.reset();
     hook_.reset();
     daemon_.reset();  // last, since it keeps the state folder locked
+    if (!screen_->drain_while_read([&] { return watch.signalled() ? kReaderHoldsStop : kReaderHoldsExit; })) {
+      screen_->warn("standard output did not take all the events");
+    }
     return !exit_when_complete_ || finish_->succeeded() ? Exit::done : Exit::incomplete;
   }
 
@@ -204,11 +211,19 @@ class Run final : public Command, private host::Observer {
     const bool settled = publications_->on_tick(health.node);
     if (hook_) hook_->on_tick(now, health.node.bundles);
     if (!exit_when_complete_ || stopping_ || !settled) return;
-    finish_->observe(now, health.node);
-    stopping_ = finish_->crossed(now);
+    stopping_ = finish_->observe(now, health.node);
     if (!stopping_) return;
     if (!finish_->doubt().empty()) screen_->warn(finish_->doubt());
-    daemon_->stop();
+    daemon_->stop(store::Pruning::finish);
+  }
+
+  // The peer stays in the fleet until it can tell how its command has ended. Pruning can take minutes, so it is left
+  // for the next start.
+  void on_signal() {
+    if (std::exchange(stopping_, true)) return;
+    host::notify_service_manager("STOPPING=1");
+    if (!hook_) return daemon_->stop(store::Pruning::leave);
+    hook_->wind_down([this] { daemon_->post([this](node::Node&, Time) { daemon_->stop(store::Pruning::leave); }); });
   }
 
   host::PosixFileSystem disk_;
@@ -217,7 +232,7 @@ class Run final : public Command, private host::Observer {
   std::optional<host::HostPort> http_;
   std::uint32_t parent_ = 0;
   bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_recode_ = false;
-  bool stopping_ = false;  // at the finish line, whose answer then stands
+  bool stopping_ = false;  // after a signal, or at the finish line
 
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this
   std::optional<Screen> screen_;

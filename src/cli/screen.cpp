@@ -97,7 +97,7 @@ void Screen::write(Stream stream, std::string text) {
   if (auto& background = stream == Stream::out ? out_ : err_) {
     background->write(std::move(text));
   } else {
-    std::ignore = host::write_to(stream, text);  // a reader that has gone does not undo the command's work
+    std::ignore = host::write_to(stream, text);  // the command's work goes on, and its exit code tells
   }
 }
 

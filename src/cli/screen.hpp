@@ -31,6 +31,8 @@ class Screen {
   void warn(std::string_view message) { log("warning: ", message); }
   // Waits a little for the results so far to be written, and returns whether they were.
   bool drain() { return !out_ || out_->drain(); }
+  // Likewise, until their reader has paused for longer than `patience` says.
+  bool drain_while_read(const std::function<Duration()>& patience) { return !out_ || out_->drain_while_read(patience); }
 
   // Whether show() does anything, and how much room it has.
   [[nodiscard]] std::optional<host::TerminalSize> room() const;

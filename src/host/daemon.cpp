@@ -61,17 +61,16 @@ void Daemon::open_control() {
   }
 }
 
-void Daemon::run(StopSignals& signals) {
+void Daemon::run() {
   if (const auto advice = network_.socket().buffer_advice()) emit(node::LogEvent{node::LogEvent::Level::info, *advice});
   const int socket_fd = network_.socket().fd.get();
   Waiter waiter;
-  const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd()), signal = waiter.add(signals.fd());
+  const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd());
   const auto lan = waiter.add(lan_ ? lan_->fd() : -1), spare = waiter.add(-1);
   for (Cadence::Rest rest{reader_.now()}; !stopping_;) {
     waiter.set(datagrams, rest.listen ? socket_fd : -1);
     waiter.set(spare, rest.listen ? network_.spare_fd() : -1);
     waiter.wait(rest.until);
-    if (waiter.ready(signal) && signals.take()) break;
     rest = cadence_.after(take_turn({waiter.ready(mail), waiter.ready(lan)}));
   }
   shut_down();
@@ -86,10 +85,9 @@ void Daemon::shut_down() {
   node_->poll(now);
   network_.flush(now);
 
-  // The store's last commit may complete a bundle or announce a loss. Pruning can take minutes, so after a signal it
-  // is left for the next start.
+  // The store's last commit may complete a bundle or announce a loss.
   bool closed = false;
-  saver_.post([this, &closed, pruning = stopping_ ? store::Pruning::finish : store::Pruning::leave] {
+  saver_.post([this, &closed, pruning = stopping_.value_or(store::Pruning::leave)] {
     store_->close(pruning);
     mailbox_->post([&closed] { closed = true; });
   });

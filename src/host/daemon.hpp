@@ -47,14 +47,16 @@ class Daemon final : private node::Ports {
   Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer);
 
   [[nodiscard]] const link::Address& address() const { return network_.socket().address; }
-  // Returns after a signal or stop(), once all is saved and reported.
-  void run(StopSignals& signals);
+  // Returns after stop(), once all is saved and reported.
+  void run();
   // From the loop's thread.
-  void stop() { stopping_ = true; }
+  void stop(store::Pruning pruning) { stopping_ = pruning; }
   // Before run(), or after it.
   node::Node& idle_node() { return *node_; }
   // From any thread: has the task run on the loop's. It is dropped if run() returns first.
   void post(std::function<void(node::Node&, Time)> task);
+  // The same, for a thread that may outlive this.
+  [[nodiscard]] control::PostToLoop poster();
 
  private:
   void send(const link::Address& to, ByteView datagram) override;
@@ -67,7 +69,6 @@ class Daemon final : private node::Ports {
   };
   void open_lan(const crypto::Secret& fleet_secret);
   void open_control();
-  [[nodiscard]] control::PostToLoop poster();
   Cadence::Turn take_turn(Ready ready);
   void on_notice(store::Notice notice);
   void shut_down();
@@ -93,7 +94,7 @@ class Daemon final : private node::Ports {
   Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
   std::size_t sent_ = 0;
-  bool stopping_ = false;
+  std::optional<store::Pruning> stopping_;
 };
 
 }  // namespace kestrel::host

@@ -1,14 +1,18 @@
 #include "host/output.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 
+#include "host/clock.hpp"
 #include "host/fd.hpp"
 #include "host/system.hpp"
 
@@ -18,11 +22,12 @@ namespace {
 constexpr std::size_t kOfferedBytesMax = 16 << 10;
 constexpr std::size_t kWaitingBytesMax = 4 << 20;
 constexpr Duration kDrainTimeMax = 2s;
+constexpr Duration kRetryEvery = 200ms;
 
-}  // namespace
+std::atomic<int> output_error = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables): so is the stream
 
-Status write_to(Stream stream, std::string_view text) {
-  const int fd = static_cast<int>(stream);
+// Leaves in `text` what was not written. Returns an error number, or zero.
+int write_from(int fd, std::string_view& text) {
   while (!text.empty()) {
     const ssize_t count = uninterrupted([&] { return ::write(fd, text.data(), text.size()); });
     if (count >= 0) {
@@ -31,10 +36,41 @@ Status write_to(Stream stream, std::string_view text) {
       pollfd writable{.fd = fd, .events = POLLOUT};
       ::poll(&writable, 1, -1);
     } else {
-      return system_failure("write to", stream == Stream::out ? "standard output" : "standard error");
+      return errno;
     }
   }
-  return {};
+  return 0;
+}
+
+bool is_lack_of_room(int error) { return error == ENOSPC || error == EDQUOT; }
+
+// A file's last block would take the start of a line, and the process may end before there is room for the rest.
+int reserve(int fd, std::size_t bytes) {
+  struct stat file {};
+  if (::fstat(fd, &file) < 0 || !S_ISREG(file.st_mode) || file.st_blksize <= 0) return 0;
+  const auto length = static_cast<off_t>(bytes);
+  if (file.st_size % file.st_blksize + length <= file.st_blksize) return 0;
+  return ::fallocate(fd, FALLOC_FL_KEEP_SIZE, file.st_size, length) < 0 && is_lack_of_room(errno) ? errno : 0;
+}
+
+int unread_bytes(int fd) {
+  int bytes = 0;
+  ::ioctl(fd, FIONREAD, &bytes);
+  return bytes;
+}
+
+}  // namespace
+
+Status write_to(Stream stream, std::string_view text) {
+  const int error = write_from(static_cast<int>(stream), text);
+  if (error == 0) return {};
+  if (int none = 0; stream == Stream::out && error != EPIPE) output_error.compare_exchange_strong(none, error);
+  return system_failure("write to", stream == Stream::out ? "standard output" : "standard error", error);
+}
+
+Status output_status() {
+  if (output_error == 0) return {};
+  return system_failure("write to", "standard output", output_error);
 }
 
 std::optional<TerminalSize> terminal_size(Stream stream) {
@@ -50,7 +86,10 @@ struct BackgroundOutput::Shared {
   std::condition_variable changed;
   std::deque<std::string> texts;  // the first stays until it is written
   std::size_t bytes = 0;
+  int fd = -1;
   bool closing = false;
+  bool no_room = false;  // for the first text
+  bool lost = false;     // a text could not be written, and never will be
 
   bool push(std::string text, std::size_t bytes_max) {
     const std::lock_guard lock(mutex);
@@ -61,15 +100,22 @@ struct BackgroundOutput::Shared {
     return true;
   }
 
-  void run(Stream stream) {
+  void run() {
     std::unique_lock lock(mutex);
     while (true) {
       changed.wait(lock, [&] { return closing || !texts.empty(); });
       if (texts.empty()) return;
       const std::string text = std::move(texts.front());
-      lock.unlock();
-      std::ignore = write_to(stream, text);  // with nobody to tell, the peer's work goes on
-      lock.lock();
+      for (std::string_view rest = text;;) {
+        lock.unlock();
+        int error = reserve(fd, rest.size());
+        if (error == 0) error = write_from(fd, rest);
+        lock.lock();
+        no_room = is_lack_of_room(error);
+        lost |= error != 0 && !no_room;
+        if (!no_room) break;
+        if (changed.wait_for(lock, kRetryEvery, [&] { return closing; })) return;
+      }
       bytes -= text.size();
       texts.pop_front();
       if (texts.empty()) changed.notify_all();
@@ -78,7 +124,8 @@ struct BackgroundOutput::Shared {
 };
 
 BackgroundOutput::BackgroundOutput(Stream stream) : shared_(std::make_shared<Shared>()) {
-  std::thread([shared = shared_, stream] { shared->run(stream); }).detach();
+  shared_->fd = static_cast<int>(stream);
+  std::thread([shared = shared_] { shared->run(); }).detach();
 }
 
 BackgroundOutput::~BackgroundOutput() {
@@ -90,7 +137,19 @@ BackgroundOutput::~BackgroundOutput() {
 
 bool BackgroundOutput::drain() {
   std::unique_lock lock(shared_->mutex);
-  return shared_->changed.wait_for(lock, kDrainTimeMax, [&] { return shared_->texts.empty(); });
+  return shared_->changed.wait_for(lock, kDrainTimeMax, [&] { return shared_->texts.empty(); }) && !shared_->lost;
+}
+
+// A pipe takes more only when a whole page has been read, so what it holds is watched too.
+bool BackgroundOutput::drain_while_read(const std::function<Duration()>& patience) {
+  std::unique_lock lock(shared_->mutex);
+  std::pair<std::size_t, int> backlog;
+  for (Time read_at = now(); !shared_->changed.wait_for(lock, kRetryEvery, [&] { return shared_->texts.empty(); });) {
+    const std::pair latest(shared_->bytes, unread_bytes(shared_->fd));
+    if (std::exchange(backlog, latest) != latest) read_at = now();
+    if (shared_->no_room || now() - read_at > patience()) return false;
+  }
+  return !shared_->lost;
 }
 
 void BackgroundOutput::write(std::string text) { shared_->push(std::move(text), kWaitingBytesMax); }

@@ -1,6 +1,7 @@
 // Standard output and standard error.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +15,8 @@ enum class Stream : std::uint8_t { out = 1, err = 2 };
 
 // Blocks until all is written.
 Status write_to(Stream stream, std::string_view text);
+// The first failure of that for standard output, unless its reader has merely gone, as `head` does.
+Status output_status();
 
 struct TerminalSize {
   std::size_t columns, rows;
@@ -22,7 +25,7 @@ struct TerminalSize {
 std::optional<TerminalSize> terminal_size(Stream stream);
 
 // Writes from a thread of its own, so that a reader who stops reading cannot stop the peer. Each text is written
-// whole or not at all.
+// whole or not at all. One that finds the disk full waits for room.
 class BackgroundOutput {
  public:
   explicit BackgroundOutput(Stream stream);
@@ -35,6 +38,8 @@ class BackgroundOutput {
   bool offer(std::string text);
   // Waits a little for all that is waiting to be written, and returns whether it was.
   bool drain();
+  // Likewise, but for as long as the reader goes on reading. `patience` is asked how long it may pause.
+  bool drain_while_read(const std::function<Duration()>& patience);
 
  private:
   struct Shared;

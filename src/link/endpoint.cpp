@@ -174,6 +174,7 @@ bool Endpoint::receive_initiation(Time now, const Address& from, const Local& at
 bool Endpoint::receive_reply(Time now, ByteView datagram) {
   const auto agreement = handshaker_->read_reply(now, datagram);
   if (!agreement) return false;
+  listener_.on_reached(agreement->remote.address, agreement->remote.id);
   if (Connection* forgotten = find(agreement->doubted)) retire(now, *forgotten);
   for (Connection* other : connections_to(agreement->remote.id)) {
     if (other->run() != agreement->hello.run || !is_open(*other) || other->is_doubted()) continue;

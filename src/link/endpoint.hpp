@@ -108,6 +108,8 @@ class Listener {
   virtual Reception screen(Time /*now*/, const Remote& /*caller*/) { return {}; }
   // The dial to this address has ended with a deferral.
   virtual void on_deferred(Time /*now*/, const Address& /*address*/, Duration /*wait*/, ByteView /*advice*/) {}
+  // A dial to this address was answered by this peer, which may already be connected under another.
+  virtual void on_reached(const Address& /*address*/, const PeerId& /*peer*/) {}
   // The other end holds the fleet's secret and receives at its address. Only a dialler gets a greeting.
   virtual void on_connected(Time now, ConnectionId connection, ByteView greeting) = 0;
   // Authentic, never empty and never a repeat, but perhaps out of order.

@@ -62,6 +62,10 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     census_.witnesses().on_deferred(now, address, wait);
   }
 
+  void on_reached(const link::Address& address, const link::PeerId& peer) override {
+    census_.witnesses().on_reached(address, peer);
+  }
+
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {
     const bool stays = membership_.on_connected(now, connection);
     swarm_.on_connected(now, connection, greeting, stays);
@@ -159,6 +163,9 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
                          : now - fed_at_ > kStarvedAfter ? Need::starved
                                                          : Need::more);
     membership_.set_upload(now, upload());
+    for (const link::Address& contact : census_.witnesses().contacts_to_seek(now)) {
+      endpoint_.dial(now, contact, {.gap_first = 500ms});
+    }
     for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
     membership_.set_news_end(news_.end());
   }

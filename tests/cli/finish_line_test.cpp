@@ -10,44 +10,41 @@ using census::Obstacle;
 
 constexpr Time kStart{1h};
 
-FinishLine after(Currency currency, bool has_contacts = true, node::Phase phase = node::Phase::complete,
-                 Obstacle obstacle = Obstacle::none) {
+node::NodeStatus peer(Currency currency, node::Phase phase = node::Phase::complete,
+                      Obstacle obstacle = Obstacle::none) {
   const auto head = bundle::SignedHead::sign({.name = "maps", .number = 1, .root = {.bytes = 1}}, {}).value();
-  FinishLine line(kStart, has_contacts);
-  line.observe(kStart, {.bundles = {{.head = head, .phase = phase, .obstacle = obstacle}}, .currency = currency});
-  return line;
+  return {.bundles = {{.head = head, .phase = phase, .obstacle = obstacle}}, .currency = currency};
 }
 
-TEST(FinishLine, AWitnessEndsTheWaitAtOnce) {
-  EXPECT_TRUE(after(Currency::confirmed).crossed(kStart));
-  EXPECT_TRUE(after(Currency::confirmed).succeeded());
+// Whether it succeeds, if it stops after so long.
+std::optional<bool> after(Duration wait, const node::NodeStatus& status) {
+  FinishLine line(kStart);
+  if (line.observe(kStart + wait, status)) return line.succeeded();
+  EXPECT_FALSE(line.succeeded());
+  return std::nullopt;
 }
+
+TEST(FinishLine, AWitnessEndsTheWaitAtOnce) { EXPECT_EQ(after(0s, peer(Currency::confirmed)), true); }
 
 TEST(FinishLine, NoTimeMakesUpForOne) {
   for (const Currency currency : {Currency::unknown, Currency::awaited}) {
-    EXPECT_FALSE(after(currency).crossed(kStart + 1s));
-    EXPECT_TRUE(after(currency).crossed(kStart + 1h));
-    EXPECT_FALSE(after(currency).succeeded());
+    EXPECT_EQ(after(1s, peer(currency)), std::nullopt);
+    EXPECT_EQ(after(1h, peer(currency)), false);
   }
-  EXPECT_FALSE(after(Currency::awaited).crossed(kStart + FinishLine::kSearchFor));
+  EXPECT_EQ(after(FinishLine::kSearchFor, peer(Currency::awaited)), std::nullopt);
 }
 
-TEST(FinishLine, WithNobodyToAskItGoesByWhatItKnows) {
-  EXPECT_FALSE(after(Currency::unknown, false).crossed(kStart + 1s));
-  EXPECT_TRUE(after(Currency::unknown, false).succeeded());
-  EXPECT_FALSE(after(Currency::awaited, false).succeeded());
+TEST(FinishLine, APublisherTakesItsOwnWordOnlyAfterASearch) {
+  EXPECT_EQ(after(1s, peer(Currency::own_word)), std::nullopt);
+  EXPECT_EQ(after(FinishLine::kSearchFor, peer(Currency::own_word)), true);
 }
 
 TEST(FinishLine, NeedsABundleAndEveryCopyAndHook) {
-  FinishLine blank(kStart, true);
-  blank.observe(kStart, {.currency = Currency::confirmed});
-  EXPECT_FALSE(blank.crossed(kStart + 1h));
-  EXPECT_FALSE(after(Currency::confirmed, true, node::Phase::indexing).crossed(kStart + 1h));
-  EXPECT_FALSE(after(Currency::confirmed, true, node::Phase::complete, Obstacle::hook_running).crossed(kStart + 1h));
+  EXPECT_EQ(after(1h, {.currency = Currency::confirmed}), std::nullopt);
+  EXPECT_EQ(after(1h, peer(Currency::confirmed, node::Phase::indexing)), std::nullopt);
+  EXPECT_EQ(after(1h, peer(Currency::confirmed, node::Phase::complete, Obstacle::hook_running)), std::nullopt);
   for (const Obstacle obstacle : {Obstacle::hook_failed, Obstacle::publication_ignored}) {
-    const FinishLine line = after(Currency::confirmed, true, node::Phase::complete, obstacle);
-    EXPECT_TRUE(line.crossed(kStart));
-    EXPECT_FALSE(line.succeeded());
+    EXPECT_EQ(after(0s, peer(Currency::confirmed, node::Phase::complete, obstacle)), false);
   }
 }
 

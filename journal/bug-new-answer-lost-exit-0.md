@@ -1,0 +1,11 @@
+# A command whose answer could not be written gave 0
+
+**Found by** a model testing programs that use Kestrel's output. `status`, `verify` and `fleet` with `--json > FILE` on a full disk wrote
+nothing, said nothing and gave 0.
+
+**Cause.** Each ignored the result of its writes.
+
+**Fix.** The first failure is kept, and every command ends by naming it and giving 1 in place of 0. The command's work is still done.
+A reader that has closed its pipe, as `head` does, is no failure.
+
+**Test.** `test_an_answer_that_cannot_be_written_is_no_success` in `tests/system/test_exits.py`.

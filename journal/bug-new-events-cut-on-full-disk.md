@@ -1,0 +1,14 @@
+# A full disk cut an event and lost a `discarded`
+
+**Found by** a model testing programs that use Kestrel's output. With `run --json >> FILE` a line was cut, the next was glued to it, and
+progress fell unannounced.
+
+**Cause.** The output's thread dropped the rest of a line after an error, and then reported that all had been written.
+
+**Fix.** It reserves a line's room before it writes, and waits for room. A line that cannot be written, for any reason, no longer
+counts as heard, so a `discarded` is saved for the next start. Where a file system cannot reserve room, a line is finished once
+there is some, but stays cut if the peer ends first.
+
+**Test.** `test_a_full_disk_cuts_no_event_and_hides_no_loss` in `tests/system/test_exits.py`.
+
+**Cost.** An `fstat` for each line, and an `fallocate` for each block of a log file.

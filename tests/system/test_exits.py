@@ -1,0 +1,180 @@
+"""An exit code of 0 needs a confirmation, and a peer that ends has said all that it had to say."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import KESTREL, PATIENCE_S, events_in, kestrel, wait_until, write_random
+from small_disk import SmallDisk
+from test_fleet import ask_json, join
+from test_go import dead_contact  # noqa: F401
+from test_hooks import gate, until  # noqa: F401
+from test_lan import plug_in  # noqa: F401
+from test_run_options import full_pipe
+
+# ruff: noqa: F811
+
+EXIT = "--exit-when-complete"
+
+
+@pytest.fixture
+def office(fleet, tmp_path):
+    return fleet.source(write_random(tmp_path / "v1", 100_000), "--name", "office")
+
+
+@pytest.fixture
+def laptop(fleet, office):
+    """It has the bundle, and is off."""
+    machine = join(fleet, office, "laptop", EXIT)
+    assert machine.wait_for_exit() == 0
+    return machine
+
+
+def give_it_time(machine, seconds):
+    """A busy machine can only make a wrong exit come later, which passes."""
+    with pytest.raises(subprocess.TimeoutExpired):
+        machine.process.wait(seconds)
+
+
+def test_a_laptop_that_finds_nobody_gives_1_even_with_no_contacts(office, laptop):
+    office.stop()
+    assert laptop.start(EXIT).wait_for_exit() == 1
+    assert "no peer answered" in laptop.log()
+
+
+def test_a_laptop_that_is_stopped_while_it_searches_gives_1(office, laptop):
+    office.stop()
+    laptop.start(EXIT).wait_for("complete")
+    assert laptop.stop() == 1
+
+
+def test_a_fleet_whose_bundles_are_all_withdrawn_gives_1(fleet, office):
+    kestrel("withdraw", "maps", "--key", fleet.key, *office.places[:6])
+    office.wait_for("withdrawn")
+    blank = join(fleet, office, "blank", EXIT)
+    assert blank.wait_for_exit() == 1
+    assert "every bundle has been withdrawn" in blank.log()
+
+
+@pytest.mark.parametrize("relays", [1, 2])
+def test_a_relay_confirms_nothing_while_its_way_to_the_publisher_is_silent(fleet, office, relays):
+    relay = office
+    for number in range(relays):
+        relay = join(fleet, relay, f"relay{number}")
+        relay.wait_for("complete")
+        wait_until(lambda relay=relay: relay.status()[0]["in_touch"])
+    office.process.send_signal(signal.SIGSTOP)
+    laptop = join(fleet, relay, "laptop", EXIT)
+    laptop.wait_for("complete")
+    give_it_time(laptop, 6)
+    office.process.send_signal(signal.SIGCONT)
+    assert laptop.wait_for_exit() == 0
+
+
+def test_a_first_contact_counts_when_it_is_met_at_its_lan_address(fleet, plug_in, tmp_path):
+    relays_host, laptops_host = plug_in("192.168.7.1/24"), plug_in("192.168.7.2/24")
+    office = fleet.machine()
+    office.publish(write_random(tmp_path / "v1", 1000))
+    relays_host.start(office, listen="127.0.0.1:7401")
+    relay = relays_host.start(fleet.machine(), peers=["127.0.0.1:7401"])
+    relay.wait_for("complete")
+    relay.stop()
+    office.stop()
+    relays_host.start(relay)
+    relays_host.ip("addr add 198.51.100.1/32 dev lo")
+
+    gate = tmp_path / "gate"
+    laptop = laptops_host.start(fleet.machine(), EXIT, "--on-complete", until(gate), peers=["198.51.100.1:7400"])
+    try:
+        laptop.wait_for("complete")  # over the LAN, since there is no route to the other address yet
+        laptops_host.ip("route add default via 192.168.7.1")
+        wait_until(lambda: laptop.status()[0]["in_touch"])
+    finally:
+        gate.touch()
+    assert laptop.wait_for_exit() == 0
+
+
+def test_a_second_signal_ends_a_peer_that_waits_at_the_finish_line(office, laptop, gate, dead_contact):
+    office.stop()
+    laptop.start(EXIT, "--on-complete", f"[ $KESTREL_ATTEMPT = 1 ] && exit 1; {until(gate)}", peers=[dead_contact])
+    laptop.wait_for_log("no peer answered")
+    wait_until(lambda: laptop.process.send_signal(signal.SIGTERM) or laptop.process.poll() is not None, "it to end")
+
+
+def test_a_reader_that_comes_late_gets_every_event(fleet, office):
+    reading, writing = full_pipe()
+    machine = fleet.machine()
+    machine.launch(machine.command(EXIT, peers=[office]), stdout=writing)
+    os.close(writing)
+    wait_until((machine.out / "maps").exists)
+    give_it_time(machine, 6)
+    with os.fdopen(reading) as pipe:
+        assert events_in(pipe.read().strip(), "complete")
+    assert machine.wait_for_exit() == 0
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_full_disk_cuts_no_event_and_hides_no_loss(office, laptop, tmp_path, restart):
+    office.stop()
+    with SmallDisk(tmp_path / "log") as disk, (path := disk.folder / "events").open("ab", buffering=0) as file:
+        laptop.launch(laptop.command(), stdout=file)
+        wait_until(lambda: '"complete"' in path.read_text())
+        file.write(b"\n" * ((-path.stat().st_size - 20) % os.fstat(file.fileno()).st_blksize))
+        disk.fill()
+        (laptop.out / "maps").unlink()
+        wait_until(lambda: laptop.status()[0]["decoded_bytes"] == 0)
+        if restart:
+            laptop.stop()
+        disk.free()
+        if restart:
+            laptop.launch(laptop.command(), stdout=file)
+        wait_until(lambda: '{"event":"discarded"' in path.read_text() and path.read_text().count('"progress"') > 2)
+        laptop.stop()
+        events = [json.loads(line) for line in path.read_text().splitlines() if line]
+    assert any(event["event"] == "discarded" and event["bytes"] == 100_000 for event in events)
+
+
+@pytest.mark.parametrize("command", [["status"], ["verify"], ["fleet", "--expect", "1", "--wait"]])
+def test_an_answer_that_cannot_be_written_is_no_success(office, command):
+    line = [KESTREL, *command, *office.places[:6], "--json"]
+    with open("/dev/full", "w") as full:
+        done = subprocess.run(line, stdout=full, stderr=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=False)
+    assert done.returncode == 1
+    assert "standard output" in done.stderr
+
+
+def test_the_fleet_hears_of_a_command_that_succeeds_during_a_stop(fleet, office, gate, tmp_path):
+    machine = join(fleet, office, "laptop", "--on-complete", f"touch {tmp_path}/begun; {until(gate)}")
+    wait_until((tmp_path / "begun").exists)
+    machine.process.send_signal(signal.SIGTERM)
+    give_it_time(machine, 1)
+    gate.touch()
+    assert machine.wait_for_exit() == 0
+    assert ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 2
+
+
+def test_a_command_that_fails_with_255_is_not_given_up(office, laptop):
+    for _ in range(4):
+        assert laptop.start(EXIT, "--on-complete", "exit 255", peers=[office]).wait_for_exit() == 1
+        assert laptop.events("hook")[0]["exit_code"] == 255
+
+
+def test_a_command_that_changes_a_file_gives_1(office, laptop):
+    hook = 'chmod u+w "$KESTREL_PATH"; echo more >> "$KESTREL_PATH"'
+    assert laptop.start(EXIT, "--on-complete", hook, peers=[office]).wait_for_exit() == 1
+
+
+def test_a_watcher_that_was_suspended_counts_again(fleet, office, laptop):
+    laptop.start("--name", "laptop", "--on-complete", "exit 1", peers=[office]).wait_for("hook")
+    join(fleet, office, "sound").wait_for("complete")
+    watcher = fleet.machine()
+    watcher.launch([KESTREL, "fleet", *office.places[:6], "--json", "--wait", "--expect", "2"])
+    watcher.wait_for("fleet", verdict="no_go")
+    watcher.process.send_signal(signal.SIGSTOP)
+    give_it_time(watcher, 25)
+    before = len(watcher.events())
+    watcher.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: watcher.process.poll() is not None or len(watcher.events()) > before + 2)
+    assert watcher.stop() == 1
