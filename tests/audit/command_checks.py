@@ -243,7 +243,7 @@ def _repair_must_wait(stick: Record, version: Record) -> bool:
 
 def _switch_must_wait(stick: Record, version: Record) -> bool:
     """The import names a database of that bundle which a user's program has open."""
-    tops = [known["path"] for known in stick["knew"] if known["path"] and known["name"] == version["name"]]
+    tops = [known["path"] for known in stick["knew"] if known.get("path") and known["name"] == version["name"]]
     named = [path for path in stick.get("open", []) if f'has the database "{path}" open for writing' in stick["log"]]
     return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
 
