@@ -208,8 +208,7 @@ void Membership::on_closed(Time now, link::ConnectionId connection) {
   const bool near = neighbour != nullptr && neighbour->standing.near;
   const bool needed = neighbour != nullptr || contact->own.keeps;
   const bool can_dial = near || contact->theirs.access != Access::closed;
-  if (needed && can_dial && (is_silent(now, remote) || contact->own.keeps))
-    dialler_.add_missing(now, remote.address, near);
+  if (needed && can_dial) dialler_.add_missing(now, remote.address, near);
   if (contact->neighbour) remove_neighbour(now, *contact);
   directory_.on_closed(*contact);
   contacts_.remove(connection);
