@@ -245,10 +245,11 @@ bool BlobChooser::last_resort() {
   });
 }
 
-bool BlobChooser::awaits_site() {
-  return std::ranges::any_of(window(),
-                             [&](const Word& word) { return (unopened().word(word.index) & word.inside) != 0; }) ||
-         std::ranges::any_of(assembly().pieces, [&](const auto& entry) { return coming_inside(entry.first); });
+std::uint32_t BlobChooser::awaited_inside() {
+  std::uint32_t count = 0;
+  for (const Word& word : window()) count += std::popcount(unopened().word(word.index) & word.inside);
+  for (const auto& entry : assembly().pieces) count += coming_inside(entry.first) ? 1 : 0;
+  return count;
 }
 
 std::uint32_t BlobChooser::backlog_inside(bool gateway) {

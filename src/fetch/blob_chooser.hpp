@@ -41,8 +41,8 @@ class BlobChooser {
   bool sole_holder(const Parent& parent);
   // Whether no neighbour that can be counted on has anything to add.
   bool last_resort();
-  // Whether a member of the site holds or has claimed anything that is open or in the window.
-  bool awaits_site();
+  // How many of the segments that are open or in the window a member of the site holds or has claimed.
+  std::uint32_t awaited_inside();
   // How many segments that it lacks, up to the end of the window, are held inside the site.
   std::uint32_t backlog_inside(bool gateway);
 

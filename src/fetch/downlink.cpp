@@ -4,6 +4,7 @@ namespace kestrel::fetch {
 namespace {
 
 constexpr double kOtherShare = 0.004;  // of a capped downlink, left for what is neither data nor a report
+constexpr double kIdleRate = 8;        // and for the pings of each neighbour
 
 }  // namespace
 
@@ -22,13 +23,21 @@ void Downlink::on_report(bool near, std::uint32_t packet_bytes) {
 
 void Downlink::update_grants(Time now, Parents& parents) {
   site::Sides<std::vector<rate::Intake::Flow>> flows;
+  bool near_is_exempt = true;
   for (Parent& parent : parents) {
-    if (parent.active()) flows[parent.near].push_back({&parent.inflow, &parent.neighbour->path()});
+    if (!parent.active()) continue;
+    flows[parent.near].push_back({&parent.inflow, &parent.neighbour->path()});
+    if (!parent.near || caps_.down == rate::kUnlimited) continue;
+    near_is_exempt &= !caps_.apply(now, true, parent.path());
+    // A parent may have no other reason to report, and data measures no round trip.
+    const bool pings = caps_.exempt_site && parent.path().needs_local_proof(now);
+    if (pings && !parent.neighbour->notes().unconfirmed()) parent.neighbour->tell(wire::PingNote{});
   }
   const double elapsed = to_seconds(now - std::exchange(updated_at_, now));
   if (elapsed > 0) rate::smooth(report_rate_, std::exchange(report_bytes_, 0) / elapsed, elapsed, 1);
-  const double cap = std::max(caps_.down / 2, caps_.down * (1 - kOtherShare) - report_rate_);
-  if (caps_.exempt_site || cap == rate::kUnlimited) {
+  const double control_rate = report_rate_ + kIdleRate * static_cast<double>(parents.size());
+  const double cap = std::max(caps_.down / 2, caps_.down * (1 - kOtherShare) - control_rate);
+  if ((caps_.exempt_site && near_is_exempt) || cap == rate::kUnlimited) {
     intakes_.far.update(now, flows.far, cap);
     intakes_.near.update(now, flows.near, rate::kUnlimited);
     return;

@@ -6,6 +6,9 @@ namespace {
 using Testimony = assemble::Reputation::Testimony;
 
 constexpr double kPacketsPerReport = 20;  // of a flow, and half as many when round trips set the time
+// Where losses come in runs, a parent misses many reports in a row and meanwhile follows an old grant. They then go
+// up to so many times as often, which ends each run sooner.
+constexpr double kHasteMax = 8, kHastenedSecondsMin = 0.02;
 constexpr std::size_t kEagerPagesMax = 4;
 
 }  // namespace
@@ -30,6 +33,7 @@ void Fetcher::withdraw_from(const link::PeerId& peer) {
 void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Report& report) {
   Parent& parent = parents_.at(connection);
   parent.promised_rate = report.child_rate;
+  if (report.reading) parent.reading_at = now;
   parent.busy_until = report.busy ? now + 1s + 2 * parent.path().rtt() : kLongAgo;
 }
 
@@ -85,9 +89,11 @@ std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
   const assemble::Piece& first = *parent.requests.front().piece;
   const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
   const double packets = hurry ? kPacketsPerReport / 2 : kPacketsPerReport;
-  const Duration interval =
-      from_seconds(std::min(packets * rate::kPacketBytes / std::max(parent.inflow.expected(), 1.0), 0.25));
-  return std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
+  const double seconds = packets * rate::kPacketBytes / std::max(parent.inflow.expected(), 1.0);
+  const double haste = std::min(kHasteMax, 1 + kHasteMax * downlink_.intake(parent.near).burstiness());
+  const Duration hastened =
+      from_seconds(std::min(std::max(seconds / haste, std::min(seconds, kHastenedSecondsMin)), 0.25));
+  return std::max<Duration>({hastened, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
 }
 
 bool Fetcher::is_eager(const assemble::Piece& piece) const {
@@ -119,10 +125,6 @@ double Fetcher::unopened_bytes() const {
     if (assembly.wanting()) bytes += 1.0 * assembly.segments.unopened().count() * assembly.segment_bytes_mean();
   }
   return bytes;
-}
-
-bool Fetcher::is_offered(const bundle::VersionId& version) const {
-  return std::ranges::any_of(parents_, [&](const Parent& parent) { return parent.offers.find(version) != nullptr; });
 }
 
 }  // namespace kestrel::fetch

@@ -57,7 +57,6 @@ class Fetcher {
     return static_cast<std::uint32_t>(std::ranges::count_if(parents_, &Parent::active));
   }
   // Whether any neighbour has named that version.
-  [[nodiscard]] bool is_offered(const bundle::VersionId& version) const;
   [[nodiscard]] const Transfer& transfer(wire::Slot slot) const { return transfers_.at(slot); }
   [[nodiscard]] const Downlink& downlink() const { return downlink_; }
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return receiver_.useful_packets(); }

@@ -41,6 +41,7 @@ struct Parent {
   Offers offers;
   Reliability reliability;
   Time busy_until = kLongAgo;  // it takes no more children
+  Time reading_at = kLongAgo;  // it last said that this peer's requests wait for its disk
   double promised_rate = 3e5;  // what it last said that one more child would get
 
   std::vector<OpenRequest> requests;  // by rising id. Requests makes and ends them

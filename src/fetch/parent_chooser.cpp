@@ -41,7 +41,9 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
     choice.kept.pop_back();
   if (now - sated_at_ < 1s + 4 * found.closest) std::erase_if(choice.idle, distant);
 
-  choice.recruits = count_recruits(now, view.intake, found);
+  const auto most = static_cast<std::size_t>(std::min<double>(view.intake.flows_max(), UINT16_MAX));
+  choice.kept.resize(std::min(choice.kept.size(), most));
+  choice.recruits = std::min(count_recruits(now, view.intake, found), most - std::min(most, found.parents));
   if (choice.recruits > 0) recruited_at_ = now;
   return std::move(choice);
 }

@@ -8,6 +8,8 @@ static_assert(kRequestsMax <= wire::Report::kRequestsMax);
 // A parent's requests must outlast the round trip that the next one takes, and the wait for the report that carries
 // it. That wait is allowed 20 ms and the time of 100 packets, up to kReportWaitMax.
 constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 4;
+// Where losses come in runs, they must also outlast a run of lost reports.
+constexpr double kLostReportsMax = 2;  // seconds
 // What an unfinished holder will deliver is unknown, so this many such requests count as enough, whatever their size.
 constexpr double kFollowedMax = 3;
 // Requests turn eager once what is missing would take fewer round trips than this. A longer endgame gained nothing.
@@ -16,6 +18,7 @@ constexpr double kEndingRoundTrips = 2;
 constexpr Duration kFedLasts = 2s, kWaryLasts = 30s;
 // A claim is given up if it would take these seconds and so many times as long as the gateway would need.
 constexpr double kClaimSeconds = 2, kClaimSlowness = 4;
+constexpr double kTrickleRate = 8 * rate::kPacketBytes;
 
 // Plain bytes cost more, so they are not fetched while a holder on the same side can send all of the version packed.
 bool has_packer(const Parents& parents, bool near, const bundle::VersionId& version) {
@@ -50,7 +53,7 @@ void Planner::prepare(Round& round, const catalogue::Version& version) {
   const BlobChooser::View view{assembly, round.parents, requests_.attempts(), version.stage, transfer.fed_at, reach};
   BlobChooser& chooser = round.choosers.emplace_back(round.now, view, random_);
   transfer.claims.review(round.now, assembly.gained_at,
-                         [&] { return round.policy.has_inside && chooser.awaits_site(); });
+                         [&] { return round.policy.has_inside && chooser.awaited_inside() > 0; });
   round.outcome.behind_site |= is_behind_site(round, chooser);
 }
 
@@ -71,9 +74,14 @@ bool Planner::is_behind_site(const Round& round, BlobChooser& chooser) const {
   // A downlink that seems full is less likely to gain from outsiders.
   const double seconds = round.now - parent_choosers_.near.full_at() > 3s ? 3 : 8;
   const double segment_bytes = chooser.assembly().segment_bytes_mean();
-  const double backlog = chooser.backlog_inside(round.policy.gateway) * segment_bytes;
-  // At the end the link is idle, and even one segment that only a slow member holds keeps the whole site waiting.
-  const bool link_idle = round.policy.gateway && chooser.assembly().segments.unopened().count() == 0;
+  const bool gateway = round.policy.gateway;
+  // At the end the link is idle, and even one segment that only a slow member holds keeps the whole site waiting. So
+  // does one that such a member has claimed, if it only trickles in.
+  const bool link_idle = gateway && chooser.assembly().segments.unopened().count() == 0;
+  if (gateway && downlink_.through() < kTrickleRate && chooser.awaited_inside() > 0) {
+    if (std::ranges::none_of(round.parents, [](const Parent& p) { return !p.near && p.active(); })) return true;
+  }
+  const double backlog = chooser.backlog_inside(gateway) * segment_bytes;
   return backlog > std::max(link_idle ? 0 : 2 * segment_bytes, seconds * downlink_.through());
 }
 
@@ -120,7 +128,8 @@ bool Planner::needs_work(const Parent& parent, Work work) const {
   const double proven = (2 * parent.inflow.through() + intake.rate() / 4) / rate::kPacketBytes;
   const double rate = std::min(parent.goodput(intake.loss()), proven);
   const double report_wait = std::min(kReportWaitMax, 0.02 + 100 / rate);
-  const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait;
+  const double lost_reports = std::min(kLostReportsMax, kReportWaitMax * intake.burstiness());
+  const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait + lost_reports;
   const double enough = std::max(rate * seconds_ahead, kPacketsAheadMin);
   // Inside a site, a few pieces that reach the gateway slowly must not hold up what it already has.
   const bool ignores_followed = work == Work::whole && parent.near;

@@ -7,7 +7,8 @@ namespace {
 
 constexpr int kFailuresToName = 2;    // twice as many for a parent that has sent data before, or honest ones get named
 constexpr Duration kAnswerTime = 8s;  // for a parent to show that it hears this peer
-constexpr Duration kWithdrawTime = 3s;  // for an honest one to notice that its copy has been changed, and say so
+constexpr Duration kWithdrawTime = 3s;     // for an honest one to notice that its copy has been changed, and say so
+constexpr Duration kProbationAfter = 10s;  // since the end of its latest rest
 
 }  // namespace
 
@@ -28,6 +29,11 @@ void Reliability::question(Time now) { questioned_until_ = now + kAnswerTime; }
 bool Reliability::worth_questioning() const { return stalls_ <= 2 * kFailuresToName; }
 
 bool Reliability::review(Time now, bool hears) {
+  // A parent that is not counted on may be asked for nothing, and so could never clear its name.
+  if (now - rests_until_ > kProbationAfter) {
+    stalls_ = std::min(stalls_, kStallsBorne);
+    broken_offers_ = std::min(broken_offers_, kBrokenOffersBorne);
+  }
   // Only a new failure shows that it still fails: an honest parent may have had the segment back before it could tell.
   if (now >= questioned_until_ || !hears) return false;
   questioned_until_ = kLongAgo;

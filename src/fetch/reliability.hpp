@@ -36,13 +36,17 @@ class Reliability {
   [[nodiscard]] bool resting(Time now) const { return now < rests_until_; }
   [[nodiscard]] bool shunned() const { return shunned_; }
   // Whether to count on what it offers.
-  [[nodiscard]] bool dependable() const { return stalls_ < 2 && broken_offers_ < 3 && !shunned_; }
+  [[nodiscard]] bool dependable() const {
+    return stalls_ <= kStallsBorne && broken_offers_ <= kBrokenOffersBorne && !shunned_;
+  }
   [[nodiscard]] int failings() const { return stalls_ + broken_offers_; }
   [[nodiscard]] bool suspected() const { return failures_ > 0; }
   // One that has stalled very often is likely cut off.
   [[nodiscard]] bool worth_questioning() const;
 
  private:
+  static constexpr int kStallsBorne = 1, kBrokenOffersBorne = 2;
+
   Time rests_until_ = kLongAgo;
   int stalls_ = 0;         // since its latest useful packet
   int broken_offers_ = 0;  // since it last finished a blob

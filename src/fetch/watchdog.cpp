@@ -6,6 +6,8 @@ namespace {
 using assemble::Piece;
 
 constexpr double kTellingPackets = 32;  // fewer may all be lost by chance
+// How long a parent's word that it is reading holds, and how long it may go on saying so without delivering.
+constexpr Duration kReadingLasts = 2s, kReadingMax = 2min;
 
 }  // namespace
 
@@ -90,6 +92,7 @@ void Watchdog::check_for_stall(Time now, Parent& parent, double owed) {
   const Duration patience = 400ms + 2 * parent.path().rtt() + eight_runs_of_loss;
   // An honest parent with a full uplink can be silent for a moment, so one that is about to be named gets longer.
   if (now - parent.delivered_at < (reliability.suspected() ? 4 : 1) * patience) return;
+  if (now - parent.reading_at < kReadingLasts + patience && now - parent.delivered_at < kReadingMax) return;
   reliability.on_stall();
   // A ping tells a parent that withholds from one that is cut off.
   const bool others_deliver = now - downlink_.gained_at(parent.near) < patience;

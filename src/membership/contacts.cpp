@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kSilentTime = 5s, kUnheardTime = 35s;
 // A newcomer can do nothing until it has heard of other peers, so those copies do not wait for a receipt.
 constexpr Duration kPeersGap = 50ms;
-constexpr std::size_t kRepeatedPeersMax = 5;  // of the far ones: a crowd makes these copies most of what is sent
+constexpr std::size_t kRepeatedPeersMax = 5;  // of each kind: a crowd makes these copies most of what is sent
 // Eleven copies, which all of 5,000 contacts need at 30% loss, fit in ten seconds.
 constexpr Duration kGapMin = 25ms, kGapMax = 700ms, kSilentGap = 10s;
 constexpr Duration kAllowanceWait = 20ms;
@@ -157,7 +157,7 @@ Time Contacts::poll(Time now) {
     } else {
       Gossip gossip =
           entry.with_peers && allowance_.may_borrow(now) ? enclosures_.peers_for(now, entry.contact) : Gossip{};
-      gossip.far.resize(std::min(gossip.far.size(), kRepeatedPeersMax));
+      for (auto* list : {&gossip.near, &gossip.far}) list->resize(std::min(list->size(), kRepeatedPeersMax));
       send(now, entry, std::move(gossip));
     }
   }

@@ -9,6 +9,7 @@ constexpr double kNewsShare = 0.004, kNewsRatePlenty = 10e3, kNewsShareLeast = 0
 constexpr double kNewsRateMin = 400, kNewsBurstBytes = 24e3, kNewsReportBytes = 75;
 constexpr Duration kNewsIntervalMin = 25ms, kNewsIntervalMax = 3s;
 constexpr Duration kStarvedReminder = 4s;
+constexpr double kCapShare = 0.95, kCapBurstSeconds = 0.2;  // the rest is for gossip and the fleet's view
 
 }  // namespace
 
@@ -53,8 +54,15 @@ Duration Reporter::news_interval(Time now) {
 
 Time Reporter::poll(Time now, const site::Sides<bool>& wants_news) {
   const Duration interval = news_interval(now);
+  std::vector<Recipient*> line;
+  for (Recipient& to : recipients_) line.push_back(&to);
+  if (caps_.up != rate::kUnlimited) {
+    cap_bucket_.fill(now, kCapShare * caps_.up, kCapBurstSeconds * caps_.up);
+    std::ranges::stable_sort(line, {}, [](const Recipient* to) { return to->neighbour->reported_at(); });
+  }
   Time next = kNever;
-  for (Recipient& to : recipients_) {
+  for (Recipient* each : line) {
+    Recipient& to = *each;
     const fetch::Parent& parent = fetcher_.parents().at(to.neighbour->connection());
     const bool wanted = wants_news[parent.near];
     if (!std::exchange(to.news_requested, wanted) && wanted) to.neighbour->report_soon(3);
@@ -67,7 +75,10 @@ Time Reporter::attend(Time now, Recipient& to, const fetch::Parent& parent, Dura
   const Time for_flow = flow_due(*to.neighbour, parent);
   const Time due = std::min(for_flow, news_due(now, to, parent, interval));
   if (due > now) return due;
+  const bool capped = caps_.up != rate::kUnlimited && caps_.apply(now, parent.near, parent.path());
+  if (capped && cap_bucket_.credit() < 0) return cap_bucket_.reaches(0, kCapShare * caps_.up);
   const std::uint32_t bytes = send(now, to, parent);
+  if (capped) cap_bucket_.spend(bytes);
   if (for_flow > now) news_bucket_.spend(bytes);
   return std::min(flow_due(*to.neighbour, parent), news_due(now, to, parent, interval));
 }
@@ -79,7 +90,7 @@ std::uint32_t Reporter::send(Time now, Recipient& to, const fetch::Parent& paren
   fetcher_.fill(now, parent, report);
   announcer_.tell_news(connection);
   const std::uint32_t bytes = to.neighbour->send_report(now, std::move(report));
-  uploader_.charge(connection, bytes);
+  uploader_.charge(now, connection, bytes);
   return bytes;
 }
 

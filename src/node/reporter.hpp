@@ -9,8 +9,9 @@ namespace kestrel::node {
 
 class Reporter {
  public:
-  Reporter(const fetch::Fetcher& fetcher, serve::Uploader& uploader, serve::Announcer& announcer)
-      : fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
+  Reporter(const site::Caps& caps, const fetch::Fetcher& fetcher, serve::Uploader& uploader,
+           serve::Announcer& announcer)
+      : caps_(caps), fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
 
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { recipients_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection) { recipients_.remove(connection); }
@@ -32,11 +33,13 @@ class Reporter {
   // Returns its size on the wire.
   std::uint32_t send(Time now, Recipient& to, const fetch::Parent& parent);
 
+  site::Caps caps_;
   const fetch::Fetcher& fetcher_;
   serve::Uploader& uploader_;
   serve::Announcer& announcer_;
   wire::PerNeighbour<Recipient> recipients_;
   rate::Bucket news_bucket_;
+  rate::Bucket cap_bucket_;  // reports have the first call on --up, and data gets what they leave
 };
 
 }  // namespace kestrel::node

@@ -23,7 +23,7 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       fetcher_(settings.caps, catalogue_, assembler_, reputation_, random_, surroundings),
       uploader_(settings.caps, catalogue_, assembler_, random_, *this),
       announcer_(catalogue_, assembler_),
-      reporter_(fetcher_, uploader_, announcer_),
+      reporter_(settings.caps, fetcher_, uploader_, announcer_),
       targets_(catalogue_, assembler_, fetcher_, uploader_, *this) {
   timers_.set(Timer::upkeep, kNever);
 }

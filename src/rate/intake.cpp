@@ -26,6 +26,7 @@ void Intake::on_data(Time now, Inflow& flow, const Inflow::Arrival& arrival) {
 
 void Intake::update(Time now, std::span<const Flow> flows, double cap) {
   if (now - updated_at_ >= 2ms) measure(now, to_seconds(now - std::exchange(updated_at_, now)), flows);
+  cap_ = cap;
   rate_ = std::min(budget_.rate(), cap);
   share_out(flows);
 }
@@ -114,7 +115,7 @@ void Intake::share_out(std::span<const Flow> flows) {
       left * std::min(1.0, 2 / static_cast<double>(std::max<std::size_t>(flows.size(), 1))) + rate_ / 50;
   for (const Flow& flow : flows) {
     Inflow& in = *flow.inflow;
-    in.set_grant(in.held_back() ? std::min(level, kRoomToSpeedUp * in.through() + room) : level);
+    in.set_grant(in.held_back() ? std::min(level, kRoomToSpeedUp * in.through() + room) : level, cap_);
   }
 }
 

@@ -25,8 +25,12 @@ class Intake {
   // From 0 to 1: how much of the time lately the link has had room that the flows did not use.
   [[nodiscard]] double hunger() const { return hunger_; }
   [[nodiscard]] double rate() const { return rate_; }
+  // Each flow is granted a least rate, so the cap has room for only so many.
+  [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / kGrantMin)); }
   [[nodiscard]] double through() const { return through_.value(); }
   [[nodiscard]] const Budget& budget() const { return budget_; }
+  // Of the link's own loss. A full queue drops in runs too.
+  [[nodiscard]] double burstiness() const { return loss_.burstiness(); }
   [[nodiscard]] Loss loss() const { return loss_.expected(loss_.natural({})); }
 
  private:
@@ -47,7 +51,7 @@ class Intake {
   RecentMinimum queue_;
   LossMeter loss_;
   Time updated_at_ = kLongAgo;
-  double rate_ = budget_.rate();
+  double rate_ = budget_.rate(), cap_ = kUnlimited;
   double hunger_ = 1, queue_trend_ = 0;
   bool saturated_ = false;
 };

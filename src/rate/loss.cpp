@@ -8,6 +8,8 @@ namespace kestrel::rate {
 namespace {
 
 constexpr double kRecentSeconds = 4;
+constexpr double kBurstyShareMin = 0.1;
+constexpr double kChanceClumping = 3;  // standard deviations of what one run shows
 constexpr double kMemoryPackets = 1000, kRecentPackets = 150, kNewestPackets = 50, kPriorPackets = 60, kPriorRuns = 8;
 // Until an empty queue shows otherwise, loss up to the first is taken for the link's own. Loss beyond the second never
 // is.
@@ -22,10 +24,11 @@ double chance_spread(const Loss& loss, double samples) {
 
 }  // namespace
 
+// That of a two-state chain.
+double Loss::clumping() const { return std::max(1.0, 2 * run * (1 - share) - 1); }
+
 double Loss::deviation(double sent) const {
-  // For a two-state chain, runs multiply the binomial variance by this.
-  const double clumping = std::clamp(2 * run * (1 - share) - 1, 1.0, std::max(1.0, sent));
-  return std::sqrt(sent * share * (1 - share) * clumping);
+  return std::sqrt(sent * share * (1 - share) * std::min(clumping(), std::max(1.0, sent)));
 }
 
 int GapFinder::add(std::uint16_t sequence) {
@@ -108,6 +111,14 @@ Loss LossMeter::natural(const std::optional<Loss>& prior) const {
   const double doubt = loss.deviation(samples) / samples;
   loss.share = std::min(std::clamp(all.share, loss.share - doubt, loss.share + doubt), kNaturalShareMax);
   return loss;
+}
+
+// A full queue drops in runs too, so only gaps that began while it was empty count. On a link that was once
+// nearly clean even those may be a hidden queue's.
+double LossMeter::burstiness() const {
+  const Loss loss = clean_.estimate({});
+  if (std::min(loss.share, least_) < kBurstyShareMin || loss.share > kSuspectLoss) return 0;
+  return std::max(0.0, loss.clumping() - 1 - kChanceClumping / std::sqrt(clean_.runs + 1));
 }
 
 bool LossMeter::overflowing(const Loss& natural) const {

@@ -17,6 +17,8 @@ struct Loss {
   double share = 0.2;
   double run = 1.25;  // mean length of a run of losses
 
+  // By how much runs multiply the variance of what arrives. It is 1 where each packet's fate is its own.
+  [[nodiscard]] double clumping() const;
   // The standard deviation of the number that arrive, out of `sent`.
   [[nodiscard]] double deviation(double sent) const;
 };
@@ -54,6 +56,8 @@ class LossMeter {
   [[nodiscard]] bool overflowing(const Loss& natural) const;
   // What the coming packets can expect, erring low.
   [[nodiscard]] Loss expected(const Loss& natural) const;
+  // By how much the link's own losses clump beyond doubt. It is 0 unless they come in runs.
+  [[nodiscard]] double burstiness() const;
   // Whether a full queue's drops may be passing for a loss that the link no longer has. Only an empty queue can tell.
   [[nodiscard]] bool needs_check() const;
 

@@ -33,21 +33,28 @@ class Path {
   [[nodiscard]] std::optional<Stamp> echo(Time now) const;
   [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Duration rtt_min() const { return rtt_min_; }
+  // Whether round trips of the last few seconds show that the neighbour is on a local network. One is no proof, since a
+  // stamp from before a pause can pass for a new one.
+  [[nodiscard]] bool is_local(Time now) const { return now - earlier_local_at_ < kLocalLasts; }
+  // Whether is_local needs another round trip soon, if it is to hold.
+  [[nodiscard]] bool needs_local_proof(Time now) const { return now - earlier_local_at_ > kLocalLasts / 3; }
   // Typical difference in delay between one data packet and the next, in seconds.
   [[nodiscard]] double jitter() const { return jitter_; }
 
  private:
   // Clocks drift apart, so what a stamp showed of the neighbour's clock is forgotten after this long.
   static constexpr Duration kClockLife = 10s;
+  static constexpr Duration kLocalLasts = 3s;
 
   [[nodiscard]] bool knows_clock(Time now) const { return now - heard_at_ < kClockLife; }
   int note_transit(Time now, Stamp stamp);
 
   Duration rtt_, rtt_min_;
   Time heard_at_ = kLongAgo;
-  Stamp transit_ = 0;                                  // arrival less stamp, of the latest message
-  Stamp transit_base_ = 0;                             // the least since the clock has been known
-  int data_excess_min_ = INT16_MAX, data_excess_ = 0;  // over the base, in stamp units
+  Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;  // the latest two short round trips
+  Stamp transit_ = 0;                                       // arrival less stamp, of the latest message
+  Stamp transit_base_ = 0;                                  // the least since the clock has been known
+  int data_excess_min_ = INT16_MAX, data_excess_ = 0;       // over the base, in stamp units
   double jitter_ = 0;
   int samples_ = 0;
 };

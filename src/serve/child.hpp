@@ -41,7 +41,9 @@ struct Child {
   rate::Feedback feedback;
   rate::Bucket bucket;
   Time requested_at = kLongAgo, sent_at = kLongAgo, spilled_at = kLongAgo, admitted_at = kLongAgo;
-  bool drained = false;  // nothing to send until a report, a read or a new packet changes that
+  Time reading_since = kNever;  // `reads` has not been seen empty since
+  bool awaits_disk = false;     // and it has been sent nothing for a while
+  bool drained = false;         // nothing to send until a report, a read or a new packet changes that
 
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
   [[nodiscard]] bool admitted() const { return admitted_at != kLongAgo; }

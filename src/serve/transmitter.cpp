@@ -19,7 +19,7 @@ Transmitter::Burst Transmitter::next_burst(Time now, Child& child) {
   const double grant = child.feedback.grant, cap = caps_.up;
   int packets = std::clamp(static_cast<int>(kBurstSecondsMax * grant / rate::kPacketBytes), 1, outlet.burst_packets());
   if (child.trains.due(now, child.feedback, outlet.rate())) packets = std::max(packets, rate::kTrainPackets);
-  const bool capped = cap != rate::kUnlimited && caps_.apply(child.near);
+  const bool capped = cap != rate::kUnlimited && caps_.apply(now, child.near, child.path());
   if (capped)
     packets = static_cast<int>(std::clamp<double>(kCappedBurstSecondsMax * cap / rate::kPacketBytes, 1, packets));
 
@@ -35,8 +35,8 @@ Transmitter::Burst Transmitter::next_burst(Time now, Child& child) {
   return {ready_at, packets};
 }
 
-void Transmitter::charge(bool near, double bytes) {
-  if (caps_.apply(near)) cap_bucket_.spend(bytes);
+void Transmitter::charge(Time now, const Child& child, double bytes) {
+  if (caps_.apply(now, child.near, child.path())) cap_bucket_.spend(bytes);
 }
 
 int Transmitter::send(Time now, Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {
@@ -96,7 +96,7 @@ void Transmitter::transmit(Time now, Child& child, Upload& upload, code::PacketV
   ++upload.in_flight_total;
   child.bucket.spend(bytes);
   admission_.outlet(child.near).spend(bytes);
-  charge(child.near, bytes);
+  charge(now, child, bytes);
 }
 
 }  // namespace kestrel::serve

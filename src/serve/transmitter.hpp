@@ -22,8 +22,8 @@ class Transmitter {
   // Sends what the upload calls for, up to `packets_max`, and returns how many that was. It recodes from `unfinished`,
   // or else mixes the upload's bytes.
   int send(Time now, Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max);
-  // Counts bytes sent to that side against --up.
-  void charge(bool near, double bytes);
+  // Counts bytes sent to that neighbour against --up.
+  void charge(Time now, const Child& child, double bytes);
 
  private:
   void send_mixes(Time now, Child& child, Upload& upload, Quota quota, const code::Decoder* unfinished);

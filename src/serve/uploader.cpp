@@ -6,6 +6,7 @@ namespace {
 using Reason = wire::RefuseNote::Reason;
 
 constexpr Duration kAbandonAfter = 5s;
+constexpr Duration kExplainEvery = 100ms;     // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;  // under half of the sequence numbers
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;      // however little it needs of each blob
@@ -27,6 +28,14 @@ void refuse(Child& child, wire::RequestId id, Reason reason) {
   child.neighbour->report_soon();
 }
 
+// A child takes silence for a dead parent. It would ask for something else, which the disk must then read too.
+void explain_slow_disk(Time now, Child& child) {
+  const bool reading = !child.reads.empty() && !child.uploads.empty();
+  child.reading_since = reading ? std::min(child.reading_since, now) : kNever;
+  child.awaits_disk = reading && now - std::max(child.reading_since, child.sent_at) >= kExplainEvery;
+  if (child.awaits_disk && now - child.neighbour->reported_at() >= kExplainEvery) child.neighbour->report_soon(1);
+}
+
 }  // namespace
 
 void Uploader::remove(link::ConnectionId connection) {
@@ -41,9 +50,10 @@ void Uploader::close(wire::Slot slot) {
 }
 
 void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
-  const bool near = children_.at(connection).near;
-  report.busy = admission_.busy(near);
-  report.child_rate = admission_.child_rate(near);
+  const Child& child = children_.at(connection);
+  report.busy = admission_.busy(child.near);
+  report.reading = child.awaits_disk;
+  report.child_rate = admission_.child_rate(child.near);
 }
 
 int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& report) {
@@ -117,6 +127,7 @@ void Uploader::take_stock(Time now) {
       for (const Upload& upload : child.uploads) refuse(child, upload.request.id, Reason::busy);
       child.uploads.clear();
     }
+    explain_slow_disk(now, child);
     if (child.uploads.empty()) {
       child.admitted_at = kLongAgo;
       return true;

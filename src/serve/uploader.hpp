@@ -30,11 +30,11 @@ class Uploader {
   }
   // An unfinished segment gained a packet, or a segment was finished or lost.
   void on_holdings_changed();
-  // Says whether there is room for the neighbour as a child.
+  // Says whether there is room for the neighbour as a child, and whether it waits for the disk.
   void fill(link::ConnectionId connection, wire::Report& report) const;
   // Counts other traffic to the neighbour against --up.
-  void charge(link::ConnectionId connection, double bytes) {
-    transmitter_.charge(children_.at(connection).near, bytes);
+  void charge(Time now, link::ConnectionId connection, double bytes) {
+    transmitter_.charge(now, children_.at(connection), bytes);
   }
 
   // Each returns when to call it again.

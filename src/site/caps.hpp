@@ -1,7 +1,7 @@
 // The operator's limits on this peer's traffic, from which the traffic inside its site may be exempt.
 #pragma once
 
-#include "rate/filters.hpp"
+#include "rate/path.hpp"
 
 namespace kestrel::site {
 
@@ -10,6 +10,10 @@ struct Caps {
   bool exempt_site = false;
 
   [[nodiscard]] bool apply(bool near) const { return !(near && exempt_site); }
+  // A label, or a short round trip long ago, can make a member of a peer that lies beyond the metered link.
+  [[nodiscard]] bool apply(Time now, bool near, const rate::Path& path) const {
+    return apply(near) || !path.is_local(now);
+  }
 };
 
 }  // namespace kestrel::site

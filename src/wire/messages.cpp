@@ -175,7 +175,7 @@ Bytes Report::encode(std::size_t bytes_max) const {
   Writer out(message);
   out.u8(link::first_byte(link::Channel::report));
   out.u8(bit(echo.has_value(), 0) | bit(busy, 1) | bit(wants_news, 2) | bit(!notes.empty(), 3) |
-         bit(feedback.has_value(), 4));
+         bit(feedback.has_value(), 4) | bit(reading, 6));
   out.fixed(serial);
   out.fixed(stamp);
   if (echo) out.fixed(*echo);
@@ -208,6 +208,7 @@ std::optional<Report> Report::parse(ByteView message) {
   report.busy = has(flags, 1);
   report.wants_news = has(flags, 2);
   report.more_requests = has(flags, 5);
+  report.reading = has(flags, 6);
   report.serial = in.fixed<std::uint16_t>();
   report.stamp = in.fixed<rate::Stamp>();
   if (has(flags, 0)) report.echo = in.fixed<rate::Stamp>();

@@ -109,6 +109,7 @@ struct Report {
   rate::Stamp stamp = 0;
   std::optional<rate::Stamp> echo;
   bool busy = false;                                // it takes no more children
+  bool reading = false;                             // what was requested of it waits for its disk
   double child_rate = 0;                            // roughly what one more child would get
   bool wants_news = false;                          // send it MarkNotes
   std::uint8_t notes_received = 0, first_note = 0;  // counts, modulo 256

@@ -28,12 +28,10 @@ TEST(SiteLabel, DoesNotLiftACapForADistantMachine) {
   for (const double rtt_ms : {60.0, 100.0, 200.0, 600.0}) EXPECT_NEAR(mbit_from_namesake(rtt_ms, {}), 2, 0.1) << rtt_ms;
   // Here part of the cap is granted to the outsider, which is too slow to use it.
   EXPECT_THAT(mbit_from_namesake(200, 900), testing::AllOf(testing::Gt(1.5), testing::Lt(2.1)));
+  EXPECT_THAT(mbit_from_namesake(100, 600), testing::AllOf(testing::Gt(1.5), testing::Lt(2.1)));
 }
 
-TEST(SiteLabel, LiftsItOnASlowLocalNetwork) {
-  EXPECT_GT(mbit_from_namesake(40, {}), 15);
-  EXPECT_GT(mbit_from_namesake(100, 600), 15);
-}
+TEST(SiteLabel, LiftsItOnASlowLocalNetwork) { EXPECT_GT(mbit_from_namesake(40, {}), 15); }
 
 }  // namespace
 }  // namespace kestrel::sim

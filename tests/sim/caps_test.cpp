@@ -1,0 +1,80 @@
+// Every byte counts against --up and --down, unless its path is shown to be local at the time.
+#include "rate/path.hpp"
+#include "sim/matrix/run.hpp"
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+double mbit_in(Simulation& fleet, std::uint32_t host) {
+  return matrix::mbit_over(fleet, fleet.network().access(host).down, 20s);
+}
+
+// Either the source's --up or the laptop's --down is 2 Mbit/s, on a far faster link.
+class ExemptSite : public testing::TestWithParam<bool> {
+ protected:
+  static Scenario pair(double delay_ms) {
+    Scenario scenario = flat_fleet(1, 1, 40, 1000, 0);
+    for (HostSpec& host : scenario.hosts) host.link.delay_ms = delay_ms, host.caps_exempt_site = true;
+    (GetParam() ? scenario.hosts[0].up_cap_mbit : scenario.hosts[1].down_cap_mbit) = 2;
+    return scenario;
+  }
+};
+
+TEST_P(ExemptSite, EndsWhenALaptopMovesToALongLinkAndReturnsWithIt) {
+  Simulation fleet(pair(1));
+  ASSERT_TRUE(fleet.prime());
+  EXPECT_GT(mbit_in(fleet, 1), 30);
+  fleet.apply({.action = Action::set, .for_s = 85, .hosts = {1}, .to = {{&LinkSpec::delay_ms, 40}}});
+  fleet.run_for(5s);
+  for (int i = 0; i < 4; ++i) EXPECT_LT(mbit_in(fleet, 1), 2.04);
+  fleet.run_for(10s);
+  EXPECT_GT(mbit_in(fleet, 1), 30);
+}
+
+TEST_P(ExemptSite, IsNotWonByALabel) {
+  Scenario scenario = pair(25);
+  scenario.sites.push_back({.name = "other"});
+  scenario.add_hosts(1, {.group = "far", .site = 1, .link = {.up_mbit = 0.02, .down_mbit = 0.02, .delay_ms = 150}});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(20s);
+  EXPECT_LT(mbit_in(fleet, 1), 2.04);
+}
+INSTANTIATE_TEST_SUITE_P(UpOrDown, ExemptSite, testing::Bool());
+
+TEST(Stamps, FromBeforeAPauseMakeNoPathShortOrLocal) {
+  for (Duration age = 9s; age < 16s; age += 1s) {
+    rate::Path path(300ms);
+    for (Time now = Time{} + 100s; now < Time{} + 101s; now += 200ms) {
+      path.on_report(now, 0, rate::stamp_of(now - age));
+      EXPECT_EQ(path.rtt_min(), 300ms);
+      EXPECT_FALSE(path.is_local(now));
+    }
+  }
+}
+
+TEST(SmallDown, HoldsHoweverManyHoldersThereAre) {
+  for (const double cap : {0.032, 0.064, 0.2}) {
+    Scenario scenario = flat_fleet(8, 1, 10, 20, 0);
+    scenario.hosts[8].down_cap_mbit = cap;
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    fleet.run_for(15s);
+    const double share = (mbit_in(fleet, 8) + mbit_in(fleet, 8) + mbit_in(fleet, 8)) / 3 / cap;
+    EXPECT_THAT(share, testing::AllOf(testing::Gt(0.85), testing::Lt(1.02))) << cap;
+  }
+}
+
+TEST(SmallUp, HoldsForReportsAndStillLetsThePeerFetch) {
+  Scenario scenario = flat_fleet(3, 1, 100, 1000);
+  scenario.hosts[3].up_cap_mbit = 0.064;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(5s);
+  EXPECT_LT(matrix::mbit_over(fleet, fleet.network().access(3).up, 20s), 1.02 * 0.064);
+  EXPECT_GT(mbit_in(fleet, 3), 30);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
