@@ -72,3 +72,6 @@ def tampered(peer, call, how):
             yield lambda text=call: wait_until(lambda: text in trace.read_text(), text)
         finally:
             strace.terminate()
+            with suppress(subprocess.TimeoutExpired):
+                strace.wait(5)
+            strace.kill()  # it ignores the request if its peer was killed in a delay
