@@ -52,6 +52,23 @@ def test_work_that_a_failing_disk_has_lost_does_not_count(fleet, office, tmp_pat
     assert obstacles(laptop)["maps"]
 
 
+@pytest.mark.parametrize("change", ["publish", "withdraw"])
+def test_the_files_stay_in_place_while_the_command_runs(fleet, office, tmp_path, gate, change):
+    hook = f'touch {tmp_path}/began; {until(gate)}; cp "$KESTREL_PATH/dosage" {tmp_path}/loaded-$KESTREL_VERSION'
+    laptop = fleet.machine().start("--on-complete", hook, peers=[office])
+    wait_until((tmp_path / "began").exists)
+    if change == "publish":
+        office.publish(write_random(tmp_path / "v2/dosage", 100_000, seed=2).parent)
+    else:
+        kestrel("withdraw", "maps", *office.places[:6])
+    outcome = "complete" if change == "publish" else "withdrawn"
+    wait_until(lambda: "is still using" in laptop.log() or 2 in [e["version"] for e in laptop.events(outcome)])
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "v1")
+    gate.touch()
+    laptop.wait_for(outcome, version=2)
+    assert (tmp_path / "loaded-1").read_bytes() == (tmp_path / "v1/dosage").read_bytes()
+
+
 def test_a_command_may_unmount_a_disk(fleet, office, tmp_path):
     medium, drive, laptop = tmp_path / "medium", tmp_path / "drive", fleet.machine()
     drive.mkdir()

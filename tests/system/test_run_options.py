@@ -50,18 +50,18 @@ def test_on_complete_skips_a_version_that_was_replaced_while_it_waited(fleet, so
     calls, gate = tmp_path / "calls", tmp_path / "gate"
     os.mkfifo(gate)
     held = os.open(gate, os.O_RDWR)
-    hook = f'exec < {gate}; echo "$KESTREL_VERSION" >> {calls}; read -r _'
+    hook = f'exec < {gate}; echo "$KESTREL_NAME:$KESTREL_VERSION" >> {calls}; read -r _'
     try:
         peer = fleet.machine().start("--on-complete", hook, peers=[source])
         wait_until(calls.exists)
-        for version in (2, 3):
-            source.publish(write_random(tmp_path / f"v{version}", 100_000, seed=version))
-            peer.wait_for("complete", version=version)
+        for version in (1, 2):
+            source.publish(write_random(tmp_path / f"forms{version}", 100_000, seed=version), "forms")
+            peer.wait_for("complete", name="forms", version=version)
         os.write(held, b"\n" * 3)
         assert peer.stop() == 0
     finally:
         os.close(held)
-    assert calls.read_text().split() == ["1", "3"]
+    assert calls.read_text().split() == ["maps:1", "forms:2"]
 
 
 def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, tmp_path):

@@ -1,0 +1,14 @@
+# Bug 53: `withdraw` fails on a full disk
+
+**Found by** a model testing publishing and sticks.
+
+**How it showed.** On a disk that was kept full, the second withdrawal failed. So did the first, after the state folder had been
+moved with `rsync -aS`.
+
+**Cause.** All names shared one spare file, which one withdrawal used up. It held zeros, so a sparse copy made it a hole.
+
+**Fix.** Each name has its own spare, of noise. A withdrawal takes its own, and others' only if that is not enough.
+
+**Tests.** `tests/system/test_spare_room.py`; all three fail without the fix. Both scripts pass.
+
+**Cost.** 256 KiB for each bundle published here. A bundle that an earlier release published gets its own at the next `publish`.
