@@ -22,15 +22,35 @@ if [ "$(id -u)" = 0 ]; then
 else
   prefix=$HOME/.local settings=${XDG_CONFIG_HOME:-$HOME/.config}/kestrel
 fi
-if [ -f "$fleet" ] && [ -e "$settings/fleet.toml" ] && ! cmp -s "$fleet" "$settings/fleet.toml"; then
+if [ -f "$fleet" ] && [ -s "$settings/fleet.toml" ] && ! cmp -s "$fleet" "$settings/fleet.toml"; then
   fail "this machine has another fleet file. To replace it, first move $settings/fleet.toml away"
 fi
 
+# No file gets its name before all of them are whole and on the disk.
 umask 022
-mkdir -p "$prefix"
-tar -xzf "$here/$archive" -C "$prefix" --no-same-owner
+unpacked=$prefix/.kestrel-unpacked new=.kestrel-new
+files=$(tar -tzf "$here/$archive")
+clean_up() {
+  rm -rf "$unpacked"
+  for file in $files; do rm -f "$prefix/$file$new"; done
+  rm -f "$settings/fleet.toml$new"
+}
+stage() {
+  mkdir -p "$unpacked" && tar -xzf "$here/$archive" -C "$unpacked" --no-same-owner || return
+  # A copy, unlike a move, gets the security label of its folder.
+  for file in $files; do
+    mkdir -p "$(dirname "$prefix/$file")" && cp -p "$unpacked/$file" "$prefix/$file$new" || return
+    rm "$unpacked/$file"
+  done
+  if [ -f "$fleet" ] && [ ! -s "$settings/fleet.toml" ]; then install -D -m 600 "$fleet" "$settings/fleet.toml$new"; fi
+}
+clean_up
+trap clean_up EXIT
+stage || fail "cannot write the new files, so nothing has changed. If the disk is full, make room and run this again"
+sync
+for file in $files; do mv -f "$prefix/$file$new" "$prefix/$file"; done
+if [ -e "$settings/fleet.toml$new" ]; then mv -f "$settings/fleet.toml$new" "$settings/fleet.toml"; fi
 echo "Installed $prefix/bin/kestrel"
-if [ -f "$fleet" ] && [ ! -e "$settings/fleet.toml" ]; then install -D -m 600 "$fleet" "$settings/fleet.toml"; fi
 if [ "$prefix" = /usr/local ]; then "$prefix/share/kestrel/set-up-service"; fi
 sync
 [ -e "$settings/fleet.toml" ] || echo "To join a fleet, run this again with the path of its fleet.toml."

@@ -9,6 +9,8 @@
 namespace kestrel::cli {
 namespace {
 
+constexpr const char* kServiceHome = "/var/lib/kestrel";
+
 std::string xdg_folder(const char* variable, const char* in_home) {
   const std::string set = host::environment(variable);
   return (set.starts_with('/') ? set : host::environment("HOME") + in_home) + "/kestrel";
@@ -19,13 +21,24 @@ std::string nearest_existing(disk::FileSystem& disk, std::string path) {
   return path;
 }
 
+// Or one of its hooks, or a command that is run as its user.
+bool is_service() {
+  return host::environment("HOME") == kServiceHome || host::environment("STATE_DIRECTORY") == kServiceHome;
+}
+
+bool belongs_to_service(disk::FileSystem& disk, const std::string& folder) {
+  const auto found = disk.stat(disk::join(folder, ".")), home = disk.stat(disk::join(kServiceHome, "."));
+  return found && home && found->owner == home->owner;
+}
+
 }  // namespace
 
 Places default_places() {
   const std::string cache = xdg_folder("XDG_CACHE_HOME", "/.cache");
-  if (host::is_administrator()) {
-    return {"/etc/kestrel/kestrel.toml", "/etc/kestrel/fleet.toml", "/var/lib/kestrel/state",
-            "/var/lib/kestrel/bundles", cache};
+  if (host::is_administrator() || is_service()) {
+    const std::string credentials = host::is_administrator() ? "" : host::environment("CREDENTIALS_DIRECTORY");
+    return {"/etc/kestrel/kestrel.toml", disk::join(credentials.empty() ? "/etc/kestrel" : credentials, "fleet.toml"),
+            disk::join(kServiceHome, "state"), disk::join(kServiceHome, "bundles"), cache};
   }
   const std::string settings = xdg_folder("XDG_CONFIG_HOME", "/.config");
   return {settings + "/kestrel.toml", settings + "/fleet.toml", xdg_folder("XDG_STATE_HOME", "/.local/state"),
@@ -44,8 +57,8 @@ Status check_writable(disk::FileSystem& disk, const std::string& folder, std::st
 
 Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_peer) {
   KESTREL_TRY(check_state_drive(disk, state, default_places().cache));
-  // A new folder is root's own, unless it is where the service will look for it.
-  const bool inherited = disk.stat(state) || state == default_places().state;
+  // A new folder is root's own, unless it is made in one of the service's.
+  const bool inherited = disk.stat(state) || belongs_to_service(disk, nearest_existing(disk, state));
   if (host::is_administrator() && inherited) {
     KESTREL_TRY(host::become_owner_of(nearest_existing(disk, state)));
     // sudo keeps its caller's umask, and the peer would take the modes that this gives for the owner's wish.

@@ -11,7 +11,7 @@ struct Places {
   std::string configuration, fleet, state, out, cache;
 };
 
-// The service's for root, and XDG folders for anyone else.
+// The service's for root and the service, and XDG folders for anyone else.
 Places default_places();
 
 // Refuses, changing nothing, a folder that could not be made or written. `option` is the one that named it.
