@@ -8,6 +8,7 @@
 
 #include "bundle/names.hpp"
 #include "host/mounts.hpp"
+#include "host/threads.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -71,9 +72,10 @@ DiskSync::DiskSync(const std::vector<std::string>& own_paths) : losses_before_(l
 void DiskSync::begin() {
   for (const auto& [device, points] : writable_disks(parse_mounts(read_mount_table()))) {
     if (closed_.contains(device)) continue;
-    std::packaged_task<Status()> task(std::bind_front(sync_file_system, std::move(opened_[device]), points));
-    syncs_.emplace(points.empty() ? "/" : points.front(), task.get_future());
-    std::thread(std::move(task)).detach();
+    const auto task = std::make_shared<std::packaged_task<Status()>>(
+        std::bind_front(sync_file_system, std::move(opened_[device]), points));
+    syncs_.emplace(points.empty() ? "/" : points.front(), task->get_future());
+    if (!try_detach([task] { (*task)(); })) (*task)();
   }
   opened_.clear();
 }

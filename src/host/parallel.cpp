@@ -28,7 +28,10 @@ void parallel_for(std::size_t count, const std::function<void(std::size_t)>& tas
   };
   const std::size_t threads = std::min({count, kThreadsMax, core_count()});
   std::vector<std::future<void>> helpers;
-  for (std::size_t i = 1; i < threads; ++i) helpers.push_back(std::async(std::launch::async, work));
+  // One that gets no thread is deferred, and then finds nothing left to do.
+  for (std::size_t i = 1; i < threads; ++i) {
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, work));
+  }
   work();
   for (auto& helper : helpers) helper.get();
 }

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "host/threads.hpp"
+
 namespace kestrel::host {
 
 Resolver::Resolver(const std::vector<HostPort>& contacts, std::shared_ptr<Mailbox> mailbox, Warn warn, LookUp look)
@@ -17,12 +19,11 @@ void Resolver::poll(Time now, bool cut_off) {
     if (contact.literal || contact.asking ||
         now < contact.asked_at + (cut_off || contact.failing ? kRetryEvery : kRefreshEvery))
       continue;
-    contact.asking = true;
     contact.asked_at = now;
     // A look-up cannot be cancelled. On a thread that nobody waits for, it holds up neither other names nor the exit.
-    std::thread([this, mailbox = mailbox_, look = look_up_, name = place] {
+    contact.asking = try_detach([this, mailbox = mailbox_, look = look_up_, name = place] {
       mailbox->post([this, name, found = look(name)] { answer(name, found); });
-    }).detach();
+    });
   }
 }
 

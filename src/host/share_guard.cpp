@@ -2,6 +2,7 @@
 
 #include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
+#include "host/threads.hpp"
 #include "store/originals.hpp"
 
 namespace kestrel::host {
@@ -27,11 +28,7 @@ bool while_it_answers(const std::string& top, std::function<void(disk::FileSyste
     store::probe(disk, top);
     return true;
   };
-  try {
-    std::thread(run).detach();
-  } catch (const std::system_error&) {  // out of threads
-    return run();
-  }
+  if (!try_detach(run)) return run();
   try {
     while (ended.wait_for(kProbeEvery) != std::future_status::ready) {
       if (!within(kProbePatience, probe)) return false;

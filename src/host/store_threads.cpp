@@ -10,6 +10,7 @@
 #include "host/clock.hpp"
 
 #include "host/share_guard.hpp"
+#include "host/threads.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -70,8 +71,8 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
  private:
   struct Post {
     std::condition_variable changed;
-    std::uint64_t holder = 0;  // counts the threads that have held it
-    Time stepping_since = kNever;
+    std::uint64_t holder = 0;        // counts the threads that have held it
+    Time stepping_since = kLongAgo;  // so that it is filled, if the first try fails
     bool woken = false;
   };
 
@@ -89,9 +90,12 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
     post(lane).changed.notify_one();
   }
 
+  // If no thread can be had, the post stays as it is until the next look.
   void hire(store::Lane lane) {
+    const std::uint64_t holder = post(lane).holder + 1;
+    if (!try_detach([self = shared_from_this(), lane, holder] { self->run(lane, holder); })) return;
+    post(lane).holder = holder;
     post(lane).stepping_since = kNever;
-    std::thread([self = shared_from_this(), lane, holder = ++post(lane).holder] { self->run(lane, holder); }).detach();
   }
 
   void run(store::Lane lane, std::uint64_t holder) {

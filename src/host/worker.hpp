@@ -9,7 +9,7 @@
 
 namespace kestrel::host {
 
-// Runs tasks in order. The thread starts with the first, and the destructor waits for the last.
+// Runs tasks in order. The destructor waits for the last.
 class Worker {
  public:
   ~Worker();
@@ -24,7 +24,7 @@ class Worker {
   std::condition_variable changed_;
   std::deque<std::function<void()>> tasks_;
   bool closing_ = false;
-  std::thread thread_;
+  std::thread thread_{[this] { run(); }};  // from the start, since there may be none to be had later
 };
 
 }  // namespace kestrel::host
