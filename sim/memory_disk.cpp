@@ -181,6 +181,12 @@ void MemoryDisk::mount(const std::string& folder) {
   device_->mounts.insert(must(device_->find_folder(folder)));
 }
 
+bool MemoryDisk::is_mount_point(const std::string& path) {
+  const std::scoped_lock guard(device_->mutex);
+  const auto found = device_->find(path, Links::keep_last);
+  return found && device_->mounts.contains(found->inode);
+}
+
 std::vector<Result<disk::ReadBack>> MemoryDisk::read_medium(std::span<const disk::Range> ranges) {
   std::vector<Result<disk::ReadBack>> reads;
   for (const disk::Range& range : ranges) reads.push_back(sim::read_medium(range));

@@ -111,6 +111,7 @@ class MemoryDisk final : public disk::FileSystem {
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
+  bool is_mount_point(const std::string& path) override;
   bool may_lack_modes(const std::string& path) override;
   std::string boot_id() override;
   Result<disk::Space> space(const std::string& folder) override;

@@ -112,6 +112,8 @@ class File {
   virtual Status punch_hole(std::uint64_t /*offset*/, std::uint64_t size) {
     return size == 0 ? Status{} : failure(Error::Kind::bad_input, "this file system cannot make holes");
   }
+  // Whether it is known to take its whole size on the disk, as every file does where there are no holes.
+  [[nodiscard]] virtual bool has_all_blocks() { return false; }
   virtual Status set_mode(std::uint32_t mode) = 0;
   virtual Status sync() = 0;
   virtual Result<Stat> stat() = 0;
@@ -231,6 +233,8 @@ class FileSystem {
   virtual Status sync_all(const std::string& folder) = 0;
   // Whether sync_all is known to do all that for `folder`.
   [[nodiscard]] virtual bool can_sync_all(const std::string& /*folder*/) { return false; }
+  // Closes what is kept open on a device that has been unmounted, which could otherwise not be mounted afresh.
+  virtual void let_go(std::uint64_t /*device*/) {}
   // Whether something is mounted on `path`, so that what lies beneath it is really somewhere else.
   [[nodiscard]] virtual bool is_mount_point(const std::string& /*path*/) { return false; }
   // Whom this process works as.

@@ -112,6 +112,11 @@ class PosixFile final : public disk::File {
     return check(::ioctl(fd_.get(), FICLONERANGE, &range), "share blocks with", path_);
   }
 
+  bool has_all_blocks() override {
+    SystemStat found{};
+    return ::fstat(fd_.get(), &found) == 0 && found.st_blocks * S_BLKSIZE >= found.st_size;
+  }
+
   Status lock() override {
     const bool reading = (::fcntl(fd_.get(), F_GETFL) & O_ACCMODE) == O_RDONLY;  // NFS would refuse it LOCK_EX
     return check(::flock(fd_.get(), (reading ? LOCK_SH : LOCK_EX) | LOCK_NB), "lock", path_);
@@ -195,9 +200,22 @@ Fd open_past_leases(Open open) {
   }
 }
 
+tl::unexpected<Error> failure_to_make(std::string_view action, const std::string& path) {
+  const bool bad_name = errno == EINVAL || errno == EILSEQ;
+  auto failed = system_failure(action, path);
+  if (bad_name) {
+    failed.value().message +=
+        ". This file system does not allow some character of that name: use a folder on another file system, or "
+        "publish the bundle with other names";
+  }
+  return failed;
+}
+
 // Takes the result of an open call.
 Result<std::unique_ptr<disk::File>> adopt(Fd fd, const std::string& path, Access access) {
-  if (!fd) return system_failure(is_new(access) ? "create" : "open", path);
+  if (!fd)
+    return mode_for(access) != 0 ? failure_to_make(is_new(access) ? "create" : "open", path)
+                                 : system_failure("open", path);
   std::unique_ptr<disk::File> file = std::make_unique<PosixFile>(std::move(fd), path);
   if (!is_new(access) && KESTREL_TRY(file->stat()).kind != Kind::file) {
     return failure(Error::Kind::bad_input, "{} is not a regular file", path);
@@ -292,11 +310,11 @@ Result<std::string> PosixFileSystem::read_link(const std::string& path) {
 }
 
 Status PosixFileSystem::make_folder(const std::string& path) {
-  return check(::mkdir(path.c_str(), 0755), "make the folder", path);
+  return ::mkdir(path.c_str(), 0755) == 0 ? Status{} : failure_to_make("make the folder", path);
 }
 
 Status PosixFileSystem::make_private_folder(const std::string& path) {
-  return check(::mkdir(path.c_str(), 0700), "make the folder", path);
+  return ::mkdir(path.c_str(), 0700) == 0 ? Status{} : failure_to_make("make the folder", path);
 }
 
 Status PosixFileSystem::make_link(const std::string& path, const std::string& target) {
@@ -346,10 +364,11 @@ Status PosixFileSystem::sync_folder(const std::string& folder) {
 
 Status PosixFileSystem::sync_all(const std::string& folder) {
   Fd fd = KESTREL_TRY(open_folder(folder, O_RDONLY));
-  const int handle = KESTREL_TRY(sync_handle(std::move(fd), folder));
-  KESTREL_TRY(check(::syncfs(handle), "sync the file system of", folder));
-  // syncfs succeeds, having done nothing, once a fault has made the file system read-only.
-  if (struct statvfs found{}; ::fstatvfs(handle, &found) == 0 && (found.f_flag & ST_RDONLY) != 0) {
+  const auto handle = KESTREL_TRY(sync_handle(std::move(fd), folder));
+  KESTREL_TRY(check(::syncfs(handle->get()), "sync the file system of", folder));
+  // syncfs succeeds, having done nothing, once a fault has made the file system read-only. The handle may be of
+  // another mount of it, which is read-only by design.
+  if (struct statvfs found{}; ::statvfs(folder.c_str(), &found) == 0 && (found.f_flag & ST_RDONLY) != 0) {
     return system_failure("sync the file system of", folder, EROFS);
   }
   // Only fsync flushes the drive's cache on FAT and exFAT, or reports that ext4 has shut down under Linux 6.1.
@@ -399,11 +418,17 @@ bool PosixFileSystem::may_lack_modes(const std::string& path) {
 
 std::string PosixFileSystem::boot_id() { return host::boot_id(); }
 
-Result<int> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {
+Result<std::shared_ptr<const Fd>> PosixFileSystem::sync_handle(Fd fd, const std::string& folder) {
   SystemStat found{};
   KESTREL_TRY(check(::fstat(fd.get(), &found), "examine", folder));
   const std::scoped_lock lock(mutex_);
-  return sync_handles_.try_emplace(found.st_dev, std::move(fd)).first->second.get();
+  return sync_handles_.try_emplace(found.st_dev, std::make_shared<const Fd>(std::move(fd))).first->second;
+}
+
+void PosixFileSystem::let_go(std::uint64_t device) {
+  std::unique_lock lock(mutex_);
+  const auto handle = sync_handles_.extract(device);
+  lock.unlock();  // the last close of an unmounted file system may take long
 }
 
 Result<disk::Space> PosixFileSystem::space(const std::string& folder) {

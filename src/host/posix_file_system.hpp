@@ -33,6 +33,7 @@ class PosixFileSystem final : public disk::FileSystem {
   bool can_sync_all(const std::string& folder) override;
   Result<disk::AccessList> access_list(const std::string& path) override;
   Status set_access_list(const std::string& path, const disk::AccessList& list) override;
+  void let_go(std::uint64_t device) override;
   bool is_mount_point(const std::string& path) override;
   disk::User user() override;
   bool lacks_until_restart(std::uint32_t group) override;
@@ -44,10 +45,10 @@ class PosixFileSystem final : public disk::FileSystem {
  private:
   // syncfs reports the failures since its descriptor was opened or last synced, so one is kept for each device, from
   // the first sync of any folder on it.
-  Result<int> sync_handle(Fd fd, const std::string& folder);
+  Result<std::shared_ptr<const Fd>> sync_handle(Fd fd, const std::string& folder);
 
   std::mutex mutex_;
-  std::map<std::uint64_t, Fd> sync_handles_;
+  std::map<std::uint64_t, std::shared_ptr<const Fd>> sync_handles_;
 };
 
 }  // namespace kestrel::host

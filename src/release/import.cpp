@@ -19,6 +19,7 @@ using bundle::shown;
 
 constexpr Duration kTimePerSegment = 2ms;  // the store's clock is made up, and only paces its commits
 constexpr Duration kPatience = 10min;      // of that clock, with no segment put
+constexpr Duration kRoomPatience = 20s;    // likewise, with the disk full
 constexpr int kPutsMax = 3;                // of one segment
 
 // The newest version of a bundle that the machine knows.
@@ -140,12 +141,15 @@ class Importer {
       Time next = kNever;
       for (const store::Lane lane : store::kLanes) next = std::min(next, store_->step(lane, now_));
       for (; !inbox_.notices.empty(); inbox_.notices.pop_front()) hear(inbox_.notices.front());
-      if (blocked_) return tl::unexpected(*blocked_);
-      if (!storing_ && !wanted_.empty()) {
+      // When it tries again, the store gives up what it no longer needs.
+      if (blocked_ && (blocked_->kind != Error::Kind::no_space || next > blocked_at_ + kRoomPatience)) {
+        return tl::unexpected(*blocked_);
+      }
+      if (!blocked_ && !storing_ && !wanted_.empty()) {
         KESTREL_TRY(put_next());
         last_put = now_ += kTimePerSegment;
       } else if (next > now_ && !inbox_.woken && !installed_at_) {
-        if (damage_) return explain_damage();
+        if (damage_ && !blocked_) return explain_damage();
         if (next > last_put + kPatience) return failure(Error::Kind::io, "the import cannot finish. {}", remark_);
         now_ = next;
       }
@@ -185,7 +189,10 @@ class Importer {
     }
   }
   void take(const store::Stored& /*notice*/) { storing_ = false; }
-  void take(const store::Blocked& notice) { blocked_ = notice.reason; }
+  void take(const store::Blocked& notice) {
+    blocked_ = notice.reason;
+    blocked_at_ = now_;
+  }
   void take(const store::Completed& notice) { installed_at_ = notice.path; }
   void take(const store::Progress& notice) {
     if (request_.progress) request_.progress(notice.decoded_bytes, parcel_.head()->total_bytes);
@@ -223,7 +230,7 @@ class Importer {
   Known known_;
   Inbox inbox_;
   std::unique_ptr<store::Store> store_;
-  Time now_{};
+  Time now_{}, blocked_at_{};
 
   std::deque<std::uint32_t> wanted_;
   std::vector<std::uint8_t> puts_;  // how often each segment has been put

@@ -8,15 +8,31 @@
 namespace kestrel::store {
 namespace {
 
+// Whoever can read a file can lock it, so nobody else may.
 Result<std::unique_ptr<disk::File>> lock(disk::FileSystem& disk, const std::string& folder, disk::Access access,
                                          std::string_view role) {
-  auto file = KESTREL_TRY(disk.open_beneath(folder, paths::lock(""), access));
+  auto opened = disk.open_beneath(folder, paths::lock(""), disk::Access::write);
+  if (!opened && opened.error().kind == Error::Kind::not_found && access == disk::Access::create) {
+    opened = disk.open_beneath(folder, paths::lock(""), disk::Access::create_private);
+    if (!opened && opened.error().kind == Error::Kind::exists) return lock(disk, folder, disk::Access::write, role);
+  }
+  auto file = KESTREL_TRY(std::move(opened));
+  if (const auto found = file->stat(); found && (found->mode & 0077) != 0) {
+    std::ignore = file->set_mode(found->mode & 0700);
+  }
   const Status locked = file->lock();
   if (locked) return file;
   if (locked.error().kind != Error::Kind::busy) return tl::unexpected(locked.error());
   return failure(Error::Kind::busy,
                  "another peer is running with the same {} folder, and has locked {}: stop it, or use another", role,
                  bundle::shown(paths::lock(folder)));
+}
+
+// Anybody may read this one, and so hold its lock. The caller has the state folder, so that is no peer.
+Result<std::unique_ptr<disk::File>> open_sign_of_life(disk::FileSystem& disk, const std::string& state) {
+  auto file = KESTREL_TRY(disk.open(paths::running(state), disk::Access::create));
+  if (file->lock() || !disk.remove(paths::running(state))) return file;
+  return disk.open(paths::running(state), disk::Access::create);
 }
 
 // Resolves a path whose last parts may not exist yet.
@@ -112,28 +128,25 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   KESTREL_TRY(resolve_paths(disk, config));
   KESTREL_TRY(check_state_format(disk, config.state));
   Claim claim;
-  claim.disk_ = &disk;
   auto existing = lock(disk, config.state, disk::Access::write, "state");
   if (existing || existing.error().kind != Error::Kind::not_found) claim.state_lock_ = KESTREL_TRY(std::move(existing));
 
   const auto missing = DriveRecord::find_missing(disk, config.state, given_out, config.out);
   const auto drive = missing ? missing : DriveRecord::find(disk, given_out, config.out);
-  if (drive) {
-    config.out = drive->out;
-    claim.drive_ =
-        std::make_unique<Drive>(disk, config.state, *drive, [&disk, out = config.out] { return take_out(disk, out); });
-    if (!missing) KESTREL_TRY(claim.drive_->attach());
-  } else {
-    claim.out_lock_ = KESTREL_TRY(take_out(disk, config.out));
-  }
+  if (drive) config.out = drive->out;
+  claim.drive_ = std::make_unique<Drive>(disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
+                                         [&disk, out = config.out] { return take_out(disk, out); });
+  if (!missing) KESTREL_TRY(claim.drive_->attach());
   KESTREL_TRY(make_own_folder(disk, config.state, paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
-  claim.running_ = KESTREL_TRY(disk.open(paths::running(config.state), disk::Access::create));
+  claim.running_ = KESTREL_TRY(open_sign_of_life(disk, config.state));
   std::ignore = claim.running_->set_mode(0644 & ~disk.creation_mask());  // which tells root's commands the peer's umask
   if (const auto started = claim.running_->stat()) remove_abandoned_folders(disk, config.state, started->changed_ns);
   claim.show_running();
   // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
+  // An import may have another output folder than the peer, whose drive must not be forgotten.
+  if (!config.only_name.empty() && DriveRecord::read(disk, config.state)) return claim;
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
   const bool apart = drive && !paths::within(config.state, drive->mount_point);
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt);

@@ -16,16 +16,17 @@ class Claim {
   static bool out_is_away(disk::FileSystem& disk, const Config& config);
 
   // What the peer must use from now on. It stays in place when the Claim moves.
-  [[nodiscard]] disk::FileSystem& disk() const { return drive_ ? *drive_ : *disk_; }
+  [[nodiscard]] disk::FileSystem& disk() const { return *drive_; }
   // It is durable.
   [[nodiscard]] const crypto::Secret& identity() const { return identity_; }
   // Call now and then. A `status` command may have had the sign of life for a moment when this tried to take it.
   void show_running();
+  // Likewise. It blocks while the output folder does.
+  void review() { drive_->review(); }
 
  private:
-  disk::FileSystem* disk_ = nullptr;
-  std::unique_ptr<Drive> drive_;  // which then has the output folder's lock
-  std::unique_ptr<disk::File> state_lock_, out_lock_, running_;
+  std::unique_ptr<Drive> drive_;  // which has the output folder's lock
+  std::unique_ptr<disk::File> state_lock_, running_;
   bool shown_ = false;
   crypto::Secret identity_{};
 };

@@ -17,12 +17,12 @@ std::optional<std::uint64_t> mounted_at(disk::FileSystem& disk, const std::strin
   return device && parents && *device != *parents ? std::optional(*device) : std::nullopt;
 }
 
-std::optional<DriveRecord> read_record(disk::FileSystem& disk, const std::string& state) {
+}  // namespace
+
+std::optional<DriveRecord> DriveRecord::read(disk::FileSystem& disk, const std::string& state) {
   const auto body = Records(Records::Kind::drive).read_last(disk, paths::drive(state), Unreadable::skip);
   return body ? DriveRecord::parse(*body) : std::nullopt;
 }
-
-}  // namespace
 
 std::optional<DriveRecord> DriveRecord::parse(ByteView body) {
   Reader in(body);
@@ -34,21 +34,22 @@ std::optional<DriveRecord> DriveRecord::parse(ByteView body) {
 std::optional<DriveRecord> DriveRecord::find(disk::FileSystem& disk, const std::string& given_out,
                                              const std::string& out) {
   for (std::string folder = out; folder != "/"; folder = disk::parent_of(folder)) {
-    if (mounted_at(disk, folder)) return DriveRecord{given_out, out, folder};
+    // A Btrfs subvolume has a device of its own too.
+    if (mounted_at(disk, folder) && disk.is_mount_point(folder)) return DriveRecord{given_out, out, folder};
   }
   return std::nullopt;
 }
 
 std::optional<DriveRecord> DriveRecord::find_missing(disk::FileSystem& disk, const std::string& state,
                                                      const std::string& given_out, const std::string& out) {
-  std::optional<DriveRecord> record = read_record(disk, state);
+  std::optional<DriveRecord> record = read(disk, state);
   if (!record || mounted_at(disk, record->mount_point)) return std::nullopt;
   const bool dangling = given_out == record->given_out && !disk.resolve(given_out);
   return out == record->out || dangling ? record : std::nullopt;
 }
 
 Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record) {
-  if (record == read_record(disk, state)) return {};
+  if (record == read(disk, state)) return {};
   if (!record) return disk.remove(paths::drive(state));
   Bytes body, framed;
   for (const std::string& path : {record->given_out, record->out, record->mount_point}) {
@@ -66,31 +67,62 @@ bool Drive::attached_to(std::uint64_t device) const {
   return device_ == device;
 }
 
-Status Drive::attach() {
-  if (const auto device = device_of(disk_, record_.mount_point); device && attached_to(*device)) return {};
+std::optional<std::uint64_t> Drive::exchange_device(std::optional<std::uint64_t> device) {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(device_, device);
+}
+
+Status Drive::check_given_path() {
+  const auto given = disk_.resolve(record_.given_out);
+  if (given ? *given == record_.out : given.error().kind != Error::Kind::not_found) return {};
+  const auto used = disk_.resolve(record_.out);
+  if (given ? used && *used == *given : !used) return {};
+  return failure(Error::Kind::io, "{} no longer leads to {}, where this peer installs. Start the peer again",
+                 bundle::shown(record_.given_out), bundle::shown(record_.out));
+}
+
+void Drive::review() {
+  const bool leads_here = check_given_path().has_value();
+  const auto named = disk_.stat(paths::lock(paths::workshop(record_.out)));
   const std::scoped_lock taking(taking_);
-  const std::optional<std::uint64_t> device = mounted_at(disk_, record_.mount_point);
+  if (!lock_) return;
+  const auto held = lock_->stat();
+  if (!leads_here || (named && held && named->inode != held->inode)) exchange_device(std::nullopt);
+}
+
+// The old lock went with the old folder.
+Status Drive::hold_if_workshop(const std::string& path, Status made) {
+  if (!made || path != paths::workshop(record_.out)) return made;
+  exchange_device(std::nullopt);
+  return attach();
+}
+
+Status Drive::attach() {
+  const bool own_drive = !record_.mount_point.empty();
+  if (const auto device = own_drive ? device_of(disk_, record_.mount_point) : 0; device && attached_to(*device)) {
+    return {};
+  }
+  const std::scoped_lock taking(taking_);
+  const std::optional<std::uint64_t> device = own_drive ? mounted_at(disk_, record_.mount_point) : 0;
   if (device && attached_to(*device)) return {};
-  const auto set_device = [&](std::optional<std::uint64_t> to) {
-    const std::scoped_lock lock(mutex_);
-    device_ = to;
-  };
-  set_device(std::nullopt);
+  const std::optional<std::uint64_t> gone = exchange_device(std::nullopt);
   lock_.reset();
+  if (gone) disk_.let_go(*gone);
   if (!device) {
     return failure(Error::Kind::io,
                    "the drive that holds {} is not mounted at {}. Mount it, and the peer carries on by itself. If it "
                    "is gone for good, remove {} and start the peer again",
                    bundle::shown(record_.out), bundle::shown(record_.mount_point), bundle::shown(paths::drive(state_)));
   }
+  KESTREL_TRY(check_given_path());
   lock_ = KESTREL_TRY(take_());
-  set_device(device);
+  exchange_device(device);
   return {};
 }
 
 template <class Call>
 auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
-  if (!paths::within(path, record_.mount_point)) return call();
+  if (!paths::within(path, record_.mount_point.empty() ? record_.out : record_.mount_point)) return call();
   KESTREL_TRY(attach());
   auto result = call();
   if (!result) KESTREL_TRY(attach());  // it may have gone in between
@@ -98,6 +130,7 @@ auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
 }
 
 Result<disk::Stat> Drive::stat(const std::string& path) {
+  if (record_.mount_point.empty()) return guarded(path, [&] { return disk_.stat(path); });
   Result<disk::Stat> found = disk_.stat(path);
   return found && attached_to(found->device) ? found : guarded(path, [&] { return disk_.stat(path); });
 }
@@ -119,13 +152,13 @@ Result<std::string> Drive::read_link(const std::string& path) {
   return guarded(path, [&] { return disk_.read_link(path); });
 }
 Status Drive::make_folder(const std::string& path) {
-  return guarded(path, [&] { return disk_.make_folder(path); });
+  return hold_if_workshop(path, guarded(path, [&] { return disk_.make_folder(path); }));
 }
 Status Drive::make_link(const std::string& path, const std::string& target) {
   return guarded(path, [&] { return disk_.make_link(path, target); });
 }
 Status Drive::make_private_folder(const std::string& path) {
-  return guarded(path, [&] { return disk_.make_private_folder(path); });
+  return hold_if_workshop(path, guarded(path, [&] { return disk_.make_private_folder(path); }));
 }
 Status Drive::make_hard_link(const std::string& path, const std::string& existing) {
   return guarded(path, [&] { return disk_.make_hard_link(path, existing); });

@@ -1,7 +1,8 @@
-// The disk as a peer sees it whose output folder is on a drive of its own.
+// The disk as a peer sees it, which may use its output folder only while that is its own and where it was told.
 //
-// When that drive is unmounted, the same paths lead into the bare mount point, on the system's disk. The files would
-// seem to have been removed, and be fetched again. So while it is away, every call beneath the mount point fails.
+// When the folder's drive is unmounted, the same paths lead into the bare mount point, on the system's disk. The files
+// would seem to have been removed, and be fetched again. So while it is away, every call beneath the mount point fails.
+// Calls fail likewise while another peer has the folder, or while the path that was given leads elsewhere.
 #pragma once
 
 #include <functional>
@@ -14,9 +15,9 @@ namespace kestrel::store {
 
 // What the state folder remembers of the drive, for a start at which it is away.
 struct DriveRecord {
-  std::string given_out;  // as the user wrote it, which may be a link to the drive
-  std::string out;        // resolved
-  std::string mount_point;
+  std::string given_out;    // as the user wrote it, which may be a link to the drive
+  std::string out;          // resolved
+  std::string mount_point;  // empty for the system's own disk, of which nothing is saved
   bool operator==(const DriveRecord&) const = default;
 
   static std::optional<DriveRecord> parse(ByteView body);
@@ -25,6 +26,7 @@ struct DriveRecord {
   // Of the drive that had this output folder at the last start, if it is not mounted now.
   static std::optional<DriveRecord> find_missing(disk::FileSystem& disk, const std::string& state,
                                                  const std::string& given_out, const std::string& out);
+  static std::optional<DriveRecord> read(disk::FileSystem& disk, const std::string& state);
   static Status save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record);
 };
 
@@ -33,11 +35,13 @@ class Drive final : public disk::FileSystem {
   // Makes the peer's folders on the drive, and returns their lock.
   using Take = std::function<Result<std::unique_ptr<disk::File>>()>;
 
-  // `take` is called before the first use, and whenever the drive has come back.
+  // `take` is called before the first use, and whenever the drive has come back or the folder is a new one.
   Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take take);
 
   // Fails with `io` while the drive is away.
   Status attach();
+  // Call now and then, to notice a link that has been changed, or a lock that has been replaced.
+  void review();
 
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
   Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
@@ -65,6 +69,7 @@ class Drive final : public disk::FileSystem {
   Status set_access_list(const std::string& path, const disk::AccessList& list) override {
     return disk_.set_access_list(path, list);
   }
+  void let_go(std::uint64_t device) override { disk_.let_go(device); }
   bool is_mount_point(const std::string& path) override { return disk_.is_mount_point(path); }
   disk::User user() override { return disk_.user(); }
   bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }
@@ -77,6 +82,9 @@ class Drive final : public disk::FileSystem {
   template <class Call>
   auto guarded(const std::string& path, Call call) -> decltype(call());
   [[nodiscard]] bool attached_to(std::uint64_t device) const;
+  std::optional<std::uint64_t> exchange_device(std::optional<std::uint64_t> device);
+  Status check_given_path();
+  Status hold_if_workshop(const std::string& path, Status made);
 
   disk::FileSystem& disk_;
   std::string state_;
@@ -84,8 +92,8 @@ class Drive final : public disk::FileSystem {
   Take take_;
   std::mutex taking_;  // guards lock_
   std::unique_ptr<disk::File> lock_;
-  mutable std::mutex mutex_;  // guards device_, and is never held over a call to the disk
-  std::optional<std::uint64_t> device_;
+  mutable std::mutex mutex_;             // guards device_, and is never held over a call to the disk
+  std::optional<std::uint64_t> device_;  // 0 for the system's own disk
 };
 
 }  // namespace kestrel::store

@@ -1,5 +1,7 @@
 #include "store/footprint.hpp"
 
+#include <map>
+
 #include "disk/files.hpp"
 #include "store/proof.hpp"
 #include "store/sharing.hpp"
@@ -54,6 +56,26 @@ Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) 
     if (!sharing || !salvage->local().test(at)) need += need_of(at);
   }
   return need;
+}
+
+std::uint64_t Footprint::taken_ahead(const std::string& top, const Bitmap& held) const {
+  std::map<std::uint32_t, std::uint64_t> ends;  // of the blocks, by entry
+  std::uint64_t taken = 0;
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
+    for (const bundle::Slice& slice : index_.slices(at)) {
+      if (files_.linked(slice.entry) || slice.size == index_.tree.entries()[slice.entry].size) continue;
+      const auto [end, is_new] = ends.try_emplace(slice.entry);
+      if (is_new) {
+        const auto file = context_.disk.open(disk::join(top, index_.tree.path(slice.entry)), disk::Access::read);
+        if (file && (*file)->has_all_blocks()) end->second = (*file)->stat().value_or(disk::Stat{}).size;
+      }
+      const auto taken_up_to = [last = end->second, this](std::uint64_t offset) {
+        return round_up(std::min(offset, last), block_bytes_);
+      };
+      taken += taken_up_to(slice.file_offset + slice.size) - taken_up_to(slice.file_offset);
+    }
+  }
+  return taken;
 }
 
 bool Footprint::shares_blocks(const Salvage& salvage) {

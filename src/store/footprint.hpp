@@ -21,6 +21,9 @@ class Footprint {
   // Linked files need no room. Segments that are still to be copied from local files need no room if the file system
   // can share their blocks.
   Need need(const Bitmap& held, const std::optional<Salvage>& salvage);
+  // What the files under `top` have taken already for the missing segments. On exFAT and FAT, a write takes all the
+  // blocks before it. This opens each unfinished file that is large enough to matter.
+  [[nodiscard]] std::uint64_t taken_ahead(const std::string& top, const Bitmap& held) const;
   [[nodiscard]] std::uint64_t disk_bytes_of(std::uint32_t segment) const { return need_of(segment).disk_bytes; }
   // For when such a copy has run out of space after all.
   void stop_counting_on_sharing() { shares_blocks_ = false; }

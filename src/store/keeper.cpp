@@ -438,7 +438,11 @@ void Keeper::note(const Status& status) {
 Status Keeper::recover() {
   return_to_place();
   // Somebody may have removed these.
-  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
+  if (Status made = disk::make_folders(context_.disk, paths::workshop(context_.config.out)); !made) {
+    // This closes the staged files, which would keep a drive that was pulled from being mounted afresh.
+    if (download_) std::ignore = download_->commit();
+    return made;
+  }
   KESTREL_TRY(version_->make_folder());
   if (problem_->kind == Error::Kind::no_space && saved_ && download_ && !download_->install_unsynced()) {
     history_.make_room(version_->ledger(), index_);

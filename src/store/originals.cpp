@@ -54,6 +54,9 @@ Status Originals::check_way(const bundle::SignedHead& head, const std::string& t
     if (paths::within(record(state_), target))
       return refuse("which holds this peer's own records: use another output folder");
   }
+  if (!installed && disk_.is_mount_point(target)) {
+    return refuse("since something is mounted on it: unmount that, or mount it on the output folder instead");
+  }
   return {};
 }
 

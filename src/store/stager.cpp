@@ -230,7 +230,13 @@ void Stager::give_up_staging() {
 }
 
 Status Stager::reserve(bool begun) {
-  KESTREL_TRY(reservation_.renew(ledger_.head, footprint_.need(held_, salvage_), begun));
+  Need need = footprint_.need(held_, salvage_);
+  Status reserved = reservation_.renew(ledger_.head, need, begun);
+  if (const std::uint64_t taken = reserved ? 0 : footprint_.taken_ahead(location_.top, held_); taken > 0) {
+    need.disk_bytes -= std::min(need.disk_bytes, taken);
+    reserved = reservation_.renew(ledger_.head, need, begun);
+  }
+  KESTREL_TRY(std::move(reserved));
   measured_ = false;
   return {};
 }

@@ -32,10 +32,14 @@ Result<bool> has_several_publishers(disk::FileSystem& disk, const std::string& s
 }
 
 bool peer_is_running(disk::FileSystem& disk, const std::string& state) {
-  const auto file = disk.open(paths::running(state), disk::Access::read);
-  if (!file) return false;
-  const Status locked = (*file)->lock();
-  return !locked && locked.error().kind == Error::Kind::busy;
+  const auto held = [&](const std::string& path) -> std::optional<bool> {
+    const auto file = disk.open(path, disk::Access::read);
+    if (!file) return std::nullopt;
+    const Status locked = (*file)->lock();
+    return !locked && locked.error().kind == Error::Kind::busy;
+  };
+  // Any user can hold the first. Only the peer's own user and root can try the second.
+  return held(paths::running(state)).value_or(false) && held(paths::lock(state)).value_or(true);
 }
 
 bool peer_has_run(disk::FileSystem& disk, const std::string& state) {

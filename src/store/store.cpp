@@ -16,6 +16,8 @@ constexpr Duration kUnreadablePatience = 60s;
 // On a machine that has never published, Config::publish_poll is stretched by this much, to spare its battery.
 constexpr int kIdlePollFactor = 5;
 
+constexpr Duration kReviewEvery = 2s;
+
 // An exit does not wait for a step that has taken this long. To leave it unfinished equals a kill.
 constexpr Duration kClosePatience = 5s;
 
@@ -36,6 +38,7 @@ class Store::Parts {
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
     for (const bundle::SignedHead& head : stuck_.heads()) heard_.push_back({head, Adopt{head}});
     lanes_.work.wake(look_job_);
+    lanes_.work.wake(lanes_.work.add({[this](Time now) { return review_claim(now); }}));
   }
 
   [[nodiscard]] const crypto::Secret& identity() const { return claim_.identity(); }
@@ -88,6 +91,13 @@ class Store::Parts {
     }
     if (lanes_.closing.load()) return kNever;
     return now + config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor);
+  }
+
+  // A job of its own, so that an output folder which hangs does not hold up the look.
+  Time review_claim(Time now) {
+    if (lanes_.closing.load()) return kNever;
+    claim_.review();
+    return now + kReviewEvery;
   }
 
   // Returns whether every version on the disk has been read.

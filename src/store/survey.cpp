@@ -43,7 +43,11 @@ Result<bool> Survey::step(const std::string& top) {
   for (const auto end = std::min(listed_.size(), next_ + kStepEntries); next_ < end; ++next_) {
     const Status visited = visit_and_list(top, next_);
     if (visited) continue;
-    KESTREL_TRY(visitor_.on_failure(next_, visited.error()));
+    if (const Status passed = visitor_.on_failure(next_, visited.error()); !passed) {
+      // A folder that an earlier step saw has gone, so to carry on from here would fail for ever.
+      if (passed.error().kind == Error::Kind::not_found) rewind();
+      return tl::unexpected(passed.error());
+    }
     reachable_.set(next_, false);
   }
   next_ %= listed_.size();
@@ -109,8 +113,8 @@ Result<std::vector<std::string>> Survey::list(const std::string& top, std::uint3
   for (const std::uint32_t child : children) listed_.set(child, false);
   std::vector<std::string> strangers;
   for (disk::Entry& found : present) {
-    const auto child =
-        std::ranges::lower_bound(children, found.name, {}, [&](auto at) -> auto& { return entries[at].name; });
+    const auto child = std::ranges::lower_bound(
+        children, found.name, {}, [&](auto at) -> auto& { return entries[at].name; });
     if (child != children.end() && entries[*child].name == found.name) {
       listed_.set(*child);
     } else {
