@@ -54,6 +54,11 @@ class Init final : public Command {
   Status create(const std::string& path, const std::string& text) {
     const auto file = KESTREL_TRY(disk_.open(path, disk::Access::create_private));
     created_.push_back(path);
+    if ((KESTREL_TRY(file->stat()).mode & 0077) != 0) {
+      return failure(Error::Kind::bad_input,
+                     "other users could read {}, since its file system keeps no modes. Choose a folder on another one",
+                     path);
+    }
     KESTREL_TRY(file->write(0, as_bytes(text)));
     return file->sync();
   }

@@ -22,18 +22,29 @@ std::string normal_name(std::string_view key) {
   return name == "peers" ? "peer" : name;  // a list invites the plural, and the option has the singular
 }
 
+// The text of the number that begins there. Columns count characters.
+std::string number_at(std::string_view text, toml::source_position place) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::size_t at = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  for (auto line = place.line; line > 1; --line) at = text.find('\n', at) + 1;
+  for (auto column = place.column; column > 1 && at < text.size();) {
+    if (++at < text.size() && (text[at] & 0xC0) != 0x80) --column;
+  }
+  return std::string(text.substr(at, text.find_first_of(" \t\r\n,]#", at) - at));
+}
+
 // Returns false if the node is neither a plain value nor a list of them.
-bool collect(const toml::node& node, std::vector<std::string>& values) {
+bool collect(std::string_view file, const toml::node& node, std::vector<SettingsFile::Value>& values) {
   if (const auto* list = node.as_array()) {
     return std::ranges::all_of(*list,
-                               [&](const toml::node& item) { return !item.is_array() && collect(item, values); });
+                               [&](const toml::node& item) { return !item.is_array() && collect(file, item, values); });
   }
   if (const auto text = node.value_exact<std::string>()) {
-    values.push_back(*text);
+    values.push_back({*text});
   } else if (const auto yes = node.value_exact<bool>()) {
-    values.push_back(fmt::to_string(*yes));
+    values.push_back({fmt::to_string(*yes)});
   } else if (const auto number = node.value<double>()) {
-    values.push_back(fmt::to_string(*number));
+    values.push_back({number_at(file, node.source().begin), fmt::to_string(*number)});
   } else {
     return false;
   }
@@ -74,7 +85,7 @@ Result<SettingsFile> SettingsFile::parse(std::string_view text, const std::strin
   for (const auto& [key, node] : table) {
     Setting setting{.line = key.source().begin.line};
     const std::uint32_t line = setting.line;
-    if (!collect(node, setting.values)) {
+    if (!collect(text, node, setting.values)) {
       return mistake(path, line, "a setting is text, a number, true, false or a list. This file has no [sections]");
     }
     if (!file.settings_.emplace(normal_name(key.str()), std::move(setting)).second) {
@@ -103,8 +114,9 @@ Status SettingsFile::visit(const std::string& name, bool many,
   if (found == settings_.end()) return {};
   const Setting& setting = found->second;
   if (!many && setting.values.size() != 1) return mistake(path_, setting.line, name + " takes one value, not a list");
-  for (const std::string& value : setting.values) {
-    const Status taken = take(value);
+  for (const Value& value : setting.values) {
+    Status taken = take(value.written);
+    if (!taken && !value.number.empty() && take(value.number)) taken = {};
     if (!taken) return mistake(path_, setting.line, fmt::format("{}: {}", name, taken.error().message));
   }
   return {};

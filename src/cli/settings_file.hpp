@@ -14,6 +14,11 @@ namespace kestrel::cli {
 // Names are taken in any letter case, and with '_' for '-'. Numbers and booleans come as their text.
 class SettingsFile {
  public:
+  struct Value {
+    std::string written;  // so that the label 3.10 is not 3.1
+    std::string number;   // its plain form, if it is one: for a setting that cannot take 1_000
+  };
+
   static Result<SettingsFile> read(const std::string& path);
   static Result<SettingsFile> parse(std::string_view text, const std::string& path);
 
@@ -26,7 +31,7 @@ class SettingsFile {
 
  private:
   struct Setting {
-    std::vector<std::string> values;
+    std::vector<Value> values;
     std::uint32_t line = 0;
   };
   std::string path_;

@@ -98,7 +98,7 @@ Result<double> parse_number(std::string_view text) {
 Result<double> parse_rate(std::string_view text) {
   std::string_view amount = trimmed(text);
   const std::string word = lower_case(amount);
-  if (word == "0" || word == "none" || word == "unlimited") return 0;
+  if (word == "none" || word == "unlimited") return 0;
   const bool bits_by_habit = word.ends_with("bps") && !amount.ends_with("Bps");  // mbps, Mbps and MBPS
   if (word.ends_with("/s") || word.ends_with("ps")) amount.remove_suffix(2);
   if (lower_case(amount).ends_with("bits")) amount.remove_suffix(1);
@@ -109,8 +109,10 @@ Result<double> parse_rate(std::string_view text) {
     const bool bits = bits_by_habit || amount.ends_with("Kb") || amount.ends_with("Mb") || amount.ends_with("Gb");
     if (bits || amount.ends_with('B')) rate = *plain * (bits ? 1 : 8);
   }
+  if (word == "0" || (rate && *rate < kBitsPerSecondMin)) {
+    return not_a(text, "a workable rate: the least is 8kbit, and none means no limit");
+  }
   if (!rate) return not_a(text, "a rate with a clear unit: write bits like 20mbit, or bytes like 2.5MB/s");
-  if (*rate > 0 && *rate < kBitsPerSecondMin) return not_a(text, "a workable rate: the least is 8kbit");
   return *rate;
 }
 
