@@ -28,7 +28,8 @@ std::string number_at(std::string_view text, toml::source_position place) {
   std::size_t at = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   for (auto line = place.line; line > 1; --line) at = text.find('\n', at) + 1;
   for (auto column = place.column; column > 1 && at < text.size();) {
-    if (++at < text.size() && (text[at] & 0xC0) != 0x80) --column;
+    ++at;
+    if (at < text.size() && (text[at] & 0xC0) != 0x80) --column;
   }
   return std::string(text.substr(at, text.find_first_of(" \t\r\n,]#", at) - at));
 }

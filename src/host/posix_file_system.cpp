@@ -363,12 +363,13 @@ Status PosixFileSystem::sync_folder(const std::string& folder) {
 }
 
 Status PosixFileSystem::sync_all(const std::string& folder) {
-  Fd fd = KESTREL_TRY(open_folder(folder, O_RDONLY));
-  const auto handle = KESTREL_TRY(sync_handle(std::move(fd), folder));
+  const Fd fd = KESTREL_TRY(open_folder(folder, O_PATH));
+  Fd first = KESTREL_TRY(open_folder(folder, O_RDONLY));
+  const auto handle = KESTREL_TRY(sync_handle(std::move(first), folder));
   KESTREL_TRY(check(::syncfs(handle->get()), "sync the file system of", folder));
   // syncfs succeeds, having done nothing, once a fault has made the file system read-only. The handle may be of
   // another mount of it, which is read-only by design.
-  if (struct statvfs found{}; ::statvfs(folder.c_str(), &found) == 0 && (found.f_flag & ST_RDONLY) != 0) {
+  if (struct statvfs found{}; ::fstatvfs(fd.get(), &found) == 0 && (found.f_flag & ST_RDONLY) != 0) {
     return system_failure("sync the file system of", folder, EROFS);
   }
   // Only fsync flushes the drive's cache on FAT and exFAT, or reports that ext4 has shut down under Linux 6.1.

@@ -440,7 +440,7 @@ Status Keeper::recover() {
   // Somebody may have removed these.
   if (Status made = disk::make_folders(context_.disk, paths::workshop(context_.config.out)); !made) {
     // This closes the staged files, which would keep a drive that was pulled from being mounted afresh.
-    if (download_) std::ignore = download_->commit();
+    if (saved_ && staging()) std::ignore = download_->commit();
     return made;
   }
   KESTREL_TRY(version_->make_folder());

@@ -113,8 +113,8 @@ Result<std::vector<std::string>> Survey::list(const std::string& top, std::uint3
   for (const std::uint32_t child : children) listed_.set(child, false);
   std::vector<std::string> strangers;
   for (disk::Entry& found : present) {
-    const auto child = std::ranges::lower_bound(
-        children, found.name, {}, [&](auto at) -> auto& { return entries[at].name; });
+    const auto child =
+        std::ranges::lower_bound(children, found.name, {}, [&](auto at) -> auto& { return entries[at].name; });
     if (child != children.end() && entries[*child].name == found.name) {
       listed_.set(*child);
     } else {

@@ -65,7 +65,10 @@ def test_an_import_elsewhere_does_not_forget_the_drive(fleet, tmp_path):
 
 def test_a_writable_mount_beneath_a_read_only_one_is_filled(fleet, tmp_path):
     skip_unless_able_to_mount()
-    source, laptop, point = fleet.source(write_tree(tmp_path / "v1")), fleet.machine(), tmp_path / "drive"
+    (tmp_path / "v1").mkdir()
+    for file in range(500):  # too many to sync one by one
+        (tmp_path / f"v1/{file}").write_text("x")
+    source, laptop, point = fleet.source(tmp_path / "v1"), fleet.machine(), tmp_path / "drive"
     laptop.out = point / "out"
     script = 'mount --bind "$0/out" "$0/out" && mount -o remount,bind,ro "$0" && exec "$@"'
     with mounted("ext4", point):
