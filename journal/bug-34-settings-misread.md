@@ -1,0 +1,12 @@
+# Settings were misread without a word
+
+- **Found by:** a model testing installing and upgrading, and models testing defaults and field use.
+- **Showed:** `up = 0` meant no cap. `site = 3.10` joined the site 3.1. Labels that differ in the case of an accented
+  letter were two sites.
+- **Cause:** Zero is the inner value for no cap. Numbers were read as doubles and printed again. Only ASCII letters are
+  folded.
+- **Fix:** A rate of zero is refused. A number is handed on as it is written.
+- **Still open:** The labels. Folding and normalising Unicode takes a library, in the static builds too, and was not
+  tried. `test_open_setup.py` shows it.
+- **Test:** The first two of `test_surroundings.py`.
+- **Cost:** Whoever wrote 0 for no cap must write `none`.

@@ -1,0 +1,14 @@
+# The service did not start, or ran the old program
+
+- **Found by:** a model testing installing and upgrading, and models testing defaults and field use.
+- **Showed:** An import before the first start left root's folders. Settings put in place first kept the service from
+  being enabled. The unit needed systemd 247. A stick's installation hid a later package.
+- **Cause:** Only the built-in state path counted as the service's. A first installation was told by the settings alone.
+  `LoadCredential=` is new. `/usr/local` comes before `/usr`.
+- **Fix:** A state folder made in a folder of the service's user becomes that user's. An installation is the first until
+  the user, the home and the settings all exist. An older systemd gets a drop-in that copies the fleet file. That was
+  tested with a stub, never under such a systemd.
+- **Still open:** The stick still hides the package, which may not change `/usr/local`. Its set-up now says so, which is
+  no fix. `test_open_setup.py` shows it.
+- **Test:** `test_installer.py`.
+- **Cost:** None.
