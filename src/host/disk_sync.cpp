@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "bundle/names.hpp"
@@ -19,6 +20,28 @@ std::atomic<unsigned>& losses() {
   return count;
 }
 
+// The mount points at which those were.
+class FailedPoints {
+ public:
+  void add(const std::string& point) {
+    const std::scoped_lock lock(mutex_);
+    points_.insert(point);
+  }
+  bool contains(const std::string& point) {
+    const std::scoped_lock lock(mutex_);
+    return points_.contains(point);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<std::string> points_;
+};
+
+FailedPoints& failed_points() {
+  static auto* const points = new FailedPoints;  // never destroyed, since nobody joins the threads that use it
+  return *points;
+}
+
 Fd open_point(const std::string& point) {
   return Fd{::open(point.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY)};
 }
@@ -29,6 +52,7 @@ Status sync_through(const Fd& fd, const std::string& point) {
   if (!failed(::syncfs(fd.get())) && !failed(::fsync(fd.get()))) return {};
   const std::string reason = std::generic_category().message(errno);
   ++losses();
+  failed_points().add(point);
   return failure(Error::Kind::io, "the disk at {} has failed a write ({})", bundle::shown(point), reason);
 }
 
@@ -61,7 +85,9 @@ std::map<std::string, std::vector<std::string>> writable_disks(const std::vector
 DiskSync::DiskSync(const std::vector<std::string>& own_paths) : losses_before_(losses()) {
   const std::vector<Mount> mounts = parse_mounts(read_mount_table());
   for (const Mount& mount : mounts) {
-    if (mount.disk_read_only) closed_.insert(mount.device);
+    if (!mount.disk_read_only) continue;
+    closed_.insert(mount.device);
+    if (!mount.read_only && failed_points().contains(mount.point)) broken_ = mount.point;
   }
   for (const std::string& path : own_paths) {
     const Mount* holder = holder_of(mounts, path);
@@ -81,6 +107,10 @@ void DiskSync::begin() {
 }
 
 Status DiskSync::wait(Duration patience) const {
+  if (!broken_.empty()) {
+    return failure(Error::Kind::io, "the disk at {} has failed a write, and takes no more: mend or unmount it",
+                   bundle::shown(broken_));
+  }
   const auto deadline = std::chrono::steady_clock::now() + patience;
   for (const auto& [point, sync] : syncs_) {
     if (sync.wait_until(deadline) != std::future_status::ready) {

@@ -31,6 +31,7 @@ class DiskSync {
   std::set<std::string> closed_;                             // devices that took no writes even before
   std::map<std::string, Fd> opened_;                         // by device
   std::map<std::string, std::shared_future<Status>> syncs_;  // by mount point
+  std::string broken_;  // the mount point of one of the closed, which has lost the work of an earlier run
   unsigned losses_before_;
 };
 

@@ -33,7 +33,8 @@ Result<std::vector<std::string>> find_folders(disk::FileSystem& disk, const Impo
       folders.push_back(disk::join(from, entry.name));
     }
   }
-  if (from.ends_with(kParcelSuffix) || disk.stat(disk::join(from, kLabelFile))) folders = {from};
+  // Beside exports, a file with the label's name is somebody's own.
+  if (from.ends_with(kParcelSuffix) || (folders.empty() && disk.stat(disk::join(from, kLabelFile)))) folders = {from};
   if (folders.empty()) {
     return failure(Error::Kind::not_found, "{} holds no export: give the folder NAME-vNUMBER{}, or the one above it",
                    shown(from), kParcelSuffix);

@@ -52,6 +52,23 @@ def test_work_that_a_failing_disk_has_lost_does_not_count(fleet, office, tmp_pat
     assert obstacles(laptop)["maps"]
 
 
+def test_a_repeat_on_the_disk_that_has_shut_down_does_not_count(fleet, office, tmp_path):
+    """The command ignores its errors, so it exits with 0 once that disk refuses every write."""
+    medium, drive, laptop = tmp_path / "medium", tmp_path / "drive", fleet.machine()
+    drive.mkdir()
+    with SmallDisk(medium) as disk:
+        image = medium / "image"
+        make = f"truncate -s 32M {image}; mkfs.ext4 -q {image}; mount -o loop,errors=remount-ro {image} {drive}"
+        subprocess.run([*disk.enter, "sh", "-ec", make], check=True)
+        disk.fill()
+        hook = f"head -c 8000000 /dev/urandom > {drive}/copy; true"
+        laptop.launch([*disk.enter, *laptop.command("--on-complete", hook, peers=[office])])
+        wait_until(lambda: laptop.log().count("does not count") > 2 or laptop.events("hook"))
+        assert laptop.events("hook") == []
+        subprocess.run([*disk.enter, "umount", drive], check=True)
+        laptop.wait_for("hook", exit_code=0)
+
+
 @pytest.mark.parametrize("change", ["publish", "withdraw"])
 def test_the_files_stay_in_place_while_the_command_runs(fleet, office, tmp_path, gate, change):
     hook = f'touch {tmp_path}/began; {until(gate)}; cp "$KESTREL_PATH/dosage" {tmp_path}/loaded-$KESTREL_VERSION'

@@ -18,3 +18,12 @@ def test_exports_never_differ_only_in_letter_case(fleet, tmp_path):
     kestrel("import", stick, *camp.places)
     assert not (camp.out / "Maps").exists()
     assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v2")
+
+
+def test_a_folder_named_like_a_label_does_not_hide_the_exports(fleet, tmp_path):
+    office, camp, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "v1/a", 1000).parent)
+    write_random(stick / "head/injuries.txt", 100)
+    kestrel("export", stick, *office.places[:6])
+    kestrel("import", stick, *camp.places)
+    assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v1")
