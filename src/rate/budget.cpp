@@ -10,6 +10,7 @@ constexpr double kRateMin = 8 * kPacketBytes;
 constexpr double kCalmShare = 0.4, kEmptyShare = 0.35;  // of the target
 constexpr double kProbeGain = 0.02;                     // times the square of the calm rounds
 constexpr double kCutPerFullRound = 0.1, kCutWhenSpilling = 0.02, kCutMax = 0.5;
+constexpr double kMistimedTargets = 8, kMistimedRatio = 8;
 
 }  // namespace
 
@@ -63,7 +64,11 @@ void Budget::track_capacity(double elapsed, const Reading& reading, bool spillin
   if (through > capacity_) smooth(capacity_, through, elapsed, calm_ ? lag / 4 : lag);
   if (queue_mean_ > target() || spilling) {
     // A queue that builds while the budget has room is more likely at the flows' other ends.
-    const double time_constant = reading.binding ? lag : 8 * lag;
+    // But not if it is very long, and the capacity far beyond what comes: a peer that was behind has then read a train
+    // all at once, and mistimed it.
+    const bool mistimed = queue_mean_ > kMistimedTargets * target() && capacity_ > kMistimedRatio * through;
+    const double time_constant = reading.binding || mistimed ? lag : 8 * lag;
+    if (mistimed) starting_ = false;
     if (through < capacity_) smooth(capacity_, std::max(through, capacity_ / 4), elapsed, time_constant);
     if (reading.binding) calm_rounds_ = 0, starting_ = false;
   } else if (!calm_) {
