@@ -90,7 +90,8 @@ class HollowStorage final : public Storage {
     return kCallTime + from_seconds(bytes / (host_.disk_mb_s > 0 ? host_.disk_mb_s * 1e6 : kCacheBytesPerSecond));
   }
   void serve(Time now, const VersionId& version, const BlobRef& blob, bool found) {
-    serve_done_at_ = std::max(serve_done_at_, now) + kCallTime + from_seconds(blob.bytes / kCacheBytesPerSecond);
+    const double rate = host_.disk_read_mb_s > 0 ? host_.disk_read_mb_s * 1e6 : kCacheBytesPerSecond;
+    serve_done_at_ = std::max(serve_done_at_, now) + kCallTime + from_seconds(blob.bytes / rate);
     notices_.emplace(serve_done_at_, BlobRead{version, blob, found ? std::make_shared<const Bytes>() : nullptr});
   }
 

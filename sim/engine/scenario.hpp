@@ -78,6 +78,7 @@ struct HostSpec {
   LinkSpec link;
   double start_s = 0;
   double cpu_percent = 0, disk_mb_s = 0;      // zero is no limit
+  double disk_read_mb_s = 0;                  // likewise. Only without payloads
   double up_cap_mbit = 0, down_cap_mbit = 0;  // the peer's own --up and --down
   bool caps_exempt_site = false;
   double clock_ppm = 0;  // by how much its clock is fast

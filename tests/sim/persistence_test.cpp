@@ -8,7 +8,7 @@ class SlowDisk : public testing::TestWithParam<std::pair<std::uint32_t, double>>
 TEST_P(SlowDisk, OfTheOnlySourceDeliversAtTheSpeedThatItCan) {
   const auto [peers, mb_s] = GetParam();
   Scenario scenario = flat_fleet(1, peers, 10, 1000);
-  scenario.hosts[0].disk_mb_s = mb_s;
+  scenario.hosts[0].disk_read_mb_s = mb_s;
   Simulation fleet(scenario);
   ASSERT_TRUE(fleet.prime());
   fleet.run_for(100s);
@@ -23,15 +23,19 @@ TEST(Outage, DoesNotEndTheFallBackOnAnOlderVersion) {
   fleet.host(2).kill(fleet.now());
   const bundle::VersionId first = trial.content.newest(RealContent::kName).head.id();
   ASSERT_TRUE(fleet.run_until(fleet.now() + 2min, [&] { return trial.checker(1).complete(first); }));
+  fleet.run_for(5s);
+  fleet.apply({.action = Action::set, .hosts = {0}, .to = {{&LinkSpec::up_mbit, 0.006}}});  // enough for the head
   Random random(1);
   ASSERT_TRUE(trial.publish(0, RealContent::kName, make_tree(fleet.scenario().bundle, random)));
-  fleet.run_for(1s);
+  ASSERT_TRUE(
+      fleet.run_until(fleet.now() + 1min, [&] { return fleet.host(1).status().bundles.at(0).head->number == 2; }));
   fleet.host(0).kill(fleet.now());
   fleet.host(2).set_contacts({fleet.network().address(1)});
   fleet.host(2).start_at(fleet.now());
   fleet.run_for(25s);
   ASSERT_FALSE(trial.checker(2).complete(first));
-  fleet.apply({.action = Action::cut, .for_s = 8, .hosts = {2}});
+  fleet.host(2).set_contacts({});  // or it would make a new connection, which has no bad marks
+  fleet.apply({.action = Action::cut, .for_s = 12, .hosts = {2}});
   EXPECT_TRUE(fleet.run_until(fleet.now() + 2min, [&] { return trial.checker(2).complete(first); }));
 }
 

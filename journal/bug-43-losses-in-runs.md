@@ -1,0 +1,32 @@
+# Bug 43: the fifth promise failed when losses came in runs
+
+**Found by** a model checking recorded histories.
+
+**How it showed.** Three sources and one laptop at 4 Mbit/s, with 30% loss in runs of 8, took 1.55 to 1.59 times as long as with none.
+
+**Cause.** Runs are counted in packets, and a source receives only reports. So a run of 8 was over a second of silence. A trace
+showed single flows at zero for half a second, and others sending at an old grant into a full queue. The finder's guess, that
+runs pass for overflow, was not what the trace showed.
+
+**Fix.** Where the link's own losses clump beyond chance, a child reports up to eight times as often, and requests up to 2 s
+further ahead.
+
+**Test.** `tests/sim/bursty_loss_test.cpp`, which fails on the old code for runs of 4, 8 and 16.
+
+Simulated medians of 8 seeds, over the time with no loss. The last column is from just before the rule about once-clean links:
+
+| Link | Runs | Before | After |
+|---|---|---|---|
+| 4 Mbit/s, 50 ms | 4, 8, 16 | 1.56, 1.57, 1.58 | 1.47, 1.45, 1.48 |
+| 20 Mbit/s, 100 ms | 4, 8, 16 | 1.46, 1.53, 1.60 | 1.44, 1.44, 1.45 |
+| 1 Mbit/s, 200 ms | 4, 8, 16 | 1.52, 1.63, 1.60 | 1.47, **1.53**, **1.54** |
+
+**Cost.** In runs of loss, reports grow from 0.5% to at most 4% of the data. The matrix's `short_queue` fleet, with runs of 15 and
+a thin uplink, went from 1.155 to about 1.2 times its bound.
+
+**What failed.** More reports alone, or more requests alone, left one of the links above over 1.5. A flag from the parent that it
+has missed reports helped, but not with runs of 4. Judging runs from all losses took a full queue's drops for them, and made thin
+fleets 37% slower. Judging from a steady share of loss did not keep a hidden queue out, so a link that was once nearly clean gets no help.
+
+**Still open.** The promise is missed on thin links, with runs of 16 at a round trip of 600 ms (1.52 in an earlier form of the fix),
+for very long runs, and on a link that was clean earlier in the peer's run. Runs of 2 at 2 Mbit/s are at the edge, with 1.50.

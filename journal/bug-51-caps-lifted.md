@@ -1,0 +1,20 @@
+# Bug 51: caps were lifted or exceeded
+
+**Found by** a model testing delivery, and one that tried the manual's caveats.
+
+**How it showed.** Under `--exempt-site`, a pause, a move off the LAN or a shared label lifted the caps: 600 Mbit/s passed a cap
+of 20. `--down 64kbit` let in 272 with eight holders, and `--up 64kbit` let out 129 of reports.
+
+**Cause.** The exemption went by the least round trip ever seen, and a stamp of over 8 s ago read as zero. Each parent had a least
+grant, whatever their number. Reports were charged to `--up` but never waited for it.
+
+**Fix.** A member is exempt only after two round trips under 50 ms, 100 ms apart, within the last 3 s. A capped child pings for
+them. Wrapped echoes are dropped. The cap limits the number of parents and each grant. Reports wait for `--up`, oldest first.
+
+**Tests.** `tests/sim/caps_test.cpp`. Six of its seven cases fail on the old code. The seventh, a label under `--up`, passes on both.
+`SiteLabel.LiftsItOnASlowLocalNetwork` demanded this very bug for a namesake 100 ms away, and that line now demands the cap.
+
+**Cost.** A site whose members are over 50 ms apart is no longer exempt. A move can go uncapped for up to 3 s. A small `--up` can slow a download.
+
+**Not taken.** Ending a neighbour's membership of the site by recent round trips. A queue on Wi-Fi would then break a site up, and
+each member would fetch its own copy over the metered link.
