@@ -1,6 +1,7 @@
 """State folders that released programs wrote, kept in states/ so that every later release must open them.
 
 To add this release's: KESTREL=build/kestrel python3 tests/system/stored_state.py. Never replace an earlier one.
+A build between two releases takes its name as an argument: the last release, a plus sign and its commit.
 The keys and secrets in them are throwaway test data.
 """
 
@@ -8,6 +9,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import sys
 import tarfile
 from pathlib import Path
 
@@ -54,8 +56,8 @@ def worth_storing(member):
     return None if Path(member.name).name in ("contacts", "address") else member
 
 
-def store():
-    archive = STATES / f"{kestrel('--version').stdout.split()[-1]}.tar.gz"
+def store(name=None):
+    archive = STATES / f"{name or kestrel('--version').stdout.split()[-1]}.tar.gz"
     with fleet_at_home() as (fleet, publisher, peer):
         for file in (fleet.file, fleet.key):
             file.write_text(WARNING + file.read_text())
@@ -75,4 +77,4 @@ def store():
 
 
 if __name__ == "__main__":
-    store()
+    store(*sys.argv[1:])

@@ -7,7 +7,7 @@ from stored_state import HOME, STATES, UNFINISHED_BYTES, fleet_at_home, restore,
 SYMBOL_BYTES_MIN = 1100
 
 
-@pytest.mark.parametrize("release", ["0.1.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df"])
 def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
     with fleet_at_home() as (fleet, publisher, peer):
         restore(STATES / f"{release}.tar.gz")
@@ -19,6 +19,8 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
 
         publisher.start().wait_for("complete", name="unfinished")
         wait_for_both(publisher)  # only the roster knows of the peer
+        if release != "0.1.0":  # it was younger than the birth of STATE/stuck, which an archive does not keep
+            (peer.state / "hooks/finished.done").touch()
         hook = f'echo "$KESTREL_NAME" >> {tmp_path}/hooks'
         assert peer.start("--on-complete", hook, "--exit-when-complete", peers=[publisher]).wait_for_exit() == 0
 
@@ -32,7 +34,8 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         fetched_bytes = progress[-1]["packets_innovative"] * SYMBOL_BYTES_MIN
         assert fetched_bytes <= UNFINISHED_BYTES - unfinished["saved_bytes"], "the saved packets were not used"
         # The record of 0.1.0 does not say whether the command succeeded.
-        assert sorted((tmp_path / "hooks").read_text().split()) == ["finished", "unfinished"]
+        again = ["finished"] if release == "0.1.0" else []
+        assert sorted((tmp_path / "hooks").read_text().split()) == [*again, "unfinished"]
         assert (peer.state / "identity").read_bytes() == identity
 
         newcomer = fleet.machine()
