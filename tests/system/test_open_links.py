@@ -1,0 +1,64 @@
+"""Open bugs in the use of links. See the README's known issues.
+
+Real processes show these only on a quiet machine, so the tests run the same peer in the simulator, whose results depend
+on nothing but the build and the seed."""
+
+import json
+import subprocess
+from pathlib import Path
+from statistics import mean, median
+
+import pytest
+from harness import KESTREL, PATIENCE_S, ROOT, expect, known_bug
+
+SCENARIOS, MATRIX = Path(__file__).with_name("scenarios"), ROOT / "sim/matrix/scenarios"
+
+
+def simulate(scenario, *changes, seeds=3):
+    """The results of that many runs, in each of which every peer finished."""
+    results = []
+    for seed in range(1, seeds + 1):
+        settings = [part for change in (*changes, f"seed={seed}") for part in ("--set", change)]
+        command = [Path(KESTREL).with_name("kestrel-sim"), scenario, "--threads", "1", "--json", *settings]
+        done = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=True)
+        results.append(json.loads(done.stdout.splitlines()[-1]))
+    return results
+
+
+def median_of(key, results):
+    return median(result[key] for result in results)
+
+
+@known_bug("with 30% loss in long runs, or in runs on a thin link, a laptop takes over 1.5 times as long as with none")
+@pytest.mark.parametrize(("scenario", "seeds"), [("thin_bursts", 75), ("long_bursts", 15)])
+def test_loss_in_runs_costs_at_most_half_as_much_time_again(scenario, seeds):
+    path = SCENARIOS / f"{scenario}.toml"
+    ratio = median_of("p50_s", simulate(path, seeds=seeds)) / median_of("p50_s", simulate(path, "loss=0"))
+    expect(ratio <= 1.5, f"it took {ratio:.3f} times as long")
+
+
+@known_bug("peers flood short queues, policers, time slots and shared channels")
+@pytest.mark.parametrize("scenario", ["short_queue", "policer", "slots", "one_channel"])
+def test_under_a_tenth_of_what_is_sent_overflows_a_link(scenario):
+    dropped = median_of("dropped_percent", simulate(MATRIX / f"{scenario}.toml"))
+    expect(dropped < 10, f"{dropped}% of what was sent was dropped")
+
+
+@known_bug("a peer starves a TCP download on a link with a short queue")
+def test_tcp_keeps_a_third_of_a_link_with_a_short_queue():
+    link_mbit = 20
+    tcp_mbit = median(result["flows_mbit"][0] for result in simulate(SCENARIOS / "beside_tcp.toml"))
+    expect(tcp_mbit >= link_mbit / 3, f"TCP got {tcp_mbit} of {link_mbit} Mbit/s")
+
+
+@known_bug("several copies cross the link of a site that shares one slow radio channel")
+def test_one_copy_crosses_into_a_site_on_one_channel():
+    copies = median_of("site_copies_max", simulate(SCENARIOS / "camp_on_one_channel.toml"))
+    expect(copies <= 1.5, f"{copies} copies crossed")
+
+
+@known_bug("a peer that is short of processor time takes packets that add nothing")
+def test_a_starved_peer_takes_under_2_percent_useless_packets():
+    results = simulate(SCENARIOS / "starved.toml")
+    useless = mean(host["useless_share"] for result in results for host in result["hosts"][-2:])
+    expect(useless < 0.02, f"{useless:.1%} of their packets were useless")
