@@ -24,3 +24,5 @@ short check, and misses one in 65,536. It deletes nothing on that.
 
 **Wrong guess.** I first deleted the comparison with the installed file altogether. Two tests showed that this sets aside sound
 files after a bad sector or the loss of the state folder.
+
+What is left is an expected failure in `tests/system/test_open_trees.py`.

@@ -23,3 +23,5 @@ date is later. A wrong clock can defeat that last test, but only for a publisher
 **Cost.** Heads are about 17 bytes longer, under even tags that older readers skip. Two machines that sign the same files make rivals.
 After a recovery with `--number` on a blank machine, the old publisher gives NO-GO until it publishes again or its note is deleted.
 The note has a new format; the old one is still read.
+
+What is left is an expected failure in `tests/system/test_open_witnesses.py`.

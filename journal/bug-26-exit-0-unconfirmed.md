@@ -19,3 +19,5 @@ and a round trip longer for each hop. Behind a link that has just died the exit 
 
 **Left as documented.** A relay counts for 10 minutes after a clean stop of the peer that it hears from, or nobody would get 0 once
 the publisher is packed. A peer with no first contacts believes any neighbour.
+
+What is left is an expected failure in `tests/system/test_open_witnesses.py`.

@@ -17,3 +17,5 @@ withdrawals and may have a million paths. Access lists are carried from version 
 **Cost.** The installed tree is walked before each switch. A private version that an older release installed has no record, so it
 stays closed to others when a public one follows. A lost state folder loses the record, and with it the wishes for entries that are
 missing just then.
+
+What is left is an expected failure in `tests/system/test_open_trees.py`.

@@ -17,3 +17,5 @@ If a restart would cure it, the update waits for that. Root's commands take the 
 
 **Cost.** An update can wait for a restart, with the reason in `status`. After a real refusal the owner must give the group and the
 modes again. A group that an older release let a private bundle inherit looks like a gift, and stays.
+
+What is left is an expected failure in `tests/system/test_open_trees.py`.

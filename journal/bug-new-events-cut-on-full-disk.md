@@ -12,3 +12,5 @@ there is some, but stays cut if the peer ends first.
 **Test.** `test_a_full_disk_cuts_no_event_and_hides_no_loss` in `tests/system/test_exits.py`.
 
 **Cost.** An `fstat` for each line, and an `fallocate` for each block of a log file.
+
+What is left is an expected failure in `tests/system/test_open_witnesses.py`.

@@ -2,7 +2,7 @@
 // SHIM_SMALL_BUFFERS caps socket buffers as a stock kernel does for a user, and SHIM_WILD_DATE makes the date jump
 // by ten years, forwards and back, every second. SHIM_DIE_IN_SYNC and SHIM_SLOW_SYNC name a file. While it exists, a
 // sync of a file system kills the process before it has kept anything, or waits.
-// SHIM_BAD_MEMORY flips a bit in one of every 2,000 data packets, before it is sealed.
+// SHIM_BAD_MEMORY flips a bit in one of every 2,000 data packets, before it is sealed. SHIM_DATE_AHEAD adds ten years.
 #include <dlfcn.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -39,6 +39,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const int result = next(clock, time);
   if (clock == CLOCK_REALTIME && std::getenv("SHIM_WILD_DATE") != nullptr)
     time->tv_sec += (time->tv_sec % 3 - 1) * kTenYears;
+  if (clock == CLOCK_REALTIME && std::getenv("SHIM_DATE_AHEAD") != nullptr) time->tv_sec += kTenYears;
   return result;
 }
 

@@ -1,0 +1,64 @@
+"""Open bugs in whose word a peer takes for what is newest, and in its log of events. See the README's known issues."""
+
+import os
+
+from harness import expect, kestrel, known_bug, wait_until, write_random
+from small_disk import SmallDisk
+from test_exits import EXIT, office  # noqa: F401
+from test_field import on_a_worse_machine
+from test_fleet import join, own_cache  # noqa: F401
+from test_last_word import reasons, signing
+
+# ruff: noqa: F811
+
+
+@known_bug("a relay confirms an old version for 10 minutes after the publisher's peer was stopped")
+def test_a_relay_does_not_confirm_a_version_that_the_stopped_publisher_has_replaced(fleet, office, tmp_path):
+    relay = join(fleet, office, "relay")
+    relay.wait_for("complete")
+    wait_until(lambda: relay.status()[0]["in_touch"])
+    office.stop()
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    laptop = join(fleet, relay, "laptop", EXIT)
+    laptop.wait_for("complete", version=1)
+    expect(laptop.wait_for_exit() != 0, "it gave 0 on the old version")
+
+
+@known_bug("a laptop with no first contacts believes a neighbour that has never met the publisher")
+def test_a_laptop_with_no_first_contacts_does_not_take_an_outdated_neighbours_word(fleet, office, tmp_path):
+    neighbour = fleet.machine()
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+    kestrel("import", tmp_path / "stick", *neighbour.places)
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    laptop = fleet.machine().start(EXIT)
+    neighbour.start(peers=[laptop])
+    laptop.wait_for("complete", version=1)
+    expect(laptop.wait_for_exit() != 0, "it gave 0 on the old version")
+
+
+@known_bug("an unchanged publish yields to what a publisher whose clock is ahead had signed before, while apart")
+def test_an_unchanged_publication_is_not_replaced_by_an_earlier_one_with_a_later_date(fleet, office, tmp_path):
+    camp, laptop = (join(fleet, office, name) for name in ("camp", "laptop"))
+    for machine in (camp, laptop):
+        machine.wait_for("complete")
+    camp.stop()
+    words = signing(camp, "publish", write_random(tmp_path / "v2", 100_000, seed=2), "--name", "maps")
+    kestrel(*words, env=on_a_worse_machine("SHIM_DATE_AHEAD"))
+    assert office.publish(tmp_path / "v1")["version"] == 1
+    camp.start(peers=[office])
+    office.wait_for("complete", version=2)
+    expect("publication_ignored" in reasons(office, "--expect", "9", code=1), "nothing stands in the way of a go")
+
+
+@known_bug("where a file system cannot reserve room, a peer that ends on a full disk leaves a line of its log cut")
+def test_a_full_disk_without_fallocate_cuts_no_event(office, tmp_path):
+    office.stop()
+    refuse = ["-e", "trace=fallocate", "-e", "inject=fallocate:error=EOPNOTSUPP"]
+    with SmallDisk(tmp_path / "log") as disk, (path := disk.folder / "events").open("ab", buffering=0) as file:
+        file.write(b"\n" * (os.fstat(file.fileno()).st_blksize - 20))
+        disk.fill()
+        command = office.command("--on-complete", f"touch {tmp_path}/begun")
+        office.launch(["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", *refuse, *command], stdout=file)
+        wait_until((tmp_path / "begun").exists)
+        office.stop()
+        expect(path.read_text().endswith("\n"), "the last line is cut")
