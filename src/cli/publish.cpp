@@ -61,12 +61,16 @@ class Publish final : public Command {
   }
 
  private:
-  // A shell completes a path with PATH in front, so such a pattern is also taken from the top.
+  // A shell completes a path with PATH in front, so such a pattern is also taken from the top, unless the bundle has
+  // such a path itself.
   Status take_patterns() {
     const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
     for (const std::string& pattern : patterns_) {
       request_.build.exclusions.add(pattern);
       for (const std::string& lead : {top, request_.path}) {
+        const std::string steps = '/' + lead + '/';
+        const bool plain = steps.find("/./") == std::string::npos && steps.find("/../") == std::string::npos;
+        if (plain && signing_.disk.stat(top + steps)) continue;
         if (pattern.starts_with(lead + '/')) request_.build.exclusions.add(pattern.substr(lead.size()), pattern);
       }
     }

@@ -1,11 +1,15 @@
 #include "console/http_server.hpp"
 
 #include <event2/buffer.h>
+#include <event2/bufferevent.h>
 #include <event2/event.h>
 #include <event2/http.h>
 #include <event2/keyvalq_struct.h>
 #include <event2/listener.h>
+#include <sys/resource.h>
 
+#include <chrono>
+#include <list>
 #include <thread>
 
 #include "host/mailbox.hpp"
@@ -15,8 +19,17 @@ namespace kestrel::console {
 namespace {
 
 constexpr int kTimeoutSeconds = 20, kHeaderBytesMax = 16 << 10;
+// While every place is taken, a visitor keeps its own for this long.
+constexpr std::chrono::seconds kTurn{2};
+constexpr timeval kTick{.tv_sec = 1, .tv_usec = 0};
+
 // Visitors must not use up the descriptors that the store needs.
-constexpr int kConnectionsMax = 128;
+std::size_t count_places() {
+  constexpr rlim_t kPlacesMax = 128, kShare = 8;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<rlim_t>(limit.rlim_cur / kShare, 1, kPlacesMax);
+}
 
 constexpr std::array<std::pair<const char*, const char*>, 5> kSafetyHeaders{{
     {"Content-Security-Policy",
@@ -61,7 +74,7 @@ class EventServer final : public HttpServer {
   }
 
   Status listen(const link::Address& address) {
-    if (!base_ || !http_ || !mail_) return host::system_failure("start", "the web server");
+    if (!base_ || !http_ || !mail_ || !tick_) return host::system_failure("start", "the web server");
     auto place = host::SocketAddress::of(address, address.is_v4() ? AF_INET : AF_INET6);
     listener_ = evconnlistener_new_bind(base_.get(), nullptr, nullptr,
                                         LEV_OPT_CLOSE_ON_FREE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_REUSEABLE, -1,
@@ -79,7 +92,12 @@ class EventServer final : public HttpServer {
     evhttp_set_gencb(
         http_.get(), [](evhttp_request* request, void* self) { static_cast<EventServer*>(self)->serve(request); },
         this);
+    evhttp_set_bevcb(
+        http_.get(), [](event_base*, void* self) { return static_cast<EventServer*>(self)->admit(); }, this);
+    // With no descriptor left, the next try would fail at once. The tick makes it.
+    evconnlistener_set_error_cb(listener_, [](evconnlistener* listener, void*) { evconnlistener_disable(listener); });
     event_add(mail_.get(), nullptr);
+    event_add(tick_.get(), &kTick);
     thread_ = std::thread([this] { run(); });
     return {};
   }
@@ -87,11 +105,43 @@ class EventServer final : public HttpServer {
   [[nodiscard]] link::Address address() const override { return address_; }
 
  private:
+  struct Visitor {
+    Owned<bufferevent, bufferevent_decref> stream;
+    std::chrono::steady_clock::time_point since;
+
+    // The library clears the callbacks when it is done with a connection.
+    [[nodiscard]] bool has_left() const {
+      bufferevent_event_cb on_event = nullptr;
+      bufferevent_getcb(stream.get(), nullptr, nullptr, &on_event, nullptr);
+      return on_event == nullptr;
+    }
+  };
+
   void run() {
     while (!stopping_ && event_base_loop(base_.get(), EVLOOP_ONCE) == 0) {
-      // Each connection has an event that waits for it.
-      const bool crowded = event_base_get_num_events(base_.get(), EVENT_BASE_COUNT_ADDED) > kConnectionsMax;
-      (crowded ? evconnlistener_disable : evconnlistener_enable)(listener_);
+      if (visitors_.remove_if(std::mem_fn(&Visitor::has_left)) > 0) evconnlistener_enable(listener_);
+    }
+  }
+
+  bufferevent* admit() {
+    bufferevent* stream = bufferevent_socket_new(base_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
+    if (stream == nullptr) return nullptr;
+    // The library goes on reading while a reply waits to be taken.
+    bufferevent_setwatermark(stream, EV_READ, 0, std::size_t{2} * kHeaderBytesMax);
+    bufferevent_incref(stream);
+    visitors_.push_back({decltype(Visitor::stream)(stream), std::chrono::steady_clock::now()});
+    if (visitors_.size() >= places_) evconnlistener_disable(listener_);
+    return stream;
+  }
+
+  void make_room() {
+    if (visitors_.size() < places_) {
+      evconnlistener_enable(listener_);
+      return;
+    }
+    const auto now = std::chrono::steady_clock::now();
+    for (const Visitor& visitor : visitors_) {
+      if (now - visitor.since >= kTurn) shutdown(bufferevent_getfd(visitor.stream.get()), SHUT_RDWR);
     }
   }
 
@@ -103,6 +153,7 @@ class EventServer final : public HttpServer {
             : Response{.status = 403, .body = "Use this machine's address, or the name that was given to --http.\n"};
     evkeyvalq* headers = evhttp_request_get_output_headers(request);
     evhttp_add_header(headers, "Content-Type", response.type.c_str());
+    evhttp_add_header(headers, "Connection", "close");  // so that a watcher takes no place between its requests
     for (const auto& [name, value] : kSafetyHeaders) evhttp_add_header(headers, name, value);
     if (evhttp_request_get_command(request) == EVHTTP_REQ_GET) {
       evbuffer_add(evhttp_request_get_output_buffer(request), response.body.data(), response.body.size());
@@ -114,10 +165,14 @@ class EventServer final : public HttpServer {
   Handler handler_;
   host::Mailbox mailbox_;
   Owned<event_base, event_base_free> base_{event_base_new()};
+  std::size_t places_ = count_places();
+  std::list<Visitor> visitors_;
   Owned<evhttp, evhttp_free> http_{evhttp_new(base_.get())};
   Owned<event, event_free> mail_{event_new(
       base_.get(), mailbox_.fd(), EV_READ | EV_PERSIST,
       [](int, short, void* mailbox) { static_cast<host::Mailbox*>(mailbox)->run(); }, &mailbox_)};
+  Owned<event, event_free> tick_{event_new(
+      base_.get(), -1, EV_PERSIST, [](int, short, void* self) { static_cast<EventServer*>(self)->make_room(); }, this)};
   evconnlistener* listener_ = nullptr;  // http_ owns it
   link::Address address_;
   bool stopping_ = false;

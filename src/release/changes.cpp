@@ -9,8 +9,8 @@ namespace {
 
 using bundle::Entry;
 
-// A file that loses less than this has been edited, not cut short, unless nothing is left.
-constexpr std::uint64_t kEditBytesMax = 64 << 10;
+// So much may go from files that are not emptied, all together, and count as an edit. A note can then be shortened.
+constexpr std::uint64_t kEditBytesMax = 4 << 10;
 
 bool is_folder(const Entry& entry) { return entry.kind == Entry::Kind::folder; }
 
@@ -59,18 +59,21 @@ class Comparison {
 
   [[nodiscard]] Changes list() const {
     Changes changes;
+    std::uint64_t cut_bytes = 0;
     std::vector<bool> inherited(index_.tree.entries().size());
     for (std::uint32_t i = 0; i < successors_.size(); ++i) {
       const Entry &was = old_.tree.entries()[i], *now = successors_[i];
       if (now != nullptr) {
         inherited[place_of(now)] = true;
-        changes.kept_bytes += now->size > 0 && now->size + kEditBytesMax > was.size ? was.size : now->size;
+        changes.kept_bytes += std::min(now->size, was.size);
+        if (now->size > 0 && now->size < was.size) cut_bytes += was.size - now->size;
       }
       if (!is_listed(old_.tree, i)) continue;
       ++changes.old_items;
       if (now == nullptr) changes.removed.push_back(listed_path(old_.tree, i));
       if (now != nullptr && changed_[i]) changes.changed.push_back(listed_path(old_.tree, i));
     }
+    if (cut_bytes <= kEditBytesMax) changes.kept_bytes += cut_bytes;
     for (std::uint32_t i = 0; i < inherited.size(); ++i) {
       if (!inherited[i] && is_listed(index_.tree, i)) changes.added.push_back(listed_path(index_.tree, i));
     }

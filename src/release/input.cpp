@@ -103,10 +103,15 @@ Result<std::vector<std::uint32_t>> check_no_writers(disk::FileSystem& disk, cons
   return unproven;
 }
 
-bool is_private(const disk::Stat& stat) {
-  constexpr std::uint32_t kOthersMayRead = 04, kOthersMayEnter = 01;
-  const std::uint32_t needed = kOthersMayRead | (stat.kind == disk::Kind::folder ? kOthersMayEnter : 0);
-  return stat.kind != disk::Kind::link && (stat.mode & needed) != needed;
+// A user gets the bits of the first class or rule that fits, so any one of them can shut somebody out.
+Result<bool> is_private(disk::FileSystem& disk, const std::string& path, const disk::Stat& stat) {
+  if (stat.kind == disk::Kind::link) return false;
+  constexpr std::uint32_t kRead = 04, kEnter = 01;
+  const std::uint32_t needed = kRead | (stat.kind == disk::Kind::folder ? kEnter : 0);
+  const auto shuts_out = [&](std::uint32_t bits) { return (bits & needed) != needed; };
+  if (shuts_out(stat.mode & (stat.mode >> 3) & (stat.mode >> 6))) return true;
+  const disk::AccessList rules = KESTREL_TRY(disk.access_list(path));
+  return std::ranges::any_of(rules, shuts_out, &disk::AccessRule::bits);
 }
 
 // The top of a drive has this folder of root's, which is the file system's own for as long as it is empty.
@@ -141,7 +146,15 @@ Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bun
   for (std::uint32_t i = 0; i < input.scan.stats.size(); ++i) {
     const bundle::Entry& entry = input.scan.tree.entries()[i];
     if (entry.name == workshop) KESTREL_TRY(check_not_output(disk, input.top, "holds", path_of(input, entry.parent)));
-    if (input.first_private.empty() && is_private(input.scan.stats[i])) input.first_private = path_of(input, i);
+    if (!input.first_private.empty()) continue;
+    const std::string place = path_of(input, i);
+    if (KESTREL_TRY(is_private(disk, place, input.scan.stats[i]))) input.first_private = place;
+  }
+  // To leave out what marks an output folder does not leave out the folder.
+  for (const bundle::Scan::Excluded& excluded : input.scan.excluded) {
+    const std::string place = disk::join(input.top, excluded.path);
+    if (!place.ends_with('/' + workshop)) continue;
+    KESTREL_TRY(check_not_output(disk, input.top, "holds", disk::parent_of(place)));
   }
   input.unproven = KESTREL_TRY(check_no_writers(disk, input));
   KESTREL_TRY(check_logs_folded(disk, input));

@@ -1,7 +1,7 @@
 // Counts the bytes of a version that the one before it lacks.
 //
 // Files are often edited in place, so the earlier bytes are gone by then. The publisher keeps a short hash of each of
-// their chunks in a memo instead. Only this count depends on the memo, so it may be lost or damaged.
+// their chunks in a memo instead. Only these counts depend on the memo, so it may be lost or damaged.
 #pragma once
 
 #include "bundle/index.hpp"
@@ -19,6 +19,8 @@ class Novelty {
   void add(const bundle::Segment& segment, ByteView chunk_list);
 
   [[nodiscard]] std::uint64_t new_bytes() const { return new_bytes_; }
+  // Of the previous version, wherever they lie now. What is repeated counts only as often as it was there.
+  [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
   // For the next version, into an empty file.
   Status write_memo(disk::File& file, const bundle::VersionId& id) const;
 
@@ -29,7 +31,8 @@ class Novelty {
   std::vector<bundle::BlobRef> old_segments_;  // sorted
   std::vector<std::uint64_t> old_chunks_;      // sorted
   std::vector<std::uint64_t> chunks_;
-  std::uint64_t new_bytes_ = 0;
+  std::vector<bool> segments_met_, chunks_met_;  // for each of the old ones
+  std::uint64_t new_bytes_ = 0, kept_bytes_ = 0;
 };
 
 }  // namespace kestrel::release

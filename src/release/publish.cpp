@@ -31,7 +31,8 @@ Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request
 }
 
 // An unmounted drive or a wrong folder would empty every laptop. Content that has only moved is not dropped.
-Status check_not_shrunk(const Published& next, const bundle::Head& newest, const std::optional<Lineage::Indexed>& old) {
+Status check_not_shrunk(const Published& next, const Novelty& novelty, const bundle::Head& newest,
+                        const std::optional<Lineage::Indexed>& old) {
   const auto refuse = [&](const std::string& what) {
     return failure(Error::Kind::bad_input,
                    "this would drop most of {}: {}. Check that it is the right folder, and that its drive is mounted. "
@@ -40,7 +41,7 @@ Status check_not_shrunk(const Published& next, const bundle::Head& newest, const
   };
   const Changes& changes = next.changes;
   const std::uint64_t old_bytes = old ? old->head->total_bytes : 0;
-  const std::uint64_t kept_bytes = std::max(changes.kept_bytes, next.head.total_bytes - next.new_bytes);
+  const std::uint64_t kept_bytes = std::max(changes.kept_bytes, novelty.kept_bytes());
   const bool few_files = 2 * changes.removed.size() > changes.old_items + 2 * changes.added.size();
   if (few_files || 2 * kept_bytes < old_bytes) {
     return refuse(fmt::format("it removes {} of the {} files of version {}{}, and keeps {} of its {} bytes",
@@ -127,7 +128,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
       return as_unchanged(std::move(published), *newest);
     }
-    if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, **newest, old));
+    if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, novelty, **newest, old));
   } else if (published.files == 0 && published.head.number > 1 && !request.allow_shrink) {
     return failure(Error::Kind::bad_input,
                    "{} holds no files, and would replace whatever the fleet has of {}. Check that it is the right "
