@@ -4,7 +4,7 @@
 
 **Found by** a model that compared the promises with the journal's figures and the matrix's baseline.
 
-**How it shows.** Both are simulated.
+**How it shows.** Both are simulated, at 0415353. At e3aac41 the tests read 7.0 copies and 5.8%.
 
 - Eight laptops share a radio channel of 15 Mbit/s behind a link of 20. On five seeds, 3.4 to 6.6 copies crossed the link. Without
   the shared channel 1.06 did (one seed).
