@@ -12,9 +12,8 @@ namespace {
 constexpr std::uint64_t kNamedMax = 1000;
 constexpr std::uint64_t kMemoBytesMax = 1 << 10;
 
-}  // namespace
-
-std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
+std::map<std::uint64_t, std::string> by_number(disk::FileSystem& disk, const std::string& out,
+                                               const std::string& bundle_name) {
   std::map<std::uint64_t, std::string> numbered;
   for (const disk::Entry& entry : disk.list(paths::aside(out)).value_or(std::vector<disk::Entry>{})) {
     if (!entry.name.starts_with(bundle_name + '-')) continue;
@@ -23,6 +22,13 @@ std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& o
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
     if (error == std::errc{} && end == digits.end()) numbered[number] = disk::join(paths::aside(out), entry.name);
   }
+  return numbered;
+}
+
+}  // namespace
+
+std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
+  auto numbered = by_number(disk, out, bundle_name);
   std::vector<std::string> folders;
   folders.reserve(numbered.size());
   for (auto& [number, folder] : numbered) folders.push_back(std::move(folder));
@@ -102,7 +108,8 @@ Status Aside::start_batch() {
   const std::string folder = paths::aside(context_.config.out);
   KESTREL_TRY(disk::make_folders(disk, folder));
   KESTREL_TRY(disk.sync_folder(context_.config.out));  // whoever made it may have been killed before its sync
-  for (std::uint64_t number = 1;; ++number) {
+  const auto earlier = by_number(disk, context_.config.out, bundle_name_);
+  for (std::uint64_t number = earlier.empty() ? 1 : earlier.rbegin()->first + 1;; ++number) {
     const std::string name = fmt::format("{}-{}", bundle_name_, number), batch = disk::join(folder, name);
     Status made = disk.make_private_folder(batch);  // as the folder that the files leave may have been
     if (!made && made.error().kind == Error::Kind::exists) continue;

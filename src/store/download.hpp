@@ -42,8 +42,8 @@ class Download final : public Holding {
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.
   [[nodiscard]] bool install_unsynced() const { return phase_ == Phase::installing; }
-  // Whether whole segments are still to be copied from local files.
-  [[nodiscard]] bool copying() const { return stager_.copying(); }
+  // Whether whole segments are being copied from local files. None is, until there is room for the whole version.
+  [[nodiscard]] bool copying() const { return phase_ != Phase::preparing && stager_.copying(); }
 
  private:
   enum class Phase : std::uint8_t {

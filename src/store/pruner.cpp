@@ -179,8 +179,12 @@ Status Pruner::set_aside(const std::string& path) {
 }
 
 Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
-  if (stray_logs_ == StrayLogs::none || !is_database(disk_, path)) return false;
-  has_database_ = true;
+  if (stray_logs_ == StrayLogs::none) return false;
+  if (is_database(disk_, path)) {
+    has_database_ = true;
+  } else if (!has_whole_pages(disk_, path)) {
+    return false;
+  }
   const std::string& installed = newer_.front().top;
   bool any = false;
   for (const Replaced& tree : newer_) {
@@ -214,11 +218,12 @@ Status Pruner::remove(std::uint32_t entry) {
 
   if (found->kind == disk::Kind::file) {
     // A program that still has the old files open may write at any time, and may have since they were checked.
-    const bool as_checked = Proof::digest(*found) == digests_[entry];
+    // The times are read last, since it may write and leave while writers are being looked for.
+    const auto as_checked = [&] { return Proof::digest(disk_.stat(path).value_or(disk::Stat{})) == digests_[entry]; };
     // On FUSE a writer shows only on the name that it opened.
     const bool goes = finding == Finding::shared
                           ? found->names > 1 && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
-                          : as_checked && !has_writer(disk_, path);
+                          : !has_writer(disk_, path) && as_checked();
     if (!goes) wait_for(path);
     const bool left_aside = !trouble_ || !in_use_.empty();
     if (!goes || (left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};

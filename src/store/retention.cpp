@@ -111,7 +111,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   if (!tree.index) tree = {.top = tree.top, .index = guess};
   top_ = tree.top;
   left_[top_].whole = whole;
-  if (whole) glance_.emplace(context_.disk, top_);
+  glance_.emplace(context_.disk, top_);  // also at one that is to go, since that may be refused
   look_at_ = now;
   const bool closed = closed_.contains(top_) || context_.disk.stat(closed_memo(top_));
   pruner_.emplace(context_, name_, std::move(tree), std::move(newer), guess,
@@ -124,8 +124,10 @@ void Retention::end_pass(Time now, const Status& trouble) {
   Left& left = left_[top_];
   left.in_use = pruner_->in_use();
   look_at_ = now + kLookEvery;
+  const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
+  if (!left.whole && !refused) left.glance_at = kNever;
   if (!trouble) {
-    left.retry_at = now + (trouble.error().kind == Error::Kind::denied ? kRetryAfterRefusal : kRetryAfterFault);
+    left.retry_at = now + (refused ? kRetryAfterRefusal : kRetryAfterFault);
     if (std::exchange(named_[top_], trouble.error().message) != trouble.error().message) {
       context_.outputs.notify(Remark{fmt::format("part of an earlier copy of {} stays in {} for now: {}", name_,
                                                  bundle::shown(top_), trouble.error().message)});

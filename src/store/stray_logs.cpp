@@ -25,6 +25,11 @@ bool is_database(disk::FileSystem& disk, const std::string& path) {
   return has_database_name(path) && found && found->kind == disk::Kind::file && found->size % kLeastPageBytes == 0;
 }
 
+bool has_whole_pages(disk::FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  return found && found->kind == disk::Kind::file && found->size > 0 && found->size % kLeastPageBytes == 0;
+}
+
 Result<std::optional<std::string>> find_stray_log(disk::FileSystem& disk, const std::string& successor,
                                                   std::int64_t after_ns) {
   const auto found = disk.stat(successor);

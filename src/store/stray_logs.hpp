@@ -8,6 +8,8 @@ namespace kestrel::store {
 
 // Whether it begins as an SQLite database does, or is named and sized like an encrypted one.
 bool is_database(disk::FileSystem& disk, const std::string& path);
+// Nothing else shows of an encrypted database that may have any name.
+bool has_whole_pages(disk::FileSystem& disk, const std::string& path);
 
 // The log beside `successor`, unless the dates show that it cannot be that of the file that this replaced. It cannot if
 // a program has written the successor itself, or if that is dated no later than `after_ns`.

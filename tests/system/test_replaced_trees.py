@@ -20,13 +20,15 @@ def test_a_row_survives_a_program_that_first_writes_after_an_update_and_exits(fl
     peer.wait_for("complete")
     with open_database(peer.out / "maps" / ("" if published else "notes.db")) as database:
         source.publish(tmp_path / "v2" / published)
-        peer.wait_for("complete", version=2)
-        wait_until(lambda: list(peer.out.glob(".kestrel/*.old")))  # until then a log leaves with a lone file
+        peer.wait_for_log("open for writing, and could lose rows")
         peer.process.send_signal(signal.SIGSTOP)
         database.execute("insert into note values('late')")
     peer.process.send_signal(signal.SIGCONT)
+    peer.wait_for("complete", version=2)
     name = "maps" if published else "notes.db"
-    [kept] = wait_until(lambda: list(peer.out.glob(f"_aside/*/{name}.with-later-log/{name}")))
+    [kept] = wait_until(lambda: list(peer.out.glob(f"_aside/*/{name}")))
+    peer.stop()
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2" / published)
     assert notes_in(kept) == ["late"]
 
 

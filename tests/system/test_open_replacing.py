@@ -1,0 +1,113 @@
+"""Open bugs in repairs, and in what becomes of replaced files."""
+
+import os
+from contextlib import suppress
+
+import pytest
+from databases import tampered
+from harness import expect, kestrel, known_bug, wait_until, write_random
+from mounted import BLIND
+
+
+@pytest.fixture
+def site(fleet, tmp_path):
+    write_random(tmp_path / "tree/other", 50_000, seed=9)
+    source = fleet.source(write_random(tmp_path / "tree/records", 50_000).parent)
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    peer.stop()
+    return source, peer, peer.out / "maps/records"
+
+
+def repair(source, peer):
+    peer.start(peers=[source]).wait_for("complete")
+    peer.stop()
+    peer.verify()
+
+
+@known_bug("a repair dates the restored file before the edit that it undoes")
+def test_a_repaired_file_is_dated_after_the_edit(site):
+    source, peer, path = site
+    path.chmod(0o644)
+    path.write_text("an edit")
+    edited = path.stat().st_mtime + 600  # as on a share whose clock is ahead, so that load cannot hide the bug
+    os.utime(path, (edited, edited))
+    repair(source, peer)
+    expect(path.stat().st_mtime > edited, "the restored file is the older one")
+
+
+@known_bug("a save by rename closes the signed file to other users")
+def test_a_save_by_rename_does_not_close_the_signed_file(site):
+    source, peer, path = site
+    mode = path.stat().st_mode
+    saved = write_random(path.with_name("temporary"), 100)
+    saved.chmod(0o600)
+    saved.rename(path)
+    repair(source, peer)
+    expect(path.stat().st_mode == mode, "it has taken the mode of the program's file")
+
+
+@known_bug("status does not list what a withdrawal set aside where the bundle was never installed")
+def test_status_lists_a_users_folder_that_a_withdrawal_set_aside(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "tree/records", 50_000).parent), fleet.machine()
+    kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
+    write_random(peer.out / "maps/mine", 100)
+    peer.start(peers=[source])
+    wait_until(lambda: list(peer.out.glob("_aside/*/mine")))
+    peer.stop()
+    expect(peer.status()[0]["aside_folders"] == 1, "no folder is listed")
+
+
+@known_bug("another user's file is set aside while it is open, where the peer cannot see its writer")
+def test_a_file_whose_writers_are_hidden_is_not_set_aside_while_open(site, tmp_path):
+    source, peer, path = site
+    with write_random(path.with_name("mine"), 100).open("ab") as file:
+        os.fchown(file.fileno(), 12345, -1)
+        source.publish(write_random(tmp_path / "tree/records", 50_000, seed=2).parent)
+        peer.launch([*BLIND, *peer.command(peers=[source])])
+        peer.wait_for("complete", version=2)
+        wait_until(lambda: "is now kept as" in peer.log() or "cannot tell" in peer.log())
+        expect(not list(peer.out.glob("_aside/*/mine")), "it was moved while open")
+
+
+@known_bug("a write between the last look at a replaced file and its removal is lost")
+def test_a_write_just_before_a_replaced_file_is_removed_is_kept(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "tree/records", 50_000).parent)
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    folder = os.open(peer.out / "maps", os.O_RDONLY)
+    with tampered(peer, "unlink,unlinkat,rmdir", "delay_enter=1s") as entered:
+        kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
+        entered('records"')
+        with suppress(FileNotFoundError), open(os.open("records", os.O_WRONLY, dir_fd=folder), "wb", 0) as file:
+            file.write(b"work")
+            wait_until(lambda: not os.listdir(folder))
+            expect(os.fstat(file.fileno()).st_nlink > 0, "the written file has no name")
+    os.close(folder)
+
+
+@known_bug("a bundle that is closed during an update stays readable through the staged tree")
+def test_closing_a_bundle_closes_the_update_that_is_being_fetched(site, tmp_path):
+    source, peer, _ = site
+    source.publish(write_random(tmp_path / "tree/records", 8_000_000).parent)
+    peer.start("--link-rate", "1mbit", peers=[source])
+    [staged] = wait_until(lambda: list(peer.out.glob(".kestrel/maps@*/other")))
+    source.stop()
+    (peer.out / "maps").chmod(0o700)
+    seen = len(peer.events("progress"))
+    wait_until(lambda: len(peer.events("progress")) > seen + 5)
+    way = [staged, staged.parent, staged.parent.parent]
+    expect(any(path.stat().st_mode & 0o007 == 0 for path in way), "others can read the staged file")
+
+
+@known_bug("a copy counts as complete while a large file that was changed is read again")
+def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "tree/tiles", 100_000_000).parent)
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    with tampered(peer, "pread64,io_submit", "delay_enter=500ms"):
+        with (peer.out / "maps/tiles").open("r+b") as file:
+            file.seek(-4, os.SEEK_END)
+            file.write(b"edit")
+        wait_until(lambda: (peer.folder / "trace").read_text().count("DELAYED") > 10)
+        expect(peer.events("progress")[-1]["phase"] != "complete", "it counts as complete")
