@@ -1,6 +1,7 @@
 """Open bugs in repairs, and in what becomes of replaced files."""
 
 import os
+import shutil
 from contextlib import suppress
 
 import pytest
@@ -111,3 +112,34 @@ def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(fleet,
             file.write(b"edit")
         wait_until(lambda: (peer.folder / "trace").read_text().count("DELAYED") > 10)
         expect(peer.events("progress")[-1]["phase"] != "complete", "it counts as complete")
+
+
+@known_bug("after a fall-back, the newest version's file is dated before the one that it replaces")
+def test_dates_go_forward_after_a_fall_back(fleet, tmp_path):
+    tiles = write_random(tmp_path / "tree/tiles", 1_000_000)
+    source, relay, peer = fleet.source(tiles.parent), fleet.machine(), fleet.machine()
+    relay.start(peers=[source]).wait_for("complete")
+    relay.stop()
+    source.publish(write_random(tmp_path / "next/tiles", 4_000_000, seed=2).parent)
+    peer.start("--down", "2mbit", peers=[source]).wait_for("progress", lambda e: e["decoded_bytes"], version=2)
+    source.kill()
+    relay.start(peers=[peer])
+    peer.wait_for("complete", version=1)
+    earlier = (peer.out / "maps/tiles").stat().st_mtime
+    peer.stop()
+    peer.start(peers=[source.start()]).wait_for("complete", version=2)
+    expect((peer.out / "maps/tiles").stat().st_mtime > earlier, "the date has gone back")
+
+
+@known_bug("saved packets are deleted for a version that nobody in reach holds")
+def test_saved_packets_outlast_the_news_of_a_version_that_nobody_holds(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "tree/tiles", 1_000_000).parent)
+    peer = fleet.machine().start("--link-rate", "100kbit", peers=[source])
+    peer.wait_for("progress", lambda event: event["saved_bytes"] and not event["decoded_bytes"])
+    peer.stop()
+    source.stop()
+    source.publish(write_random(tmp_path / "next/tiles", 1_000_000, seed=2).parent)
+    shutil.rmtree(tmp_path / "next")
+    peer.start(peers=[source.start()]).wait_for("progress", version=2)
+    peer.stop()
+    expect(not peer.events("discarded"), "the packets have been deleted")
