@@ -106,9 +106,11 @@ def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(fleet,
     source = fleet.source(write_random(tmp_path / "tree/tiles", 100_000_000).parent)
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
+    peer.stop()
+    peer.start(peers=[source]).wait_for("progress", phase="complete")  # it has read in order, and begins at the start
     with tampered(peer, "pread64,io_submit", "delay_enter=500ms"):
         with (peer.out / "maps/tiles").open("r+b") as file:
-            file.seek(-4, os.SEEK_END)
+            file.seek(90_000_000)
             file.write(b"edit")
         wait_until(lambda: (peer.folder / "trace").read_text().count("DELAYED") > 10)
         expect(peer.events("progress")[-1]["phase"] != "complete", "it counts as complete")
