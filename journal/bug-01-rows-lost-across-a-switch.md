@@ -27,6 +27,8 @@ for which the peer has neither a lease nor the whole process table needs a resta
 - Root is not always allowed to examine every process. The tests of the process table therefore run in a PID namespace.
 - The first stress of 300 switches lost 2 of 2,266 rows of a bundle of one file. See [bug 2](bug-02-log-parted-from-database.md).
 
+**Later.** See [the undone switch](bug-new-undone-switch.md) and [the restart](bug-new-restart-proves-nothing.md), which replace some of this.
+
 **Left.**
 
 - Two programs open a changed database just before and just after the exchange, and the first keeps it for over 8 s. Neither direction is then safe.

@@ -61,9 +61,10 @@ Status resolve_paths(disk::FileSystem& disk, Config& config) {
 }
 
 // Also syncs folders that were there, which may be the work of a process that was killed before it could.
-Status make_own_folder(disk::FileSystem& disk, const std::string& parent, const std::string& path) {
+Status make_own_folder(disk::FileSystem& disk, const std::string& parent, const std::string& path,
+                       bool closed = false) {
   KESTREL_TRY(disk::make_folders(disk, parent));
-  Status made = disk.make_folder(path);
+  Status made = closed ? disk.make_private_folder(path) : disk.make_folder(path);
   if (!made && made.error().kind != Error::Kind::exists) return made;
   if (KESTREL_TRY(disk.stat(path)).kind != disk::Kind::folder) {
     return failure(Error::Kind::bad_input, "{} is not a folder: move it away", bundle::shown(path));
@@ -75,7 +76,10 @@ Status make_own_folder(disk::FileSystem& disk, const std::string& parent, const 
 }
 
 Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::string& out) {
-  KESTREL_TRY(make_own_folder(disk, out, paths::workshop(out)));
+  // If the workshop were closed only later, and by a user outside that group, it would stop passing the group on.
+  constexpr std::uint32_t kSetGroupId = 02000;
+  const bool passes_group_on = (disk.stat(out).value_or(disk::Stat{}).mode & kSetGroupId) != 0;
+  KESTREL_TRY(make_own_folder(disk, out, paths::workshop(out), passes_group_on));
   return lock(disk, paths::workshop(out), disk::Access::create, "output");
 }
 

@@ -5,7 +5,6 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
-#include "store/in_use.hpp"
 #include "store/proof.hpp"
 #include "store/super_journals.hpp"
 #include "store/survey.hpp"
@@ -20,6 +19,9 @@ constexpr Duration kQuiet = 500ms;
 // All the tries together must be over before the system lets a waiting program through.
 constexpr Duration kPatience = 8s;
 constexpr int kTriesMax = 4;
+// An open is seldom held up. If they keep coming after the move, a program reaches the old tree by its working folder
+// or a mount. It finds its logs that way too, so it is in no danger, and it would never stop.
+constexpr int kStragglersMax = 2;
 constexpr std::size_t kGuardedMax = 400;  // open files for each tree. Any more are only checked on the approach
 
 std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) {
@@ -93,12 +95,12 @@ Status Gate::judge(const Guard& guard) {
   if (const auto open = guard.with(disk::Writers::some); !open.empty()) return hold(open.front());
   // An idle connection takes no lock. With a rollback journal, SQLite refuses its writes once the file has moved.
   for (const Database& database : guard.with(disk::Writers::unknown)) {
-    if (!database.write_ahead || has_outlasted_programs(disk_, arriving_)) continue;
+    if (!database.write_ahead) continue;
     holder_ = database;
     return failure(Error::Kind::busy,
-                   "the peer cannot tell whether a program has the database {} open for writing, so it carries on once "
-                   "this machine has been restarted. To spare that, close the programs that use it, and move it out of "
-                   "the output folder with its -wal and -shm files",
+                   "the peer cannot tell whether a program has the database {} open for writing. Close the programs "
+                   "that use it, and move it out of the output folder with its -wal and -shm files. On a local disk, a "
+                   "peer that owns the file or has CAP_LEASE can tell",
                    bundle::shown(database.path));
   }
   return {};
@@ -149,17 +151,25 @@ Status Gate::pass(const Move& move) {
     KESTREL_TRY(judge(behind));
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
     KESTREL_TRY(move.there());
-    const Database* late = behind.challenged(kGrace, shared);
+    const Database* late = behind.challenged({}, shared);
+    const auto look_for_straggler = [&](Duration time) {
+      if (late != nullptr || stragglers_ == kStragglersMax) return;
+      late = behind.challenged(time, shared);
+      if (late != nullptr) ++stragglers_;
+    };
+    look_for_straggler(kGrace);
+    // The program that waits for a new database would surely lose its rows, and this one may not.
+    const bool forced = tries > kTriesMax;
+    if (forced) late = nullptr;
     Status kept = late != nullptr ? Status{} : move.keep();
-    if (late == nullptr) late = behind.challenged({}, shared);
+    if (!forced) look_for_straggler({});
     if (late == nullptr && kept && move.finish) move.finish();
-    const bool last = tries == kTriesMax;
-    if (late == nullptr && (kept || (last && ahead.challenged() != nullptr))) return kept;
+    if (late == nullptr && (kept || forced)) return kept;
     KESTREL_TRY(move.back());
     // Programs have seen the new tree, so the move is made after all, once the others have finished their work. That
     // is worth a long wait if one of them is opening a new database.
     const bool awaited = ahead.challenged(kGrace) != nullptr;
-    if (last || (late == nullptr && !awaited)) return late != nullptr ? hold(*late) : kept;
+    if (!awaited && (late == nullptr || tries == kTriesMax)) return late != nullptr ? hold(*late) : kept;
     patience = awaited ? kPatience : kQuiet;
   }
 }

@@ -38,6 +38,7 @@ class Gate {
   disk::FileSystem& disk_;
   std::string top_, arriving_;
   Databases leaving_, coming_;
+  int stragglers_ = 0;              // opens of an old database that showed only some time after a move
   std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does
 };
 

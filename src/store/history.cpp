@@ -3,6 +3,7 @@
 #include "bundle/target.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
+#include "store/switch_check.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -88,7 +89,19 @@ Earlier History::describe(const std::string& top, const Ledger* ledger, const Le
 std::optional<Earlier> History::earlier(const Ledger& newest) const {
   const std::string target = paths::installed(context_.config.out, newest.head);
   if (!context_.disk.stat(target)) return std::nullopt;
-  return describe(target, newest.repair == Repair::staging ? &newest : installed_before(newest.head), newest);
+  Earlier found = describe(target, newest.repair == Repair::staging ? &newest : installed_before(newest.head), newest);
+  if (found.stamp_ns != 0) return found;
+  // The output folder may have been renamed. The modes of a private version are then still not the owner's wish.
+  const Ledger* last = newest.proven_ns != 0 ? &newest : nullptr;
+  for (const auto& version : versions_) {
+    if (last == nullptr && version->ledger().proven_ns != 0) last = &version->ledger();
+  }
+  const auto index = last != nullptr && last->head->is_private ? index_of(*last) : nullptr;
+  for (std::uint32_t entry = 0; index && !found.is_private && entry < index->tree.entries().size(); ++entry) {
+    const auto stat = context_.disk.stat(disk::join(target, index->tree.path(entry)));
+    found.is_private = stat && last->stamps.contains(stat->modified_ns);
+  }
+  return found;
 }
 
 std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
@@ -160,9 +173,16 @@ Status History::clear_staged_name(const Ledger& newest) {
   return context_.disk.sync_folder(disk::parent_of(top));
 }
 
-Status History::hand_to_pruner(const std::string& top, const Ledger& newest) {
+Status History::hand_to_pruner(const std::string& top, const Ledger& newest, bool damaged) {
   restart_pruning();
-  return context_.disk.rename(top, KESTREL_TRY(next_replaced_path(context_, newest.head, false)));
+  return context_.disk.rename(top, KESTREL_TRY(next_replaced_path(context_, newest.head, damaged)));
+}
+
+Status History::spare_work(const Ledger& ledger) {
+  if (ledger.place != Place::staged || !KESTREL_TRY(may_hold_work(context_.disk, context_.config.state, ledger)))
+    return {};
+  KESTREL_TRY(hand_to_pruner(paths::staged(context_.config.out, ledger.head), ledger, true));
+  return context_.disk.sync_folder(paths::workshop(context_.config.out));
 }
 
 Status History::settle() {
@@ -184,6 +204,7 @@ Status History::settle_unless_full() {
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
   KESTREL_TRY(settle_switch(context_, version.ledger()));
+  KESTREL_TRY(spare_work(version.ledger()));
   KESTREL_TRY(unmark_switch(context_, version.head()));
   if (may_foretell_switch(version.ledger())) {  // without its staged tree, such a ledger would seem to be installed
     KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
@@ -214,6 +235,7 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
     if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
     if (ledger.in_out()) {
       KESTREL_TRY(settle_switch(context_, ledger));
+      KESTREL_TRY(spare_work(ledger));
       KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));  // a repair
     } else if (version != versions_.front() || newest.head.supersedes(ledger.head)) {
       unfinished.push_back(&ledger);
@@ -313,6 +335,7 @@ Status History::sweep(const Ledger& newest) {
       KESTREL_TRY(drop(at));
     }
   }
+  if (KESTREL_TRY(list_replaced(context_, name)).size() != settled) return {};  // a dropped tree has joined them
   // The records may have been set back, and the peer hear of a later version again.
   for (const MarkedTree& orphan : orphans(newest)) {
     if (orphan.number <= newest.head->number) KESTREL_TRY(disk::remove_tree(context_.disk, orphan.top));

@@ -71,7 +71,9 @@ class History {
   [[nodiscard]] std::size_t count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const;
   // Staged trees whose versions have no record.
   [[nodiscard]] std::vector<MarkedTree> orphans(const Ledger& newest) const;
-  Status hand_to_pruner(const std::string& top, const Ledger& newest);
+  Status hand_to_pruner(const std::string& top, const Ledger& newest, bool damaged = false);
+  // Comes before a staged tree is removed.
+  Status spare_work(const Ledger& ledger);
   Retention& retention(const Ledger& newest);
   Status sweep(const Ledger& newest);
   Status drop(std::size_t at);

@@ -8,7 +8,7 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::uint32_t kAccessBits = 0777, kOwner = 0700, kOthers = 0007, kReadByOthers = 0044;
-constexpr std::uint32_t kRunByOwner = 0100, kRead = 04;
+constexpr std::uint32_t kRunByOwner = 0100;
 
 bool is_fault(const Status& status) {
   return !status && (status.error().kind == Error::Kind::io || status.error().kind == Error::Kind::no_space);
@@ -54,7 +54,7 @@ Result<std::optional<std::uint32_t>> Modes::group_above(std::uint32_t entry) {
 
 Result<Modes::Wanted> Modes::wanted(std::uint32_t entry) {
   const bundle::Entry& signed_as = tree_.entries()[entry];
-  auto [wish, in_tree] = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
+  auto [wish, in_tree, private_grants] = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
   const std::uint32_t file_mode = signed_as.executable ? 0555 : 0444;
   const std::uint32_t closed = wish.closed | disk_.creation_mask() | (head_->is_private ? kOthers : 0);
   Wanted wanted{(signed_as.kind == bundle::Entry::Kind::folder ? 0755 : file_mode) & (~closed | kOwner), wish.group};
@@ -62,11 +62,10 @@ Result<Modes::Wanted> Modes::wanted(std::uint32_t entry) {
     if (!in_tree && !wanted.group) wanted.group = KESTREL_TRY(group_above(entry));
     wanted.group = wanted.group.value_or(disk_.user().group);
     // What let somebody read a public version, as the output folder's default list does, is no leave to read this one.
-    const auto grants = [](const disk::AccessRule& rule) {
-      return rule.kind != disk::AccessRule::Kind::own_group && (rule.bits & kRead) != 0;
-    };
-    if (!in_tree || !was_private_) std::erase_if(wish.list, grants);
+    std::erase_if(wish.list, is_grant);
   }
+  wish.list.insert(wish.list.end(), private_grants.begin(), private_grants.end());
+  put_in_order(wish.list);
   if (in_tree || head_->is_private || !wish.list.empty()) wanted.list = std::move(wish.list);
   return without_refused_group(std::move(wanted));
 }

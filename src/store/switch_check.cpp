@@ -1,5 +1,6 @@
 #include "store/switch_check.hpp"
 
+#include "store/in_use.hpp"
 #include "store/installer.hpp"
 #include "store/modes.hpp"
 #include "store/paths.hpp"
@@ -105,6 +106,18 @@ Result<Switch> check_switch(disk::FileSystem& disk, const std::string& state, co
   // Now either answer is safe, and the right one saves the download.
   const auto likeness = [](const Comparison& tree) { return std::pair(tree.has_stamp, -tree.flaws); };
   return has_staged && likeness(live) > likeness(staged) ? Switch::blurred : Switch::to_come;
+}
+
+Result<bool> may_hold_work(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
+  const std::string top = paths::staged(disk::parent_of(ledger.path), ledger.head);
+  if (!ledger.switching || !KESTREL_TRY(exists(disk, top))) return false;
+  const Result<bundle::Index> index = read_index(disk, state, ledger.head);
+  if (!index && index.error().kind == Error::Kind::io) return tl::unexpected(index.error());
+  if (!index || has_writer(disk, top)) return true;
+  Comparison staged(disk, ledger, *index, top, ledger.path);
+  KESTREL_TRY(staged.check_names());
+  KESTREL_TRY(staged.check_content());
+  return staged.has_work;
 }
 
 }  // namespace kestrel::store

@@ -15,4 +15,7 @@ enum class Switch : std::uint8_t {
 
 Result<Switch> check_switch(disk::FileSystem& disk, const std::string& state, const Ledger& ledger);
 
+// Whether the staged tree may have been OUT/NAME for a moment, and a program may have written there or still can.
+Result<bool> may_hold_work(disk::FileSystem& disk, const std::string& state, const Ledger& ledger);
+
 }  // namespace kestrel::store

@@ -1,4 +1,5 @@
 #include "store/tree_writer.hpp"
+#include "disk/database_log.hpp"
 
 #include <cassert>
 
@@ -121,6 +122,7 @@ Status TreeWriter::choose_stamp() {
 // A file's time of change moves with its name, and so would hide a write whose date is put back. Such a write shows
 // again a tick after the move, so writers are kept out until then, or else the file is read once more.
 Status TreeWriter::follow_move(const std::function<Status()>& move) {
+  reclaimed_.clear();
   if (index_.tree.entries().front().kind != Entry::Kind::file) return move();
   const auto file = context_.disk.open(location_.top, disk::Access::read);
   const bool has_leases = file && (*file)->writers() == disk::Writers::none;  // first, since asking ends a barrier
@@ -204,10 +206,12 @@ Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
     file = open_to_read();
   }
   if (!file) return tl::unexpected(file.error());
-  if (linked_.test(entry) || KESTREL_TRY((*file)->stat()).names > 1) {
-    KESTREL_TRY(unshare(entry, **file));
+  const disk::Stat stat = KESTREL_TRY((*file)->stat());
+  if (const bool used = may_be_used(entry, stat); used || linked_.test(entry) || stat.names > 1) {
+    KESTREL_TRY(unshare(entry, **file, used));
     file = KESTREL_TRY(open_to_read());
   }
+  if (ledger_.switching) reclaimed_.insert(entry);
   return &keep_open(entry, KESTREL_TRY(open_to_write(entry, **file)));
 }
 
@@ -226,7 +230,21 @@ Result<std::unique_ptr<disk::File>> TreeWriter::open_to_write(std::uint32_t entr
   return file;
 }
 
-Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared) {
+bool TreeWriter::may_be_used(std::uint32_t entry, const disk::Stat& stat) const {
+  if (!ledger_.switching || reclaimed_.contains(entry) || stat.names > 1) return false;  // it keeps its other name
+  const std::string path = path_of(entry);
+  if (in_use(context_.disk, path) || disk::unfolded_log(context_.disk, path).value_or(path)) return true;
+  if (stat.size == 0) return false;
+  if (stat.size != index_.tree.entries()[entry].size) return true;
+  for (auto [segment, end] = index_.segments_of(entry); segment < end; ++segment) {
+    const Result<SegmentCheck> check = read_back(context_.disk, location_.top, index_, segment);
+    if (!check || !proves_right(index_, segment, *check, entry))
+      return !ledger_.stamps.contains(stat.modified_ns) || coarsely_dated(stat);
+  }
+  return false;
+}
+
+Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared, bool set_aside) {
   disk::FileSystem& disk = context_.disk;
   to_reshape_.insert(entry);  // so it counts as needing room
   const std::string spare = location_.top + ".copy";
@@ -236,6 +254,11 @@ Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared) {
     const disk::Stat stat = KESTREL_TRY(shared.stat());
     if (!copy->clone(0, shared, 0, stat.size)) KESTREL_TRY(copy_range(shared, *copy, 0, stat.size));
     KESTREL_TRY(copy->sync());
+    if (set_aside) {
+      std::vector paths{path_of(entry)};
+      for (const std::string_view suffix : kCompanionSuffixes) paths.push_back(path_of(entry) + std::string(suffix));
+      KESTREL_TRY(aside_.move(std::move(paths)));
+    }
     KESTREL_TRY(disk.rename(spare, path_of(entry)));
     linked_.set(entry, false);
     return disk.sync_folder(disk::parent_of(path_of(entry)));
@@ -388,6 +411,7 @@ Status TreeWriter::make_file(std::uint32_t entry) {
   auto made = KESTREL_TRY(entry == 0 ? modes_.make_file(0, disk::parent_of(location_.top), disk::name_of(location_.top))
                                      : modes_.make_file(entry, location_.top, index_.tree.path(entry)));
   linked_.set(entry, false);
+  if (ledger_.switching) reclaimed_.insert(entry);
   proof_.observe(entry, {});
   // Its first write will bring a sync, so one now would double the cost of syncing each file.
   if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
@@ -408,7 +432,12 @@ Status TreeWriter::on_wrong(std::uint32_t entry) {
 }
 
 Status TreeWriter::on_stranger(const std::string& relative) {
-  return strict_ ? aside_.move({disk::join(location_.top, relative)}) : Status{};
+  if (!strict_) return {};
+  // A log must take its database along.
+  const auto database = ledger_.switching ? index_.tree.find(principal_of(relative)) : std::nullopt;
+  if (database && index_.tree.entries()[*database].kind == Entry::Kind::file) KESTREL_TRY(open(*database));
+  const std::string path = disk::join(location_.top, relative);
+  return database && !context_.disk.stat(path) ? Status{} : aside_.move({path});
 }
 
 }  // namespace kestrel::store

@@ -75,7 +75,9 @@ class TreeWriter : private Survey::Visitor {
   Result<disk::File*> open(std::uint32_t entry);
   Result<std::unique_ptr<disk::File>> open_to_write(std::uint32_t entry, disk::File& reading);
   // Puts a copy in the place of a file that has other names.
-  Status unshare(std::uint32_t entry, disk::File& shared);
+  Status unshare(std::uint32_t entry, disk::File& shared, bool set_aside);
+  // After a switch that was undone, a program may have written the file as part of OUT/NAME, or still have it open.
+  [[nodiscard]] bool may_be_used(std::uint32_t entry, const disk::Stat& stat) const;
   // The store has changed a file's mode or names, and not its bytes.
   void note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
   [[nodiscard]] bool has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const;
@@ -97,6 +99,7 @@ class TreeWriter : private Survey::Visitor {
   Proof& proof_;
   Survey survey_;
   Aside aside_;
+  std::set<std::uint32_t> reclaimed_;  // files that are known to be the store's own again since the last move
   Modes modes_;
   bool strict_ = false;     // within survey_run
   bool dates_work_ = true;  // false once a file could not be finely dated, after which only reading proves a segment

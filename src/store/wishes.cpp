@@ -7,7 +7,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint32_t kSetGroupId = 02000, kGroup = 0050, kOthers = 0005;
+constexpr std::uint32_t kSetGroupId = 02000, kGroup = 0050, kOthers = 0005, kRead = 04;
 
 Bytes encode(const std::string& relative, const Wish& wish) {
   Bytes body;
@@ -24,6 +24,14 @@ Bytes encode(const std::string& relative, const Wish& wish) {
 }
 
 }  // namespace
+
+bool is_grant(const disk::AccessRule& rule) {
+  return rule.kind != disk::AccessRule::Kind::own_group && (rule.bits & kRead) != 0;
+}
+
+void put_in_order(disk::AccessList& list) {
+  std::ranges::sort(list, {}, [](const disk::AccessRule& rule) { return std::pair(rule.kind, rule.id); });
+}
 
 void parse_wish(ByteView body, std::map<std::string, Wish>& record) {
   Reader in(body);
@@ -91,7 +99,18 @@ Result<Wishes::Found> Wishes::see(const std::string& relative, const disk::Stat&
   const Result<disk::AccessList> list = disk_.access_list(disk::join(top_, relative));
   if (!list && !means_absent(list.error())) return tl::unexpected(list.error());
   wish.list = list.value_or(before.list);
-  return Found{std::move(wish), true};
+  Found found{std::move(wish), true};
+  if (!is_private || found.wish.list.empty()) return found;
+  // The peer has left out the grants that it remembers. A rule that the owner has made since takes the place of one.
+  const disk::AccessList shown = found.wish.list;
+  std::ranges::copy_if(shown, std::back_inserter(found.private_grants), is_grant);
+  std::erase_if(found.wish.list, is_grant);
+  std::ranges::copy_if(before.list, std::back_inserter(found.wish.list), [&](const disk::AccessRule& rule) {
+    return is_grant(rule) &&
+           std::ranges::none_of(shown, [&](auto& it) { return it.kind == rule.kind && it.id == rule.id; });
+  });
+  put_in_order(found.wish.list);
+  return found;
 }
 
 Result<Wishes::Found> Wishes::of(const std::string& relative, bool is_private) {

@@ -17,6 +17,11 @@ struct Wish {
   bool operator==(const Wish&) const = default;
 };
 
+// Whether the rule lets somebody read whom the mode does not name.
+bool is_grant(const disk::AccessRule& rule);
+// The system keeps rules by kind and ID.
+void put_in_order(disk::AccessList& list);
+
 // Adds a record's body to `record`, under its path, unless it is malformed.
 void parse_wish(ByteView body, std::map<std::string, Wish>& record);
 
@@ -27,6 +32,8 @@ class Wishes {
   struct Found {
     Wish wish;
     bool in_tree = false;  // the installed entry is there, and is the peer's own
+    // The entry's own grants, if its version is private. Those of the wish are then for public versions only.
+    disk::AccessList private_grants;
   };
   // For an entry of the bundle. `is_private` is about the version that OUT/NAME holds.
   Result<Found> of(const std::string& relative, bool is_private);

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import KESTREL, Fleet, kestrel, wait_until, write_random
+from harness import KESTREL, Fleet, expect, kestrel, known_bug, wait_until, write_random
 from mounted import mounted, run
 
 PEER, MEDICS, GUESTS = 61001, 61100, 61200
@@ -125,6 +125,66 @@ def test_a_private_bundle_takes_no_readers_from_the_output_folder(site, was_publ
     site.publish(private=True)
     assert [site.access(name) for name in ("", "about")] == [(0o750, PEER), (0o440, PEER)]
     assert not site.can_read("about", groups=[GUESTS])
+
+
+def test_the_output_folders_readers_come_back_after_a_private_version(site):
+    run("setfacl", "-m", "user:61002:rx,default:user:61002:rx", site.peer.out)
+    site.start(umask=0o027)
+    for private in (False, True, True, False, False):
+        site.publish(private)
+        assert site.can_read("patients/list") != private
+
+
+def test_a_grant_that_is_taken_back_during_a_private_version_stays_away(site):
+    site.start(umask=0o027).publish(private=True)
+    run("setfacl", "-R", "-m", "user:61002:rX", site.top)
+    site.publish(private=True)
+    assert site.can_read("about")
+    run("setfacl", "-R", "-x", "user:61002", site.top)
+    site.publish()
+    assert not site.can_read("about")
+
+
+@known_bug("a file that first came in a private version never gets the output folder's access list")
+def test_the_output_folders_readers_get_a_bundle_that_began_as_a_private_one(site):
+    run("setfacl", "-m", "user:61002:rx,default:user:61002:rx", site.peer.out)
+    site.start(umask=0o027).publish(private=True)
+    site.publish()
+    expect(site.can_read("about"), "the public version is closed to that user")
+
+
+@pytest.mark.parametrize("published_meanwhile", [False, True])
+def test_a_public_version_is_open_after_a_private_one_whose_output_folder_was_renamed(site, published_meanwhile):
+    site.start().publish(private=True)
+    site.peer.stop()
+    site.peer.out = site.peer.out.rename(site.peer.folder / "renamed")
+    site.top = site.peer.out / "maps"
+    if published_meanwhile:
+        site.publish(wait=False)
+    site.start().peer.wait_for("complete", version=site.version)
+    site.publish()
+    assert site.can_read("about")
+
+
+def test_every_version_inherits_the_output_folders_group_although_the_peer_is_no_member(site):
+    os.chown(site.peer.out, PEER, GUESTS)
+    site.peer.out.chmod(0o2750)
+    site.start(umask=0o027)
+    for _ in range(4):
+        site.publish()
+        assert site.can_read("patients/list", groups=[GUESTS])
+
+
+@known_bug("closing a workshop that an earlier release made stops it from passing on the output folder's group")
+def test_an_open_workshop_goes_on_passing_the_output_folders_group_on(site):
+    (site.peer.out / ".kestrel").mkdir()
+    for folder in (site.peer.out, site.peer.out / ".kestrel"):
+        os.chown(folder, PEER, GUESTS)
+        folder.chmod(0o2750)
+    site.start(umask=0o027)
+    for _ in range(4):
+        site.publish()
+    expect(site.can_read("about", groups=[GUESTS]), "the group is shut out")
 
 
 def test_a_file_of_roots_takes_the_readers_group_from_nothing(site):

@@ -150,15 +150,19 @@ def test_without_either_a_lock_shows_a_transaction(fleet):
     assert site.settled_rows() == {"mine"}
 
 
-def test_where_nothing_would_show_a_program_the_update_waits_for_a_restart_of_the_machine(fleet):
+def test_where_nothing_would_show_a_program_the_update_waits_until_the_database_is_moved_away(fleet):
     site = Site(fleet, under=BLIND)
     os.chown(site.database, 12345, -1)
     with program(site.database) as commit:
         site.update()
-        site.wait_until_held(why="once this machine has been restarted")
+        site.wait_until_held(why="cannot tell whether a program has")
+        site.peer.stop()
+        for memo in site.peer.out.glob(".kestrel/*.boot"):
+            memo.write_text("an earlier start of the machine")  # after which programs start too
+        site.start().wait_for_log("cannot tell whether a program has")
         commit("mine")
-    [memo] = site.peer.out.glob(".kestrel/*.boot")
-    memo.write_text("an earlier start of the machine")
+    assert not site.peer.status()[0]["complete"]
+    site.database.rename(site.peer.out / "mine")
     assert site.settled_rows() == {"mine"}
 
 
