@@ -19,3 +19,6 @@ longer carry `fleet.toml`.
 **Still open.** No search can find every form: an encrypted copy cannot be told from noise. This one also ends at an archive
 that lies inside another kind of file, such as a disk image (the expected failure in the same test file), at eight layers, and at
 1 GiB plus a hundred times a file's size.
+
+**What a model testing this fix found.** A compressed disk image was signed: it starts with zeros, which tar takes for its end, so the
+rest was never unpacked. Compression is now undone by itself, and all of its output is searched, before any format is tried.

@@ -61,7 +61,8 @@ struct Walk {
 // An archive's present member. All that is read of it is searched, whether or not it is an archive itself.
 class MemberStream final : public Stream {
  public:
-  MemberStream(archive* from, Walk& walk) : from_(from), walk_(walk) {}
+  // Unless `is_new`, an outer stream is searching the same bytes.
+  MemberStream(archive* from, Walk& walk, bool is_new) : from_(from), walk_(walk), is_new_(is_new) {}
 
   ByteView next() override {
     const void* data = nullptr;
@@ -71,11 +72,17 @@ class MemberStream final : public Stream {
       if (ended_) return {};
     }
     const ByteView block(static_cast<const std::uint8_t*>(data), size);
+    if (!is_new_) return block;
     window_.erase(window_.begin(), window_.end() - std::min(std::ssize(window_), overlap()));
     window_.insert(window_.end(), block.begin(), block.end());
-    walk_.found = walk_.search.finds(window_);
+    walk_.found = walk_.found || walk_.search.finds(window_);
     walk_.bytes_left -= std::min<std::uint64_t>(walk_.bytes_left, size);
     return block;
+  }
+
+  void drain() {
+    while (is_new_ && !next().empty()) {
+    }
   }
 
  private:
@@ -84,19 +91,21 @@ class MemberStream final : public Stream {
   archive* from_;
   Walk& walk_;
   Bytes window_;
-  bool ended_ = false;
+  bool is_new_, ended_ = false;
 };
 
-// Each is named, since some of libarchive's others start programs. `raw` takes whatever no other format does.
-Archive open(Stream& stream, bool seekable) {
+// Each is named, since some of libarchive's others start programs. The two are used apart, so that all of a compressed
+// file is searched even if a format misreads it, as tar does one that starts with zeros.
+using Support = int (*)(archive*);
+constexpr std::array<Support, 6> kCompressions{archive_read_support_filter_gzip, archive_read_support_filter_bzip2,
+                                               archive_read_support_filter_xz,   archive_read_support_filter_zstd,
+                                               archive_read_support_filter_lz4,  archive_read_support_format_raw};
+constexpr std::array<Support, 4> kFormats{archive_read_support_format_tar, archive_read_support_format_cpio,
+                                          archive_read_support_format_zip, archive_read_support_format_7zip};
+
+Archive open(Stream& stream, std::span<const Support> supports, bool seekable) {
   Archive reader(archive_read_new(), archive_read_free);
-  for (const auto support :
-       {archive_read_support_filter_gzip, archive_read_support_filter_bzip2, archive_read_support_filter_xz,
-        archive_read_support_filter_zstd, archive_read_support_filter_lz4, archive_read_support_format_tar,
-        archive_read_support_format_cpio, archive_read_support_format_zip, archive_read_support_format_7zip,
-        archive_read_support_format_raw}) {
-    support(reader.get());
-  }
+  for (const Support support : supports) support(reader.get());
   archive_read_set_callback_data(reader.get(), &stream);
   archive_read_set_read_callback(reader.get(), [](archive*, void* from, const void** data) {
     const ByteView block = static_cast<Stream*>(from)->next();
@@ -112,21 +121,32 @@ Archive open(Stream& stream, bool seekable) {
   return reader;
 }
 
-void search_members(Stream& stream, Walk& walk, int layer) {
-  const Archive reader = layer < kLayersMax ? open(stream, layer == 0) : Archive(nullptr, archive_read_free);
+void search_content(Stream& stream, Walk& walk, int layer);
+
+void search_members(Stream& stream, Walk& walk, int layer, bool seekable) {
+  const Archive reader = open(stream, kFormats, seekable);
   archive_entry* entry = nullptr;
   while (reader && !walk.over()) {
     const int result = archive_read_next_header(reader.get(), &entry);
-    const bool plain = archive_format(reader.get()) == ARCHIVE_FORMAT_RAW && archive_filter_count(reader.get()) == 1;
-    if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL || plain) return;
+    if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) return;
     constexpr std::uint64_t kHeaderBytes = 512;
     walk.bytes_left -= std::min(walk.bytes_left, kHeaderBytes);
     if (result != ARCHIVE_OK && result != ARCHIVE_WARN) continue;
-    MemberStream member(reader.get(), walk);
-    search_members(member, walk, layer + 1);
-    while (!member.next().empty()) {
-    }
+    MemberStream member(reader.get(), walk, true);
+    if (layer + 1 < kLayersMax) search_content(member, walk, layer + 1);
+    member.drain();
   }
+}
+
+void search_content(Stream& stream, Walk& walk, int layer) {
+  const Archive reader = open(stream, kCompressions, false);
+  archive_entry* entry = nullptr;
+  if (!reader || archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) return;
+  const bool compressed = archive_filter_count(reader.get()) > 1;
+  if (!compressed && stream.seek(0, SEEK_SET) == 0) return search_members(stream, walk, layer, true);
+  MemberStream plain(reader.get(), walk, compressed);
+  search_members(plain, walk, layer, false);
+  plain.drain();
 }
 
 }  // namespace
@@ -134,7 +154,7 @@ void search_members(Stream& stream, Walk& walk, int layer) {
 Result<bool> search_unpacked(disk::File& file, std::uint64_t size, const Search& search) {
   FileStream stream(file, size);
   Walk walk{search, kAllowedBytes + kAllowedGrowth * size};
-  search_members(stream, walk, 0);
+  search_content(stream, walk, 0);
   KESTREL_TRY(stream.status);
   return walk.found;
 }

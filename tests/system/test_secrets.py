@@ -45,6 +45,7 @@ FORMS = {
     "base64 in utf-16": [base64.encodebytes, recoded("utf-16")],
     "tar": [tarred],
     "gz": [gzip.compress],
+    "compressed disk image": [lambda data: bytes(4096) + data, gzip.compress],
     "tar.gz": [tarred, gzip.compress],
     "tar.bz2": [tarred, bz2.compress],
     "tar.xz": [tarred, lzma.compress],
