@@ -18,3 +18,12 @@ them. Wrapped echoes are dropped. The cap limits the number of parents and each 
 
 **Not taken.** Ending a neighbour's membership of the site by recent round trips. A queue on Wi-Fi would then break a site up, and
 each member would fetch its own copy over the metered link.
+
+**What a model testing this fix found.** One member that had moved away put the whole site under `--down`, so each such member's
+grant is now limited by itself. Under 79 kbit/s a peer kept its one parent however slow, so the least grant now shrinks with the
+cap. A move to a link of 36 ms was still exempt, so a round trip must also stay within 25 ms of the path's best. Each has a case in
+`caps_test.cpp` that fails on the first fix.
+
+**Still open.** Handshakes, gossip and pings do not wait for `--up`, so 16 kbit/s among 24 holders is exceeded: see the expected
+failure in `tests/system/test_open_links.py`. A move to a link under 25 ms longer than the LAN cannot be told from a queue. That
+tester also holds that a site on a LAN of 70 ms loses a promise. It does: nothing tells that LAN from a metered link, and the cap wins.

@@ -6,13 +6,14 @@
 **Cause.** A member whose link had faded to 50 kbit/s still claimed a segment. The new gateway left that one to it, and each
 packet that trickled in restarted the 14 s after which claims are distrusted.
 
-**Fix.** A gateway that fetches nothing from outside, gets only a trickle, and waits for a member counts as behind, and so tries outside.
+**Fix.** A gateway that has had packets of a version, now fetches nothing from outside, gets only a trickle, and waits for a member counts as behind, and so tries outside.
 
 **Test.** That case. The worst of seeds 1 to 80 went from 126 s to 75 s.
 
 **Cost.** Such a segment may cross the link twice.
 
-**What failed.** Going by a piece's estimated time: it flickers, and a claimed segment may not be open at all.
+**What failed.** Going by a piece's estimated time: it flickers, and a claimed segment may not be open at all. Without
+the first condition, three tests that let a claim stand for 14 s at the start failed.
 
 Two more cases failed in the same way, and the old code fails both on other seeds.
 

@@ -78,7 +78,8 @@ bool Planner::is_behind_site(const Round& round, BlobChooser& chooser) const {
   // At the end the link is idle, and even one segment that only a slow member holds keeps the whole site waiting. So
   // does one that such a member has claimed, if it only trickles in.
   const bool link_idle = gateway && chooser.assembly().segments.unopened().count() == 0;
-  if (gateway && downlink_.through() < kTrickleRate && chooser.awaited_inside() > 0) {
+  const bool has_fetched = chooser.assembly().useful_packets > 0;
+  if (gateway && has_fetched && downlink_.through() < kTrickleRate && chooser.awaited_inside() > 0) {
     if (std::ranges::none_of(round.parents, [](const Parent& p) { return !p.near && p.active(); })) return true;
   }
   const double backlog = chooser.backlog_inside(gateway) * segment_bytes;

@@ -49,9 +49,8 @@ class Inflow {
   double on_data(Time now, const Arrival& arrival, double empty_below, LossMeter& shared_loss);
   void measure(double elapsed, const Path& path, const Shared& shared);
   void guard(Time now, double elapsed, Path& path, const Allowance& allowance);
-  void set_grant(double rate, double cap) {
-    grant_ = std::min(cap, std::max(kGrantMin, std::min(rate, guard_.rate())));
-  }
+  void set_grant(double rate, double least) { grant_ = std::max(least, std::min(rate, guard_.rate())); }
+  void limit_grant(double rate) { grant_ = std::min(grant_, rate); }
   // The flow begins again after a rest.
   void restart() { flowing_ = false, spare_ = 0; }
 

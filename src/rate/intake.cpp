@@ -113,9 +113,10 @@ void Intake::share_out(std::span<const Flow> flows) {
 
   const double room =
       left * std::min(1.0, 2 / static_cast<double>(std::max<std::size_t>(flows.size(), 1))) + rate_ / 50;
+  const double least = std::min(kGrantMin, cap_ / static_cast<double>(std::max<std::size_t>(flows.size(), 1)));
   for (const Flow& flow : flows) {
     Inflow& in = *flow.inflow;
-    in.set_grant(in.held_back() ? std::min(level, kRoomToSpeedUp * in.through() + room) : level, cap_);
+    in.set_grant(in.held_back() ? std::min(level, kRoomToSpeedUp * in.through() + room) : level, least);
   }
 }
 

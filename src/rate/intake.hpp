@@ -25,8 +25,8 @@ class Intake {
   // From 0 to 1: how much of the time lately the link has had room that the flows did not use.
   [[nodiscard]] double hunger() const { return hunger_; }
   [[nodiscard]] double rate() const { return rate_; }
-  // Each flow is granted a least rate, so the cap has room for only so many.
-  [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / kGrantMin)); }
+  // A parent sends at least a packet a second, so the cap has room for only so many.
+  [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
   [[nodiscard]] double through() const { return through_.value(); }
   [[nodiscard]] const Budget& budget() const { return budget_; }
   // Of the link's own loss. A full queue drops in runs too.

@@ -5,7 +5,8 @@ namespace {
 
 // Two clocks part by up to this share of the time that passes. Cheap crystals stay within a fifth of it.
 constexpr double kDriftMax = 500e-6;
-constexpr Duration kLocalRtt = 50ms;
+// A local round trip is under the first, and has not grown by the second: it is then no longer the same path.
+constexpr Duration kLocalRtt = 50ms, kLocalGrowth = 25ms;
 constexpr Duration kLocalProofsApart = 100ms;  // so that they are not of one backlog
 
 // Rounding and drift can put an echo just ahead of the clock. One that is far ahead is really over 8 s old.
@@ -29,7 +30,8 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   const int excess = note_transit(now, stamp);
   if (!echo || has_wrapped(*echo, now)) return;
   const Duration sample = age_of(*echo, now) + kStampUnit;
-  if (sample < kLocalRtt && now - local_at_ >= kLocalProofsApart) earlier_local_at_ = std::exchange(local_at_, now);
+  const bool local = sample < std::min(kLocalRtt, rtt_min_ + kLocalGrowth);
+  if (local && now - local_at_ >= kLocalProofsApart) earlier_local_at_ = std::exchange(local_at_, now);
   rtt_min_ = std::min(rtt_min_, sample);
   // A pause makes a few samples huge, so the average is quick to fall and slow to rise.
   rtt_ += sample < rtt_ ? (sample - rtt_) / 2 : (std::min(sample, 2 * rtt_ + 50ms) - rtt_) / 8;

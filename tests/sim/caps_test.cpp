@@ -25,7 +25,7 @@ TEST_P(ExemptSite, EndsWhenALaptopMovesToALongLinkAndReturnsWithIt) {
   Simulation fleet(pair(1));
   ASSERT_TRUE(fleet.prime());
   EXPECT_GT(mbit_in(fleet, 1), 30);
-  fleet.apply({.action = Action::set, .for_s = 85, .hosts = {1}, .to = {{&LinkSpec::delay_ms, 40}}});
+  fleet.apply({.action = Action::set, .for_s = 85, .hosts = {1}, .to = {{&LinkSpec::delay_ms, 17}}});
   fleet.run_for(5s);
   for (int i = 0; i < 4; ++i) EXPECT_LT(mbit_in(fleet, 1), 2.04);
   fleet.run_for(10s);
@@ -42,6 +42,31 @@ TEST_P(ExemptSite, IsNotWonByALabel) {
   EXPECT_LT(mbit_in(fleet, 1), 2.04);
 }
 INSTANTIATE_TEST_SUITE_P(UpOrDown, ExemptSite, testing::Bool());
+
+TEST(ExemptMember, IsNotHeldBackByOneThatHasMoved) {
+  Scenario scenario = flat_fleet(2, 1, 40, 1000, 0);
+  for (HostSpec& host : scenario.hosts) host.link.delay_ms = 1, host.caps_exempt_site = true;
+  scenario.hosts[2].down_cap_mbit = 1;
+  scenario.hosts[0].link.up_mbit = 10;  // so that it wants the other as well
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(5s);
+  fleet.apply({.action = Action::set, .hosts = {1}, .to = {{&LinkSpec::delay_ms, 40}}});
+  fleet.run_for(5s);
+  EXPECT_GT(mbit_in(fleet, 2), 8);
+  EXPECT_LT(matrix::mbit_over(fleet, fleet.network().access(1).up, 20s), 1.02);
+}
+
+TEST(SmallDown, LeavesRoomToFindAFasterHolder) {
+  Scenario scenario = flat_fleet(2, 1, 10, 20, 0);
+  scenario.hosts[2].down_cap_mbit = 0.072;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.apply({.action = Action::set, .hosts = {0}, .to = {{&LinkSpec::up_mbit, 0.016}}});
+  fleet.apply({.action = Action::kill, .for_s = 20, .hosts = {1}});
+  fleet.run_for(60s);
+  EXPECT_GT(mbit_in(fleet, 2), 0.05);
+}
 
 TEST(Stamps, FromBeforeAPauseMakeNoPathShortOrLocal) {
   for (Duration age = 9s; age < 16s; age += 1s) {

@@ -62,3 +62,10 @@ def test_a_starved_peer_takes_under_2_percent_useless_packets():
     results = simulate(SCENARIOS / "starved.toml")
     useless = mean(host["useless_share"] for result in results for host in result["hosts"][-2:])
     expect(useless < 0.02, f"{useless:.1%} of their packets were useless")
+
+
+@known_bug("handshakes, gossip and pings take a peer past a very small --up")
+def test_a_very_small_up_holds_among_many_holders():
+    laptops = [result["hosts"][-1] for result in simulate(SCENARIOS / "small_up.toml")]
+    kbit = median(laptop["copies_out"] * 4e6 * 8e-3 / laptop["completed_s"] for laptop in laptops)
+    expect(kbit <= 1.02 * 16, f"it sent {kbit:.1f} kbit/s")
