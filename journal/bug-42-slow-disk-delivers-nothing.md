@@ -18,3 +18,7 @@ A child of 087e4df ignores the bit, and still stalls.
 
 **Wrong guesses.** My first test set the simulator's disk speed, and passed on the old code: that speed was only for writes.
 I did not build patience that grows with each stall, since one useful packet resets it. Reads of ended requests are still not cancelled.
+
+**What this fix broke at first.** A read on a hung share never returns, so the parent said for ever that it was reading, and its child
+asked for no other bundle. The test of hung shares caught it in two runs of CI. A parent now says so only while the disk has given a blob
+of that version, or the wait began, within 5 s. `test_a_child_that_waits_for_a_hung_read_still_fetches_other_bundles` covers it.

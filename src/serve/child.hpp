@@ -41,7 +41,7 @@ struct Child {
   rate::Feedback feedback;
   rate::Bucket bucket;
   Time requested_at = kLongAgo, sent_at = kLongAgo, spilled_at = kLongAgo, admitted_at = kLongAgo;
-  Time reading_since = kNever;  // `reads` has not been seen empty since
+  Time reading_since = kNever;  // some upload has awaited its read since
   bool awaits_disk = false;     // and it has been sent nothing for a while
   bool drained = false;         // nothing to send until a report, a read or a new packet changes that
 

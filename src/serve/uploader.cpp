@@ -5,7 +5,7 @@ namespace {
 
 using Reason = wire::RefuseNote::Reason;
 
-constexpr Duration kAbandonAfter = 5s;
+constexpr Duration kAbandonAfter = 5s, kHungAfter = 5s;
 constexpr Duration kExplainEvery = 100ms;     // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;  // under half of the sequence numbers
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
@@ -26,14 +26,6 @@ bool has_blob(const Upload& upload) { return upload.bytes != nullptr; }
 void refuse(Child& child, wire::RequestId id, Reason reason) {
   child.neighbour->tell(wire::RefuseNote{id, reason});
   child.neighbour->report_soon();
-}
-
-// A child takes silence for a dead parent. It would ask for something else, which the disk must then read too.
-void explain_slow_disk(Time now, Child& child) {
-  const bool reading = !child.reads.empty() && !child.uploads.empty();
-  child.reading_since = reading ? std::min(child.reading_since, now) : kNever;
-  child.awaits_disk = reading && now - std::max(child.reading_since, child.sent_at) >= kExplainEvery;
-  if (child.awaits_disk && now - child.neighbour->reported_at() >= kExplainEvery) child.neighbour->report_soon(1);
 }
 
 }  // namespace
@@ -119,6 +111,19 @@ void Uploader::suggest_segment(Child& child, const assemble::Assembly& assembly)
   child.neighbour->tell(wire::SuggestNote{assembly.slot, segment});
 }
 
+// A child takes silence for a dead parent. It would ask for something else, which the disk must then read too. But a
+// disk that has stopped answering must not keep it from asking for other bundles.
+void Uploader::explain_slow_disk(Time now, Child& child) const {
+  const bool reading = std::ranges::any_of(child.uploads, &Upload::reading);
+  child.reading_since = reading ? std::min(child.reading_since, now) : kNever;
+  const auto moves = [&](const Upload& upload) {
+    return upload.reading && now - std::max(child.reading_since, served_.at(upload.request.slot).read_at) < kHungAfter;
+  };
+  child.awaits_disk =
+      std::ranges::any_of(child.uploads, moves) && now - std::max(child.reading_since, child.sent_at) >= kExplainEvery;
+  if (child.awaits_disk && now - child.neighbour->reported_at() >= kExplainEvery) child.neighbour->report_soon(1);
+}
+
 void Uploader::take_stock(Time now) {
   site::Sides<Admission::Load> loads;
   std::erase_if(turns_, [&](link::ConnectionId connection) {
@@ -141,6 +146,9 @@ void Uploader::take_stock(Time now) {
 
 void Uploader::on_read(Time now, const store::BlobRead& read) {
   if (read.bytes) source_.cache().put(now, read.blob, read.bytes);
+  for (Served& served : served_) {
+    if (read.bytes && served.version == read.version) served.read_at = now;
+  }
   for (Child& child : children_) {
     const auto own = std::ranges::find(child.reads, read.blob);
     bool concerned = own != child.reads.end();

@@ -19,7 +19,9 @@ class Uploader {
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { children_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection);
   void set_near(link::ConnectionId connection, bool near) { children_.at(connection).near = near; }
-  void open(wire::Slot slot, const bundle::SignedHead& head) { served_.add(slot, {Bitmap(head->segment_count)}); }
+  void open(wire::Slot slot, const bundle::SignedHead& head) {
+    served_.add(slot, {head.id(), Bitmap(head->segment_count)});
+  }
   void close(wire::Slot slot);
 
   // Takes the requests out of `report`. Returns how many of them were malformed.
@@ -53,14 +55,17 @@ class Uploader {
  private:
   // Of one version.
   struct Served {
+    bundle::VersionId version;
     Bitmap handed_out;  // segments that a child has requested, or that were suggested to one
     std::uint64_t packets = 0;
     Time requested_at = kLongAgo;
+    Time read_at = kLongAgo;  // the disk last gave a blob of it
   };
 
   void take_feedback(Time now, Child& child, const wire::Report& report);
   void take_request(Time now, Child& child, wire::Request request);
   void suggest_segment(Child& child, const assemble::Assembly& assembly);
+  void explain_slow_disk(Time now, Child& child) const;
   // Drops the children that want nothing more, and tells Admission of the rest.
   void take_stock(Time now);
   void serve_round(Time now);

@@ -32,6 +32,16 @@ def test_other_bundles_are_served_and_the_hung_one_is_named_and_the_peer_still_s
     assert source.stop() == 0
 
 
+def test_a_child_that_waits_for_a_hung_read_still_fetches_other_bundles(fleet, tmp_path, share):
+    source = fleet.source(write_tree(share / "maps", size=20_000_000), "--up", "1mbit", env=with_share(share))
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("progress", where=lambda event: event["packets_innovative"] > 0)
+    share.with_suffix(".away").touch()
+    source.wait_for_log("maps is stuck")
+    source.publish(write_random(tmp_path / "orders", 50_000), "orders")
+    peer.wait_for("complete", name="orders")
+
+
 def test_the_hung_bundle_carries_on_once_its_share_answers(fleet, share):
     source = fleet.source(write_tree(share / "maps"), env=with_share(share))
     share.with_suffix(".away").touch()
