@@ -104,3 +104,15 @@ It may. Its contract is that it reads every byte, and exits with 0 only if all m
 and caches that programs leave must not spoil a go. It still names extra files in an installed copy, and fails for a
 `-wal` or `-journal` file with content. 0.1.0 exited with 1, and the changelog has the upgrade step. The cost is that an
 extra file which a program does read, such as a plug-in, passes too.
+
+## Tests changed with the fixes after 087e4df
+
+A model that wrote none of the changes read all 40 changed test files, as of 4388a89. It found three weaker. They have not been mended.
+
+| Test | How it is weaker | The mend that it proposed |
+|---|---|---|
+| The audit's `hooks_run_once` | A run that the peer refused need never be repeated, and a later refusal can excuse a wrong repeat | Leave spoiled runs out of the successes. Take a verdict only from before the next run |
+| The audit's `sticks_carry_versions` | It takes the peer's word that an open file is a database | Record which open files are databases |
+| `SiteLabel.LiftsItOnASlowLocalNetwork` | It demanded that a namesake 100 ms away lifts a cap, and now demands the cap | None. That is [the fix of the caps](bug-51-caps-lifted.md), at the cost of such sites' exemption |
+
+The later change to the test of a database whose writers cannot be seen, which expected a switch after a reboot, has not been checked.

@@ -181,12 +181,19 @@ void Census::count_afresh(Time now, Time until) {
 // A watcher's tree has it polled twice a second.
 bool Census::was_paused(Time now) const { return watching_ && now - watching_->polled_at > kPauseMin; }
 
+bool Census::has_live_neighbour(Time now) const {
+  return std::ranges::any_of(neighbours_.all(), [&](link::ConnectionId each) {
+    return neighbours_.remote(each).unanswered_since > now - kAwaitStrangers;
+  });
+}
+
 void Census::settle(Time now) {
   std::optional<Time>& reached_at = watching_->reached_at;
   const Tree& tree = trees_.at(watching_->watch);
   if (!reached_at && tree.has_children()) reached_at = now;
-  // A peer is a witness itself, but an onlooker knows nothing until it has reached one.
-  if ((!sampler_ && !tree.has_children()) || !tree.caught_up()) return;
+  // A peer that is alone is a witness itself. An onlooker knows nothing until it has reached one, and nor does a peer
+  // whose neighbours will not take part.
+  if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || !tree.caught_up()) return;
   Duration rtt{};
   for (const link::ConnectionId connection : neighbours_.all()) rtt = std::max(rtt, neighbours_.remote(connection).rtt);
   const Time began_at = reached_at.value_or(watching_->since);
@@ -233,9 +240,7 @@ View Census::view(Time now) const {
   View view{.rows = roster_.rows(now),
             .settled = watching_ && watching_->settled && !was_paused(now),
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
-  view.refused = watching_ && !view.reached && std::ranges::any_of(neighbours_.all(), [&](link::ConnectionId each) {
-                   return neighbours_.remote(each).unanswered_since > now - kAwaitStrangers;
-                 });
+  view.refused = watching_ && !view.reached && has_live_neighbour(now);
   for (Row& row : view.rows) row.status.list = find_list(row.status.digest.hash);
   return view;
 }

@@ -71,6 +71,7 @@ class Census {
   void fell(Time now, WatchId watch);
   void count_afresh(Time now, Time until);
   [[nodiscard]] bool was_paused(Time now) const;
+  [[nodiscard]] bool has_live_neighbour(Time now) const;
   void settle(Time now);
   void fetch_list(Time now);
   void on(link::ConnectionId from, const ListPage& page);

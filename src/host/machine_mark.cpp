@@ -25,7 +25,9 @@ std::string network_address() {
     const std::string device = fs::canonical(card->path() / "device", error);
     const bool built_in =
         !device.empty() && device.find("/usb") == std::string::npos && read("addr_assign_type") == "0\n";
-    if (card->path().filename() != "lo") addresses.emplace(!built_in, read("address"));
+    // Loopback and tunnels have an address of zeros, or none.
+    const std::string address = read("address");
+    if (address.find_first_not_of("0:\n") != std::string::npos) addresses.emplace(!built_in, address);
   }
   return addresses.empty() ? "" : addresses.begin()->second;
 }

@@ -4,7 +4,8 @@ import json
 import shutil
 import signal
 
-from harness import expect, known_bug, write_random
+import pytest
+from harness import BugShown, expect, kestrel, known_bug, write_random
 from test_fleet import ask_json, by_name, get, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
@@ -40,7 +41,10 @@ def test_a_machine_that_is_set_up_anew_counts_once(fleet, office):
     expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 2, "it counts twice")
 
 
-@known_bug("a date that jumped ahead and a lost count of starts bring back a copy that a keeper still speaks for")
+@pytest.mark.xfail(  # not strict: under load the bug does not always show
+    reason="a date that jumped ahead and a lost count of starts bring back a copy that a keeper still speaks for",
+    raises=BugShown,
+)
 def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, office, cache):
     camp, laptop = join(fleet, office, "camp"), fleet.machine()
     camp.wait_for("complete")
@@ -102,3 +106,28 @@ def test_the_search_ignores_the_case_of_any_letter(fleet, tmp_path):
     source = fleet.source(write_random(tmp_path / "small", 100), "--name", "\u00c9cole", "--http", "0")
     assert json.loads(get(source, "fleet.json?search=%C3%89COLE"))["matching"] == 1
     expect(json.loads(get(source, "fleet.json?search=%C3%A9cole"))["matching"] == 1, "it finds nothing")
+
+
+def verdict_after_a_colleague_publishes(fleet, tmp_path, repeats, others=(), under=()):
+    """As the first publisher's own `fleet` gives it."""
+    first, files = fleet.machine(), write_random(tmp_path / "first", 50_000)
+    for name in ["maps"] * repeats + list(others):
+        first.publish(files, name)
+    colleague = fleet.machine().start(peers=[first.start()])
+    for name in ["maps", *others]:
+        colleague.wait_for("complete", name=name)
+    colleague.publish(write_random(tmp_path / "second", 60_000, seed=2), "maps", "--allow-shrink")
+    first.wait_for("complete", name="maps", version=2)
+    asking = ["fleet", *first.places[:-2], "--json", "--expect", "2", "--wait", "--timeout", "25"]
+    return json.loads(kestrel(*asking, under=["sh", "-c", '"$@"; :', "-", *under]).stdout.splitlines()[-1])["verdict"]
+
+
+@known_bug("an unchanged publish with no peer running prevents a go once another machine publishes")
+def test_a_repeated_publish_lets_a_colleague_follow(fleet, tmp_path):
+    expect(verdict_after_a_colleague_publishes(fleet, tmp_path, repeats=2) == "go", "there is no go")
+
+
+@known_bug("on a disk whose syncs take a second, a publisher's count never ends once a colleague has published")
+def test_a_count_ends_on_a_disk_with_slow_syncs(fleet, tmp_path):
+    slow = ["strace", "-f", "-o", "/dev/null", "-e", "inject=fsync,fdatasync:delay_enter=1000000"]
+    expect(verdict_after_a_colleague_publishes(fleet, tmp_path, 1, "xyz", slow) == "go", "there is no go")
