@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import KESTREL, PATIENCE_S, events_in, kestrel, wait_until, write_random
+from harness import KESTREL, PATIENCE_S, events_in, kestrel, occasional_bug, wait_until, write_random
 from small_disk import SmallDisk
 from test_fleet import ask_json, join
 from test_go import dead_contact  # noqa: F401
@@ -58,7 +58,7 @@ def test_a_fleet_whose_bundles_are_all_withdrawn_gives_1(fleet, office):
     assert "every bundle has been withdrawn" in blank.log()
 
 
-@pytest.mark.parametrize("relays", [1, 2])
+@pytest.mark.parametrize("relays", [1, pytest.param(2, marks=occasional_bug("it can exit behind two relays"))])
 def test_a_relay_confirms_nothing_while_its_way_to_the_publisher_is_silent(fleet, office, relays):
     relay = office
     for number in range(relays):

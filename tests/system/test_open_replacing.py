@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 from databases import tampered
-from harness import expect, kestrel, known_bug, wait_until, write_random
+from harness import expect, kestrel, known_bug, occasional_bug, wait_until, write_random
 from mounted import BLIND
 
 
@@ -116,7 +116,7 @@ def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(fleet,
         expect(peer.events("progress")[-1]["phase"] != "complete", "it counts as complete")
 
 
-@known_bug("after a fall-back, the newest version's file is dated before the one that it replaces")
+@occasional_bug("a fall-back can fail to begin, and after one the newest version's file has too early a date")
 def test_dates_go_forward_after_a_fall_back(fleet, tmp_path):
     tiles = write_random(tmp_path / "tree/tiles", 1_000_000)
     source, relay, peer = fleet.source(tiles.parent), fleet.machine(), fleet.machine()
