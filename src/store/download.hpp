@@ -38,6 +38,8 @@ class Download final : public Holding {
 
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
+  // Whether the Node has been told which segments are held.
+  [[nodiscard]] bool planned() const { return phase_ > Phase::planning; }
   // Durable or not.
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.

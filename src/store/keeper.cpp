@@ -39,6 +39,7 @@ Keeper::Released Keeper::release() {
     const Ledger& old = version_->ledger();
     account_->set_held(download_->held(), old.decoded_bytes, old.saved_bytes - old.decoded_bytes);
   }
+  if (download_ && !download_->planned() && location_->origin.empty()) location_.reset();
   download_.reset();
   feed_.reset();
   source_.reset();

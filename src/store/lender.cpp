@@ -11,10 +11,11 @@ void Lender::lend(const SavedVersion& version, const Ledger& target) {
   const Ledger& ledger = version.ledger();
   const VersionId& id = ledger.head.id();
   const auto [loan, added] = loans_.try_emplace(id);
-  if (!added) return;
-  context_.outputs.notify(Opened{.head = ledger.head, .whole = ledger.whole(), .target = false});
-  const auto index = ledger.held.count() > 0 ? history_.index_of(ledger) : nullptr;
+  if (added) context_.outputs.notify(Opened{.head = ledger.head, .whole = ledger.whole(), .target = false});
+  if (loan->second.location || loan->second.unreadable || ledger.held.count() == 0) return;
+  const auto index = history_.index_of(ledger);
   const std::optional<std::string> top = index ? history_.top_of(id, target) : std::nullopt;
+  loan->second.unreadable = !top;
   if (!top) return;
   loan->second.location = context_.server.offer(id, index, *top, version.folder());
   context_.outputs.notify(only_served(id, *index, ledger.held));
@@ -69,11 +70,15 @@ Time Lender::step(Time now, const Ledger& target) {
     }
     return now;
   }
-  if (std::ranges::all_of(loans_, [](const auto& loan) { return loan.second.lost.empty(); })) return retry_at_ = kNever;
+  const auto failing = [](const auto& loan) { return loan.second.unreadable || !loan.second.lost.empty(); };
+  if (std::ranges::none_of(loans_, failing)) return retry_at_ = kNever;
   if (retry_at_ == kNever) retry_at_ = now + kRetryEvery;
   if (now < retry_at_) return retry_at_;
   retry_at_ = kNever;
-  for (auto& [version, loan] : loans_) loan.to_retry.assign(loan.lost.begin(), loan.lost.end());
+  for (auto& [version, loan] : loans_) {
+    loan.to_retry.assign(loan.lost.begin(), loan.lost.end());
+    loan.unreadable = false;
+  }
   return now;
 }
 

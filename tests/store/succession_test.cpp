@@ -1,4 +1,5 @@
 // Several versions of one bundle on one disk.
+#include "store/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -45,6 +46,40 @@ TEST(Succession, TheInstalledVersionIsServedWhileTheNextIsFetchedAndAfterARestar
   expect_serves_all(peer, folder_v1());
   must(peer.start());
   peer.run(1s);
+  EXPECT_TRUE(peer.holds(folder_v1(), 0));
+  expect_serves_all(peer, folder_v1());
+}
+
+TEST(Succession, TheInstalledVersionIsServedHoweverSoonAfterAStartTheNextIsHeardOf) {
+  const Release next = unrelated(2);
+  for (int steps = 1; steps <= 12; ++steps) {
+    Peer peer;
+    must(peer.start());
+    install(peer, folder_v1());
+    must(peer.start());
+    peer.puts_left = 0;
+    peer.between_steps = [&, left = steps]() mutable {
+      if (--left == 0) peer.send(next, Adopt{next.head});
+    };
+    peer.run(3s);
+    ASSERT_TRUE(peer.holds(folder_v1(), 0)) << "after " << steps << " steps";
+    expect_serves_all(peer, folder_v1());
+  }
+}
+
+TEST(Succession, TheInstalledVersionIsServedOnceItsIndexCanBeReadAgain) {
+  const Release next = unrelated(2);
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v1());
+  begin(peer, next, 2);
+  peer.stop();
+  const std::string index = paths::version(peer.config.state, folder_v1().head.id()) + "/pages";
+  must(peer.disk.outside().rename(index, "/away"));
+  must(peer.start());
+  peer.run(1s);
+  must(peer.disk.outside().rename("/away", index));
+  peer.run(2min);
   EXPECT_TRUE(peer.holds(folder_v1(), 0));
   expect_serves_all(peer, folder_v1());
 }
