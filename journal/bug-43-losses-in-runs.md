@@ -29,4 +29,24 @@ has missed reports helped, but not with runs of 4. Judging runs from all losses 
 fleets 37% slower. Judging from a steady share of loss did not keep a hidden queue out, so a link that was once nearly clean gets no help.
 
 **Still open.** The promise is missed on thin links, with runs of 16 at a round trip of 600 ms (1.52 in an earlier form of the fix),
-for very long runs, and on a link that was clean earlier in the peer's run. Runs of 2 at 2 Mbit/s are at the edge, with 1.50.
+for very long runs, and on a link that was clean earlier in the peer's run.
+
+## Short runs on thin links
+
+Runs of 2 are too short to be told from chance, so they got no help, and read 1.501 at 2 Mbit/s. A thin flow on a lossy link now reports
+twice as often, which gives 1.457 (simulated medians of 31 seeds). `ShortRunsOfLoss.CostAtMostHalfAsMuchAgainOnAThinLink` failed before it.
+The cost is up to twice the reports on such flows. Every figure of the matrix holds.
+
+These were then tried for long runs, and none was kept. The figures are for runs of 16 and of 64, simulated:
+
+| Change | 1 Mbit/s, 200 ms | 2 Mbit/s, 100 ms | 4 Mbit/s, 600 ms |
+|---|---|---|---|
+| None | 1.60, 1.79 | 1.50, 1.71 | 1.52, 1.82 |
+| Full haste from the first loss on | 1.53, 1.80 | 1.49, 1.79 | 1.53, 1.88 |
+| That, with up to 30 times the reports | 1.50, 1.86 | 1.49, 1.78 | 1.51, 1.82 |
+| Throughput smoothed over several runs | 1.58, 1.78 | 1.51, 1.74 | 1.51, 1.82 |
+| No overflow ever suspected | 1.56, 1.67 | 1.49, 1.69 | 1.53, 1.81 |
+| A silent parent is given 8 s | 1.57, 1.76 | 1.50, 1.71 | 1.51, 1.78 |
+| Full haste and the last three together | 1.52, 1.66 | 1.48, 1.64 | 1.50, 1.73 |
+
+So no single mechanism is to blame. The link stands idle for 7 to 20% of the time, against the 5% that the promise leaves.

@@ -9,6 +9,9 @@ constexpr double kPacketsPerReport = 20;  // of a flow, and half as many when ro
 // Where losses come in runs, a parent misses many reports in a row and meanwhile follows an old grant. They then go
 // up to so many times as often, which ends each run sooner.
 constexpr double kHasteMax = 8, kHastenedSecondsMin = 0.02;
+// Even a few lost in a row starve a flow whose reports are further apart than this. On a lossy link it gets twice as
+// many.
+constexpr double kThinFlowSeconds = 0.1, kLossy = 0.15;
 constexpr std::size_t kEagerPagesMax = 4;
 
 }  // namespace
@@ -90,7 +93,9 @@ std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
   const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
   const double packets = hurry ? kPacketsPerReport / 2 : kPacketsPerReport;
   const double seconds = packets * rate::kPacketBytes / std::max(parent.inflow.expected(), 1.0);
-  const double haste = std::min(kHasteMax, 1 + kHasteMax * downlink_.intake(parent.near).burstiness());
+  const rate::Intake& intake = downlink_.intake(parent.near);
+  const double least_haste = intake.loss().share > kLossy ? std::clamp(seconds / kThinFlowSeconds, 1.0, 2.0) : 1;
+  const double haste = std::clamp(1 + kHasteMax * intake.burstiness(), least_haste, kHasteMax);
   const Duration hastened =
       from_seconds(std::min(std::max(seconds / haste, std::min(seconds, kHastenedSecondsMin)), 0.25));
   return std::max<Duration>({hastened, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});

@@ -4,8 +4,8 @@
 namespace kestrel::sim {
 namespace {
 
-double median_seconds(double mbit, double delay_ms, double loss_percent, double run) {
-  std::array<double, 7> seconds{};
+double median_seconds(double mbit, double delay_ms, double loss_percent, double run, std::size_t seeds = 7) {
+  std::vector<double> seconds(seeds);
   for (std::size_t i = 0; i < seconds.size(); ++i) {
     Scenario scenario = flat_fleet(3, 1, mbit, 5 * mbit, loss_percent);
     scenario.seed = 1000 + i;
@@ -23,6 +23,11 @@ TEST_P(RunsOfLoss, CostAtMostHalfAsMuchAgain) {
   }
 }
 INSTANTIATE_TEST_SUITE_P(MeanLength, RunsOfLoss, testing::Values(4, 8, 16));
+
+// These are too short to be told from chance, and a thin flow has few reports to spare.
+TEST(ShortRunsOfLoss, CostAtMostHalfAsMuchAgainOnAThinLink) {
+  EXPECT_LE(median_seconds(2, 25, 30, 2, 31), 1.5 * median_seconds(2, 25, 0, 1));
+}
 
 }  // namespace
 }  // namespace kestrel::sim
