@@ -44,10 +44,12 @@ class Import final : public Command {
     request_.remark = [&](const std::string& message) { screen.warn(message); };
     const release::Outcome outcome = KESTREL_TRY(release::import_bundles(disk, request_));
     for (const release::Carried& one : outcome.carried) {
-      screen.result(complete_event(*one.head, one.path),
-                    one.head->withdrawn
-                        ? fmt::format("{} is withdrawn.", one.head->name)
-                        : fmt::format("{} is complete and verified: {}", version_text(*one.head), one.path));
+      if (one.head->withdrawn) {
+        screen.result(version_event("withdrawn", *one.head, {}), fmt::format("{} is withdrawn.", one.head->name));
+      } else {
+        screen.result(complete_event(*one.head, one.path),
+                      fmt::format("{} is complete and verified: {}", version_text(*one.head), one.path));
+      }
     }
     if (!outcome.carried.empty()) screen.say("Start this machine's peer, and it serves its site.");
     return report_failures(screen, outcome);

@@ -100,7 +100,8 @@ class Siege(Storm):
         knew = [event for event in fleet.ask_status(machine) if event["name"] == name]
         events = fleet.command(machine, "import", stick, *fleet.places(machine), "--out", machine.out)
         outcome = {key: fleet.records[-1][key] for key in ("code", "log")} | {"open": self._open_files(machine)}
-        claims = [e | {"snapshot": trees.snapshot(Path(e["path"]))} for e in events if e["event"] == "complete"]
+        claimed = [event for event in events if event["event"] in ("complete", "withdrawn")]
+        claims = [e | {"snapshot": trees.snapshot(Path(e.get("path", machine.out / name)))} for e in claimed]
         fleet.note("stick", machine, exported=exported, sound=sound, knew=knew, claims=claims, **outcome)
         fleet.ask_status(machine)
         self._crash(machine, random)

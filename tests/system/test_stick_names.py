@@ -1,6 +1,6 @@
 """Exports are found, and kept apart, whatever else on the stick has a like name."""
 
-from harness import kestrel, snapshot, write_random
+from harness import events_in, kestrel, snapshot, write_random
 
 
 def test_exports_never_differ_only_in_letter_case(fleet, tmp_path):
@@ -27,3 +27,12 @@ def test_a_folder_named_like_a_label_does_not_hide_the_exports(fleet, tmp_path):
     kestrel("export", stick, *office.places[:6])
     kestrel("import", stick, *camp.places)
     assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v1")
+
+
+def test_an_imported_withdrawal_is_not_called_complete(fleet, tmp_path):
+    office, camp, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "v1/a", 1000).parent)
+    kestrel("withdraw", "maps", *office.places[:6])
+    kestrel("export", stick, *office.places[:6])
+    events = events_in(kestrel("import", stick, *camp.places, "--json").stdout)
+    assert events == [{"event": "withdrawn", "name": "maps", "version": 2}]
