@@ -13,6 +13,7 @@ constexpr std::string_view kSavedLogSuffix = ".saved";
 constexpr std::string_view kBootMemoSuffix = ".boot";
 constexpr std::string_view kClosedMemoSuffix = ".closed";
 constexpr std::string_view kAsideMemoSuffix = ".aside";
+constexpr std::string_view kGoingMark = ".going.";
 
 // Held by the peer, to keep out a second one.
 inline std::string lock(const std::string& folder) { return disk::join(folder, "lock"); }

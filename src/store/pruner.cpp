@@ -27,6 +27,7 @@ Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier t
       stray_logs_(stray_logs),
       survey_(disk_, index_.tree, *this),
       aside_(context, bundle_name, tree_.top),
+      disposal_(disk_, tree_.top),
       findings_(index_.tree.entries().size(), Finding::sound),
       digests_(findings_.size()),
       to_check_(static_cast<std::uint32_t>(index_.segments.size())) {
@@ -37,6 +38,10 @@ Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier t
 Result<bool> Pruner::step() {
   const auto entries = static_cast<std::uint32_t>(findings_.size());
   switch (stage_) {
+    case Stage::recovering:
+      for (std::string& path : KESTREL_TRY(disposal_.recover(index_.tree))) to_set_aside_.push_back(std::move(path));
+      stage_ = Stage::surveying;
+      break;
     case Stage::surveying:
       if (KESTREL_TRY(survey_.step(tree_.top))) stage_ = Stage::checking;
       break;
@@ -54,11 +59,17 @@ Result<bool> Pruner::step() {
         note(set_aside(to_set_aside_[next_++]));
         break;
       }
-      stage_ = Stage::removing;
+      stage_ = Stage::removing_files;
       next_ = 0;
       break;
-    case Stage::removing:
-      for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;) note(remove(entries - ++next_));
+    case Stage::removing_files:
+      remove_some_files();
+      if (next_ < entries) break;
+      stage_ = Stage::removing_folders;
+      next_ = 0;
+      break;
+    case Stage::removing_folders:
+      for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;) note(remove_folder(entries - ++next_));
       if (next_ < entries) break;
       if (trouble_ && in_use_.empty()) note(aside_.finish());
       stage_ = Stage::done;
@@ -79,11 +90,13 @@ void Pruner::wait_for(const std::string& path) {
 
 // ---- Finding out whose work each file is ----
 
+bool Pruner::has_newer_name(const std::string& relative, const disk::Stat& stat) {
+  return std::ranges::any_of(newer_, [&](auto& it) { return same_file(disk_, stat, disk::join(it.top, relative)); });
+}
+
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
-  const std::string relative = index_.tree.path(entry);
   digests_[entry] = Proof::digest(stat);
-  if (std::ranges::any_of(newer_,
-                          [&](const auto& it) { return same_file(disk_, stat, disk::join(it.top, relative)); })) {
+  if (has_newer_name(index_.tree.path(entry), stat)) {
     findings_[entry] = Finding::shared;
     return {};
   }
@@ -208,43 +221,57 @@ bool Pruner::may_be_open(const std::string& path) {
   return !*outlasted_programs_;
 }
 
-Status Pruner::remove(std::uint32_t entry) {
+void Pruner::remove_some_files() {
+  const auto entries = static_cast<std::uint32_t>(findings_.size());
+  std::vector<Disposal::Item> items;
+  for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;) note(choose(entries - ++next_, items));
+  const Disposal::Outcome outcome = disposal_.remove(items);
+  for (const std::string& path : outcome.kept) wait_for(path);
+  note(outcome.trouble);
+}
+
+Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   const Finding finding = findings_[entry];
-  if (finding == Finding::absent || finding == Finding::changed) return {};
-  if (signed_files_ == Signed::keep && finding == Finding::shared) return {};
-  const std::string path = disk::join(tree_.top, index_.tree.path(entry));
+  const bundle::Entry& signed_entry = index_.tree.entries()[entry];
+  if (finding == Finding::absent || finding == Finding::changed || signed_entry.kind == bundle::Entry::Kind::folder) return {};
+  const bool shared = finding == Finding::shared, is_file = signed_entry.kind == bundle::Entry::Kind::file;
+  if (signed_files_ == Signed::keep && (shared || !is_file)) return {};
+  const std::string relative = index_.tree.path(entry), path = disk::join(tree_.top, relative);
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
 
-  if (found->kind == disk::Kind::file) {
-    // A program that still has the old files open may write at any time, and may have since they were checked.
-    // The times are read last, since it may write and leave while writers are being looked for.
-    const auto as_checked = [&] { return Proof::digest(disk_.stat(path).value_or(disk::Stat{})) == digests_[entry]; };
-    // On FUSE a writer shows only on the name that it opened.
-    const bool goes = finding == Finding::shared
-                          ? found->names > 1 && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
-                          : !has_writer(disk_, path) && as_checked();
-    if (!goes) wait_for(path);
-    const bool left_aside = !trouble_ || !in_use_.empty();
-    if (!goes || (left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
-    if (finding != Finding::shared && may_be_open(path)) {
-      if (signed_files_ == Signed::keep) return {};
-      return failure(Error::Kind::denied,
-                     "the peer cannot tell whether a program still has these files open, so it removes them once this "
-                     "machine has been restarted. If none has, you may remove them now");
-    }
-    // It goes even from a tree that stays, or each restart would copy it again.
-    if (finding != Finding::shared && KESTREL_TRY(pair_with_stray_logs(path))) return disk_.remove(path);
+  // A program that still has the old files open may write at any time, and may have since they were checked.
+  // On FUSE a writer shows only on the name that it opened.
+  const bool goes = !is_file ? disk_.read_link(path) == signed_entry.target
+                    : shared ? has_newer_name(relative, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
+                             : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path);
+  if (!goes) wait_for(path);
+  const bool left_aside = !trouble_ || !in_use_.empty();
+  if (!goes || (is_file && left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
+  if (is_file && !shared && may_be_open(path)) {
+    if (signed_files_ == Signed::keep) return {};
+    return failure(Error::Kind::denied,
+                   "the peer cannot tell whether a program still has these files open, so it removes them once this "
+                   "machine has been restarted. If none has, you may remove them now");
   }
-  if (signed_files_ == Signed::keep) return {};
-  if (found->kind == disk::Kind::folder) {
-    if (!KESTREL_TRY(disk_.list(path)).empty()) {
-      if (trouble_ && in_use_.empty()) wait_for(path);  // it has been added to since the survey
-      return {};
-    }
-    // A move aside that has missed its sync must be durable before the folder that it left is removed.
-    if (!trouble_ || !disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
+  // One that has been paired goes even from a tree that stays, or each restart would copy it again.
+  const bool paired = is_file && !shared && KESTREL_TRY(pair_with_stray_logs(path));
+  if (paired || signed_files_ == Signed::remove) items.push_back({relative, *found, shared});
+  return {};
+}
+
+Status Pruner::remove_folder(std::uint32_t entry) {
+  const bool is_folder = index_.tree.entries()[entry].kind == bundle::Entry::Kind::folder;
+  if (!is_folder || findings_[entry] != Finding::sound || signed_files_ == Signed::keep) return {};
+  const std::string path = disk::join(tree_.top, index_.tree.path(entry));
+  const auto found = disk_.stat(path);
+  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  if (found->kind != disk::Kind::folder || !KESTREL_TRY(disk_.list(path)).empty()) {
+    if (trouble_ && in_use_.empty()) wait_for(path);  // it has been added to since the survey
+    return {};
   }
+  // A move aside that has missed its sync must be durable before the folder that it left is removed.
+  if (!trouble_ || !disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
   return disk_.remove(path);
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "store/aside.hpp"
+#include "store/disposal.hpp"
 #include "store/earlier.hpp"
 #include "store/replaced.hpp"
 #include "store/survey.hpp"
@@ -31,7 +32,7 @@ class Pruner : private Survey::Visitor {
   [[nodiscard]] bool cleared_databases() const { return has_database_ && outlasted_programs_.value_or(true); }
 
  private:
-  enum class Stage : std::uint8_t { surveying, checking, setting_aside, removing, done };
+  enum class Stage : std::uint8_t { recovering, surveying, checking, setting_aside, removing_files, removing_folders, done };
   enum class Finding : std::uint8_t {
     absent,    // or it is to be left
     shared,    // the same file has a name in a newer tree, or in _aside
@@ -47,6 +48,7 @@ class Pruner : private Survey::Visitor {
   Status on_stranger(const std::string& relative) override;
   Status on_failure(std::uint32_t entry, const Error& error) override;
 
+  bool has_newer_name(const std::string& relative, const disk::Stat& stat);
   Status check(std::uint32_t segment);
   // Whether the newest version was signed with these very bytes in the same place, as OUT/NAME can show.
   bool is_in_newest(const bundle::Slice& slice);
@@ -55,7 +57,10 @@ class Pruner : private Survey::Visitor {
   Result<bool> pair_with_stray_logs(const std::string& path);
   // Whether a program could have this file open for writing, unseen.
   bool may_be_open(const std::string& path);
-  Status remove(std::uint32_t entry);
+  void remove_some_files();
+  // Adds a file or link to `items`, if it is to go.
+  Status choose(std::uint32_t entry, std::vector<Disposal::Item>& items);
+  Status remove_folder(std::uint32_t entry);
   void wait_for(const std::string& path);
   void note(Status status);
 
@@ -68,8 +73,9 @@ class Pruner : private Survey::Visitor {
   StrayLogs stray_logs_;
   Survey survey_;
   Aside aside_;
+  Disposal disposal_;
 
-  Stage stage_ = Stage::surveying;
+  Stage stage_ = Stage::recovering;
   std::vector<Finding> findings_;       // by entry
   std::vector<std::uint64_t> digests_;  // of each file as it was surveyed
   Bitmap to_check_;                     // segments

@@ -1,0 +1,38 @@
+// Deletes files of a replaced tree, in which a program may still be working. A file first loses its name, while a
+// barrier keeps writers waiting. Only then does it get its last look, so no write can come between that and its end.
+#pragma once
+
+#include "bundle/index.hpp"
+#include "disk/file_system.hpp"
+
+namespace kestrel::store {
+
+class Disposal {
+ public:
+  struct Item {
+    std::string relative;
+    disk::Stat checked;   // a file or link, as it was when it was found to be nobody's work
+    bool shared = false;  // it has a name that stays, so it may be written
+  };
+  struct Outcome {
+    std::vector<std::string> kept;  // the paths of those that a program has come for
+    Status trouble;                 // the first failure, which holds up no other file
+  };
+
+  Disposal(disk::FileSystem& disk, std::string top) : disk_(disk), top_(std::move(top)) {}
+
+  // They are all open at once.
+  Outcome remove(std::span<const Item> items);
+  // Gives their names back to the files that an earlier call left without. Returns those whose names are taken or
+  // unknown.
+  Result<std::vector<std::string>> recover(const bundle::Tree& tree);
+
+ private:
+  [[nodiscard]] std::string going(const std::string& relative) const;
+  Status put_back(const std::string& relative);
+
+  disk::FileSystem& disk_;
+  std::string top_;
+};
+
+}  // namespace kestrel::store
