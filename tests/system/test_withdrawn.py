@@ -1,6 +1,8 @@
 """No withdrawn version stays installed, however the machine comes to know of the withdrawal."""
 
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
@@ -8,7 +10,7 @@ from test_versions import withdraw
 
 
 def signed_files_in(out):
-    return [path for path in out.rglob("*") if path.name == "north.bin"]
+    return [Path(folder, name) for folder, _, names in os.walk(out) for name in names if name.endswith("north.bin")]
 
 
 @pytest.fixture
