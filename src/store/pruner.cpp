@@ -6,6 +6,7 @@
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
+#include "store/sharing.hpp"
 #include "store/stray_logs.hpp"
 
 namespace kestrel::store {
@@ -185,10 +186,23 @@ Status Pruner::set_aside(const std::string& path) {
   // A log with content makes the file beside it somebody's work too, whatever its own bytes are.
   const bool is_log = found->kind == disk::Kind::file && found->size > 0 && disk::logged_file(path);
   const std::string first = is_log ? std::string(principal_of(path)) : path;
+  if (is_log) KESTREL_TRY(unshare(first));
   KESTREL_TRY(pair_with_stray_logs(first));
   std::vector<std::string> together{first};
   for (const std::string_view suffix : kCompanionSuffixes) together.push_back(first + std::string(suffix));
   return aside_.move(together);
+}
+
+Status Pruner::unshare(const std::string& path) {
+  const auto found = disk_.stat(path);
+  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  const std::string relative = path == tree_.top ? "" : aside_.name_for(path), spare = tree_.top + ".copy";
+  if (found->kind != disk::Kind::file || !has_newer_name(relative, *found)) return {};
+  KESTREL_TRY(disk::remove_tree(disk_, spare));
+  Status copied = copy_file(disk_, path, spare);
+  if (copied) copied = disk_.rename(spare, path);
+  if (!copied) std::ignore = disk_.remove(spare);
+  return copied ? disk_.sync_folder(disk::parent_of(path)) : copied;
 }
 
 Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {

@@ -53,6 +53,8 @@ class Pruner : private Survey::Visitor {
   // Whether the newest version was signed with these very bytes in the same place, as OUT/NAME can show.
   bool is_in_newest(const bundle::Slice& slice);
   Status set_aside(const std::string& path);
+  // Puts a copy in the place of a file that a newer tree has too, so that its log goes on fitting it.
+  Status unshare(const std::string& path);
   // Sets a copy of this file aside with each log in a newer tree that may be its own. Returns whether there was one.
   Result<bool> pair_with_stray_logs(const std::string& path);
   // Whether a program could have this file open for writing, unseen.

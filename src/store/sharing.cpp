@@ -1,5 +1,6 @@
 #include "store/sharing.hpp"
 
+#include "bundle/names.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
 
@@ -44,6 +45,20 @@ Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::u
   }
   to.start_writeback(offset, size);
   return size == 0 ? Status{} : to.resize(offset + size);
+}
+
+Status copy_file(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  const auto original = KESTREL_TRY(disk.open(from, disk::Access::read));
+  const disk::Stat stat = KESTREL_TRY(original->stat());
+  const auto copy = KESTREL_TRY(disk.open(to, disk::Access::create_private));
+  if (stat.size > 0 && !copy->clone(0, *original, 0, stat.size)) {
+    if (stat.size > KESTREL_TRY(disk.free_bytes(disk::parent_of(to)))) {
+      return failure(Error::Kind::no_space, "there is no room for a copy of {}", bundle::shown(from));
+    }
+    KESTREL_TRY(copy_range(*original, *copy, 0, stat.size));
+  }
+  std::ignore = copy->set_modified(stat.modified_ns);
+  return copy->sync();
 }
 
 bool can_share(disk::FileSystem& disk, const std::string& probe, const Origin& origin) {

@@ -22,6 +22,9 @@ Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Sl
 // runs of zeros take no room.
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size);
 
+// Makes a new file, for its owner alone, with the content and the date of another. The caller syncs its name.
+Status copy_file(disk::FileSystem& disk, const std::string& from, const std::string& to);
+
 // Tries it out, with a scratch file at `probe`.
 bool can_share(disk::FileSystem& disk, const std::string& probe, const Origin& origin);
 

@@ -7,17 +7,6 @@
 #include "store/sharing.hpp"
 
 namespace kestrel::store {
-namespace {
-
-Status copy_file(disk::FileSystem& disk, const std::string& from, const std::string& to) {
-  const auto original = KESTREL_TRY(disk.open(from, disk::Access::read));
-  const auto copy = KESTREL_TRY(disk.open(to, disk::Access::create_private));
-  const std::uint64_t size = KESTREL_TRY(original->stat()).size;
-  KESTREL_TRY(copy_range(*original, *copy, 0, size));
-  return copy->sync();
-}
-
-}  // namespace
 
 bool is_database(disk::FileSystem& disk, const std::string& path) {
   if (disk::journal_of(disk, path).value_or(disk::Journal::none) != disk::Journal::none) return true;

@@ -1,0 +1,52 @@
+"""SQLite keeps a log for each name of a database, so no database may have two."""
+
+import os
+import sqlite3
+from contextlib import closing
+
+import pytest
+from databases import program, rows_under
+from harness import wait_until, write_random
+from test_open_databases import Site
+
+
+def update_another_file(site):
+    site.version += 1
+    site.source.publish(write_random(site.top / "readme", 100, seed=site.version).parent)
+    site.peer.wait_for("complete", version=site.version)
+
+
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+def test_programs_in_the_old_and_the_new_folder_keep_their_rows_in_an_unchanged_database(fleet, journal):
+    site = Site(fleet, journal=journal)
+    date = site.database.stat().st_mtime_ns
+    update_another_file(site)
+    assert site.database.stat().st_mtime_ns == date
+    site.peer.stop()
+    [old] = site.peer.out.glob(".kestrel/*.old/notes")
+    for path in (old, site.database):
+        with closing(sqlite3.connect(path)) as database:
+            database.execute("pragma journal_mode=wal")
+    with program(old) as first, program(site.database) as second:
+        first("old")
+        second("new")
+    site.start()
+    for _ in range(2):
+        update_another_file(site)
+    wait_until(lambda: not old.exists())
+    assert site.settled_rows() == {"old", "new"}
+
+
+def test_a_shared_file_that_is_set_aside_with_a_log_is_parted_from_the_installed_one(fleet):
+    """Nothing shows of an encrypted database until it has a log."""
+    site = Site(fleet)
+    signed = write_random(site.top / "secret", 8192).read_bytes()
+    for _ in range(2):
+        update_another_file(site)
+    installed = site.peer.out / "maps/secret"
+    [old] = [path for path in site.peer.out.glob(".kestrel/*.old/secret") if os.path.samefile(path, installed)]
+    write_random(old.with_name("secret-wal"), 5000)
+    [log] = wait_until(lambda: list(site.peer.out.glob("_aside/*/secret-wal")))
+    site.peer.stop()
+    installed.write_bytes(b"later work")
+    assert log.with_name("secret").read_bytes() == signed
