@@ -70,7 +70,8 @@ Result<bool> Pruner::step() {
       next_ = 0;
       break;
     case Stage::removing_folders:
-      for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;) note(remove_folder(entries - ++next_));
+      for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;)
+        note(remove_folder(entries - ++next_));
       if (next_ < entries) break;
       if (trouble_ && in_use_.empty()) note(aside_.finish());
       stage_ = Stage::done;
@@ -247,7 +248,8 @@ void Pruner::remove_some_files() {
 Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   const Finding finding = findings_[entry];
   const bundle::Entry& signed_entry = index_.tree.entries()[entry];
-  if (finding == Finding::absent || finding == Finding::changed || signed_entry.kind == bundle::Entry::Kind::folder) return {};
+  if (finding == Finding::absent || finding == Finding::changed || signed_entry.kind == bundle::Entry::Kind::folder)
+    return {};
   const bool shared = finding == Finding::shared, is_file = signed_entry.kind == bundle::Entry::Kind::file;
   if (signed_files_ == Signed::keep && (shared || !is_file)) return {};
   const std::string relative = index_.tree.path(entry), path = disk::join(tree_.top, relative);
@@ -257,8 +259,9 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   // A program that still has the old files open may write at any time, and may have since they were checked.
   // On FUSE a writer shows only on the name that it opened.
   const bool goes = !is_file ? disk_.read_link(path) == signed_entry.target
-                    : shared ? has_newer_name(relative, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
-                             : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path);
+                    : shared
+                        ? has_newer_name(relative, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
+                        : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path);
   if (!goes) wait_for(path);
   const bool left_aside = !trouble_ || !in_use_.empty();
   if (!goes || (is_file && left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};

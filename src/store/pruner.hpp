@@ -32,7 +32,15 @@ class Pruner : private Survey::Visitor {
   [[nodiscard]] bool cleared_databases() const { return has_database_ && outlasted_programs_.value_or(true); }
 
  private:
-  enum class Stage : std::uint8_t { recovering, surveying, checking, setting_aside, removing_files, removing_folders, done };
+  enum class Stage : std::uint8_t {
+    recovering,
+    surveying,
+    checking,
+    setting_aside,
+    removing_files,
+    removing_folders,
+    done
+  };
   enum class Finding : std::uint8_t {
     absent,    // or it is to be left
     shared,    // the same file has a name in a newer tree, or in _aside

@@ -32,7 +32,8 @@ Result<std::vector<Replaced>> list_replaced(const Context& context, const std::s
     return entries.error().kind == Error::Kind::not_found ? Result<decltype(trees)>() : tl::unexpected(entries.error());
   for (const disk::Entry& entry : *entries) {
     // A lone file's companions may outlast it, and so may a file that was about to be deleted.
-    const std::string_view name = principal_of(entry.name).substr(0, entry.name.find(paths::kGoingMark, bundle_name.size()));
+    const std::string_view name =
+        principal_of(entry.name).substr(0, entry.name.find(paths::kGoingMark, bundle_name.size()));
     const std::size_t dot = name.find('.', bundle_name.size());
     if (!name.starts_with(bundle_name + '@') || dot == std::string::npos) continue;
     std::string_view rest = name.substr(dot);

@@ -28,11 +28,14 @@ def wait_until_pruned(peer):
 
 
 def test_a_write_just_before_a_replaced_file_is_removed_is_kept(fleet, tmp_path):
-    with withdrawal_held_at(fleet, tmp_path, "unlink,unlinkat,rmdir", "delay_enter=1s") as (_, folder):
-        with suppress(FileNotFoundError), open(os.open("records", os.O_WRONLY, dir_fd=folder), "wb", 0) as file:
-            file.write(b"work")
-            wait_until(lambda: not os.listdir(folder))
-            assert os.fstat(file.fileno()).st_nlink > 0
+    with (
+        withdrawal_held_at(fleet, tmp_path, "unlink,unlinkat,rmdir", "delay_enter=1s") as (_, folder),
+        suppress(FileNotFoundError),
+        open(os.open("records", os.O_WRONLY, dir_fd=folder), "wb", 0) as file,
+    ):
+        file.write(b"work")
+        wait_until(lambda: not os.listdir(folder))
+        assert os.fstat(file.fileno()).st_nlink > 0
 
 
 def write_and_keep_the_date(folder):

@@ -300,7 +300,7 @@ for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count
     time.sleep(random.random() * 0.01)
     try:
         database.execute("insert into note values(?)", [f"{name}-{n}"])
-        print(f"{name}-{n}", flush=True)
+        os.write(1, f"{name}-{n}{os.linesep}".encode())
     except sqlite3.Error:
         pass
     database.close()"""

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-from contextlib import suppress
 
 import pytest
 from databases import tampered
@@ -69,22 +68,6 @@ def test_a_file_whose_writers_are_hidden_is_not_set_aside_while_open(site, tmp_p
         peer.wait_for("complete", version=2)
         wait_until(lambda: "is now kept as" in peer.log() or "cannot tell" in peer.log())
         expect(not list(peer.out.glob("_aside/*/mine")), "it was moved while open")
-
-
-@known_bug("a write between the last look at a replaced file and its removal is lost")
-def test_a_write_just_before_a_replaced_file_is_removed_is_kept(fleet, tmp_path):
-    source = fleet.source(write_random(tmp_path / "tree/records", 50_000).parent)
-    peer = fleet.machine().start(peers=[source])
-    peer.wait_for("complete")
-    folder = os.open(peer.out / "maps", os.O_RDONLY)
-    with tampered(peer, "unlink,unlinkat,rmdir", "delay_enter=1s") as entered:
-        kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
-        entered('records"')
-        with suppress(FileNotFoundError), open(os.open("records", os.O_WRONLY, dir_fd=folder), "wb", 0) as file:
-            file.write(b"work")
-            wait_until(lambda: not os.listdir(folder))
-            expect(os.fstat(file.fileno()).st_nlink > 0, "the written file has no name")
-    os.close(folder)
 
 
 @known_bug("a bundle that is closed during an update stays readable through the staged tree")

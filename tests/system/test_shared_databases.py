@@ -5,7 +5,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from databases import program, rows_under
+from databases import program
 from harness import wait_until, write_random
 from test_open_databases import Site
 
