@@ -33,4 +33,17 @@ awaited neighbour counted as an entry, 5,000 simulated peers did not settle in t
 awaited, and a peer that waits counts as one entry.
 
 **What remains.** A laptop that changes while it is cut off from all its keepers counts by its last word, like one that is off.
-A keeper that stops saves its bad news for a watcher on its own machine. A watcher elsewhere does not get that, and a keeper that is killed forgets it: see `test_open_go.py`.
+
+## A loss that its keepers forgot
+
+A keeper held its cards in memory, and saved bad news only at a clean stop, for a watcher on its own machine. After a kill, or for a watcher
+elsewhere, an older saved list gave GO. So it did after 24 hours, when the keeper forgot the loss and the watcher's list did not forget the copy.
+
+**Fix.** A keeper writes its cards after each change, off the loop, and speaks for them again after a restart. Bad news lasts until its version is
+passed, and a peer that merely connects no longer erases it. The saving at a stop is deleted. A keeper's ages can now rest on its calendar, so the
+order of two runs that keepers tell of needs support too (bug 25).
+
+**Tests.** `tests/system/test_kept_cards.py`, and the `Keeper` tests in `fresh_count_test.cpp`.
+
+**Cost.** One small synced file is rewritten when a kept card that is not ready changes, or a peer goes, at 500 kB/s at most. A keeper that is killed
+within that one write has the list from before it. A laptop that was retired while unfinished stays on the list as silent until the next version.

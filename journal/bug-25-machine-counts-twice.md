@@ -10,9 +10,12 @@ that also gets another output folder or disk still counts twice while its old ro
 **A lost copy.** With the date set back and the count of starts lost, both put a saved card after a keeper's newer one. A card now names
 its four runs before, which proves the order. A saved card no longer beats a keeper's without that proof.
 
-The mirror case remains: the saved card has the loss, a keeper still speaks for the run before it, the count was lost and the date jumped
-ahead. It looks exactly like a laptop that restarted often, finished and was packed, which must count. Only a list of all runs could tell them apart.
+The mirror case remained: the saved card has the loss, a keeper still speaks for the run before it, the count was lost and the date jumped
+ahead. It looked exactly like a laptop that restarted often, finished and was packed, which must count. We wrongly guessed that only a list of all runs could
+tell them apart. A count now has a random series, so one that began again is compared with no other. A card also has the laptop's own date at its start, which
+catches a count that a backup set back. To be fooled now takes a restored backup, over four starts between the runs, and wrong dates on both machines.
+The test is strict, and covers both kinds of count. Its set-up did not make sure that the office had the last run's card, which may be why it once passed.
 
 **Tests.** `tests/system/test_counted_once.py`, and `NorDoBothFaultsTogether`.
 
-**Cost.** A card grows by about 25 bytes, in tags that older readers skip.
+**Cost.** A card grows by about 40 bytes, in tags that older readers skip.

@@ -10,12 +10,12 @@
 | The page counted for ever once all were off | A watch settled only with a child | A peer answers alone after 8 s |
 | NO-GO on a publisher that was off for 32 versions | Heads named only 32 ancestors | They also name each other publisher's last version |
 | Clones of an image made with `import` counted once | `import` made the identity | Only a peer makes it |
+| A finished laptop was on no list once its keepers were off too | Its card stayed with them | Cards are handed on towards an anchor, once each, and kept on disk. Handing all on at each stop would have cost the square of the fleet |
 | The ninth watcher gave up and blamed the network | It took a refusal for silence | It waits up to 90 s, and names the limit |
 
-**Tests.** `tests/census/fresh_count_test.cpp`, `test_fresh_go.py`, `test_last_word.py` and `test_counted_once.py`.
+**Tests.** `tests/census/fresh_count_test.cpp`, `test_fresh_go.py`, `test_last_word.py`, `test_kept_cards.py` and `test_counted_once.py`.
 
 **Still open,** in `test_open_go.py`. Machines that share a name count only while they run. Telling them apart by their marks would count
-a broken laptop beside the spare that took its name, which is a false GO. A laptop whose three keepers were all switched off before
-anybody watched is on no list. Handing cards on at each stop would cost traffic that grows with the square of the fleet.
+a broken laptop beside the spare that took its name, which is a false GO.
 A silent laptop that missed an update does not count for a `--bundle` that its card omits, since nobody has its list any more. A publisher
 restored from a backup over 32 versions old cannot tell its last publication from one that was ignored. Neither was attempted.

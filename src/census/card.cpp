@@ -18,7 +18,7 @@ constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2;
 
 // docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t { earlier_runs = 7, machine = 8 };
+enum class Tag : std::uint8_t { earlier_runs = 7, machine = 8, start = 9 };
 
 // A run's top bits count the starts, from 1 and round again. The rest are random, in case a count is lost.
 constexpr int kRandomRunBits = 20;
@@ -90,6 +90,10 @@ void read_holdings(Reader& in, Card& card) {
   for (Holding& holding : status.holdings) holding = read_holding(in);
   read_fields<Tag>(in, [&](Tag tag, Reader& value) {
     if (tag == Tag::machine) status.machine = value.varint();
+    if (tag == Tag::start) {
+      card.series = value.varint32();
+      card.started_ms = value.varint();
+    }
     while (tag == Tag::earlier_runs && value.left() > 0) card.earlier_runs.push_back(value.varint32());
   });
 }
@@ -102,6 +106,10 @@ Bytes fields_of(const link::EndpointConfig& config) {
   Writer out(fields);
   if (!runs.empty()) write_field(out, Tag::earlier_runs, runs);
   write_number_field(out, Tag::machine, config.machine);
+  Bytes start;
+  for (const std::uint64_t number : {std::uint64_t{config.starts.series}, config.starts.date_ms})
+    Writer(start).varint(number);
+  if (config.starts.date_ms > 0) write_field(out, Tag::start, start);
   return fields;
 }
 
@@ -146,6 +154,11 @@ std::size_t fitting(const std::vector<Ranked>& order, std::size_t room) {
 
 }  // namespace
 
+std::uint32_t seconds_gone(Time now, const Entry& entry) {
+  return static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>((now - entry.gone_since.value_or(now)) / 1s, 0, UINT32_MAX));
+}
+
 std::optional<Card> Card::parse(ByteView bytes) {
   if (bytes.size() < kSignatureBytes || bytes.size() > kCardBytesMax) return std::nullopt;
   Reader in(bytes.first(bytes.size() - kSignatureBytes));
@@ -164,9 +177,14 @@ bool Card::follows(std::uint32_t other_run) const {
   return std::ranges::count(earlier_runs, random_bits(other_run)) > 0;
 }
 
-std::optional<bool> started_later(std::uint32_t run, std::uint32_t other) {
-  const std::uint32_t count = run >> kRandomRunBits, other_count = other >> kRandomRunBits;
-  if (count == 0 || other_count == 0 || count == other_count) return std::nullopt;
+std::optional<bool> dated_later(const Card& card, const Card& other) {
+  if (card.started_ms == 0 || other.started_ms == 0) return std::nullopt;
+  return card.started_ms > other.started_ms;
+}
+
+std::optional<bool> counted_later(const Card& card, const Card& other) {
+  const std::uint32_t count = card.run >> kRandomRunBits, other_count = other.run >> kRandomRunBits;
+  if (count == 0 || other_count == 0 || count == other_count || card.series != other.series) return std::nullopt;
   return (count + kStartsCycle - other_count) % kStartsCycle <= kStartsCycle / 2;
 }
 

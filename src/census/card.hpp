@@ -21,12 +21,17 @@ struct Entry {
   std::optional<Time> gone_since;  // when this source last heard of the peer, once it no longer does
 };
 
+// How long ago that was, in the whole seconds in which it is sent and saved.
+[[nodiscard]] std::uint32_t seconds_gone(Time now, const Entry& entry);
+
 struct Card {
   link::PeerId id{};
   std::uint32_t run = 0;     // differs for each start
   std::uint64_t serial = 0;  // orders the cards of one run
   PeerStatus status;
   std::vector<std::uint32_t> earlier_runs;  // the random bits of the last few
+  std::uint32_t series = 0;                 // as link::Starts has them
+  std::uint64_t started_ms = 0;
 
   // Whether its peer remembers that run, which proves that it came before.
   [[nodiscard]] bool follows(std::uint32_t other_run) const;
@@ -34,8 +39,10 @@ struct Card {
   static std::optional<Card> parse(ByteView bytes);
 };
 
-// Whether a peer's own count of its starts puts `run` after `other`. Nothing if the counts do not tell.
-[[nodiscard]] std::optional<bool> started_later(std::uint32_t run, std::uint32_t other);
+// Whether a peer's own count of its starts puts the run of `card` after the other's. Nothing if the counts do not tell.
+[[nodiscard]] std::optional<bool> counted_later(const Card& card, const Card& other);
+// The same by that peer's own calendar.
+[[nodiscard]] std::optional<bool> dated_later(const Card& card, const Card& other);
 
 [[nodiscard]] bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography = {});
 

@@ -29,7 +29,7 @@ Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sam
     : neighbours_(endpoint, config.site, seed ^ freshness(config)),
       sampler_(std::move(sampler)),
       signer_(endpoint.id(), config, static_cast<std::uint32_t>(neighbours_.random().next())),
-      keepers_(neighbours_, sampler_ != nullptr,
+      keepers_(neighbours_, touch_, sampler_ != nullptr,
                [this](Time now, const Entry& entry) {
                  for (auto& [watch, tree] : trees_) tree.vouch(now, entry);
                }),
@@ -55,7 +55,11 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
   const auto decoded = decode(now, message);
   if (!decoded || (!neighbours_.contains(connection) && !std::holds_alternative<Question>(*decoded))) return;
   std::visit(Overloaded{[&](const Deposit& deposit) { keepers_.on(now, connection, deposit); },
-                        [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); }, [](const Call&) {},
+                        [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); },
+                        [&](const Handover& handover) {
+                          if (roster_.authentic(*handover.entry.card)) keepers_.on(now, connection, handover);
+                        },
+                        [&](const HandoverReceipt& receipt) { keepers_.on(receipt); },
                         [&](const Question& question) { witnesses_.on(now, connection, question); },
                         [&](const Testimony& testimony) { witnesses_.on(now, connection, testimony); },
                         [&](const ListRequest& request) {
@@ -250,18 +254,14 @@ std::uint64_t Census::refresh(Time now) {
   return roster_.edition();
 }
 
-bool Census::list_kept(Time now, bool ready_ones_too) {
+void Census::list_kept(Time now) {
   std::vector<Entry> entries = keepers_.absent(now);
   for (const link::ConnectionId connection : neighbours_.all()) {
     if (auto entry = keepers_.last_word(connection)) entries.push_back(std::move(*entry));
   }
-  std::erase_if(entries, [&](const Entry& entry) {
-    return !ready_ones_too && Card::parse(*entry.card).value_or(Card{}).status.all_ready();
-  });
   Table unused;
   std::optional<Slot> none;
   for (const Entry& entry : entries) roster_.put(now, unused, none, entry);
-  return !entries.empty();
 }
 
 Bytes Census::save(Time now) const { return roster_.save(now); }

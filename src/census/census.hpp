@@ -43,6 +43,7 @@ class Census {
   // Whether a tree uses this connection. Closing it costs some resending, and nothing worse.
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
 
+  Keepers& keepers() { return keepers_; }
   Witnesses& witnesses() { return witnesses_; }
   // When a neighbour last sent anything. kLongAgo if this peer is cut off from the fleet, with or without neighbours.
   [[nodiscard]] Time heard_at() const;
@@ -52,9 +53,8 @@ class Census {
   [[nodiscard]] View view(Time now) const;
   // Takes this peer's status afresh. The result rises whenever a card in the view has changed.
   std::uint64_t refresh(Time now);
-  // Puts the cards that this peer keeps for others into the view, watched or not. For a last save(). Returns
-  // whether there were any.
-  bool list_kept(Time now, bool ready_ones_too);
+  // Puts the cards that this peer keeps for others into the view, watched or not. For a last save().
+  void list_kept(Time now);
   // Asks the neighbours for their newest head of this name. What they have sent since the last call to take_heads is
   // unchecked.
   void request_head(Time now, const std::string& bundle);
@@ -81,8 +81,8 @@ class Census {
   Neighbours neighbours_;
   Sampler sampler_;
   CardSigner signer_;
-  Keepers keepers_;
   Touch touch_{neighbours_};
+  Keepers keepers_;
   Witnesses witnesses_{neighbours_, touch_};
   Roster roster_;
   std::map<WatchId, Tree> trees_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "census/saved.hpp"
+
 namespace kestrel::census {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr Duration kRetryAfter = 2s;
 // A peer whose connection closes after less silence than this will find a new keeper, unless it is stopping.
 constexpr Duration kSilenceMin = 40s, kUnansweredMin = 3s;
 constexpr int kFarewells = 8;
-constexpr std::size_t kAbsentMax = 8192;  // one peer may be the only keeper of a fleet that is prepared in turns
-constexpr Duration kAbsentFor = 24h;
 
 bool has_lost_a_copy(const Bytes& earlier_card, const PeerStatus& status) {
   const PeerStatus earlier = Card::parse(earlier_card).value_or(Card{}).status;
@@ -36,12 +36,16 @@ void Keepers::leave(Time now) {
     for (int i = 0; i < kFarewells; ++i) neighbours_.send(now, connection, Deposit{own_.card, true});
     neighbours_.set_stopping(connection);
   }
+  absentees_.leave(now);
   keepers_.clear();
   own_ = {};
+  for (const auto& [connection, kept] : kept_) {  // before the connections close
+    if (kept.bad_news) absentees_.add({.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at});
+  }
 }
 
 void Keepers::on_connected(link::ConnectionId connection) {
-  std::erase_if(absent_, [&](const auto& pair) { return pair.first == neighbours_.remote(connection).id; });
+  if (absentees_.on_return(neighbours_.remote(connection).id)) changed_();
   due_at_ = kLongAgo;
 }
 
@@ -52,27 +56,30 @@ void Keepers::on_closed(Time now, link::ConnectionId connection) {
   const link::Remote& remote = neighbours_.remote(connection);
   const Duration silence = now - remote.heard_at;
   const bool fell_silent = silence >= kSilenceMin || remote.unanswered_since <= now - kUnansweredMin;
-  if (kept && (remote.stopped || fell_silent)) note_absent(now, remote, kept.mapped().card);
+  if (!kept) return;
+  if (remote.stopped || fell_silent) note_absent(now, {.card = kept.mapped().card, .gone_since = remote.heard_at});
+  if (kept.mapped().bad_news) changed_();
 }
 
-void Keepers::note_absent(Time now, const link::Remote& remote, SharedBytes card) {
-  std::erase_if(absent_, [&](const auto& pair) { return pair.first == remote.id; });
-  if (absent_.size() == kAbsentMax) absent_.pop_front();
-  absent_.emplace_back(remote.id, Entry{.card = std::move(card), .gone_since = remote.heard_at});
-  vouch_(now, absent_.back().second);
+void Keepers::note_absent(Time now, const Entry& entry) {
+  if (absentees_.add(entry)) changed_();
+  vouch_(now, entry);
 }
 
 void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
   const auto card = Card::parse(*deposit.card);
   if (!keeps_ || !card || card->id != neighbours_.remote(from).id) return;
+  if (absentees_.outdate(*card)) changed_();
   if (deposit.leaving) {
     kept_.erase(from);
-    return note_absent(now, neighbours_.remote(from), deposit.card);
+    return note_absent(now, {.card = deposit.card, .gone_since = neighbours_.remote(from).heard_at});
   }
   if (Kept& kept = kept_[from]; card->serial > kept.serial) {
-    const SharedBytes before = std::exchange(kept, {deposit.card, card->serial}).card;
+    const Kept before = std::exchange(kept, {deposit.card, card->serial, is_bad_news(card->status)});
+    if (before.bad_news || kept.bad_news) changed_();
     // Its own way to a watcher may be down just now.
-    if (before && has_lost_a_copy(*before, card->status)) vouch_(now, {.card = deposit.card, .gone_since = now});
+    if (before.card && has_lost_a_copy(*before.card, card->status))
+      vouch_(now, {.card = deposit.card, .gone_since = now});
   }
   neighbours_.send(now, from, Receipt{card->serial});
 }
@@ -82,7 +89,18 @@ void Keepers::on(Time /*now*/, link::ConnectionId from, const Receipt& receipt) 
   if (keeper != keepers_.end() && receipt.serial == own_.serial) keeper->second.confirmed = true;
 }
 
-Time Keepers::poll(Time now) {
+void Keepers::on(Time now, link::ConnectionId from, const Handover& handover) {
+  if (!keeps_) return;
+  if (absentees_.add(handover.entry)) {
+    changed_();
+    vouch_(now, handover.entry);
+  }
+  neighbours_.send(now, from, HandoverReceipt::of(*handover.entry.card));
+}
+
+Time Keepers::poll(Time now) { return std::min(deposit_own(now), absentees_.poll(now)); }
+
+Time Keepers::deposit_own(Time now) {
   if (!own_.card) return kNever;
   if (now < due_at_) return due_at_;
   for (auto next = keepers_.begin(); next != keepers_.end();) {
@@ -129,11 +147,19 @@ std::optional<Entry> Keepers::last_word(link::ConnectionId connection) const {
 }
 
 std::vector<Entry> Keepers::absent(Time now) const {
-  std::vector<Entry> entries;
-  for (const auto& [id, entry] : absent_) {
-    if (entry.gone_since > now - kAbsentFor) entries.push_back(entry);
+  return absentees_.entries(now, own_.card ? Card::parse(*own_.card).value_or(Card{}).status : PeerStatus{});
+}
+
+Bytes Keepers::save(Time now) const {
+  std::vector<Entry> entries = absent(now);
+  for (const auto& [connection, kept] : kept_) {
+    if (kept.bad_news) entries.push_back({.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at});
   }
-  return entries;
+  return save_entries(now, entries);
+}
+
+void Keepers::restore(Time now, ByteView saved, Duration elapsed) {
+  for (const Entry& entry : read_entries(now, saved, elapsed)) absentees_.add(entry);
 }
 
 }  // namespace kestrel::census

@@ -1,11 +1,10 @@
 // How a peer that falls silent while nobody watches still gets onto the list: a few of its neighbours keep its card.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 
-#include "census/neighbours.hpp"
+#include "census/absentees.hpp"
 
 namespace kestrel::census {
 
@@ -15,8 +14,8 @@ class Keepers {
   using Vouch = std::function<void(Time now, const Entry& entry)>;
 
   // An onlooker does not stay, so it keeps nothing for others.
-  Keepers(Neighbours& neighbours, bool keeps, Vouch vouch)
-      : neighbours_(neighbours), keeps_(keeps), vouch_(std::move(vouch)) {}
+  Keepers(Neighbours& neighbours, const Touch& touch, bool keeps, Vouch vouch)
+      : neighbours_(neighbours), keeps_(keeps), vouch_(std::move(vouch)), absentees_(neighbours, touch) {}
 
   void set_own(SharedBytes card);
   void leave(Time now);
@@ -25,12 +24,22 @@ class Keepers {
   void on_closed(Time now, link::ConnectionId connection);
   void on(Time now, link::ConnectionId from, const Deposit& deposit);
   void on(Time now, link::ConnectionId from, const Receipt& receipt);
+  // Requires that its card is authentic.
+  void on(Time now, link::ConnectionId from, const Handover& handover);
+  void on(const HandoverReceipt& receipt) { absentees_.on(receipt); }
   Time poll(Time now);
 
   // The gone entry of a neighbour whose card is here, for a watcher that cannot hear it.
   [[nodiscard]] std::optional<Entry> last_word(link::ConnectionId connection) const;
   // The gone entries of the peers that this one speaks for.
   [[nodiscard]] std::vector<Entry> absent(Time now) const;
+
+  // What must outlast a restart: those entries, and any bad news of the neighbours that are here.
+  [[nodiscard]] Bytes save(Time now) const;
+  // Speaks for the peers in what save() gave, `elapsed` ago.
+  void restore(Time now, ByteView saved, Duration elapsed);
+  // It is called whenever save() would give other cards.
+  void set_listener(std::function<void()> listener) { changed_ = std::move(listener); }
 
  private:
   struct Keeper {
@@ -41,10 +50,12 @@ class Keepers {
   struct Kept {
     SharedBytes card;
     std::uint64_t serial = 0;
+    bool bad_news = false;
   };
 
+  Time deposit_own(Time now);
   void recruit();
-  void note_absent(Time now, const link::Remote& remote, SharedBytes card);
+  void note_absent(Time now, const Entry& entry);
 
   Neighbours& neighbours_;
   bool keeps_;
@@ -53,7 +64,8 @@ class Keepers {
   std::map<link::ConnectionId, Keeper> keepers_;  // of this peer's card
   std::vector<link::ConnectionId> unwilling_;
   std::map<link::ConnectionId, Kept> kept_;  // for neighbours
-  std::deque<std::pair<link::PeerId, Entry>> absent_;
+  Absentees absentees_;
+  std::function<void()> changed_ = [] {};
   Time due_at_ = kNever;
 };
 

@@ -31,7 +31,7 @@ void write_records(Time now, Writer& out, std::span<const Record> records) {
     if (entry.card) out.sized(*entry.card);
     if (kind == kHasCard) out.u8(entry.pulse.empty() ? 0 : 1);
     if (kind == kHasCard && !entry.pulse.empty()) write_pulse(out, entry.pulse);
-    if (entry.gone_since) out.varint(std::clamp<std::int64_t>((now - *entry.gone_since) / 1s, 0, UINT32_MAX));
+    if (entry.gone_since) out.varint(seconds_gone(now, entry));
     next = slot + count;
     records = records.subspan(count);
   }
@@ -133,7 +133,7 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
     case 5:
       return Receipt{in.varint()};
     case 6:
-      return Call{};
+      return HandoverReceipt{in.fixed<std::uint64_t>()};
     case 7:
       return read_list_request(in);
     case 8:
@@ -148,6 +148,8 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
       return HeadReply{to_bytes(in.rest())};
     case 13:
       return read_bearing(in);
+    case 14:
+      return Handover{{.card = read_card(in), .gone_since = now - std::chrono::seconds(in.varint32())}};
     default:
       return std::nullopt;
   }
@@ -185,7 +187,8 @@ Bytes encode(Time now, const Message& message) {
                           out.sized(*deposit.card);
                           out.u8(deposit.leaving ? 1 : 0);
                         },
-                        [&](const Receipt& receipt) { out.varint(receipt.serial); }, [](const Call&) {},
+                        [&](const Receipt& receipt) { out.varint(receipt.serial); },
+                        [&](const HandoverReceipt& receipt) { out.fixed(receipt.card_end); },
                         [&](const ListRequest& request) {
                           out.raw(request.hash);
                           for (const std::uint32_t page : request.pages) out.varint(page);
@@ -200,7 +203,11 @@ Bytes encode(Time now, const Message& message) {
                         [&](const Testimony& testimony) { write_testimony(out, testimony); },
                         [&](const HeadRequest& request) { out.sized(as_bytes(request.bundle)); },
                         [&](const HeadReply& reply) { out.raw(reply.head); },
-                        [&](const Bearing& bearing) { write_bearing(out, bearing); }},
+                        [&](const Bearing& bearing) { write_bearing(out, bearing); },
+                        [&](const Handover& handover) {
+                          out.sized(*handover.entry.card);
+                          out.varint(seconds_gone(now, handover.entry));
+                        }},
              message);
   return bytes;
 }

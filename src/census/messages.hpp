@@ -67,8 +67,17 @@ struct Deposit {
 struct Receipt {
   std::uint64_t serial = 0;
 };
-// No longer sent, and ignored. It keeps its number among the kinds.
-struct Call {};
+// "Speak for this peer too, which has gone."
+struct Handover {
+  Entry entry;
+};
+struct HandoverReceipt {
+  std::uint64_t card_end = 0;  // which is part of its signature
+
+  // Requires a card that parses.
+  static HandoverReceipt of(ByteView card) { return {Reader(card.last(sizeof card_end)).fixed<std::uint64_t>()}; }
+  bool operator==(const HandoverReceipt&) const = default;
+};
 // "Send me these pages of the list of heads that has this hash."
 struct ListRequest {
   crypto::Hash hash{};
@@ -110,8 +119,8 @@ struct Bearing {
   std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
 };
 
-using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, Call, ListRequest, ListPage, Question,
-                             Testimony, HeadRequest, HeadReply, Bearing>;
+using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,
+                             Question, Testimony, HeadRequest, HeadReply, Bearing, Handover>;
 
 constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4;
 

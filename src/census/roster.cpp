@@ -2,10 +2,11 @@
 
 #include <utility>
 
+#include "census/saved.hpp"
+
 namespace kestrel::census {
 namespace {
 
-constexpr std::string_view kSavedMagic = "kestrel roster 1\n";
 constexpr Duration kPresentFor = 2s;  // after a roll call
 constexpr std::size_t kRivalsMax = 16;
 
@@ -48,7 +49,8 @@ bool Roster::authentic(const Bytes& card) const {
   return (known != known_.end() && *known->second.card == card) || signed_by_its_peer(card, cryptography_);
 }
 
-// Serials order the cards of one run. Between runs there is no common clock, so the one heard more lately wins.
+// Serials order the cards of one run. Between runs there is no common clock, so a peer that is heard wins, and hearsay
+// is weighed.
 void Roster::note(Time now, const Entry& entry, Origin origin) {
   const auto card = Card::parse(*entry.card);
   if (!card || (bytes_ > kRosterBytesMax && !known_.contains(card->id))) return;
@@ -58,7 +60,7 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
 
   const bool same_run = known.card && known.run == card->run;
   bool wins = same_run ? card->serial > known.serial : heard_at > known.heard_at;
-  if (known.card && !same_run && entry.gone_since && (known.dated_by_calendar || origin == Origin::saved)) {
+  if (known.card && !same_run && entry.gone_since && now - known.present_at >= kPresentFor) {
     const std::optional<bool> later = is_later(*card, known, wins, origin);
     if (!later) {
       add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at}
@@ -88,14 +90,20 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
   for (const Rival& rival : std::exchange(known.rivals, {})) bytes_ -= rival.card->size();
 }
 
-// The calendar may be wrong, and so may the count of starts, after a backup was restored. Where both put a saved card
-// after one that a keeper still speaks for, the peer should remember that run.
-std::optional<bool> Roster::is_later(const Card& card, const Known& known, bool by_calendar, Origin origin) {
-  if (card.follows(known.run)) return true;
-  if (Card::parse(*known.card).value_or(Card{}).follows(card.run)) return false;
-  const bool saved_outranks_news = !by_calendar && origin != Origin::saved;
-  if (saved_outranks_news || started_later(card.run, known.run) != by_calendar) return std::nullopt;
-  return by_calendar;
+// Short of proof, there are three witnesses, and each can be wrong: the peer's count of starts, after a backup was
+// restored; the peer's calendar; and the cards' ages, which rest on the calendar of whoever saved them. A keeper seldom
+// has, so its age needs only one of the others beside it. That of a saved roster needs both.
+std::optional<bool> Roster::is_later(const Card& card, const Known& known, bool by_age, Origin origin) {
+  const Card other = Card::parse(*known.card).value_or(Card{});
+  if (card.follows(other.run)) return true;
+  if (other.follows(card.run)) return false;
+  const std::optional<bool> by_count = counted_later(card, other), by_date = dated_later(card, other);
+  bool agreed = by_count == by_age || by_date.value_or(by_age) == by_age;
+  if (known.dated_by_calendar || origin == Origin::saved) {
+    // Without dates, as from an earlier release, a saved card cannot outrank one that a keeper still speaks for.
+    agreed = by_count == by_age && (by_date ? by_date == by_age : by_age || origin == Origin::saved);
+  }
+  return agreed ? std::optional(by_age) : std::nullopt;
 }
 
 void Roster::add_rival(Known& known, Rival rival) {
@@ -141,29 +149,19 @@ bool Roster::has_only_saved() const {
 }
 
 Bytes Roster::save(Time now) const {
-  Bytes saved = to_bytes(as_bytes(kSavedMagic));
-  Writer out(saved);
-  const auto write = [&](const Bytes& card, ByteView pulse, Duration unheard) {
-    out.sized(card);
-    out.sized(pulse);
-    out.varint(std::min<std::int64_t>(unheard / 1s, UINT32_MAX));
-  };
+  std::vector<Entry> entries;
   for (const auto& [id, known] : known_) {
-    const Duration unheard = unheard_for(now, known);
-    write(*known.card, known.pulse, unheard);
-    for (const Rival& rival : known.rivals) write(*rival.card, {}, std::max(unheard, now - rival.heard_at));
+    const Time heard_at = now - unheard_for(now, known);
+    entries.push_back({known.card, known.pulse, heard_at});
+    for (const Rival& rival : known.rivals) entries.push_back({rival.card, {}, std::min(heard_at, rival.heard_at)});
   }
-  return saved;
+  return save_entries(now, entries);
 }
 
 void Roster::restore(Time now, ByteView saved, Duration elapsed) {
-  Reader in(saved);
-  if (as_text(in.raw(kSavedMagic.size())) != kSavedMagic) return;
-  for (std::optional<link::PeerId> last; in.left() > 0;) {
-    const Entry entry{.card = std::make_shared<const Bytes>(to_bytes(in.sized(kCardBytesMax))),
-                      .pulse = to_bytes(in.sized(kPulseBytesMax)),
-                      .gone_since = now - elapsed - std::chrono::seconds(in.varint32())};
-    const auto card = in.ok() && authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
+  std::optional<link::PeerId> last;
+  for (const Entry& entry : read_entries(now, saved, elapsed)) {
+    const auto card = authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
     if (!card) continue;
     const auto known = known_.find(card->id);
     if (std::exchange(last, card->id) != card->id) {

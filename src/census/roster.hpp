@@ -18,6 +18,7 @@ class Roster {
   // Notes that the peers in that table are still there. Call each second.
   void roll_call(Time now, const Table& table);
 
+  [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;
   // The highest list of heads that is named by a card which has too few of them, among the peers that are heard now.
   [[nodiscard]] std::optional<crypto::Hash> list_needed(Time now) const;
@@ -54,10 +55,9 @@ class Roster {
   };
   enum class Origin : std::uint8_t { news, roll_call, saved };
 
-  [[nodiscard]] bool authentic(const Bytes& card) const;
   void note(Time now, const Entry& entry, Origin origin);
-  // Whether a card of another run is later than the known one, given what the calendar says. Nothing if in doubt.
-  static std::optional<bool> is_later(const Card& card, const Known& known, bool by_calendar, Origin origin);
+  // Whether a card of another run is later than the known one, given what their ages say. Nothing if in doubt.
+  static std::optional<bool> is_later(const Card& card, const Known& known, bool by_age, Origin origin);
   void add_rival(Known& known, Rival rival);
   static Duration unheard_for(Time now, const Known& known);
 

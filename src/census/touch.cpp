@@ -115,8 +115,11 @@ std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) co
 }
 
 std::vector<link::ConnectionId> Touch::ways(Time now) const {
+  return has_contacts_ && in_touch() && !was_left(now) ? nearer() : std::vector<link::ConnectionId>{};
+}
+
+std::vector<link::ConnectionId> Touch::nearer() const {
   std::vector<link::ConnectionId> nearer;
-  if (!has_contacts_ || !in_touch() || was_left(now)) return nearer;
   const std::uint32_t own_hops = hops();
   for (const auto& [connection, known] : known_) {
     if (known.hops < own_hops) nearer.push_back(connection);

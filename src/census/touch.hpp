@@ -37,6 +37,9 @@ class Touch {
   // Its address as a first contact. The connection may go to another, such as the one on its LAN.
   [[nodiscard]] std::optional<link::Address> as_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool is_contact(link::ConnectionId connection) const { return as_contact(connection).has_value(); }
+  // The neighbours that are nearer to an anchor.
+  [[nodiscard]] std::vector<link::ConnectionId> nearer() const;
+  [[nodiscard]] bool has_nearer() const { return !anchor_ && in_touch(); }
   // The neighbours through which it is in touch, if it depends on any for news. A dead link shows only after a while,
   // so they may be gone.
   [[nodiscard]] std::vector<link::ConnectionId> ways(Time now) const;

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/fleet_service.hpp"
@@ -15,7 +17,7 @@ namespace kestrel::cli {
 namespace {
 
 constexpr Duration kRequestEvery = 500ms;
-constexpr Duration kLookEvery = 250ms, kPrintEvery = 2s, kSaveEvery = 30s;
+constexpr Duration kLookEvery = 250ms, kPrintEvery = 2s, kSaveEvery = 30s, kCheckDiskEvery = 5ms;
 constexpr Duration kSearchFor = 15s, kAwaitTurnFor = 90s;  // for a first answer
 constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
 
@@ -60,7 +62,7 @@ class ShowFleet final : public Command {
                                contacts_, [&](const std::string& message) { screen.warn(message); });
     // Not in the state folder: this machine may have none, or it may be the service's.
     roster_path_ = roster_path(default_places().cache, fleet);
-    for (const std::string& path : {roster_path(state_, fleet), roster_path_}) {
+    for (const std::string& path : {roster_path(state_, fleet), kept_cards_path(state_, fleet), roster_path_}) {
       console::SavedRoster(path).restore_to(onlooker.census(), host::now());
     }
 
@@ -71,7 +73,8 @@ class ShowFleet final : public Command {
     } else {
       for (const std::string& line : fleet_table(last, all_ ? SIZE_MAX : kRowsMax)) screen.say(line);
     }
-    if (const Status saved = save(onlooker); !saved) screen.warn(saved.error().message);
+    if (const Status saved = console::write_roster(roster_path_, onlooker.census().save(host::now())); !saved)
+      screen.warn(saved.error().message);
     return last.verdict == console::Verdict::go ? Exit::done : Exit::incomplete;
   }
 
@@ -101,11 +104,11 @@ class ShowFleet final : public Command {
     Time printed_at = started_at;
     Time saved_at = started_at;
     for (bool warned = false;;) {
-      const bool interrupted = !onlooker.run_until(host::now() + kLookEvery, signals);
+      interrupted_ |= !onlooker.run_until(host::now() + kLookEvery, signals);
+      console::Assessment fleet = KESTREL_TRY(assess(onlooker, signals));
       const Time now = host::now();
-      console::Assessment fleet = KESTREL_TRY(assess(onlooker.census(), now));
       const bool counting = fleet.verdict == console::Verdict::counting;
-      const bool over = interrupted || now - started_at >= timeout_;
+      const bool over = interrupted_ || now - started_at >= timeout_;
       const bool refused = counting && !fleet.reached && onlooker.census().view(now).refused;
       const bool alone =
           counting && !fleet.reached && (over || now - started_at >= (refused ? kAwaitTurnFor : kSearchFor));
@@ -127,21 +130,35 @@ class ShowFleet final : public Command {
       }
       if (now - saved_at >= kSaveEvery) {
         saved_at = now;
-        std::ignore = save(onlooker);  // the last try reports a failure
+        // The last try reports a failure.
+        std::ignore = while_watching(onlooker, signals, [this, saved = onlooker.census().save(now)] {
+          return console::write_roster(roster_path_, saved);
+        });
       }
     }
   }
 
+  // The disk gets another thread. If this one waited for it, the watch would count as paused, and begin again.
+  Status while_watching(console::Onlooker& onlooker, host::StopSignals& signals, std::function<Status()> disk_work) {
+    std::future<Status> done = std::async(std::move(disk_work));
+    while (done.wait_for(0s) == std::future_status::timeout) {
+      interrupted_ |= !onlooker.run_until(host::now() + kCheckDiskEvery, signals);
+    }
+    return done.get();
+  }
+
   // A version may have been published here since the watch began, so a go takes a fresh look at the state folder.
-  Result<console::Assessment> assess(census::Census& census, Time now) {
+  Result<console::Assessment> assess(console::Onlooker& onlooker, host::StopSignals& signals) {
+    census::Census& census = onlooker.census();
+    const Time now = host::now();
     for (const Bytes& bytes : census.take_heads()) {
       if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) hear(*head);
     }
     console::Assessment fleet = console::assess(census.view(now), goal_);
     const bool in_doubt = request_successors(census, now, fleet);
     if (fleet.verdict != console::Verdict::go && !in_doubt) return fleet;
-    KESTREL_TRY(read_state());
-    return console::assess(census.view(now), goal_);
+    KESTREL_TRY(while_watching(onlooker, signals, [this] { return read_state(); }));
+    return console::assess(census.view(host::now()), goal_);
   }
 
   void hear(const bundle::SignedHead& head) { goal_.heads.try_emplace(census::short_id(head.id()), head); }
@@ -184,9 +201,6 @@ class ShowFleet final : public Command {
     return {};
   }
 
-  Status save(console::Onlooker& onlooker) const {
-    return console::write_roster(roster_path_, onlooker.census().save(host::now()));
-  }
   static void print_json(const console::Assessment& fleet, std::size_t peers_max) {
     std::ignore = host::write_to(host::Stream::out, to_json(host::now(), fleet, {.limit = peers_max}) + '\n');
   }
@@ -198,7 +212,7 @@ class ShowFleet final : public Command {
   console::Goal goal_;
   Time requested_at_ = kLongAgo;
   Duration timeout_ = Duration::max();
-  bool wait_ = false, all_ = false, json_ = false;
+  bool wait_ = false, all_ = false, json_ = false, interrupted_ = false;
 };
 
 }  // namespace

@@ -59,17 +59,17 @@ std::string roster_path(const std::string& folder, const Fleet& fleet) {
 }
 
 FleetService::FleetService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen)
-    : daemon_(daemon), screen_(screen), roster_path_(roster_path(state, fleet)) {}
+    : daemon_(daemon),
+      screen_(screen),
+      roster_path_(roster_path(state, fleet)),
+      kept_(daemon, kept_cards_path(state, fleet)) {}
 
 FleetService::~FleetService() {
   stopping_ = true;
-  const bool has_page = server_ != nullptr;
+  if (!server_) return;
   server_.reset();
-  // Any peer saves bad news, or `kestrel fleet` beside it would go back to what it last saw itself.
   census::Census& census = daemon_.idle_node().census();
-  const bool any_kept = census.list_kept(host::now(), has_page);
-  if (!has_page && !any_kept) return;
-  if (!has_page) console::SavedRoster(roster_path_).restore_to(census, host::now());
+  census.list_kept(host::now());
   save(census.save(host::now()));
 }
 

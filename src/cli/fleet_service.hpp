@@ -1,9 +1,10 @@
-// What `kestrel run --http` adds to a peer, and what `kestrel fleet` needs to know of a peer beside it.
+// What a peer saves and serves of the fleet's view, and what `kestrel fleet` needs to know of a peer beside it.
 #pragma once
 
 #include <atomic>
 
 #include "cli/fleet_file.hpp"
+#include "cli/kept_cards.hpp"
 #include "cli/screen.hpp"
 #include "console/console.hpp"
 #include "host/daemon.hpp"
@@ -39,6 +40,7 @@ class FleetService final : private console::Source {
   host::Daemon& daemon_;
   Screen& screen_;
   std::string roster_path_;
+  KeptCards kept_;
   struct Look {
     std::uint64_t edition = 0;  // of the cards
     Time at = kLongAgo;

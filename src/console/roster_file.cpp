@@ -12,12 +12,17 @@ constexpr std::chrono::seconds kAgeMax = 24h * 3650;
 }  // namespace
 
 Status write_roster(const std::string& path, ByteView saved) {
+  host::PosixFileSystem disk;
+  KESTREL_TRY(disk::make_folders(disk, disk::parent_of(path)));
+  return replace_roster(path, saved);
+}
+
+Status replace_roster(const std::string& path, ByteView saved) {
   Bytes bytes;
   Writer out(bytes);
   out.fixed(host::calendar_seconds());  // if it is wrong, so is "since when" for peers that stay silent
   out.raw(saved);
   host::PosixFileSystem disk;
-  KESTREL_TRY(disk::make_folders(disk, disk::parent_of(path)));
   return disk::replace_file(disk, path, bytes, disk::Access::create_private);
 }
 

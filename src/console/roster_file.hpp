@@ -9,12 +9,16 @@ namespace kestrel::console {
 // `saved` is from Census::save. Makes the folder if need be.
 Status write_roster(const std::string& path, ByteView saved);
 
+// The same, where the folder must be there.
+Status replace_roster(const std::string& path, ByteView saved);
+
 // A missing or damaged file holds nothing.
 class SavedRoster {
  public:
   explicit SavedRoster(const std::string& path);
 
-  void restore_to(census::Census& census, Time now) const { census.restore(now, saved_, age_); }
+  // To a census, or to its keepers.
+  void restore_to(auto& holder, Time now) const { holder.restore(now, saved_, age_); }
 
  private:
   Bytes saved_;

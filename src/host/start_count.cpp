@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "disk/files.hpp"
+#include "host/clock.hpp"
 #include "host/system.hpp"
 
 namespace kestrel::host {
@@ -17,11 +18,12 @@ link::Starts count_start(disk::FileSystem& disk, const std::string& state) {
   const Bytes saved = disk::read_file(disk, path, kFileBytesMax).value_or(Bytes{});
   const std::string_view text = as_text(saved);
   std::istringstream numbers(std::string(text.starts_with(kFirstLine) ? text.substr(kFirstLine.size()) : ""));
-  link::Starts starts{.tokens = {static_cast<std::uint32_t>(random_seed())}};
-  numbers >> starts.count;
-  ++starts.count;
+  link::Starts starts{.tokens = {static_cast<std::uint32_t>(random_seed())}, .date_ms = calendar_ms()};
+  numbers >> starts.count >> starts.series;
+  if (starts.count++ == 0) starts.series = starts.tokens[0] | 1;
   for (std::uint32_t token = 0; starts.tokens.size() < kTokensMax && numbers >> token;) starts.tokens.push_back(token);
-  const std::string counted = fmt::format("{}{}\n{}\n", kFirstLine, starts.count, fmt::join(starts.tokens, " "));
+  const std::string counted =
+      fmt::format("{}{}\n{}\n{}\n", kFirstLine, starts.count, starts.series, fmt::join(starts.tokens, " "));
   if (!disk::replace_file(disk, path, as_bytes(counted), disk::Access::create_private)) starts.count = 0;
   return starts;
 }

@@ -137,6 +137,8 @@ struct Cryptography {
 struct Starts {
   std::uint32_t count = 0;            // 0 if unknown
   std::vector<std::uint32_t> tokens;  // a random number for each of the last few, the present one first
+  std::uint32_t series = 0;   // random, and drawn anew if the count begins again. 0 if an earlier release began it
+  std::uint64_t date_ms = 0;  // of this start, by this machine's calendar. 0 if unknown
 };
 
 struct EndpointConfig {

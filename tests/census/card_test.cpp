@@ -169,6 +169,37 @@ TEST(Roster, NorDoBothFaultsTogether) {
   }
 }
 
+Entry run_at(std::uint32_t series, std::uint32_t starts, std::uint64_t date_ms, bool verified) {
+  const link::EndpointConfig config{.identity = {1}, .starts = {starts, {series + starts}, series, date_ms}};
+  return CardSigner(crypto::public_key(config.identity), config, 0).describe(status(verified));
+}
+
+TEST(Roster, NorDoesADateThatJumpedAheadUnlessBothOtherWitnessesAreWrongToo) {
+  const Entry earlier = run_at(100, 20, 5000, true);
+  const Entry count_lost = run_at(300, 1, 6000, false), restored = run_at(100, 3, 6000, false);
+  const Entry count_and_date_lost = run_at(300, 1, 1, false);
+  for (const Entry& later : {count_lost, restored, count_and_date_lost}) {
+    EXPECT_FALSE(believed(later, 1000h, earlier, 11h).holdings[0].verified);
+    EXPECT_FALSE(believed(earlier, 0h, later, 5h).holdings[0].verified);
+  }
+}
+
+TEST(Roster, APeerThatRestartedOftenAndThenFinishedCounts) {
+  const Entry earlier = run_at(100, 2, 5000, false), later = run_at(100, 40, 6000, true);
+  EXPECT_TRUE(believed(earlier, 10h, later, 5h).holdings[0].verified);
+  EXPECT_TRUE(believed(later, 10h, earlier, 11h).holdings[0].verified);
+}
+
+TEST(Roster, AKeepersWrongDateDoesNotBringBackACopy) {
+  Entry earlier = run_at(100, 2, 5000, true), later = run_at(100, 40, 6000, false);
+  earlier.gone_since = kNow;
+  later.gone_since = kNow - 30min;
+  Watcher watcher;
+  watcher.hear(kNow, 0, later);
+  watcher.hear(kNow, 1, earlier);
+  EXPECT_FALSE(watcher.only().verified);
+}
+
 TEST(Roster, ACopyThatIsInDoubtCountsIfBothRunsHaveItOrOnceThePeerIsHeard) {
   EXPECT_TRUE(believed(run_with(7, true), 0h, run_with(8, true, true), 5h).holdings[0].verified);
 

@@ -76,6 +76,27 @@ TEST_P(FreshCount, APeerThatStopsIsKeptThoughOnlyItsGoodbyesArrive) {
   EXPECT_TRUE(laptop_verified(count()));
 }
 
+TEST_P(FreshCount, AWatcherThatItsNeighboursRefuseEndsNoCount) {
+  Fleet crowd({.peers = kWatchersMax + 2, .sites = 1, .dials = 4, .loss = 0, .seed = GetParam()});
+  crowd.run_for(10s);
+  const std::uint32_t last = kWatchersMax;
+  for (std::uint32_t i = 0; i < last; ++i) crowd[i].census.watch(crowd.now());
+  crowd.run_for(20s);
+  crowd[last].census.watch(crowd.now());
+  crowd.run_for(50s);
+  const View refused = crowd[last].census.view(crowd.now());
+  EXPECT_TRUE(refused.refused);
+  EXPECT_FALSE(refused.settled);
+
+  for (int i = 0; i < 2; ++i) {  // until the others have gone
+    crowd[last].census.watch(crowd.now());
+    crowd.run_for(60s);
+  }
+  const View served = crowd[last].census.view(crowd.now());
+  EXPECT_TRUE(served.settled);
+  EXPECT_EQ(served.rows.size(), kWatchersMax + 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FreshCount, ::testing::Range<std::uint64_t>(1, 21));
 
 TEST(Keeper, SpeaksForAWholeFleetThatWasPreparedInTurns) {
@@ -90,6 +111,63 @@ TEST(Keeper, SpeaksForAWholeFleetThatWasPreparedInTurns) {
   fleet.run_for(5min);
   fleet[0].census.watch(fleet.now());
   EXPECT_EQ(fleet[0].census.view(fleet.now()).rows.size(), kPeers);
+}
+
+TEST(Keeper, HandsItsCardsOnUntilAnAnchorHasThem) {
+  constexpr std::uint32_t kPeers = 40, kRelay = 1, kCamp = 2;
+  Fleet fleet({.peers = kPeers, .sites = 1, .dials = 0, .loss = 0.35});
+  fleet.publisher = 0;
+  for (std::uint32_t i = 1; i < kPeers; ++i) {
+    while (fleet[i].connections.empty()) {
+      fleet[i].endpoint.dial(fleet.now(), fleet.address_of(std::min(i - 1, kCamp)));
+      fleet.run_for(30s);
+    }
+    if (i <= kCamp) continue;
+    fleet[i].census.leave(fleet.now());
+    fleet.kill(i);
+  }
+  fleet.run_for(3min);
+  const std::uint64_t received = fleet[0].bytes_received;
+  fleet.run_for(5min);
+  EXPECT_EQ(fleet[0].bytes_received, received);
+  for (const std::uint32_t each : {kRelay, kCamp}) fleet.kill(each);
+  fleet[0].census.watch(fleet.now());
+  EXPECT_GE(fleet[0].census.view(fleet.now()).rows.size(), kPeers - 2);
+}
+
+TEST(Keeper, HandsItsCardsToAnyNeighbourWhenItStops) {
+  Fleet fleet({.peers = 3, .sites = 1, .dials = 0, .loss = 0});
+  for (const std::uint32_t each : {1, 2}) fleet[each].endpoint.dial(fleet.now(), fleet.address_of(each - 1));
+  for (const std::uint32_t each : {2, 1}) {
+    fleet.run_for(5s);
+    fleet[each].census.leave(fleet.now());
+    fleet.run_for(1s);
+    fleet.kill(each);
+  }
+  EXPECT_EQ(fleet[0].census.keepers().absent(fleet.now()).size(), 2);
+}
+
+TEST(Keeper, ForgetsACopyAfterADayButALossOnlyOnceItsVersionIsPassed) {
+  Fleet fleet({.peers = 3, .sites = 1, .dials = 0, .loss = 0});
+  std::uint64_t newest = 1;
+  fleet.holdings = [&](std::uint32_t index, Time) {
+    return std::vector{Holding{.bundle = "maps", .number = newest, .verified = index != 1}};
+  };
+  for (const std::uint32_t each : {1, 2}) fleet[each].endpoint.dial(fleet.now(), fleet.address_of(0));
+  fleet.run_for(5s);
+  for (const std::uint32_t each : {1, 2}) fleet.kill(each);
+  fleet.run_for(5min);
+  const Bytes saved = fleet[0].census.keepers().save(fleet.now());
+  const auto kept_after = [&](Duration elapsed) {
+    fleet.restart(0);
+    fleet[0].census.keepers().restore(fleet.now(), saved, elapsed);
+    fleet.run_for(2s);
+    return fleet[0].census.keepers().absent(fleet.now()).size();
+  };
+  EXPECT_EQ(kept_after(1h), 2);
+  EXPECT_EQ(kept_after(1000h), 1);
+  newest = 2;
+  EXPECT_EQ(kept_after(1000h), 0);
 }
 
 TEST(Keeper, SpeaksForACampThatLostItsPowerAllAtOnce) {

@@ -1,6 +1,7 @@
 """A machine counts once, and only for a copy that it still has."""
 
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -40,6 +41,36 @@ def test_a_wrong_date_and_a_lost_count_of_starts_do_not_bring_back_a_copy(fleet,
     assert not laptop_counts(office, "--expect", "2", code=1)
     office.stop()
     assert not laptop_counts(office.start("--name", "office"), "--expect", "2", code=1)  # from the saved roster alone
+
+
+@pytest.mark.parametrize("count", ["lost", "restored"])
+def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, office, cache, count):
+    camp, laptop = join(fleet, office, "camp"), fleet.machine()
+    camp.wait_for("complete")
+    camp.stop()
+    backups = []
+    for _ in range(7):
+        assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+        backups.append((laptop.state / "starts").read_bytes())
+    laptop.start("--name", "laptop", peers=[office])
+    assert laptop_counts(office, "--expect", "3", "--wait", code=0)  # by now the office keeps this run's card
+    shutil.rmtree(cache)
+    laptop.stop()
+    assert laptop_counts(office, "--expect", "3", code=0)
+    shutil.rmtree(cache)
+    office.process.send_signal(signal.SIGSTOP)  # so it goes on speaking for that run
+    for lost in (laptop.out / "maps", laptop.state / "starts", laptop.state / "contacts", camp.state / "contacts"):
+        lost.unlink(missing_ok=True)
+    if count == "restored":
+        (laptop.state / "starts").write_bytes(backups[0])
+    start_unfinished(laptop, camp.start("--name", "camp"))
+    assert not laptop_counts(camp, "--expect", "9", code=1)
+    laptop.stop()
+    camp.stop()
+    office.process.send_signal(signal.SIGCONT)
+
+    move_the_date(cache, HOUR_S)
+    assert not laptop_counts(office, "--expect", "9", code=1)
 
 
 def test_a_loss_that_was_reported_outlasts_a_restart_of_its_keeper(fleet, office):

@@ -1,5 +1,6 @@
 """What the operator last published or withdrew is in the fleet's newest version, or there is no go."""
 
+import json
 import os
 import shutil
 import signal
@@ -143,3 +144,22 @@ def test_a_publication_over_a_damaged_record_takes_the_next_number_and_is_served
         shutil.rmtree(office.state / "publications")
     assert office.start().publish(edition(1))["version"] == 4
     join(fleet, office, "laptop").wait_for("complete", version=4)
+
+
+def verdict_after_a_colleague_publishes(fleet, tmp_path, repeats, others=(), under=()):
+    """As the first publisher's own `fleet` gives it."""
+    first, files = fleet.machine(), write_random(tmp_path / "first", 50_000)
+    for name in ["maps"] * repeats + list(others):
+        first.publish(files, name)
+    colleague = fleet.machine().start(peers=[first.start()])
+    for name in ["maps", *others]:
+        colleague.wait_for("complete", name=name)
+    colleague.publish(write_random(tmp_path / "second", 60_000, seed=2), "maps", "--allow-shrink")
+    first.wait_for("complete", name="maps", version=2)
+    asking = ["fleet", *first.places[:-2], "--json", "--expect", "2", "--wait", "--timeout", "90"]
+    return json.loads(kestrel(*asking, under=["sh", "-c", '"$@"; :', "-", *under]).stdout.splitlines()[-1])["verdict"]
+
+
+def test_a_count_ends_on_a_disk_with_slow_syncs(fleet, tmp_path):
+    slow = ["strace", "-f", "-o", "/dev/null", "-e", "inject=fsync,fdatasync:delay_enter=1000000"]
+    assert verdict_after_a_colleague_publishes(fleet, tmp_path, 1, "xyz", slow) == "go"

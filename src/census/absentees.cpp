@@ -1,0 +1,103 @@
+#include "census/absentees.hpp"
+
+namespace kestrel::census {
+namespace {
+
+constexpr std::size_t kAbsentMax = 8192;  // one peer may be the only keeper of a fleet that is prepared in turns
+constexpr Duration kAbsentFor = 24h;
+constexpr Duration kAgesDifferBy = 2min;  // between the keepers of a peer. By more, it had come back and gone again
+
+constexpr std::size_t kCardsPerRound = 4, kCardsAtLeaving = 32;
+constexpr Duration kRoundEvery = 1s;
+constexpr unsigned kUnansweredMax = 60;  // each slows the rounds, since an earlier release never answers
+
+Card card_of(const Entry& entry) { return Card::parse(*entry.card).value_or(Card{}); }
+
+bool outdates(const Card& card, const Card& other) {
+  return card.run == other.run ? card.serial >= other.serial : card.follows(other.run);
+}
+
+bool may_lack_the_newest(const PeerStatus& status, const PeerStatus& own) {
+  const auto is_passed = [&](const Holding& theirs) {
+    return std::ranges::any_of(
+        own.holdings, [&](const Holding& it) { return it.bundle == theirs.bundle && it.number > theirs.number; });
+  };
+  return status.holdings.empty() || status.unlisted_unready > 0 ||
+         std::ranges::any_of(status.holdings, [&](const Holding& it) { return !it.ready() && !is_passed(it); });
+}
+
+}  // namespace
+
+bool is_bad_news(const PeerStatus& status) { return may_lack_the_newest(status, {}); }
+
+template <class Outdated>
+bool Absentees::drop(const link::PeerId& id, Outdated outdated) {
+  return std::erase_if(all_, [&](const Absentee& it) { return it.id == id && outdated(card_of(it.entry)); }) > 0;
+}
+
+bool Absentees::add(const Entry& entry) {
+  const auto card = Card::parse(*entry.card);
+  const auto is_no_older = [&](const Absentee& it) {
+    if (it.id != card->id) return false;
+    if (*it.entry.card == *entry.card) return it.entry.gone_since > entry.gone_since.value_or(kLongAgo) - kAgesDifferBy;
+    return outdates(card_of(it.entry), *card);
+  };
+  if (!card || std::ranges::any_of(all_, is_no_older)) return false;
+  drop(card->id, [&](const Card& other) { return outdates(*card, other); });
+  if (all_.size() == kAbsentMax) all_.pop_front();
+  all_.push_back({card->id, entry});
+  return owes_any_ = true;
+}
+
+bool Absentees::outdate(const Card& card) {
+  return drop(card.id, [&](const Card& other) { return other.run != card.run || other.serial < card.serial; });
+}
+
+bool Absentees::on_return(const link::PeerId& id) {
+  return drop(id, [](const Card& card) { return !is_bad_news(card.status); });
+}
+
+void Absentees::on(const HandoverReceipt& receipt) {
+  unanswered_ = 0;
+  for (Absentee& absentee : all_) absentee.handed_on |= HandoverReceipt::of(*absentee.entry.card) == receipt;
+}
+
+Time Absentees::poll(Time now) {
+  if (!owes_any_ || !touch_.has_nearer()) return kNever;
+  const Time due = handed_at_ + kRoundEvery * std::max(unanswered_, 1U);
+  if (now < due) return due;
+
+  const std::vector<link::ConnectionId> nearer = touch_.nearer();
+  owes_any_ = hand_on(now, nearer[neighbours_.random().below(nearer.size())], kCardsPerRound);
+  if (!owes_any_) return kNever;
+  handed_at_ = now;
+  unanswered_ = std::min(unanswered_ + 1, kUnansweredMax);
+  return now + kRoundEvery;
+}
+
+void Absentees::leave(Time now) {
+  const std::vector<link::ConnectionId> heirs = touch_.has_nearer() ? touch_.nearer() : neighbours_.all();
+  if (owes_any_ && !heirs.empty()) hand_on(now, heirs[neighbours_.random().below(heirs.size())], kCardsAtLeaving);
+}
+
+bool Absentees::hand_on(Time now, link::ConnectionId heir, std::size_t cards_max) {
+  std::size_t sent = 0;
+  for (auto next = all_.rbegin(); next != all_.rend() && sent < cards_max; ++next) {
+    if (next->handed_on) continue;
+    neighbours_.send(now, heir, Handover{next->entry});
+    ++sent;
+  }
+  return sent > 0;
+}
+
+std::vector<Entry> Absentees::entries(Time now, const PeerStatus& own) const {
+  std::vector<Entry> entries;
+  for (const Absentee& absentee : all_) {
+    if (absentee.entry.gone_since > now - kAbsentFor || may_lack_the_newest(card_of(absentee.entry).status, own)) {
+      entries.push_back(absentee.entry);
+    }
+  }
+  return entries;
+}
+
+}  // namespace kestrel::census

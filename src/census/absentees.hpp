@@ -1,0 +1,57 @@
+// The last cards of the peers that have gone, for whom this one speaks.
+//
+// A keeper may be switched off next, so each card is handed to a neighbour that is nearer to an anchor (touch.hpp),
+// which does the same. A card thus travels a few hops, once, and ends on the machines that are likeliest to stay on.
+#pragma once
+
+#include <deque>
+
+#include "census/touch.hpp"
+
+namespace kestrel::census {
+
+// Whether an earlier card of that peer could claim a copy that this one denies.
+[[nodiscard]] bool is_bad_news(const PeerStatus& status);
+
+class Absentees {
+ public:
+  Absentees(Neighbours& neighbours, const Touch& touch) : neighbours_(neighbours), touch_(touch) {}
+
+  // Takes a gone entry, unless it has that card or one that is known to be later. Returns whether it did.
+  bool add(const Entry& entry);
+  // The peer itself has just given this card, so those of its other runs are earlier. Returns whether any went.
+  bool outdate(const Card& card);
+  // The peer is back. Bad news stays until it has given a card. Returns whether any went.
+  bool on_return(const link::PeerId& id);
+
+  void on(const HandoverReceipt& receipt);
+  Time poll(Time now);
+  // A last try, to any neighbour if none is nearer.
+  void leave(Time now);
+
+  // Each counts for a day. Bad news has no such end, since a watcher's own list has none: it counts for as long as it
+  // may be about a version that is still the newest in `own`.
+  [[nodiscard]] std::vector<Entry> entries(Time now, const PeerStatus& own) const;
+
+ private:
+  struct Absentee {
+    link::PeerId id{};
+    Entry entry;
+    bool handed_on = false;
+  };
+
+  // Sends the latest cards that have no receipt. Returns whether there were any.
+  bool hand_on(Time now, link::ConnectionId heir, std::size_t cards_max);
+  // Drops that peer's cards which satisfy `outdated`.
+  template <class Outdated>
+  bool drop(const link::PeerId& id, Outdated outdated);
+
+  Neighbours& neighbours_;
+  const Touch& touch_;
+  std::deque<Absentee> all_;
+  bool owes_any_ = false;    // some may not have been handed on
+  unsigned unanswered_ = 0;  // rounds of handing on
+  Time handed_at_ = kLongAgo;
+};
+
+}  // namespace kestrel::census

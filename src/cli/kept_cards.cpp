@@ -1,0 +1,50 @@
+#include "cli/kept_cards.hpp"
+
+#include "console/roster_file.hpp"
+#include "disk/files.hpp"
+#include "host/clock.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr double kBytesPerSecondMax = 500'000;  // a first contact's list is long, and may change all the time
+constexpr Duration kRetryAfter = 5s;
+
+}  // namespace
+
+std::string kept_cards_path(const std::string& state, const Fleet& fleet) {
+  return disk::join(state, "kept-" + fleet.fingerprint());
+}
+
+KeptCards::KeptCards(host::Daemon& daemon, std::string path) : daemon_(daemon), path_(std::move(path)) {
+  census::Keepers& keepers = daemon_.idle_node().census().keepers();
+  console::SavedRoster(path_).restore_to(keepers, host::now());
+  keepers.set_listener([this] { on_change(); });
+}
+
+KeptCards::~KeptCards() {
+  census::Census& census = daemon_.idle_node().census();
+  census.keepers().set_listener([] {});
+  stop_.set_value();
+  worker_.post([this, saved = census.keepers().save(host::now())] {
+    if (changed_ || failed_) std::ignore = console::replace_roster(path_, saved);
+  });
+}
+
+void KeptCards::on_change() {
+  changed_ = true;
+  if (!std::exchange(saving_, true)) daemon_.post([this](node::Node& node, Time now) { save(node.census(), now); });
+}
+
+// A disk that fails is reported by the store, which uses the same folder.
+void KeptCards::save(census::Census& census, Time now) {
+  saving_ = std::exchange(changed_, false) || failed_;
+  if (!saving_) return;
+  worker_.post([this, saved = census.keepers().save(now)] {
+    failed_ = !console::replace_roster(path_, saved);
+    stopped_.wait_for(failed_ ? kRetryAfter : from_seconds(static_cast<double>(saved.size()) / kBytesPerSecondMax));
+    daemon_.post([this](node::Node& node, Time later) { save(node.census(), later); });
+  });
+}
+
+}  // namespace kestrel::cli

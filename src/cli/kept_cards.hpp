@@ -1,0 +1,34 @@
+// Keeps on disk what a peer would tell a watcher of others, so that no crash brings back a copy that was reported lost.
+#pragma once
+
+#include <future>
+
+#include "cli/fleet_file.hpp"
+#include "host/daemon.hpp"
+
+namespace kestrel::cli {
+
+// It has the format of a watcher's roster.
+std::string kept_cards_path(const std::string& state, const Fleet& fleet);
+
+// Make it before Daemon::run, and destroy it after that and before the Daemon.
+class KeptCards {
+ public:
+  KeptCards(host::Daemon& daemon, std::string path);
+  ~KeptCards();
+
+ private:
+  // On the loop's thread. One save at a time takes in all the changes before it.
+  void on_change();
+  void save(census::Census& census, Time now);
+
+  host::Daemon& daemon_;
+  std::string path_;
+  bool changed_ = false, saving_ = false;
+  std::atomic<bool> failed_ = false;
+  std::promise<void> stop_;
+  std::future<void> stopped_ = stop_.get_future();
+  host::Worker worker_;  // last: its thread uses the rest
+};
+
+}  // namespace kestrel::cli

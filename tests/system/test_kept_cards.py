@@ -1,0 +1,74 @@
+"""What a laptop last said outlasts the peers that heard it, though nobody was watching."""
+
+import shutil
+
+import pytest
+from harness import events_in, kestrel, wait_until
+from test_fleet import ask_json, by_name, join
+from test_saved_roster import HOUR_S, cache, laptop_counts, office, start_unfinished  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def wait_until_kept(keeper):
+    return wait_until(
+        lambda: [it for it in keeper.state.glob("kept-*") if not it.suffix and b"laptop" in it.read_bytes()]
+    )[0]
+
+
+@pytest.fixture
+def loser(fleet, office):
+    """A laptop that the watcher has saved as ready, and that has since told the office alone of its loss."""
+    laptop = join(fleet, office, "laptop")
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    laptop.kill()
+    (laptop.out / "maps").unlink()
+    office.stop()
+    for kept in office.state.glob("kept-*"):
+        kept.unlink()
+    start_unfinished(laptop, office.start("--name", "office"))
+    return laptop
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+@pytest.mark.parametrize("hours_later", [0, 100])
+def test_a_loss_that_was_reported_outlasts_a_crash_of_its_keeper(office, loser, end, hours_later):
+    getattr(loser, end)()
+    kept = wait_until_kept(office)
+    office.kill()
+    saved = kept.read_bytes()
+    kept.write_bytes((int.from_bytes(saved[:8], "little") - hours_later * HOUR_S).to_bytes(8, "little") + saved[8:])
+    assert not laptop_counts(office.start("--name", "office"), "--expect", "9", code=1)
+
+
+def test_the_loss_counts_beside_a_keeper_that_stays_off(fleet, office, loser):
+    loser.kill()
+    wait_until_kept(office)
+    office.kill()
+    asking = [*office.places[:6], "--peer", fleet.machine().start().address, "--expect", "9", "--json"]
+    assert by_name(events_in(kestrel("fleet", *asking, code=1).stdout)[-1])["laptop"]["state"] != "verified"
+
+
+def test_a_laptop_that_has_made_good_its_loss_counts_again(office, loser):
+    loser.kill()
+    wait_until_kept(office)
+    office.kill()
+    loser.start("--name", "laptop", peers=[office.start("--name", "office")])
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    loser.stop()
+    assert laptop_counts(office, "--expect", "2", code=0)
+
+
+def test_a_finished_laptop_counts_after_its_only_keeper_has_left_too(fleet, office, cache):
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    office.stop()
+    laptop = join(fleet, camp, "laptop")
+    assert laptop_counts(camp, "--expect", "2", "--wait", code=0)
+    shutil.rmtree(cache)
+    laptop.stop()
+    camp.stop()
+    camp.start("--name", "camp", peers=[office.start("--name", "office")])
+    wait_until_kept(office)
+    camp.stop()
+    assert by_name(ask_json(fleet, office, "--expect", "3"))["laptop"]["state"] == "verified"
