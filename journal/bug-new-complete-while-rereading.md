@@ -1,10 +1,24 @@
-# A changed file counts as complete while it is read again
+# A changed file counted as complete while it was read again
 
 **Found by** a model testing programs that use installed files.
 
-**Cause.** A new date only makes suspects, and completion is withdrawn when a read fails. A peer that is stopped
-meanwhile was not tested.
+**How it showed.** After an edit near the end of a large file, the laptop stayed complete until its reading got there. So did a
+publisher. If the edit came while the peer was stopped, `status` went on saying complete after the start. So it did after a restart
+that followed a disk's failure, if only `STATE/stuck` had taken the news.
 
-**Fix.** None yet, for lack of time.
+**Cause.** New times only made suspects, and completion was withdrawn when a read failed. A start cleared the recorded problem before
+anything had been read. A copy that is served in place saved its ledger only once every suspect had been read, and kept its
+completion when a file could not be opened.
 
-**Test.** An expected failure in `tests/system/test_open_replacing.py`.
+**Fix.** `Proof::written` names a file that may have been written since the whole copy was proven, and nothing counts as complete
+while there is one. At a start it compares times with the ledger's `proven_ns`, which copies in place now record too. A start that
+finds a recorded problem takes `complete` out of the ledger until the files have passed.
+
+**Not chosen.** Withdrawing at any new time of change. Every update links and unlinks the unchanged files, so each would end in a
+second reading of the whole bundle before a go. A change in the number of names therefore makes only suspects. An edit that puts the
+date back within the same 2 s as such a change is found by that reading.
+
+**Tests.** `tests/system/test_rereading.py`, and `Reports.ARestartDoesNotMakeACopyCompleteWhoseDiskHadFailed`.
+
+**Cost.** After `touch`, `chmod` or `chgrp`, the copy shows as checking until those files have been read, and `complete` is then
+reported again. The hook does not run again. The peer keeps 16 bytes more for each file.

@@ -50,6 +50,7 @@ void Account::start_afresh(const std::string& reason) {
 }
 
 void Account::start_copy() {
+  if (ledger_.served_in_place()) ledger_.proven_ns = 0;
   ledger_.place = Place::staged;
   ledger_.held = Bitmap(ledger_.held.size());
   ledger_.switching = false;

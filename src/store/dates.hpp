@@ -17,6 +17,11 @@ inline std::int64_t next_stamp(std::int64_t now_ns, std::int64_t earlier_stamp_n
   return stamp == 0 ? kStampGrainNs : stamp;
 }
 
+// The first date that the store may give a file which is to be newer than one of `modified_ns`.
+inline std::int64_t stamp_after(std::int64_t modified_ns) {
+  return (std::min(modified_ns, INT64_MAX - kStampGrainNs) / kStampGrainNs + 1) * kStampGrainNs;
+}
+
 // Whether a file bears a date that the store may have given it.
 inline bool is_stamped(const disk::Stat& file) { return file.modified_ns % kStampGrainNs == 0; }
 

@@ -48,7 +48,10 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       installer_(context, account, *location_),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
       put_back_(context.disk, *location_->index, ledger_.path) {
-  if (installed()) return;
+  if (installed()) {
+    scrubber_.proof().carry_on_from(ledger_.proven_ns, ledger_.stamps);
+    return;
+  }
   stager_.files().begin(earlier ? &*earlier : nullptr);
   if (!earlier) return;
   linker_.emplace(context, *location_->index, stager_.files(), location_->top, std::move(*earlier));
@@ -126,7 +129,7 @@ Result<Time> Download::take_turns(Time now) {
     if (next <= now) return {};
     const Result<Time> due = task();
     if (phase_ == Phase::complete && !held().all()) phase_ = Phase::verifying;  // the stager's Lost has said so
-    if (!due || !watcher_.faults().empty() || unread()) withdraw_completion();
+    if (!due || !watcher_.faults().empty() || unread() || scrubber_.proof().written()) withdraw_completion();
     next = std::min(next, KESTREL_TRY(Result<Time>(due)));
     return {};
   };
@@ -167,6 +170,7 @@ Status Download::recover() {
   if (installed()) return watcher_.run();
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
   KESTREL_TRY(scrubber_.retry_cached());
+  stager_.files().review_dates();
   return stager_.whole() ? installer_.approach() : Status{};
 }
 
@@ -227,7 +231,7 @@ Status Download::finish_installed() {
   resume_repairs();
   const auto sound = [&]() -> Result<bool> {
     Status surveyed = watcher_.run();
-    if (!surveyed || damaged()) withdraw_completion();
+    if (!surveyed || damaged() || scrubber_.proof().written()) withdraw_completion();
     KESTREL_TRY(std::move(surveyed));
     return !damaged() && stager_.whole();
   };

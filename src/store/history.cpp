@@ -92,9 +92,10 @@ std::optional<Earlier> History::earlier(const Ledger& newest) const {
   Earlier found = describe(target, newest.repair == Repair::staging ? &newest : installed_before(newest.head), newest);
   if (found.stamp_ns != 0) return found;
   // The output folder may have been renamed. The modes of a private version are then still not the owner's wish.
-  const Ledger* last = newest.proven_ns != 0 ? &newest : nullptr;
+  const auto was_installed = [](const Ledger& ledger) { return ledger.proven_ns != 0 && !ledger.served_in_place(); };
+  const Ledger* last = was_installed(newest) ? &newest : nullptr;
   for (const auto& version : versions_) {
-    if (last == nullptr && version->ledger().proven_ns != 0) last = &version->ledger();
+    if (last == nullptr && was_installed(version->ledger())) last = &version->ledger();
   }
   const auto index = last != nullptr && last->head->is_private ? index_of(*last) : nullptr;
   for (std::uint32_t entry = 0; index && !found.is_private && entry < index->tree.entries().size(); ++entry) {

@@ -200,6 +200,10 @@ Status Keeper::save_first() {
   // A publication's totals are reported only once it is known that it stays where it is.
   if (saved_ || (ledger.place == Place::published && !head()->withdrawn && !out_checked_)) return {};
   if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
+  // What went wrong may have kept the ledger from saying so, and only reading the files shows that it is over.
+  const bool troubled =
+      !ledger.problem.empty() || std::ranges::count(context_.stuck.heads(), head().id(), &bundle::SignedHead::id) > 0;
+  if (troubled && !completed()) account_->set_complete(false);
   account_->set_problem("");
   KESTREL_TRY(account_->save());
   saved_ = true;

@@ -45,6 +45,7 @@ struct Ledger : VersionStatus {
   void hold_all();
   // Whether this machine has had all of it, and so must never go back to an earlier version.
   [[nodiscard]] bool whole() const { return place != Place::staged || in_out() || complete || !origin.empty(); }
+  [[nodiscard]] bool served_in_place() const { return place == Place::published || place == Place::seed; }
   // Whether OUT/NAME holds this version, sound or not.
   [[nodiscard]] bool in_out() const { return place == Place::installed || repair != Repair::none; }
 };

@@ -9,16 +9,26 @@ namespace {
 
 constexpr Duration kCoarseTick = 2s + kTick;
 
+std::uint64_t content_digest(disk::Stat stat) {
+  stat.changed_ns = 0;
+  return Proof::digest(stat);
+}
+
 }  // namespace
 
 Proof::Proof(const bundle::Index& index)
     : index_(index),
-      digests_(index.tree.entries().size()),
+      seen_(index.tree.entries().size()),
       proven_(static_cast<std::uint32_t>(index.segments.size())),
       suspects_(proven_),
       passed_(proven_),
       from_medium_(proven_) {
   for (std::uint32_t segment = 0; segment < suspects_.size(); ++segment) suspects_.set(segment);
+}
+
+void Proof::carry_on_from(std::int64_t proven_ns, Stamps stamps) {
+  earlier_proven_ns_ = proven_ns;
+  earlier_stamps_ = std::move(stamps);
 }
 
 std::uint64_t Proof::digest(const disk::Stat& stat) {
@@ -30,10 +40,12 @@ std::uint64_t Proof::digest(const disk::Stat& stat) {
   return sum | 1;
 }
 
-bool Proof::as_last_seen(std::uint32_t entry, const disk::Stat& stat) const { return digests_[entry] == digest(stat); }
+bool Proof::as_last_seen(std::uint32_t entry, const disk::Stat& stat) const {
+  return seen_[entry].digest == digest(stat);
+}
 
 void Proof::remember(std::uint32_t entry, const disk::Stat& stat) {
-  digests_[entry] = digest(stat);
+  seen_[entry] = {digest(stat), content_digest(stat), stat.names};
   if (stat.size == 0) return;  // any write would show in that
   if (coarsely_dated(stat)) unsteady_for_ = kCoarseTick;
   if (stat.modified_ns != stamp_ns_) unsteady_for_ = std::max(unsteady_for_, kTick);
@@ -44,14 +56,27 @@ Time Proof::steady_at(Time now) {
   return steady_at_;
 }
 
+bool Proof::may_be_written(std::uint32_t entry, const disk::Stat& stat) const {
+  const Seen& seen = seen_[entry];
+  if (seen.digest != 0) return stat.names == seen.names || content_digest(stat) != seen.content_digest;
+  return earlier_proven_ns_ != 0 && stat.changed_ns > earlier_proven_ns_ &&
+         (stat.names == 1 || !earlier_stamps_.contains(stat.modified_ns));
+}
+
 void Proof::observe(std::uint32_t entry, const disk::Stat& stat) {
   if (as_last_seen(entry, stat)) return;
-  const bool first_look = digests_[entry] == 0;
+  const bool first_look = seen_[entry].digest == 0, written = may_be_written(entry, stat);
   remember(entry, stat);
-  if (!first_look) suspect_file(entry);  // no segment can have been proven before that
+  if (written) return suspect_file(entry);
+  if (!first_look) suspect_segments(entry);  // no segment can have been proven before that
 }
 
 void Proof::suspect_file(std::uint32_t entry) {
+  if (!written_ && index_.tree.entries()[entry].size > 0) written_ = entry;
+  suspect_segments(entry);
+}
+
+void Proof::suspect_segments(std::uint32_t entry) {
   const auto [first, end] = index_.segments_of(entry);
   for (std::uint32_t segment = first; segment < end; ++segment) suspect(segment);
 }
@@ -72,6 +97,7 @@ void Proof::settle(std::uint32_t segment, bool proven) {
   passed_.set(segment, false);
   from_medium_.set(segment, proven);
   cached_.erase(segment);
+  if (proven_.all()) written_.reset();
 }
 
 void Proof::settle(std::uint32_t segment, const SegmentCheck& check) {

@@ -19,6 +19,7 @@ Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<con
       watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
       right_(ledger.held.size()) {
   right_.set_range(0, right_.size(), true);
+  scrubber_.proof().carry_on_from(ledger.proven_ns, ledger.stamps);
 }
 
 Time Sentry::step(Time now) {
@@ -27,7 +28,7 @@ Time Sentry::step(Time now) {
   if (now < paused_until_) return paused_until_;
   const Result<Time> next = look(now);
   if (!next) {
-    tell(next.error().message);
+    tell(not_whole(next.error().message));
     watcher_.forget();
     scrubber_.end_survey(kLongAgo);
     return paused_until_ = now + watcher_.pause();
@@ -61,16 +62,22 @@ Result<Time> Sentry::look(Time now) {
 }
 
 std::string Sentry::find_problem() const {
-  if (!wrong_.empty()) return wrong_.begin()->second;
-  if (watcher_.faults().empty()) return "";
-  const std::string path = disk::join(location_.top, location_.index->tree.path(*watcher_.faults().begin()));
-  return fmt::format("{} is missing or changed, or has a database's log beside it", bundle::shown(path));
+  const auto named = [&](std::uint32_t entry) {
+    return bundle::shown(disk::join(location_.top, location_.index->tree.path(entry)));
+  };
+  if (!wrong_.empty()) return not_whole(wrong_.begin()->second);
+  if (!watcher_.faults().empty()) {
+    return not_whole(named(*watcher_.faults().begin()) + " is missing or changed, or has a database's log beside it");
+  }
+  const std::optional<std::uint32_t> written = scrubber_.proof().written();
+  return written ? named(*written) + " may have been changed, and is being read again" : "";
+}
+
+std::string Sentry::not_whole(const std::string& reason) const {
+  return fmt::format("{}, so version {} of {} is not whole here", reason, head_->number, head_->name);
 }
 
 void Sentry::tell(std::string problem) {
-  if (!problem.empty()) {
-    problem += fmt::format(", so version {} of {} is not whole here", head_->number, head_->name);
-  }
   if (problem == problem_) return;
   context_.outputs.notify(Watched{head_.id(), head_, problem.empty()});
   if (!problem.empty()) context_.outputs.notify(Remark{problem});

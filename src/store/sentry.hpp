@@ -24,6 +24,7 @@ class Sentry {
   Result<Time> look(Time now);
   [[nodiscard]] bool complete(const Ledger& ledger) const;
   [[nodiscard]] std::string find_problem() const;
+  [[nodiscard]] std::string not_whole(const std::string& reason) const;
   void tell(std::string problem);
 
   const Context& context_;

@@ -61,7 +61,10 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
       unannounced_(held_) {
   const Bitmap none = held_;
   const Ledger& ledger = account.ledger();
-  if (ledger.place == place && ledger.path == location_->top) held_ = ledger.held;
+  if (ledger.place == place && ledger.path == location_->top) {
+    held_ = ledger.held;
+    proof_.carry_on_from(ledger.proven_ns, {});
+  }
   for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) unannounced_.set(at);
   context.outputs.notify(Planned{account.id(), std::make_shared<const std::vector<BlobRef>>(index_.blobs()), held_,
                                  unannounced_, none, none});
@@ -85,9 +88,14 @@ bool Source::lapsed(Time now) const { return now - kPatience >= away_since_; }
 
 Result<Time> Source::step(Time now) {
   away_since_ = !complaint_.empty() && is_away(context_.disk, location_->top) ? std::min(away_since_, now) : kNever;
+  if (proof_.written()) withdraw_completion();
+  // The rest may take minutes to read.
+  if (recorded_complete() && in_doubt_) KESTREL_TRY(commit());
   if (scrubber_.surveyed_once() && proof_.has_suspects()) {
     if (const Time steady_at = proof_.steady_at(now); now < steady_at) return steady_at;
-    KESTREL_TRY(check(*proof_.next_suspect()));
+    Status checked = check(*proof_.next_suspect());
+    if (!checked) withdraw_completion();
+    KESTREL_TRY(std::move(checked));
     return now;
   }
   const bool held_back = !obstacle_.empty() && complaint_.empty() && account_.ledger().place == place_;
@@ -126,6 +134,8 @@ Status Source::check(std::uint32_t segment) {
 }
 
 void Source::withdraw_completion() {
+  in_doubt_ = true;
+  unsaved_ = unsaved_ || recorded_complete();
   if (std::exchange(completed_, false)) context_.outputs.notify(Lost{account_.id(), {}, false});
 }
 
@@ -170,6 +180,8 @@ Status Source::finish() {
     return {};
   }
   complaint_.clear();
+  in_doubt_ = false;
+  account_.note_proven(watcher_.changed_ns());
   unsaved_ = true;
   KESTREL_TRY(commit());
   if (!sound() || !obstacle_.empty()) return {};  // again, since the sync took time
@@ -187,7 +199,7 @@ Status Source::commit() {
     held_bytes += index_.segments[at].plain.bytes;
   }
   account_.set_held(held_, held_bytes, 0);
-  account_.set_complete(held_.all() && complaint_.empty() && obstacle_.empty());
+  account_.set_complete(held_.all() && !in_doubt_ && obstacle_.empty());
   account_.set_problem(complaint_.empty() ? obstacle_ : complaint_);
   KESTREL_TRY(account_.save());
   unsaved_ = false;

@@ -37,6 +37,9 @@ class Source final : public Holding {
   // How the files differ from what was signed, as far as can be seen without reading them.
   std::string inspect();
   Status finish();
+  [[nodiscard]] bool recorded_complete() const {
+    return account_.ledger().place == place_ && account_.ledger().complete;
+  }
   void complain(const std::string& problem, bool is_damage = true);
 
   const Context& context_;
@@ -51,6 +54,7 @@ class Source final : public Holding {
   std::string complaint_;  // the last one made
   std::string obstacle_;
   bool unsaved_ = false;
+  bool in_doubt_ = false;  // something has spoken against the files since they last passed
   bool completed_ = false, was_whole_ = false;
   Time finish_at_ = kLongAgo, away_since_ = kNever;
 };

@@ -53,6 +53,8 @@ void TreeWriter::begin(const Earlier* installed) {
   earlier_stamp_ns_ = installed != nullptr ? installed->stamp_ns : 0;
   linked_ = Bitmap(linked_.size());
   twins_.clear();
+  later_dates_.clear();
+  redated_.clear();
   survey_.rewind();
   synced_once_ = false;
   dirty_ = ledger_.place == Place::installed;  // a repair's first sync keeps what the linker has made
@@ -119,6 +121,22 @@ Status TreeWriter::choose_stamp() {
   return {};
 }
 
+bool TreeWriter::outdate(std::uint32_t entry, const disk::Stat& stat) {
+  const auto old = context_.disk.stat(disk::join(ledger_.path, index_.tree.path(entry)));
+  if (!old || old->kind != disk::Kind::file || old->modified_ns < stat.modified_ns) return false;
+  // An unchanged file has been given the old one's date on purpose.
+  const bool inherited = stat.modified_ns != ledger_.stamp_ns || twins_.contains(entry) || old->inode == stat.inode;
+  if ((old->modified_ns == stat.modified_ns && inherited) || !redated_.insert(entry).second) return false;
+  account_.inherit_stamp(later_dates_[entry] = stamp_after(old->modified_ns));
+  return true;
+}
+
+std::int64_t TreeWriter::date_of(std::uint32_t entry) const {
+  if (const auto later = later_dates_.find(entry); later != later_dates_.end()) return later->second;
+  const auto twin = twins_.find(entry);
+  return twin != twins_.end() ? twin->second.modified_ns : ledger_.stamp_ns;
+}
+
 // A file's time of change moves with its name, and so would hide a write whose date is put back. Such a write shows
 // again a tick after the move, so writers are kept out until then, or else the file is read once more.
 Status TreeWriter::follow_move(const std::function<Status()>& move) {
@@ -178,11 +196,9 @@ Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::func
   if (spans_segments) gate.lock();
   const bool leased = spans_segments && file.begin_lease();
 
-  const auto twin = twins_.find(entry);
   const Result<disk::Stat> before = file.stat();
   Status changed = before ? change() : tl::unexpected(before.error());
-  const bool stamped =
-      file.set_modified(twin != twins_.end() ? twin->second.modified_ns : ledger_.stamp_ns).has_value();
+  const bool stamped = file.set_modified(date_of(entry)).has_value();
   const Result<disk::Stat> after = file.stat();
   const bool alone = leased && file.end_lease();
 
@@ -362,7 +378,7 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
     if (is_stamped(stat)) keep_date(entry, ledger_.path, stat.modified_ns);
     distrust(entry);
   }
-  bool misshapen = stat.size > wanted.size;
+  bool misshapen = (strict_ && outdate(entry, stat)) || stat.size > wanted.size;
   if (strict_ && !misshapen) misshapen = !modes_.satisfied(KESTREL_TRY(modes_.wanted(entry)), stat, path_of(entry));
   if (!misshapen && !to_reshape_.contains(entry)) return {};
   return shape(entry, *KESTREL_TRY(open(entry)));

@@ -32,6 +32,8 @@ class TreeWriter : private Survey::Visitor {
   void keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns);
   // From the linker: it has given a copy this date.
   void note_date(std::int64_t modified_ns) { account_.inherit_stamp(modified_ns); }
+  // The switch has had to wait, and programs may have written the installed files meanwhile.
+  void review_dates() { redated_.clear(); }
   // Whether a file is a link that is expected to stay one, and so needs no room.
   [[nodiscard]] bool linked(std::uint32_t entry) const { return linked_.test(entry) && !to_reshape_.contains(entry); }
   Modes& modes() { return modes_; }
@@ -50,8 +52,8 @@ class TreeWriter : private Survey::Visitor {
   // After a failure, nothing written since the last success is durable until it is written again.
   Status sync();
 
-  // Both make what is missing and put right what is wrong. Only `run` looks at every mode, sets aside what a user
-  // has added, and parts from linked files that have a writer.
+  // Both make what is missing and put right what is wrong. Only `run` looks at every mode and date, sets aside what a
+  // user has added, and parts from linked files that have a writer.
   Result<bool> survey_step();
   Status survey_run();
 
@@ -68,6 +70,9 @@ class TreeWriter : private Survey::Visitor {
   Status on_stranger(const std::string& relative) override;
 
   Status choose_stamp();
+  // Whether the file needs a later date than the one that it replaces, which is then what date_of gives.
+  bool outdate(std::uint32_t entry, const disk::Stat& stat);
+  [[nodiscard]] std::int64_t date_of(std::uint32_t entry) const;
   Status make_file(std::uint32_t entry);
   // Gives a file its mode, and cuts off what lies past its size.
   Status shape(std::uint32_t entry, disk::File& file);
@@ -111,7 +116,9 @@ class TreeWriter : private Survey::Visitor {
   };
   std::set<std::string> twin_tops_;
   std::map<std::uint32_t, Twin> twins_;
-  disk::Stat top_file_;  // of a bundle of one file, at the last look
+  std::map<std::uint32_t, std::int64_t> later_dates_;  // by entry
+  std::set<std::uint32_t> redated_;  // each only once, or a file that keeps being written would hold up the switch
+  disk::Stat top_file_;              // of a bundle of one file, at the last look
 
   const bool can_sync_all_;
   bool marked_ = false;

@@ -51,6 +51,17 @@ TEST_F(Reports, AFullDiskDoesNotHideANewerVersionEvenAcrossAPowerCut) {
   EXPECT_THAT(StuckList::read(peer.disk, "/state").entries, IsEmpty());
 }
 
+TEST_F(Reports, ARestartDoesNotMakeACopyCompleteWhoseDiskHadFailed) {
+  install(file_v1());
+  peer.stop();
+  StuckList(peer.disk, "/state", publisher()).set(file_v1().head, "the disk has failed");
+  const std::size_t before = peer.completions;
+  peer.between_steps = [&] { EXPECT_TRUE(!newest().complete || peer.completions > before); };
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(file_v1()));
+  EXPECT_TRUE(newest().complete);
+}
+
 TEST_F(Reports, NoProgressIsShownThatAPowerCutTakesBack) {
   for (std::uint64_t changes = 0; changes < 150; ++changes) {
     for (const bool fail : {false, true}) {

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from databases import tampered
-from harness import expect, kestrel, known_bug, occasional_bug, wait_until, write_random
+from harness import expect, kestrel, known_bug, wait_until, write_random
 from mounted import BLIND
 
 
@@ -23,17 +23,6 @@ def repair(source, peer):
     peer.start(peers=[source]).wait_for("complete")
     peer.stop()
     peer.verify()
-
-
-@known_bug("a repair dates the restored file before the edit that it undoes")
-def test_a_repaired_file_is_dated_after_the_edit(site):
-    source, peer, path = site
-    path.chmod(0o644)
-    path.write_text("an edit")
-    edited = path.stat().st_mtime + 600  # as on a share whose clock is ahead, so that load cannot hide the bug
-    os.utime(path, (edited, edited))
-    repair(source, peer)
-    expect(path.stat().st_mtime > edited, "the restored file is the older one")
 
 
 @known_bug("a save by rename closes the signed file to other users")
@@ -82,38 +71,6 @@ def test_closing_a_bundle_closes_the_update_that_is_being_fetched(site, tmp_path
     wait_until(lambda: len(peer.events("progress")) > seen + 5)
     way = [staged, staged.parent, staged.parent.parent]
     expect(any(path.stat().st_mode & 0o007 == 0 for path in way), "others can read the staged file")
-
-
-@known_bug("a copy counts as complete while a large file that was changed is read again")
-def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(fleet, tmp_path):
-    source = fleet.source(write_random(tmp_path / "tree/tiles", 100_000_000).parent)
-    peer = fleet.machine().start(peers=[source])
-    peer.wait_for("complete")
-    peer.stop()
-    peer.start(peers=[source]).wait_for("progress", phase="complete")  # it has read in order, and begins at the start
-    with tampered(peer, "pread64,io_submit", "delay_enter=500ms"):
-        with (peer.out / "maps/tiles").open("r+b") as file:
-            file.seek(90_000_000)
-            file.write(b"edit")
-        wait_until(lambda: (peer.folder / "trace").read_text().count("DELAYED") > 10)
-        expect(peer.events("progress")[-1]["phase"] != "complete", "it counts as complete")
-
-
-@occasional_bug("a fall-back can fail to begin, and after one the newest version's file has too early a date")
-def test_dates_go_forward_after_a_fall_back(fleet, tmp_path):
-    tiles = write_random(tmp_path / "tree/tiles", 1_000_000)
-    source, relay, peer = fleet.source(tiles.parent), fleet.machine(), fleet.machine()
-    relay.start(peers=[source]).wait_for("complete")
-    relay.stop()
-    source.publish(write_random(tmp_path / "next/tiles", 4_000_000, seed=2).parent)
-    peer.start("--down", "2mbit", peers=[source]).wait_for("progress", lambda e: e["decoded_bytes"], version=2)
-    source.kill()
-    relay.start(peers=[peer])
-    peer.wait_for("complete", version=1)
-    earlier = (peer.out / "maps/tiles").stat().st_mtime
-    peer.stop()
-    peer.start(peers=[source.start()]).wait_for("complete", version=2)
-    expect((peer.out / "maps/tiles").stat().st_mtime > earlier, "the date has gone back")
 
 
 @known_bug("saved packets are deleted for a version that nobody in reach holds")

@@ -1,0 +1,64 @@
+"""A copy does not count as complete while a file that may have been changed is read again."""
+
+import os
+
+import pytest
+from databases import tampered
+from harness import wait_until, write_random
+
+SIZE, EDIT_AT = 100_000_000, 90_000_000
+
+
+def start_slowly(machine, path):
+    """The peer takes a third of a second to close the file, and so over each part that it reads."""
+    slow = ["-P", path, "-e", "trace=close", "-e", "inject=close:delay_enter=300ms"]
+    machine.launch(["strace", "-D", "-f", "-o", machine.folder / "trace", *slow, *machine.command()])
+    machine.wait_for("listening")
+
+
+def edit(path, forged=False):
+    before = path.stat()
+    with path.open("r+b") as file:
+        file.seek(EDIT_AT)
+        file.write(b"edit")
+    if forged:
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+@pytest.fixture(params=["installed", "published"])
+def copy(request, fleet, tmp_path):
+    """A machine with a complete copy whose peer is stopped, and the copy's one large file."""
+    tiles = write_random(tmp_path / "tree/tiles", SIZE)
+    source = fleet.source(tiles.parent)
+    source.wait_for("complete")
+    machine = source
+    if request.param == "installed":
+        machine = fleet.machine().start(peers=[source])
+        machine.wait_for("complete")
+        machine.stop()
+        tiles = machine.out / "maps/tiles"
+    source.stop()
+    return machine, tiles
+
+
+def assert_incomplete_before_the_edit_is_read(machine):
+    wait_until(lambda: not machine.status()[0]["complete"])
+    assert machine.status()[0]["decoded_bytes"] == SIZE
+    assert "differs" not in machine.log()
+
+
+@pytest.mark.parametrize("forged", [False, True])
+def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(copy, forged):
+    machine, tiles = copy
+    machine.start().wait_for("complete")  # it has read in order, and begins at the start
+    with tampered(machine, "pread64,io_submit", "delay_enter=500ms"):
+        edit(tiles, forged)
+        assert_incomplete_before_the_edit_is_read(machine)
+        wait_until(lambda: machine.events("progress")[-1]["phase"] == "checking files")
+
+
+def test_nor_does_one_that_was_changed_while_the_peer_was_stopped(copy):
+    machine, tiles = copy
+    edit(tiles)
+    start_slowly(machine, tiles)
+    assert_incomplete_before_the_edit_is_read(machine)
