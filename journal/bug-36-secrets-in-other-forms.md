@@ -16,9 +16,15 @@ digits at each alignment. `search_unpacked` walks nested archives with libarchiv
 each, a dry run of `/usr/include` took 0.9 s against 0.35 s, and of `/usr/share/doc` 1.0 s against 0.3 s. A disk image may no
 longer carry `fleet.toml`.
 
-**Still open.** No search can find every form: an encrypted copy cannot be told from noise. This one also ends at an archive
-that lies inside another kind of file, such as a disk image (the expected failure in the same test file), at eight layers, and at
-1 GiB plus a hundred times a file's size.
-
 **What a model testing this fix found.** A compressed disk image was signed: it starts with zeros, which tar takes for its end, so the
 rest was never unpacked. Compression is now undone by itself, and all of its output is searched, before any format is tried.
+
+**Archives inside other files.** A gzipped key inside a disk image was still signed, since unpacking began only where a file or a member
+starts. Data that is no archive is now searched for the first bytes of each format, and unpacked from there. libarchive takes what
+follows an xz or zstd stream for damage and drops its last output, so those are cut to their length first. Eight more forms in
+the same test file fail without this. It costs a second reading of each file. On a busy machine, one run each, a dry run of 1 GiB of
+noise took 2.2 s against 0.9 s, and of 232 MB of small gzipped tiles 3.6 s against 0.2 s.
+
+**Limits.** No search can find every form: an encrypted copy cannot be told from noise. This one does not find compressed data that has no
+signature, as in a PDF or a qcow2 image, nor an archive that an image holds in fragments. Of an archive that lies inside other data which is
+itself packed, it is sure to read only the first 4 MiB. It ends at eight layers, and at 1 GiB plus a hundred times a file's size.

@@ -3,6 +3,9 @@
 #include <archive.h>
 
 #include <cstdio>
+#include <utility>
+
+#include "release/embedded.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -11,6 +14,8 @@ constexpr std::size_t kBlockBytes = 32 << 10;
 constexpr int kLayersMax = 8;
 constexpr std::uint64_t kAllowedBytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t kAllowedGrowth = 100;
+constexpr std::uint64_t kHeaderBytes = 512, kAttemptBytes = 4 << 10;  // what each counts as
+constexpr std::size_t kWindowBytes = 4 << 20;
 
 using Archive = std::unique_ptr<archive, decltype(&archive_read_free)>;
 
@@ -23,19 +28,17 @@ class Stream {
   virtual la_int64_t seek(la_int64_t /*offset*/, int /*whence*/) { return ARCHIVE_FATAL; }
 };
 
-class FileStream final : public Stream {
+class SeekableStream : public Stream {
  public:
-  FileStream(disk::File& file, std::uint64_t size)
-      : file_(file), size_(size), block_(std::min<std::uint64_t>(size, kBlockBytes)) {}
+  explicit SeekableStream(std::uint64_t size) : size_(size) {}
 
-  ByteView next() override {
-    const Result<std::size_t> count = file_.read(at_, block_);
-    if (!count) status = tl::unexpected(count.error());
-    at_ += count.value_or(0);
-    return ByteView(block_).first(count.value_or(0));
+  ByteView next() final {
+    const ByteView block = read(at_, std::min<std::uint64_t>(size_ - at_, kBlockBytes));
+    at_ += block.size();
+    return block;
   }
 
-  la_int64_t seek(la_int64_t offset, int whence) override {
+  la_int64_t seek(la_int64_t offset, int whence) final {
     const std::uint64_t from = whence == SEEK_END ? size_ : at_;
     const std::uint64_t to = offset + (whence == SEEK_SET ? 0 : from);
     if (to > size_) return ARCHIVE_FATAL;
@@ -43,11 +46,43 @@ class FileStream final : public Stream {
     return static_cast<la_int64_t>(to);
   }
 
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+
+ private:
+  virtual ByteView read(std::uint64_t at, std::size_t count) = 0;
+
+  std::uint64_t size_, at_ = 0;
+};
+
+class MemoryStream final : public SeekableStream {
+ public:
+  explicit MemoryStream(ByteView bytes) : SeekableStream(bytes.size()), bytes_(bytes) {}
+
+ private:
+  ByteView read(std::uint64_t at, std::size_t count) override { return bytes_.subspan(at, count); }
+
+  ByteView bytes_;
+};
+
+class FileStream final : public SeekableStream {
+ public:
+  FileStream(disk::File& file, std::uint64_t start, std::uint64_t size)
+      : SeekableStream(size), file_(&file), start_(start) {}
+
+  [[nodiscard]] FileStream from(std::uint64_t offset) const { return {*file_, start_ + offset, size() - offset}; }
+
   Status status;
 
  private:
-  disk::File& file_;
-  std::uint64_t size_, at_ = 0;
+  ByteView read(std::uint64_t at, std::size_t count) override {
+    block_.resize(count);
+    const Result<std::size_t> found = count == 0 ? 0 : file_->read(start_ + at, block_);
+    if (!found) status = tl::unexpected(found.error());
+    return ByteView(block_).first(found.value_or(0));
+  }
+
+  disk::File* file_;
+  std::uint64_t start_;
   Bytes block_;
 };
 
@@ -56,6 +91,7 @@ struct Walk {
   std::uint64_t bytes_left;
   bool found = false;
   [[nodiscard]] bool over() const { return found || bytes_left == 0; }
+  void spend(std::uint64_t bytes) { bytes_left -= std::min(bytes_left, bytes); }
 };
 
 // An archive's present member. All that is read of it is searched, whether or not it is an archive itself.
@@ -76,8 +112,15 @@ class MemberStream final : public Stream {
     window_.erase(window_.begin(), window_.end() - std::min(std::ssize(window_), overlap()));
     window_.insert(window_.end(), block.begin(), block.end());
     walk_.found = walk_.found || walk_.search.finds(window_);
-    walk_.bytes_left -= std::min<std::uint64_t>(walk_.bytes_left, size);
+    walk_.spend(size);
+    if (keeps_start_ && start_.size() < kWindowBytes) start_.insert(start_.end(), block.begin(), block.end());
     return block;
+  }
+
+  // What has been read so far. To find that it is no archive takes far less than is kept.
+  Bytes take_start() {
+    keeps_start_ = false;
+    return std::move(start_);
   }
 
   void drain() {
@@ -90,8 +133,8 @@ class MemberStream final : public Stream {
 
   archive* from_;
   Walk& walk_;
-  Bytes window_;
-  bool is_new_, ended_ = false;
+  Bytes window_, start_;
+  bool is_new_, ended_ = false, keeps_start_ = true;
 };
 
 // Each is named, since some of libarchive's others start programs. The two are used apart, so that all of a compressed
@@ -121,40 +164,87 @@ Archive open(Stream& stream, std::span<const Support> supports, bool seekable) {
   return reader;
 }
 
-void search_content(Stream& stream, Walk& walk, int layer);
+// Each returns how much of the stream it has read, which is 0 if that is not what it looks for.
+std::uint64_t search_content(Stream& stream, Walk& walk, int layer);
+std::uint64_t search_members(Stream& stream, Walk& walk, int layer, bool seekable);
 
-void search_members(Stream& stream, Walk& walk, int layer, bool seekable) {
-  const Archive reader = open(stream, kFormats, seekable);
-  archive_entry* entry = nullptr;
-  while (reader && !walk.over()) {
-    const int result = archive_read_next_header(reader.get(), &entry);
-    if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) return;
-    constexpr std::uint64_t kHeaderBytes = 512;
-    walk.bytes_left -= std::min(walk.bytes_left, kHeaderBytes);
-    if (result != ARCHIVE_OK && result != ARCHIVE_WARN) continue;
-    MemberStream member(reader.get(), walk, true);
-    if (layer + 1 < kLayersMax) search_content(member, walk, layer + 1);
-    member.drain();
+std::uint64_t bytes_read(const Archive& reader) {
+  return std::max<la_int64_t>(archive_filter_bytes(reader.get(), -1), 1);
+}
+
+// For data that is no archive itself, but may have some inside. `window` has what was taken from the stream already.
+// `file` is the stream, if that is a file. In any other, only the first kWindowBytes of each archive can be read.
+void search_embedded(Bytes window, Stream& stream, FileStream* file, Walk& walk, int layer) {
+  using Kind = Embedded::Kind;
+  const auto search_one = [&](Stream& one, Kind kind) {
+    walk.spend(kAttemptBytes);
+    if (kind != Kind::zip_member && kind != Kind::seven_zip) return search_content(one, walk, layer + 1);
+    return search_members(one, walk, layer + 1, kind == Kind::seven_zip);
+  };
+  std::uint64_t offset = 0;  // of the window
+  std::uint64_t from = 0;    // within it
+  for (bool ended = layer + 1 >= kLayersMax; !ended && !walk.over();) {
+    while (!ended && window.size() < 2 * kWindowBytes) {
+      const ByteView block = stream.next();
+      window.insert(window.end(), block.begin(), block.end());
+      ended = block.empty();
+    }
+    const std::size_t to = window.size() - (ended ? 0 : kWindowBytes);
+    for (std::optional<Embedded> found; !walk.over() && (found = find_embedded(window, from, to));) {
+      MemoryStream near(ByteView(window).subspan(found->start, found->size.value_or(std::dynamic_extent)));
+      std::optional<FileStream> whole;
+      if (file != nullptr && !found->size) whole.emplace(file->from(offset + found->start));
+      const std::uint64_t read = search_one(whole ? static_cast<Stream&>(*whole) : near, found->kind);
+      if (whole && !whole->status) file->status = whole->status;
+      from = found->start + std::max<std::uint64_t>(read, 1);
+    }
+    window.erase(window.begin(), window.begin() + static_cast<std::ptrdiff_t>(to));
+    offset += to;
+    from -= std::min<std::uint64_t>(from, to);
   }
 }
 
-void search_content(Stream& stream, Walk& walk, int layer) {
+void finish(MemberStream& member, bool was_unpacked, Walk& walk, int layer) {
+  if (!was_unpacked) search_embedded(member.take_start(), member, nullptr, walk, layer);
+  member.drain();
+}
+
+std::uint64_t search_members(Stream& stream, Walk& walk, int layer, bool seekable) {
+  const Archive reader = open(stream, kFormats, seekable);
+  archive_entry* entry = nullptr;
+  std::uint64_t read = 0;
+  while (reader && !walk.over()) {
+    const int result = archive_read_next_header(reader.get(), &entry);
+    if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) break;
+    walk.spend(kHeaderBytes);
+    if (result != ARCHIVE_OK && result != ARCHIVE_WARN) continue;
+    MemberStream member(reader.get(), walk, true);
+    finish(member, layer + 1 < kLayersMax && search_content(member, walk, layer + 1) > 0, walk, layer);
+    read = bytes_read(reader);
+  }
+  return read;
+}
+
+std::uint64_t search_content(Stream& stream, Walk& walk, int layer) {
   const Archive reader = open(stream, kCompressions, false);
   archive_entry* entry = nullptr;
-  if (!reader || archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) return;
+  if (!reader || archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) return 0;
   const bool compressed = archive_filter_count(reader.get()) > 1;
   if (!compressed && stream.seek(0, SEEK_SET) == 0) return search_members(stream, walk, layer, true);
   MemberStream plain(reader.get(), walk, compressed);
-  search_members(plain, walk, layer, false);
-  plain.drain();
+  const std::uint64_t read = search_members(plain, walk, layer, false);
+  if (!compressed) return read;
+  finish(plain, read > 0, walk, layer);
+  return bytes_read(reader);
 }
 
 }  // namespace
 
 Result<bool> search_unpacked(disk::File& file, std::uint64_t size, const Search& search) {
-  FileStream stream(file, size);
+  FileStream stream(file, 0, size);
   Walk walk{search, kAllowedBytes + kAllowedGrowth * size};
-  search_content(stream, walk, 0);
+  if (search_content(stream, walk, 0) == 0 && stream.seek(0, SEEK_SET) == 0)
+    search_embedded({}, stream, &stream, walk, 0);
   KESTREL_TRY(stream.status);
   return walk.found;
 }

@@ -2,6 +2,7 @@
 
 import base64
 import bz2
+import ctypes
 import gzip
 import io
 import lzma
@@ -10,7 +11,7 @@ import tarfile
 import zipfile
 
 import pytest
-from harness import expect, kestrel, known_bug
+from harness import kestrel
 
 FILLER = random.Random(1).randbytes(300_000)
 
@@ -31,10 +32,21 @@ def zipped(data):
     return made.getvalue()
 
 
+def zstd_packed(data):
+    library, packed = ctypes.CDLL("libzstd.so.1"), ctypes.create_string_buffer(len(data) + 1000)
+    size = library.ZSTD_compress(packed, ctypes.c_size_t(len(packed)), data, ctypes.c_size_t(len(data)), 3)
+    return packed.raw[:size]
+
+
+def in_image(data, at=1):
+    return bytes(4096) + FILLER * at + data + bytes(100) + FILLER
+
+
 def recoded(encoding):
     return lambda data: data.decode().encode(encoding)
 
 
+PACKERS = {"gz": gzip.compress, "bz2": bz2.compress, "xz": lzma.compress, "zst": zstd_packed, "zip": zipped}
 FORMS = {
     "utf-16": [recoded("utf-16")],
     "utf-16-be": [recoded("utf-16-be")],
@@ -51,6 +63,10 @@ FORMS = {
     "tar.xz": [tarred, lzma.compress],
     "zip": [zipped],
     "utf-16 in a zip in a tar.gz in a zip": [recoded("utf-16"), zipped, tarred, gzip.compress, zipped],
+    **{f"{name} in a disk image": [lambda data: data * 5, pack, in_image] for name, pack in PACKERS.items()},
+    "large tar.gz in a disk image": [lambda data: FILLER * 40 + data * 5, tarred, gzip.compress, in_image],
+    "zip far into a compressed disk image": [zipped, lambda data: in_image(data, at=27), gzip.compress],
+    "gz in a disk image in a tar": [lambda data: data * 5, gzip.compress, in_image, tarred],
 }
 
 
@@ -76,9 +92,3 @@ def test_a_broken_archive_is_signed_like_any_file(fleet):
     for steps in ([tarred, gzip.compress], [zipped], [lzma.compress]):
         assert publish(fleet, FILLER, [*steps, lambda data: data[: len(data) // 2]]) == ""
         assert publish(fleet, FILLER, [*steps, lambda data: data[:20] + FILLER]) == ""
-
-
-@known_bug("an archive is unpacked only where a file or a member starts")
-def test_a_compressed_copy_inside_a_disk_image_is_refused(fleet):
-    said = publish(fleet, fleet.key.read_bytes() * 5, [gzip.compress, lambda data: FILLER + data])
-    expect("to the whole fleet" in said, "it was signed")
