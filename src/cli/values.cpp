@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "host/letter_case.hpp"
 #include "host/system.hpp"
 
 namespace kestrel::cli {
@@ -59,11 +60,7 @@ std::string_view trimmed(std::string_view text) {
   return first == std::string_view::npos ? "" : text.substr(first, text.find_last_not_of(kSpaces) + 1 - first);
 }
 
-std::string lower_case(std::string_view text) {
-  std::string lower(text);
-  for (char& c : lower) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-  return lower;
-}
+std::string lower_case(std::string_view text) { return host::fold_case(text); }
 
 Result<bool> parse_switch(std::string_view text) {
   const std::string word = lower_case(trimmed(text));

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "host/letter_case.hpp"
+
 namespace kestrel::console {
 namespace {
 
@@ -67,14 +69,17 @@ Json describe(const Site& site) {
   return json;
 }
 
+std::string searchable(std::string_view text) {
+  std::string folded = host::fold_case(text);
+  std::ranges::replace(folded, '_', ' ');
+  return folded;
+}
+
 bool is_listed(const Peer& peer, const Listing& listing) {
-  const auto fold = [](unsigned char letter) { return letter == '_' ? ' ' : std::tolower(letter); };
-  const auto matches = [&](std::string_view text) {
-    return !std::ranges::search(text, listing.search, {}, fold, fold).empty();
-  };
+  const std::string sought = searchable(listing.search);
+  const auto matches = [&](std::string_view text) { return searchable(text).find(sought) != std::string::npos; };
   const census::PeerStatus& status = peer.row.status;
-  const auto lower = [](unsigned char letter) { return std::tolower(letter); };
-  if (listing.site && !std::ranges::equal(status.site, *listing.site, {}, lower, lower)) return false;
+  if (listing.site && host::fold_case(status.site) != host::fold_case(*listing.site)) return false;
   return listing.search.empty() || matches(status.name) || matches(status.site) || matches(name_of(peer.state)) ||
          (listing.search.size() >= 6 && to_hex(peer.row.id).starts_with(listing.search));
 }

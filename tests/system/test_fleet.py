@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import urllib.error
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -267,3 +268,19 @@ def test_the_page_in_a_browser(fleet, bundle, tmp_path):
 
         source.kill()
         wait_until(lambda: browser.texts("#verdict") == ["UNKNOWN"])
+
+
+def test_the_search_ignores_the_case_of_any_letter(fleet, bundle):
+    source = fleet.source(bundle, "--name", "École", "--site", "Ολύμπος", "--http", "0")
+    page_says(source, lambda view: view["known"] == 1)
+    matching = {"search=ÉCOLE": 1, "search=école": 1, "search=e\u0301co": 1, "site=ΟΛΎΜΠΟΣ": 1, "search=ècole": 0}
+    for query, count in matching.items():
+        assert json.loads(get(source, "fleet.json?" + urllib.parse.quote(query, safe="=")))["matching"] == count, query
+    assert json.loads(get(source, "fleet.json?search=%FF"))["matching"] == 0
+
+
+def test_letter_case_does_not_matter_in_any_label(fleet, bundle):
+    source = fleet.source(bundle, "--site", "Kélé")
+    for number, site in enumerate(["KÉLÉ", "ke\u0301le\u0301"]):
+        join(fleet, source, f"laptop{number}", "--site", site)
+    assert [site["name"] for site in ask_json(fleet, source, "--expect", "3", "--wait")["sites"]] == ["kélé"]

@@ -1,10 +1,9 @@
 """Open bugs of the fleet's view. See the README's known issues."""
 
-import json
 import shutil
 
 from harness import expect, known_bug, write_random
-from test_fleet import ask_json, by_name, get, join
+from test_fleet import ask_json, by_name, join
 from test_last_word import verdict_after_a_colleague_publishes
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
@@ -50,13 +49,6 @@ def test_a_restored_publisher_that_has_signed_nothing_since_prevents_no_go(fleet
             shutil.copytree(source.state, restored.state)
     restored.start(peers=[source.start()]).wait_for("complete", version=35)
     expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
-
-
-@known_bug("the page's search minds the case of letters that are not ASCII")
-def test_the_search_ignores_the_case_of_any_letter(fleet, tmp_path):
-    source = fleet.source(write_random(tmp_path / "small", 100), "--name", "\u00c9cole", "--http", "0")
-    assert json.loads(get(source, "fleet.json?search=%C3%89COLE"))["matching"] == 1
-    expect(json.loads(get(source, "fleet.json?search=%C3%A9cole"))["matching"] == 1, "it finds nothing")
 
 
 @known_bug("an unchanged publish with no peer running prevents a go once another machine publishes")

@@ -3,23 +3,10 @@
 import shutil
 import subprocess
 
-from harness import events_in, expect, kestrel, known_bug, wait_until, write_random, write_tree
+from harness import expect, known_bug, wait_until, write_random, write_tree
 from installation import System
 from mounted import run
 from small_disk import SmallDisk
-
-
-@known_bug("site labels that differ only in the case of a letter with an accent make two sites")
-def test_letter_case_does_not_matter_in_any_label(fleet):
-    first = fleet.machine().start("--site", "Kélé")
-    second = fleet.machine().start("--site", "KÉLÉ", peers=[first])
-    options = ["--fleet", fleet.file, "--config", "/dev/null", "--peer", second.address, "--json", "--all"]
-
-    def sites():
-        peers = events_in(kestrel("fleet", *options, code=1).stdout)[-1]["peers"]
-        return len(peers) == 2 and {peer["site"] for peer in peers}
-
-    expect(len(wait_until(sites)) == 1, "they are two sites")
 
 
 @known_bug("an installation from the stick hides the program of a later Debian package")

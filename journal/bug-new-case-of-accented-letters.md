@@ -1,0 +1,12 @@
+# The case of accented letters made two sites
+
+**Found by** models testing the page and the settings. `Kélé` and `KÉLÉ` were two sites, and a search for `école` did not find `École`.
+
+**Cause.** Labels and searches were lowered byte by byte, which changes only ASCII.
+
+**Fix.** One function, `host::fold_case`, folds the case and composes the accents with utf8proc. Text that is not UTF-8 is lowered as before.
+The C library's `towlower` needs a locale, which a static program on a bare machine may not have.
+
+**Tests.** The last two of `tests/system/test_fleet.py`, which fail without it.
+
+**Cost.** One more library, which Debian also ships as a static archive. A label is shown folded, so `Straße` becomes `strasse`.

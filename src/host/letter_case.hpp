@@ -1,0 +1,13 @@
+// Text as people type it, in any script.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace kestrel::host {
+
+// The same for texts that differ only in letter case, or in how an accent is encoded. In one that is not UTF-8, only
+// ASCII letters change.
+std::string fold_case(std::string_view text);
+
+}  // namespace kestrel::host
