@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 from browser import Browser
-from harness import occasional_bug, wait_until, write_random
+from harness import wait_until, write_random
 from test_fleet import ask_json, by_name, get, join, own_cache  # noqa: F401
 from test_go import office, page_once, state_of  # noqa: F401
 
@@ -105,7 +105,6 @@ def test_a_go_expires_while_the_operator_uses_the_page(fleet, office, tmp_path):
         wait_until(lambda: browser.texts("#verdict") == ["GO"])
 
 
-@occasional_bug("a peer that serves the page can stay silent after a pause")
 def test_the_page_in_a_browser_shows_no_go_when_its_peer_resumes_behind_the_fleet(fleet, office, tmp_path):
     watcher = join(fleet, office, "watcher", "--http", "0", "--link-rtt", "600", "--down", "200kbit")
     with Browser(tmp_path / "browser") as browser:
