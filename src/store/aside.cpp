@@ -4,12 +4,15 @@
 #include <map>
 
 #include "bundle/names.hpp"
+#include "store/in_use.hpp"
 #include "store/installer.hpp"
+#include "store/sharing.hpp"
 
 namespace kestrel::store {
 namespace {
 
 constexpr std::uint64_t kNamedMax = 1000;
+constexpr int kCopiesMax = 10;  // of a file that keeps changing
 constexpr std::uint64_t kMemoBytesMax = 1 << 10;
 
 std::map<std::uint64_t, std::string> by_number(disk::FileSystem& disk, const std::string& out,
@@ -23,6 +26,20 @@ std::map<std::uint64_t, std::string> by_number(disk::FileSystem& disk, const std
     if (error == std::errc{} && end == digits.end()) numbered[number] = disk::join(paths::aside(out), entry.name);
   }
   return numbered;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path
+Status copy_tree(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  const disk::Kind kind = KESTREL_TRY(disk.stat(from)).kind;
+  if (kind == disk::Kind::file) return copy_file(disk, from, to);
+  if (kind == disk::Kind::link) return disk.make_link(to, KESTREL_TRY(disk.read_link(from)));
+  if (kind != disk::Kind::folder) return {};
+  KESTREL_TRY(disk::check_not_mounted(disk, from));
+  KESTREL_TRY(disk.make_private_folder(to));
+  for (const disk::Entry& entry : KESTREL_TRY(disk.list(from))) {
+    KESTREL_TRY(copy_tree(disk, disk::join(from, entry.name), disk::join(to, entry.name)));
+  }
+  return disk.sync_folder(to);
 }
 
 }  // namespace
@@ -72,7 +89,7 @@ std::string Aside::name_for(const std::string& path) const {
   return rest.starts_with('/') ? rest.substr(1) : bundle_name_ + rest;
 }
 
-Status Aside::move(std::vector<std::string> paths) {
+Status Aside::prepare(std::vector<std::string>& paths) {
   disk::FileSystem& disk = context_.disk;
   std::erase_if(paths, [&](const std::string& path) { return !exists(disk, path).value_or(true); });
   if (batch_.empty()) {
@@ -86,6 +103,12 @@ Status Aside::move(std::vector<std::string> paths) {
     KESTREL_TRY(start_batch());
     KESTREL_TRY(make_way(paths));
   }
+  return {};
+}
+
+Status Aside::move(std::vector<std::string> paths) {
+  disk::FileSystem& disk = context_.disk;
+  KESTREL_TRY(prepare(paths));
   for (const std::string& path : paths) {
     const std::string place = disk::join(batch_, name_for(path));
     KESTREL_TRY(move_tree(disk, path, place));
@@ -96,6 +119,48 @@ Status Aside::move(std::vector<std::string> paths) {
     announce(path, place);
   }
   return {};
+}
+
+bool Aside::needs_copies(const std::vector<std::string>& paths, std::int64_t since_ns) const {
+  disk::FileSystem& disk = context_.disk;
+  int copies = 0;
+  for (const std::string& batch : list_aside(disk, context_.config.out, bundle_name_)) {
+    const auto differs = [&](const std::string& path, const disk::Stat& stat) {
+      const auto copy = disk.stat(disk::join(batch, name_for(path)));
+      return !copy || copy->size != stat.size || copy->modified_ns != stat.modified_ns;
+    };
+    if (std::ranges::none_of(paths, [&](const std::string& path) { return any_file(disk, path, differs); })) return false;
+    const auto is_recent = [&](const std::string& path) {
+      return disk.stat(disk::join(batch, name_for(path))).value_or(disk::Stat{}).modified_ns > since_ns;
+    };
+    if (std::ranges::any_of(paths, is_recent)) ++copies;
+  }
+  return copies < kCopiesMax;
+}
+
+Status Aside::copy(std::vector<std::string> paths, std::int64_t since_ns) {
+  disk::FileSystem& disk = context_.disk;
+  if (!needs_copies(paths, since_ns)) return {};
+  std::erase_if(paths, [&](const std::string& path) { return !exists(disk, path).value_or(true); });
+  // All are copied first, so that a failure begins no batch.
+  const std::string spare = top_ + std::string(paths::kCopySuffix);
+  const auto spare_for = [&](const std::string& path) { return disk::join(spare, disk::name_of(path)); };
+  const auto copy_all = [&]() -> Status {
+    KESTREL_TRY(disk::remove_tree(disk, spare));
+    KESTREL_TRY(disk.make_private_folder(spare));
+    for (const std::string& path : paths) KESTREL_TRY(copy_tree(disk, path, spare_for(path)));
+    KESTREL_TRY(prepare(paths));
+    for (const std::string& path : paths) {
+      const std::string place = disk::join(batch_, name_for(path));
+      KESTREL_TRY(move_tree(disk, spare_for(path), place));
+      KESTREL_TRY(disk.sync_folder(disk::parent_of(place)));
+      announce(path, place);
+    }
+    return {};
+  };
+  Status copied = copy_all();
+  std::ignore = disk::remove_tree(disk, spare);
+  return copied;
 }
 
 Status Aside::finish() {

@@ -21,6 +21,8 @@ class Aside {
 
   // Durably moves those of `paths` that exist, into the same folder. Each starts with the top.
   Status move(std::vector<std::string> paths);
+  // The same with copies, unless a folder has such copies already, or there are ten that are dated after `since_ns`.
+  Status copy(std::vector<std::string> paths, std::int64_t since_ns);
   // No more is to be expected from that tree.
   Status finish();
   // Its path in the bundle. A lone file has the bundle's name.
@@ -28,6 +30,9 @@ class Aside {
 
  private:
   [[nodiscard]] std::string memo() const { return top_ + std::string(paths::kAsideMemoSuffix); }
+  // Drops the paths that do not exist, and finds or starts a batch that has room for the rest.
+  Status prepare(std::vector<std::string>& paths);
+  [[nodiscard]] bool needs_copies(const std::vector<std::string>& paths, std::int64_t since_ns) const;
   // Whether the batch has the folders for all of these, and none of their names.
   Result<bool> make_way(const std::vector<std::string>& paths);
   Result<bool> make_way(const std::string& place);

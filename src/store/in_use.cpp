@@ -7,6 +7,20 @@
 
 namespace kestrel::store {
 
+bool any_file(disk::FileSystem& disk, const std::string& path, const FileTest& test) {
+  for (std::vector todo{path}; !todo.empty();) {
+    const std::string at = std::move(todo.back());
+    todo.pop_back();
+    const disk::Stat stat = disk.stat(at).value_or(disk::Stat{});
+    if (stat.kind == disk::Kind::file && test(at, stat)) return true;
+    if (stat.kind != disk::Kind::folder) continue;
+    for (const disk::Entry& entry : disk.list(at).value_or(std::vector<disk::Entry>{})) {
+      todo.push_back(disk::join(at, entry.name));
+    }
+  }
+  return false;
+}
+
 std::string_view principal_of(std::string_view path) {
   for (const std::string_view suffix : kCompanionSuffixes) {
     if (!path.ends_with(suffix)) continue;
@@ -17,20 +31,10 @@ std::string_view principal_of(std::string_view path) {
 }
 
 bool has_writer(disk::FileSystem& disk, const std::string& path) {
-  for (std::vector todo{path}; !todo.empty();) {
-    const std::string at = std::move(todo.back());
-    todo.pop_back();
-    const disk::Kind kind = disk.stat(at).value_or(disk::Stat{}).kind;
-    if (kind == disk::Kind::folder) {
-      for (const disk::Entry& entry : disk.list(at).value_or(std::vector<disk::Entry>{})) {
-        todo.push_back(disk::join(at, entry.name));
-      }
-    } else if (kind == disk::Kind::file) {
-      const auto file = disk.open(at, disk::Access::read);
-      if (file ? (*file)->writers() == disk::Writers::some : file.error().kind == Error::Kind::busy) return true;
-    }
-  }
-  return false;
+  return any_file(disk, path, [&](const std::string& at, const disk::Stat& /*stat*/) {
+    const auto file = disk.open(at, disk::Access::read);
+    return file ? (*file)->writers() == disk::Writers::some : file.error().kind == Error::Kind::busy;
+  });
 }
 
 bool in_use(disk::FileSystem& disk, const std::string& path) {
@@ -43,6 +47,12 @@ bool in_use(disk::FileSystem& disk, const std::string& path) {
 bool hides_writers(disk::FileSystem& disk, const std::string& path) {
   const auto file = disk.open(path, disk::Access::read);
   return !file || (*file)->writers() != disk::Writers::none;
+}
+
+bool hides_others_writers(disk::FileSystem& disk, const std::string& path) {
+  return any_file(disk, path, [&](const std::string& at, const disk::Stat& stat) {
+    return stat.owner != disk.user().id && hides_writers(disk, at);
+  });
 }
 
 bool has_outlasted_programs(disk::FileSystem& disk, const std::string& top) {

@@ -1,6 +1,8 @@
 // Files that other programs are using, which must be neither deleted nor parted from the files that go with them.
 #pragma once
 
+#include <functional>
+
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
@@ -11,6 +13,10 @@ constexpr std::array<std::string_view, 3> kCompanionSuffixes{"-wal", "-journal",
 // The path that `path` would be a companion of, or else `path` itself.
 std::string_view principal_of(std::string_view path);
 
+using FileTest = std::function<bool(const std::string& path, const disk::Stat&)>;
+// Whether the file at `path`, or any beneath it, passes.
+bool any_file(disk::FileSystem& disk, const std::string& path, const FileTest& test);
+
 // Whether a program is known to have this file open for writing, or any file beneath this folder.
 bool has_writer(disk::FileSystem& disk, const std::string& path);
 // The same, for the files that go with it too.
@@ -18,6 +24,8 @@ bool in_use(disk::FileSystem& disk, const std::string& path);
 
 // Whether nothing proves that this file has no writer, as on a share, or for another user's file.
 bool hides_writers(disk::FileSystem& disk, const std::string& path);
+// Whether that is so of another user's file at or beneath `path`.
+bool hides_others_writers(disk::FileSystem& disk, const std::string& path);
 // Whether the machine has been started since the first call for the replaced tree at `top`, which a memo beside it
 // records. No program then has its files open any more.
 bool has_outlasted_programs(disk::FileSystem& disk, const std::string& top);

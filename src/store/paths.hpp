@@ -13,6 +13,7 @@ constexpr std::string_view kSavedLogSuffix = ".saved";
 constexpr std::string_view kBootMemoSuffix = ".boot";
 constexpr std::string_view kClosedMemoSuffix = ".closed";
 constexpr std::string_view kAsideMemoSuffix = ".aside";
+constexpr std::string_view kCopySuffix = ".copy";
 constexpr std::string_view kGoingMark = ".going.";
 
 // Held by the peer, to keep out a second one.

@@ -187,17 +187,29 @@ Status Pruner::set_aside(const std::string& path) {
   // A log with content makes the file beside it somebody's work too, whatever its own bytes are.
   const bool is_log = found->kind == disk::Kind::file && found->size > 0 && disk::logged_file(path);
   const std::string first = is_log ? std::string(principal_of(path)) : path;
-  if (is_log) KESTREL_TRY(unshare(first));
-  KESTREL_TRY(pair_with_stray_logs(first));
   std::vector<std::string> together{first};
   for (const std::string_view suffix : kCompanionSuffixes) together.push_back(first + std::string(suffix));
+  const auto hidden = [&](const std::string& it) { return hides_others_writers(disk_, it); };
+  if (std::ranges::any_of(together, hidden) && !has_outlasted_programs()) return set_copies_aside(std::move(together));
+  if (is_log) KESTREL_TRY(unshare(first));
+  KESTREL_TRY(pair_with_stray_logs(first));
   return aside_.move(together);
+}
+
+// Whoever collects _aside removes its folders, and a program that had a file open there would write to nothing.
+Status Pruner::set_copies_aside(std::vector<std::string> paths) {
+  const Status copied = aside_.copy(std::move(paths), tree_.stamp_ns);
+  return failure(Error::Kind::denied,
+                 "the peer cannot tell whether a program still has these files open, and another user has added or "
+                 "changed some. They move to _aside once this machine has been restarted. {}",
+                 copied ? "The copies that are there until then may lack later writes"
+                        : "No copy could be put there meanwhile: " + copied.error().message);
 }
 
 Status Pruner::unshare(const std::string& path) {
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  const std::string relative = path == tree_.top ? "" : aside_.name_for(path), spare = tree_.top + ".copy";
+  const std::string relative = path == tree_.top ? "" : aside_.name_for(path), spare = tree_.top + std::string(paths::kCopySuffix);
   if (found->kind != disk::Kind::file || !has_newer_name(relative, *found)) return {};
   KESTREL_TRY(disk::remove_tree(disk_, spare));
   Status copied = copy_file(disk_, path, spare);
@@ -230,10 +242,9 @@ Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
   return any;
 }
 
-bool Pruner::may_be_open(const std::string& path) {
-  if (!hides_writers(disk_, path)) return false;
-  if (!outlasted_programs_) outlasted_programs_ = has_outlasted_programs(disk_, tree_.top);
-  return !*outlasted_programs_;
+bool Pruner::has_outlasted_programs() {
+  if (!outlasted_programs_) outlasted_programs_ = store::has_outlasted_programs(disk_, tree_.top);
+  return *outlasted_programs_;
 }
 
 void Pruner::remove_some_files() {
@@ -265,7 +276,7 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   if (!goes) wait_for(path);
   const bool left_aside = !trouble_ || !in_use_.empty();
   if (!goes || (is_file && left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
-  if (is_file && !shared && may_be_open(path)) {
+  if (is_file && !shared && hides_writers(disk_, path) && !has_outlasted_programs()) {
     if (signed_files_ == Signed::keep) return {};
     return failure(Error::Kind::denied,
                    "the peer cannot tell whether a program still has these files open, so it removes them once this "

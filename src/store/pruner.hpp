@@ -61,12 +61,12 @@ class Pruner : private Survey::Visitor {
   // Whether the newest version was signed with these very bytes in the same place, as OUT/NAME can show.
   bool is_in_newest(const bundle::Slice& slice);
   Status set_aside(const std::string& path);
+  Status set_copies_aside(std::vector<std::string> paths);
   // Puts a copy in the place of a file that a newer tree has too, so that its log goes on fitting it.
   Status unshare(const std::string& path);
   // Sets a copy of this file aside with each log in a newer tree that may be its own. Returns whether there was one.
   Result<bool> pair_with_stray_logs(const std::string& path);
-  // Whether a program could have this file open for writing, unseen.
-  bool may_be_open(const std::string& path);
+  bool has_outlasted_programs();
   void remove_some_files();
   // Adds a file or link to `items`, if it is to go.
   Status choose(std::uint32_t entry, std::vector<Disposal::Item>& items);

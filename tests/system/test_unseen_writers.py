@@ -1,9 +1,11 @@
 """The kernel gives a peer that is not root no lease on another user's file."""
 
 import os
+import shutil
 
 import pytest
 from harness import wait_until, write_random
+from mounted import BLIND
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root to give a file away")
@@ -27,3 +29,29 @@ def test_a_file_that_may_have_a_writer_stays_until_the_machine_has_been_restarte
     peer.launch(command)
     [kept] = wait_until(lambda: list(peer.out.glob("_aside/*/table")))
     assert kept.read_bytes().endswith(b"late")
+
+
+@pytest.mark.parametrize("name", ["mine", "folder/mine", "table"])
+def test_another_users_open_file_outlasts_the_removal_of_what_was_set_aside(fleet, tmp_path, name):
+    source, peer = fleet.source(write_random(tmp_path / "tree/table", 1000).parent), fleet.machine()
+    peer.start(peers=[source]).wait_for("complete")
+    peer.stop()
+    command = [*BLIND, *peer.command(peers=[source])]
+    with write_random(peer.out / "maps" / name, 100).open("ab", buffering=0) as file:
+        os.fchown(file.fileno(), 12345, -1)
+        early = (peer.out / "maps" / name).read_bytes()
+        peer.launch(command)
+        source.publish(write_random(tmp_path / "tree/table", 1000, seed=2).parent)
+        peer.wait_for("complete", version=2)
+        [shown] = wait_until(lambda: list(peer.out.glob(f"_aside/*/{name}")))
+        peer.stop()
+        assert shown.read_bytes() == early
+        shutil.rmtree(peer.out / "_aside")
+        file.write(b"late")
+        inode = os.fstat(file.fileno()).st_ino
+
+    for memo in peer.out.glob(".kestrel/*.boot"):
+        memo.write_text("an earlier start of the machine")
+    peer.launch(command)
+    [kept] = wait_until(lambda: list(peer.out.glob(f"_aside/*/{name}")))
+    assert (kept.stat().st_ino, kept.read_bytes()) == (inode, early + b"late")
