@@ -5,7 +5,9 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "store/in_use.hpp"
 #include "store/proof.hpp"
+#include "store/stoppers.hpp"
 #include "store/super_journals.hpp"
 #include "store/survey.hpp"
 
@@ -20,7 +22,7 @@ constexpr Duration kQuiet = 500ms;
 constexpr Duration kPatience = 8s;
 constexpr int kTriesMax = 4;
 // An open is seldom held up. If they keep coming after the move, a program reaches the old tree by its working folder
-// or a mount. It finds its logs that way too, so it is in no danger, and it would never stop.
+// or a mount. It is in no danger from the move, and it would never stop.
 constexpr int kStragglersMax = 2;
 constexpr std::size_t kGuardedMax = 400;  // open files for each tree. Any more are only checked on the approach
 
@@ -123,6 +125,7 @@ Status Gate::approach() {
     Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(all, first), kQuiet));
     KESTREL_TRY(judge(guard));
     for (const Database& database : batch_of(all, first)) {
+      if (!KESTREL_TRY(lift_stoppers(disk_, top_, database.path))) return hold(database);
       KESTREL_TRY(free_from_super_journal(disk_, top_, database.path));
     }
     if (const Database* used = open_ended ? guard.challenged(kQuiet) : nullptr) return hold(*used);
@@ -130,11 +133,18 @@ Status Gate::approach() {
   return {};
 }
 
+// One program keeps the old file open, and another is about to get the new one, by the same path. Neither may begin a
+// log there. A write-ahead log that is open goes along with its file, but a rollback journal is removed by its path.
+bool Gate::leave_behind(const Database& database) {
+  return database.write_ahead && database.path.starts_with(top_ + '/') && has_writer(disk_, database.path) &&
+         place_stoppers(disk_, successor_of(database));
+}
+
 // A program that the barrier has stopped gets the file that it found, whatever the name means by then. So the name must
 // mean that file again before the program is let through.
 Status Gate::pass(const Move& move) {
   KESTREL_TRY(leaving_.refresh());
-  const std::vector<Database> old_ones = leaving_.list();
+  std::vector<Database> old_ones = leaving_.list();
   std::vector<Database> new_ones = coming_.list();
   std::set<std::string> shared;  // a file that both trees have is the right one either way
   for (const Database& database : old_ones) {
@@ -148,7 +158,13 @@ Status Gate::pass(const Move& move) {
   Duration patience = 2 * kGrace;
   for (int tries = 1;; ++tries) {
     Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), patience));
+    if (patience == kPatience && !behind.with(disk::Writers::some).empty() &&
+        std::erase_if(old_ones, [&](const Database& database) { return leave_behind(database); }) > 0) {
+      patience = kQuiet;
+      continue;
+    }
     KESTREL_TRY(judge(behind));
+    for (const Database& database : old_ones) KESTREL_TRY(remove_stoppers(disk_, successor_of(database)));
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
     KESTREL_TRY(move.there());
     const Database* late = behind.challenged({}, shared);
@@ -166,6 +182,11 @@ Status Gate::pass(const Move& move) {
     if (late == nullptr && kept && move.finish) move.finish();
     if (late == nullptr && (kept || forced)) return kept;
     KESTREL_TRY(move.back());
+    // SQLite makes a relative name absolute. So a program that stands in the old tree may be waiting with the path that
+    // this tree had a moment ago, and which now leads into the other.
+    for (const Database& database : old_ones) {
+      if (database.path.starts_with(top_ + '/')) std::ignore = place_stoppers(disk_, successor_of(database));
+    }
     // Programs have seen the new tree, so the move is made after all, once the others have finished their work. That
     // is worth a long wait if one of them is opening a new database.
     const bool awaited = ahead.challenged(kGrace) != nullptr;

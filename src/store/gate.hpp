@@ -34,6 +34,8 @@ class Gate {
   [[nodiscard]] std::string successor_of(const Database& database) const;
   Status judge(const Guard& guard);
   Status hold(const Database& database);
+  // Whether the move may be made although a program keeps this database open.
+  bool leave_behind(const Database& database);
 
   disk::FileSystem& disk_;
   std::string top_, arriving_;

@@ -136,6 +136,8 @@ Status Pruner::on_stranger(const std::string& relative) {
   return {};
 }
 
+Status Pruner::on_stopper(const std::string& relative) { return disk_.remove(disk::join(tree_.top, relative)); }
+
 Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
   note(tl::unexpected(error));
   return on_missing(entry);

@@ -54,6 +54,7 @@ class Pruner : private Survey::Visitor {
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
+  Status on_stopper(const std::string& relative) override;
   Status on_failure(std::uint32_t entry, const Error& error) override;
 
   bool has_newer_name(const std::string& relative, const disk::Stat& stat);

@@ -5,8 +5,10 @@
 #include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
+#include "store/in_use.hpp"
 #include "store/lone_logs.hpp"
 #include "store/modes.hpp"
+#include "store/stoppers.hpp"
 
 namespace kestrel::store {
 
@@ -84,6 +86,13 @@ Status Watcher::on_wrong(std::uint32_t entry) {
   KESTREL_TRY(on_missing(entry));
   top_is_wrong_ = top_is_wrong_ || entry == 0;
   return {};
+}
+
+Status Watcher::on_stopper(const std::string& relative) {
+  const std::string database(principal_of(relative));
+  if (KESTREL_TRY(lift_stoppers(disk_, top_, disk::join(top_, database)))) return {};
+  const std::optional<std::uint32_t> entry = tree_.find(database);
+  return entry ? fault(*entry) : Status{};
 }
 
 Status Watcher::on_stranger(const std::string& relative) {

@@ -36,6 +36,7 @@ class Watcher : private Survey::Visitor {
   Status on_missing(std::uint32_t entry) override;
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
+  Status on_stopper(const std::string& relative) override;
   Status fault(std::uint32_t entry);
   Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat);
 
