@@ -32,8 +32,10 @@ for which the peer has neither a lease nor the whole process table needs a resta
 **Left.**
 
 - Two programs open a changed database just before and just after the exchange, and the first keeps it for over 8 s. Neither direction is then safe.
-  A lock on the new file cannot stop the second, since a write-ahead log has its locks in `-shm`. `test_open_switch.py` shows it by holding the peer
-  in the exchange. Links to folders that never move would cure it, but change the layout and fail on exFAT. That was not tried.
+  In a folder, the switch is now made with [stoppers](bug-new-relative-name.md) beside the new file, which stay until the old one is closed.
+  `test_undone_switch.py` has the test, seen to fail without them. That leaves a bundle of one file, whose open log has the very name that a stopper
+  would need, and drives with no links. `test_open_switch.py` shows the first by holding the peer in the exchange. With a rollback journal the trees stay
+  moved back, and SQLite refuses the second program's writes.
 - By reading, and not shown: an open that is held up in the kernel for longer than the grace and the sync; a kill of the peer while a program waits at
   the barrier; an idle encrypted database with an unusual name and no log; a connection that is made after the awaited restart and has read nothing;
   and a write to another file of the new tree in the moment before a move back, if the next tries fail too, since the staged tree's check then undoes it.

@@ -2,9 +2,16 @@
 
 **Found by** a model testing programs that use installed files.
 
-**Cause.** `Pruner::set_aside` takes unknown writers for none. Writes follow the file, and are lost if the operator then
-removes that folder. Holding such files would keep all work on FUSE out of `_aside` until a restart.
+**Cause.** `Pruner::set_aside` took unknown writers for none. Writes follow the file, and were lost if the operator then removed that folder.
 
-**Fix.** None yet, for lack of time.
+**Fix.** Such a file stays in the replaced tree until the machine has been restarted, and `_aside` gets a copy at once. To hold it with no copy would
+have hidden everything that root saves from whoever collects `_aside`.
 
-**Test.** An expected failure in `tests/system/test_open_replacing.py`.
+**Test.** In `tests/system/test_unseen_writers.py`, seen to fail without the fix.
+
+**Cost.** The file takes its room twice, and is in `_aside` twice after the restart. One that keeps changing is copied up to ten times. One that the peer
+may not read gets no copy, and the log says so.
+
+**Not done.** `CAP_LEASE` would spare the service all this. But it lets a peer that has been broken into delay the writers of any file that it can read,
+and `publish` compares its own capabilities with the peer's. The peer's own files on a share still move at once: no restart proves anything about
+another machine.

@@ -129,7 +129,8 @@ bool Aside::needs_copies(const std::vector<std::string>& paths, std::int64_t sin
       const auto copy = disk.stat(disk::join(batch, name_for(path)));
       return !copy || copy->size != stat.size || copy->modified_ns != stat.modified_ns;
     };
-    if (std::ranges::none_of(paths, [&](const std::string& path) { return any_file(disk, path, differs); })) return false;
+    if (std::ranges::none_of(paths, [&](const std::string& path) { return any_file(disk, path, differs); }))
+      return false;
     const auto is_recent = [&](const std::string& path) {
       return disk.stat(disk::join(batch, name_for(path))).value_or(disk::Stat{}).modified_ns > since_ns;
     };

@@ -211,7 +211,8 @@ Status Pruner::set_copies_aside(std::vector<std::string> paths) {
 Status Pruner::unshare(const std::string& path) {
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  const std::string relative = path == tree_.top ? "" : aside_.name_for(path), spare = tree_.top + std::string(paths::kCopySuffix);
+  const std::string relative = path == tree_.top ? "" : aside_.name_for(path),
+                    spare = tree_.top + std::string(paths::kCopySuffix);
   if (found->kind != disk::Kind::file || !has_newer_name(relative, *found)) return {};
   KESTREL_TRY(disk::remove_tree(disk_, spare));
   Status copied = copy_file(disk_, path, spare);

@@ -59,7 +59,8 @@ Status Survey::visit_and_list(const std::string& top, std::uint32_t entry) {
   if (!KESTREL_TRY(visit(top, entry))) return {};
   for (const std::string& name : KESTREL_TRY(list(top, entry))) {
     const std::string relative = disk::join(tree_.path(entry), name);
-    KESTREL_TRY(is_stopper(disk_, disk::join(top, relative)) ? visitor_.on_stopper(relative) : visitor_.on_stranger(relative));
+    KESTREL_TRY(is_stopper(disk_, disk::join(top, relative)) ? visitor_.on_stopper(relative)
+                                                             : visitor_.on_stranger(relative));
   }
   return {};
 }

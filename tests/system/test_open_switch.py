@@ -9,7 +9,7 @@ from test_hidden_writers import another_users_old_file
 from test_open_databases import Site
 
 
-@known_bug("two programs that open a database on either side of the switch of a bundle of one file get different files, if the first stays")
+@known_bug("two programs that open a lone database on either side of a switch get different files, if the first stays")
 def test_two_programs_that_open_a_lone_database_at_the_moment_of_the_switch_get_the_same_file(fleet):
     site = Site(fleet, lone=True)
     old = site.database.stat().st_ino

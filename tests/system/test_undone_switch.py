@@ -108,7 +108,9 @@ def test_a_program_that_stands_in_the_old_tree_begins_no_log_in_the_new_one(flee
         program.wait_until_open()
     os.close(folder)
     program.commit("mine")
-    assert not [log for log in site.peer.out.glob(".kestrel/maps@*/notes-*") if log.is_file() and ".old" not in str(log)]
+    assert not [
+        log for log in site.peer.out.glob(".kestrel/maps@*/notes-*") if log.is_file() and ".old" not in str(log)
+    ]
     program.process.kill()
     program.close()
     assert site.settled_rows() == rows
