@@ -183,6 +183,10 @@ void Assembler::fall_back_to_plain(Time now, Piece& piece) {
   open_segment(now, id.slot, *id.segment, true);
 }
 
+void Assembler::do_without_list(const Piece& piece) {
+  outputs_.submit(store::Recall{assemblies_.at(piece.slot()).head.id(), *piece.segment(), true});
+}
+
 void Assembler::open_ahead(Time now, wire::Slot slot) {
   Assembly& assembly = assemblies_.at(slot);
   for (; !assembly.pages_wanted.empty() && assembly.pages.size() < kPagesOpenMax; assembly.pages_wanted.pop_front()) {

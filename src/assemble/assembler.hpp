@@ -71,6 +71,8 @@ class Assembler {
   std::shared_ptr<Piece> open_segment(Time now, wire::Slot slot, std::uint32_t segment, bool plain = false);
   // Nobody can send this piece of a packed segment. Its plain bytes are fetched instead, and its list done without.
   void fall_back_to_plain(Time now, Piece& piece);
+  // A piece that is being recalled is not to wait for its list of chunks any longer.
+  void do_without_list(const Piece& piece);
   // Opens wanted pages, and segments of which the disk has a part, ahead of any sender.
   void open_ahead(Time now, wire::Slot slot);
   // A piece stays in memory while it has a sender. One from `outside` the site claims its segment.

@@ -89,13 +89,27 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   }
 
   for (const node::BundleStatus& bundle : peer.bundles) {
-    const std::string why = explanation(bundle, peer);
+    const bool unreached = bundle.phase == Phase::no_peers && peer.neighbours > 0;
+    const std::string why = unreached ? why_unreached(now, peer) : explanation(bundle, peer);
     if (why.empty()) continue;
     observe(fmt::format("{} {}", phase_text(bundle.phase), bundle.head->name), Level::warning,
             fmt::format("{} {}", version_text(*bundle.head), why));
   }
   causes_ = std::move(present);
   return notes;
+}
+
+std::string Diagnosis::why_unreached(Time now, const node::NodeStatus& peer) const {
+  if (peer.narrow_path) {
+    return fmt::format("is stuck: the path from {} drops full-size packets. It must carry 1,280 bytes",
+                       peer.narrow_path->text());
+  }
+  if (now < refused_at_ + kPatience) {
+    return fmt::format(
+        "is stuck: no neighbour answers, and sending fails: {}. This machine may be offline. Will carry on by itself",
+        refusal_);
+  }
+  return "is stuck: no neighbour answers. Check this machine's network, and that a machine with a full copy is running";
 }
 
 std::string Diagnosis::why_alone(Time now) const {

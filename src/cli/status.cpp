@@ -119,11 +119,11 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
 void show(Screen& screen, const store::DamagedRecord& record, const Peer& peer) {
   const bundle::Head head{.name = record.name, .number = record.number};
   JsonFields fields{{"complete", false}, {"problem", record.problem}, {"withdrawn", false}};
-  for (const char* count : {"saved_bytes", "decoded_bytes", "total_bytes", "aside_folders"}) {
+  for (const char* count : {"total_bytes", "aside_folders"}) {
     fields.emplace_back(count, std::uint64_t{0});
   }
-  for (const char* unknown :
-       {"content_hash", "place", "path", "older_version", "fetching_version", "modified", "aside", "obstacle"}) {
+  for (const char* unknown : {"saved_bytes", "decoded_bytes", "content_hash", "place", "path", "older_version",
+                              "fetching_version", "modified", "aside", "obstacle"}) {
     fields.emplace_back(unknown, nullptr);
   }
   screen.result(version_event("status", head, peer.after(fields)),

@@ -49,16 +49,20 @@ class Exposition {
 
 void put_bundles(Exposition& out, const std::vector<node::BundleStatus>& bundles) {
   using Bundle = node::BundleStatus;
+  const auto name_label = [](const Bundle& bundle) { return label("bundle", bundle.head->name); };
   const auto put = [&](std::string_view name, std::string_view help, auto value_of) {
-    out.each(
-        name, help, bundles, [](const Bundle& bundle) { return label("bundle", bundle.head->name); }, value_of);
+    out.each(name, help, bundles, name_label, value_of);
   };
   put("bundle_version", "The newest version that this peer knows of.", [](const Bundle& b) { return b.head->number; });
   put("bundle_complete", "1 if this peer holds a verified copy of that version.",
       [](const Bundle& b) { return b.phase == node::Phase::complete ? 1 : 0; });
   put("bundle_size_bytes", "Its size.", [](const Bundle& b) { return b.head->total_bytes; });
-  put("bundle_saved_bytes", "What is durable, packets of unfinished segments included.", &Bundle::saved_bytes);
-  put("bundle_decoded_bytes", "What is durable and has passed its hash.", &Bundle::decoded_bytes);
+  std::vector<Bundle> counted;
+  std::ranges::copy_if(bundles, std::back_inserter(counted), &Bundle::counted);
+  out.each("bundle_saved_bytes", "What is durable, packets of unfinished segments included.", counted, name_label,
+           &Bundle::saved_bytes);
+  out.each("bundle_decoded_bytes", "What is durable and has passed its hash.", counted, name_label,
+           &Bundle::decoded_bytes);
   put("bundle_bytes_per_second", "Useful bytes received lately.", &Bundle::bytes_per_second);
   put("packets_received_total", "Data packets received.", [](const Bundle& b) { return b.packets.received; });
   put("packets_innovative_total", "Those that were of use.", [](const Bundle& b) { return b.packets.innovative; });
@@ -86,6 +90,8 @@ std::string peer_metrics(const node::NodeStatus& status) {
   out.single("control_sent_bytes_total", "Everything else sent, with all headers.", status.control_bytes_sent);
   out.single("received_bytes_total", "Everything received, with all headers.", status.bytes_received);
   out.single("datagrams_dropped_total", "Datagrams that were not authentic, or malformed.", status.datagrams_dropped);
+  out.single("receive_buffer_drops_total", "Datagrams that this machine dropped before the peer could read them.",
+             status.buffer_drops);
   out.single("segments_failed_total", "Segments that failed their hash and were fetched again.",
              status.segments_failed);
   out.single("peers_shunned_total", "Times that a peer was shunned for sending wrong data.", status.peers_shunned);

@@ -19,6 +19,7 @@ constexpr Duration kFedLasts = 2s, kWaryLasts = 30s;
 // A claim is given up if it would take these seconds and so many times as long as the gateway would need.
 constexpr double kClaimSeconds = 2, kClaimSlowness = 4;
 constexpr double kTrickleRate = 8 * rate::kPacketBytes;
+constexpr Duration kListPatience = 20s, kSilentAfter = 5s;
 
 // Plain bytes cost more, so they are not fetched while a holder on the same side can send all of the version packed.
 bool has_packer(const Parents& parents, bool near, const bundle::VersionId& version) {
@@ -47,6 +48,7 @@ void Planner::prepare(Round& round, const catalogue::Version& version) {
   if (!assembly.wanting()) return;
   assembler_.open_ahead(round.now, version.slot);
   Transfer& transfer = round.transfers.at(version.slot);
+  if (assembly.fetches_lists) review_lists(round, assembly, transfer);
   transfer.ending = is_ending(assembly, round.parents);
   const bool ignores_claims = round.policy.reach == site::Reach::one_copy && transfer.claims.distrusted(round.now);
   const site::Reach reach = ignores_claims ? site::Reach::anywhere : round.policy.reach;
@@ -55,6 +57,29 @@ void Planner::prepare(Round& round, const catalogue::Version& version) {
   transfer.claims.review(round.now, assembly.gained_at,
                          [&] { return round.policy.has_inside && chooser.awaited_inside() > 0; });
   round.outcome.behind_site |= is_behind_site(round, chooser);
+}
+
+// Only a peer that holds a segment can make its list of chunks, so a swarm that must recode a segment has none to give.
+// A list is done without only once the segment has long been on offer and nothing has come. An outage does not count.
+void Planner::review_lists(const Round& round, const assemble::Assembly& assembly, Transfer& transfer) {
+  const auto held_up = [&](const auto& entry) {
+    return entry.second->recalling() && std::ranges::any_of(round.parents, [&](const Parent& parent) {
+             const Offer* offer = parent.offers.find(assembly.head.id());
+             if (offer == nullptr || parent.remote().unanswered_since < round.now - kSilentAfter) return false;
+             return offer->marks[wire::Mark::started].test(entry.first) ||
+                    (offer->holds(entry.first) && round.now >= parent.busy_until);
+           });
+  };
+  if (!assembly.wants_pages() || std::ranges::none_of(assembly.pieces, held_up)) {
+    transfer.offered_since = kNever;
+    return;
+  }
+  transfer.offered_since = std::max(std::min(transfer.offered_since, round.now), assembly.gained_at);
+  if (round.now - transfer.offered_since < kListPatience) return;
+  transfer.offered_since = kNever;
+  for (const auto& entry : assembly.pieces) {
+    if (held_up(entry)) assembler_.do_without_list(*entry.second);
+  }
 }
 
 bool Planner::is_ending(const assemble::Assembly& assembly, const Parents& parents) const {

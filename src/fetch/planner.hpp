@@ -48,6 +48,7 @@ class Planner {
   };
 
   void prepare(Round& round, const catalogue::Version& version);
+  void review_lists(const Round& round, const assemble::Assembly& assembly, Transfer& transfer);
   [[nodiscard]] bool is_ending(const assemble::Assembly& assembly, const Parents& parents) const;
   [[nodiscard]] bool is_behind_site(const Round& round, BlobChooser& chooser) const;
   void release_slow_claims(Parents& parents);

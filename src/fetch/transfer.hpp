@@ -9,9 +9,10 @@
 namespace kestrel::fetch {
 
 struct Transfer {
-  Bitmap foretold;         // segments that were offered for recoding when requested, ahead of any packet
-  bool ending = false;     // so little is missing that round trips set the time, not the links
-  Time fed_at = kLongAgo;  // the latest useful packet that no probe brought
+  Bitmap foretold;              // segments that were offered for recoding when requested, ahead of any packet
+  bool ending = false;          // so little is missing that round trips set the time, not the links
+  Time fed_at = kLongAgo;       // the latest useful packet that no probe brought
+  Time offered_since = kNever;  // a segment that waits for its list of chunks
   ClaimWatch claims;
   std::uint64_t received = 0, recoded = 0;  // packets of segments, late ones too
 };

@@ -148,7 +148,9 @@ void Daemon::report() {
   }
   if (now < tick_at_) return;
   tick_at_ = now + kTickEvery;
-  const auto is_stuck = [](const node::BundleStatus& bundle) { return bundle.phase == node::Phase::no_holder; };
+  const auto is_stuck = [](const node::BundleStatus& bundle) {
+    return bundle.phase == node::Phase::no_holder || bundle.phase == node::Phase::no_peers;
+  };
   resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
   if (status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
   observer_.on_tick(now, {std::move(status), network_.take_refusal()});

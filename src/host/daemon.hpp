@@ -63,6 +63,7 @@ class Daemon final : private node::Ports {
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
   void emit(node::Event event) override { events_.push_back(std::move(event)); }
+  [[nodiscard]] std::uint64_t buffer_drops() const override { return network_.socket().drops(); }
 
   struct Ready {
     bool mail, lan;

@@ -1,5 +1,6 @@
 #include "host/udp_socket.hpp"
 
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -77,6 +78,13 @@ Result<UdpSocket> UdpSocket::open(const link::Address& address) {
   }
   socket.address = raw.address();
   return socket;
+}
+
+std::uint64_t UdpSocket::drops() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  ::getsockopt(fd.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory[SK_MEMINFO_DROPS];
 }
 
 std::optional<std::string> UdpSocket::buffer_advice() const {

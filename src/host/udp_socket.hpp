@@ -31,6 +31,8 @@ struct UdpSocket {
 
   // The address :: takes IPv4 too, or only IPv4 on a system without IPv6.
   static Result<UdpSocket> open(const link::Address& address);
+  // How many arrivals the kernel has dropped, since the buffer was full.
+  [[nodiscard]] std::uint64_t drops() const;
   // What to tell the user if the system's limit on buffers may cost speed.
   [[nodiscard]] std::optional<std::string> buffer_advice() const;
 };

@@ -51,6 +51,7 @@ Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram
   message.push_back(first_byte(Channel::link, static_cast<std::uint8_t>(kind)));
   if (kind == Signal::ping || kind == Signal::pong) Writer(message).fixed(token);
   if (kind == Signal::pong && token == kSizeToken) Writer(message).fixed(std::exchange(largest_arrived_, 0));
+  if (kind == Signal::ping && token == kSizeToken && size_check_.too_narrow()) message.push_back(1);
   if (kind == Signal::goodbye && stopping_) message.push_back(1);
   if (kind == Signal::filler) message.resize(datagram_bytes - kOverheadBytes);
   return message;
@@ -131,6 +132,7 @@ std::optional<Trouble> Connection::on_signal(ByteView message) {
     signal_at_ = remote_.heard_at;
   } else if (kind == Signal::ping) {
     signal(Signal::pong, token);
+    if (token == kSizeToken && in.u8() == 1) return Trouble::narrow_path;  // which only the sender can find out
   } else if (kind == Signal::pong && move_ && token == move_->token) {
     remote_.address = move_->to;
     move_.reset();
@@ -188,7 +190,11 @@ bool Connection::poll(Time now) {
     return false;
   }
   if (now >= size_check_.due()) {
-    if (const std::size_t bytes = size_check_.on_asking(now)) signal(Signal::filler, 0, bytes);
+    if (const std::size_t bytes = size_check_.on_asking(now)) {
+      signal(Signal::filler, 0, bytes);
+      // The kernel sends a short datagram in one piece with the long ones before it, and a router may drop that whole.
+      signal(Signal::filler, 0, kPingBytes);
+    }
     signal(Signal::ping, kSizeToken);
   }
   if (now < signal_at_) return false;

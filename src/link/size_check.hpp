@@ -21,10 +21,11 @@ class SizeCheck {
   [[nodiscard]] Time due() const { return due_; }
   // Gives the size of the filler to send first, or zero.
   std::size_t on_asking(Time now) {
-    due_ = now + (misses_ >= kMissesMax ? kInterval : misses_ > 0 && !waiting_ ? 200ms : 1s);
+    due_ = now + (too_narrow() ? kInterval : misses_ > 0 && !waiting_ ? 200ms : 1s);
     waiting_ = true;
     return misses_ > 0 ? largest_ : 0;
   }
+  [[nodiscard]] bool too_narrow() const { return misses_ >= kMissesMax; }
   // Returns true when the path has just proved too narrow.
   bool on_answer(std::size_t largest_arrived) {
     waiting_ = false;

@@ -23,7 +23,7 @@ enum class Phase : std::uint8_t {
   receiving,
   indexing,   // fetching the index
   checking,   // reading or installing local files
-  no_peers,   // no neighbour at all
+  no_peers,   // no neighbour at all, or none from which data can get here
   no_holder,  // no neighbour has what is missing
   disk_slow,  // asking for less than the links could carry
   disk_full,
@@ -43,6 +43,7 @@ struct BundleStatus {
   census::Obstacle obstacle = census::Obstacle::none;  // to counting it for a go, once it is complete
   // The version that programs read, if it has been checked and is still whole. It may be older than `head`.
   std::optional<bundle::SignedHead> sound;
+  bool counted = true;  // otherwise the store has not said what is saved, and the two totals mean nothing
 };
 
 struct NodeStatus {
@@ -56,6 +57,8 @@ struct NodeStatus {
   std::uint64_t datagrams_dropped = 0;                                            // not authentic, or malformed
   std::uint64_t foreign_initiations = 0;  // those of them that look like a dial with another fleet's secret
   std::uint64_t segments_failed = 0, peers_shunned = 0;
+  std::uint64_t buffer_drops = 0;            // datagrams for which this machine's receive buffer had no room
+  std::optional<link::Address> narrow_path;  // a peer whose path to this one drops full-size packets
 };
 
 // About once a second while a bundle is incomplete, and once more just before CompleteEvent.

@@ -93,7 +93,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     membership_.on_closed(now, connection);
   }
 
-  void on_trouble(Time /*now*/, link::Trouble trouble, const link::Remote& remote) override {
+  void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
+    if (trouble == link::Trouble::narrow_path && !progress_.on_narrow_path(now, remote.address)) return;
     warn(trouble == link::Trouble::narrow_path
              ? fmt::format("the path to {} drops full-size packets: it must carry 1,280 bytes", remote.address.text())
              : fmt::format("{} has the identity of another running peer: give each machine a state folder of its own",
@@ -274,7 +275,9 @@ NodeStatus Node::status(Time now) const {
           .datagrams_dropped = counters.datagrams_dropped + swarm.malformed(),
           .foreign_initiations = counters.foreign_initiations,
           .segments_failed = swarm.assembler().failures(),
-          .peers_shunned = swarm.reputation().convictions()};
+          .peers_shunned = swarm.reputation().convictions(),
+          .buffer_drops = parts_->ports_.buffer_drops(),
+          .narrow_path = parts_->progress_.narrow_path(now)};
 }
 
 }  // namespace kestrel::node

@@ -18,6 +18,7 @@ class Ports : public link::Wire {
  public:
   virtual void submit(store::Request request) = 0;
   virtual void emit(Event event) = 0;
+  [[nodiscard]] virtual std::uint64_t buffer_drops() const { return 0; }
 };
 
 struct Config {

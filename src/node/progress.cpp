@@ -7,6 +7,8 @@ namespace kestrel::node {
 namespace {
 
 constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s, kBadDataShownFor = 10s;
+constexpr Duration kSilentAfter = 5s;   // of pings. The connection itself lasts for over a minute
+constexpr Duration kNarrowLasts = 30s;  // the sender repeats its finding every 5 s
 
 }  // namespace
 
@@ -63,7 +65,7 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                    record.complete = false;
                    doubt(assembly.head);
                  },
-                 [&](const store::Modified&) { record.modified = true; },
+                 [&](const store::Modified& modified) { record.modified = modified.stands; },
                  [&](const store::Discarded& discarded) {
                    record.durable.reset();
                    ports_.emit(DiscardedEvent{assembly.head, discarded.bytes, discarded.reason});
@@ -100,6 +102,17 @@ Time Progress::poll(Time now) {
   return now + kTickEvery;
 }
 
+bool Progress::on_narrow_path(Time now, const link::Address& address) {
+  std::erase_if(narrow_paths_, [&](const auto& path) { return now - path.second >= kNarrowLasts; });
+  return narrow_paths_.insert_or_assign(address, now).second;
+}
+
+std::optional<link::Address> Progress::narrow_path(Time now) const {
+  const auto found =
+      std::ranges::find_if(narrow_paths_, [&](const auto& it) { return now - it.second < kNarrowLasts; });
+  return found == narrow_paths_.end() ? std::nullopt : std::optional(found->first);
+}
+
 Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
   if (hung_.contains(assembly.head->name)) return Phase::disk_error;
@@ -109,10 +122,12 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (assembly.blocked && assembly.blocked->kind == Error::Kind::busy) return Phase::in_use;
   if (assembly.blocked) return assembly.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
   if (!assembly.lacking()) return Phase::checking;
-  if (swarm_.neighbours().empty()) return Phase::no_peers;
+  const auto silent = [&](const auto& neighbour) { return neighbour->remote().unanswered_since < now - kSilentAfter; };
+  if (std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;
+  const Phase starved = narrow_path(now) ? Phase::no_peers : Phase::no_holder;
   if (swarm_.catalogue().versions().at(assembly.slot).stage == wire::Stage::head) {
     const Duration quiet = now - std::max(record.opened_at, assembly.gained_at);
-    return !assembly.pages.empty() && quiet >= kParentsTrustedFor ? Phase::no_holder : Phase::indexing;
+    return !assembly.pages.empty() && quiet >= kParentsTrustedFor ? starved : Phase::indexing;
   }
   if (!assembly.blobs) return Phase::checking;
   if (now - swarm_.assembler().failed_at() < kBadDataShownFor) return Phase::bad_data;
@@ -120,7 +135,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (now - assembly.gained_at < kStalledAfter) return Phase::receiving;
   // It may be waiting its turn. But having parents proves little: they may be dead, or as stuck as this peer.
   const bool any_gains = now - swarm_.assembler().gained_at() < kParentsTrustedFor;
-  return any_gains && swarm_.fetcher().active_parents() > 0 ? Phase::receiving : Phase::no_holder;
+  return any_gains && swarm_.fetcher().active_parents() > 0 ? Phase::receiving : starved;
 }
 
 BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
@@ -133,7 +148,8 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
           .decoded_bytes = durable.decoded_bytes,
           .bytes_per_second = record.complete ? 0 : record.bytes_per_second,
           .packets = {fetched.received, assembly.useful_packets, fetched.recoded,
-                      swarm_.uploader().packets_sent(assembly.slot)}};
+                      swarm_.uploader().packets_sent(assembly.slot)},
+          .counted = record.durable.has_value()};
 }
 
 // While an older version is fetched first, its phase says what holds the newest up.

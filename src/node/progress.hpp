@@ -15,6 +15,9 @@ class Progress {
   // Call after the swarm has had the notice. Returns whether a bundle became complete, or stopped being so.
   bool notify(Time now, const store::Notice& notice);
   Time poll(Time now);
+  // The path to this peer drops full-size packets. Returns whether that is news.
+  bool on_narrow_path(Time now, const link::Address& address);
+  [[nodiscard]] std::optional<link::Address> narrow_path(Time now) const;
 
   // One for each name, and always of its newest head, so that an older version never passes for up to date.
   [[nodiscard]] std::vector<BundleStatus> statuses(Time now) const;
@@ -24,7 +27,7 @@ class Progress {
     Time opened_at = kLongAgo;
     std::optional<store::Progress> durable;  // nothing is reported before the store has said what it has
     bool complete = false;
-    bool modified = false;  // since it was last complete
+    bool modified = false;
     double bytes_per_second = 0;
     std::uint64_t innovative = 0;  // at the last tick
   };
@@ -40,6 +43,7 @@ class Progress {
   std::map<wire::Slot, Record> records_;
   std::set<std::string> hung_;                       // bundles
   std::map<std::string, bundle::SignedHead> sound_;  // by bundle
+  std::map<link::Address, Time> narrow_paths_;       // when each was last found so
   Time ticked_at_ = kLongAgo;
 };
 

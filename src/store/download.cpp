@@ -386,6 +386,7 @@ void Download::resume_repairs() {
   account_.set_modified("");
   stager_.mark_unsaved();
   context_.outputs.notify(Lost{account_.id(), missing()});
+  context_.outputs.notify(Modified{account_.id(), false});
 }
 
 Status Download::begin_repair(Damage damage) {

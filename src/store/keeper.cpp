@@ -4,6 +4,7 @@
 #include "bundle/names.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -205,9 +206,12 @@ Status Keeper::save_first() {
       !ledger.problem.empty() || std::ranges::count(context_.stuck.heads(), head().id(), &bundle::SignedHead::id) > 0;
   if (troubled && !completed()) account_->set_complete(false);
   account_->set_problem("");
-  KESTREL_TRY(account_->save());
-  saved_ = true;
-  return {};
+  Status saved = account_->save();
+  saved_ = saved.has_value();
+  if (!saved_ && totals_are_durable(context_.disk, context_.config.state, ledger)) {  // as on a full disk
+    context_.outputs.notify(Progress{head().id(), ledger.saved_bytes, ledger.decoded_bytes});
+  }
+  return saved;
 }
 
 bool Keeper::find_seeds() {

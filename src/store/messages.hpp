@@ -76,9 +76,11 @@ struct DiscardPackets {
   Cause cause = Cause::wrong;
 };
 // Asks for what the disk has towards an unfinished segment. Answered by Recalled.
+// The answer waits for the segment's list of chunks, if local files may have some of those.
 struct Recall {
   VersionId version;
   std::uint32_t segment;
+  bool hurry = false;  // this is no new question: the answer to an earlier one is to go without that list
 };
 // Answered by BlobRead. `blob` names the segment's blob or its plain bytes.
 struct ReadSegment {
@@ -186,9 +188,11 @@ struct Discarded {
   std::string reason;
 };
 // A program has changed the installed files, and the store leaves them so: one of them has a writer, or keeps being
-// changed. A Lost has ended any Completed, and a Remark names the files. It stands until the next Completed or Opened.
+// changed. A Lost has ended any Completed, and a Remark names the files. It stands until the next Completed or Opened,
+// or until the same notice says that the repair goes on.
 struct Modified {
   VersionId version;
+  bool stands = true;
 };
 // Every byte at `path` has been checked. Of a withdrawal: the bundle is out of the output folder, and there is no path.
 struct Completed {

@@ -10,22 +10,40 @@
 namespace kestrel::store {
 namespace {
 
+bool sync_ledger(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
+  const std::string folder = paths::version(state, ledger.head.id());
+  const auto file = disk.open(paths::ledger(folder), disk::Access::read);
+  const bool synced = file && (*file)->sync();
+  return disk.sync_folder(folder) && synced;
+}
+
 // The peer may be between a write and its sync, or may have been stopped there by a full disk or a kill. A failure here
 // changes nothing, since the ledgers were read from the medium.
 void make_durable(disk::FileSystem& disk, const std::string& state, const std::vector<Ledger>& ledgers) {
-  for (const Ledger& ledger : ledgers) {
-    const std::string folder = paths::version(state, ledger.head.id());
-    if (const auto file = disk.open(paths::ledger(folder), disk::Access::read)) std::ignore = (*file)->sync();
-    std::ignore = disk.sync_folder(folder);
-  }
+  for (const Ledger& ledger : ledgers) sync_ledger(disk, state, ledger);
   std::ignore = disk.sync_folder(paths::versions(state));
   if (const auto file = disk.open(paths::stuck(state), disk::Access::read)) std::ignore = (*file)->sync();
 }
 
-void add_stuck(std::vector<Ledger>& ledgers, const StuckList::Content& stuck) {
+// The ledger that is to bear a version's fault. Null if it has one that cannot be read: an empty one in its place would
+// say that nothing is saved. The fault is then told with that damage.
+Ledger* ledger_for(Versions& versions, const crypto::PublicKey& publisher, const bundle::SignedHead& head,
+                   const std::string& fault) {
+  const auto lost = versions.without_ledger.find(to_hex(head.id()));
+  if (lost != versions.without_ledger.end() && (fault.empty() || lost->second.kind != Error::Kind::not_found)) {
+    std::string& message = lost->second.message;
+    if (message.find(fault) == std::string::npos) message += "; " + fault;
+    return nullptr;
+  }
+  std::vector<Ledger>& ledgers = versions.ledgers;
+  const auto found = std::ranges::find(ledgers, head.id(), [](const Ledger& it) { return it.head.id(); });
+  return found != ledgers.end() ? &*found : &ledgers.emplace_back(Ledger::empty(publisher, head));
+}
+
+void add_stuck(Versions& versions, const StuckList::Content& stuck) {
   for (const auto& [head, problem] : stuck.entries) {
-    auto ledger = std::ranges::find(ledgers, head.id(), [](const Ledger& it) { return it.head.id(); });
-    if (ledger == ledgers.end()) ledger = ledgers.insert(ledger, Ledger::empty(stuck.publisher, head));
+    Ledger* ledger = ledger_for(versions, stuck.publisher, head, problem);
+    if (ledger == nullptr) continue;
     ledger->complete = false;
     ledger->problem = problem;
   }
@@ -33,11 +51,8 @@ void add_stuck(std::vector<Ledger>& ledgers, const StuckList::Content& stuck) {
 
 void add_word(Versions& versions, const crypto::PublicKey& publisher, const PeerWord& word) {
   const auto head = bundle::SignedHead::parse(word.head, publisher);
-  if (!head || (word.fault.empty() && versions.without_ledger.contains(to_hex(head->id())))) return;
-  std::vector<Ledger>& ledgers = versions.ledgers;
-  auto ledger = std::ranges::find(ledgers, head->id(), [](const Ledger& it) { return it.head.id(); });
-  if (ledger == ledgers.end()) ledger = ledgers.insert(ledger, Ledger::empty(publisher, *head));
-  if (word.fault.empty()) return;
+  Ledger* ledger = head ? ledger_for(versions, publisher, *head, word.fault) : nullptr;
+  if (ledger == nullptr || word.fault.empty()) return;
   ledger->complete = false;
   if (ledger->problem.empty() && ledger->modified.empty()) ledger->problem = word.fault;
 }
@@ -77,13 +92,19 @@ std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string
 
 }  // namespace
 
+bool totals_are_durable(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
+  const auto found = read_ledger(disk, state, to_hex(ledger.head.id()));
+  return found && found->saved_bytes == ledger.saved_bytes && found->decoded_bytes == ledger.decoded_bytes &&
+         sync_ledger(disk, state, ledger) && disk.sync_folder(paths::versions(state));
+}
+
 Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
                            const std::optional<crypto::PublicKey>& publisher, std::span<const PeerWord> words) {
   // In this order, since a version leaves the list only once it has a ledger.
   const StuckList::Content stuck = StuckList::read(disk, state);
   Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
   make_durable(disk, state, versions.ledgers);
-  if (!publisher || stuck.publisher == *publisher) add_stuck(versions.ledgers, stuck);
+  if (!publisher || stuck.publisher == *publisher) add_stuck(versions, stuck);
   const crypto::PublicKey signer =
       publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);
   for (const PeerWord& word : words) add_word(versions, signer, word);

@@ -4,6 +4,7 @@
 // Unlike read_bundles it leaves out nothing that is known to be wrong, and a power cut takes back nothing that it says.
 #pragma once
 
+#include "store/ledger.hpp"
 #include "store/state_folder.hpp"
 
 namespace kestrel::store {
@@ -27,6 +28,9 @@ struct PeerWord {
   bool complete = false;
   std::string fault;  // why it is stuck, if its disk may be unable to record that
 };
+
+// Whether the disk has a ledger with the same totals, which a power cut cannot take back. It needs no room.
+bool totals_are_durable(disk::FileSystem& disk, const std::string& state, const Ledger& ledger);
 
 // A missing folder is not_found. With `publisher`, leaves out what others have signed. Where the records and `words`
 // differ, the worse holds. The words must not be newer than the records, so ask for them first.

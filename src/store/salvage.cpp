@@ -5,10 +5,6 @@
 namespace kestrel::store {
 namespace {
 
-// Only a peer that holds a segment can make its list, so a swarm that must recode a segment has none to give. When no
-// list at all has come for this long, answers go without.
-constexpr Duration kListPatience = 20s;
-
 Bitmap complement(const Bitmap& set) {
   Bitmap others(set.size());
   for (auto at = set.find(false); at < set.size(); at = set.find(false, at + 1)) others.set(at);
@@ -70,7 +66,6 @@ void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes) {
   if (list == lists_.end()) return;
   list->second = bytes ? bytes : std::make_shared<const Bytes>();  // which lists nothing
   if (bytes) context_.server.offer_list(version_, page, bytes);
-  patience_ends_ = kNever;
 }
 
 void Salvage::recall(Recalled answer) {
@@ -80,18 +75,19 @@ void Salvage::recall(Recalled answer) {
 
 bool Salvage::ready(std::uint32_t segment) const { return lists_.at(index_->segments[segment].chunk_list) != nullptr; }
 
+void Salvage::hurry(std::uint32_t segment) {
+  const auto answer = std::ranges::find(waiting_, segment, &Recalled::segment);
+  if (answer == waiting_.end() || ready(segment)) return;
+  context_.outputs.notify(std::move(*answer));
+  waiting_.erase(answer);
+}
+
 Time Salvage::poll(Time now) {
-  if (waiting_.empty() || !reuse_.surveyed()) return patience_ends_ = kNever;
-  auto next = std::ranges::find_if(waiting_, [&](const Recalled& answer) { return ready(answer.segment); });
-  if (next == waiting_.end()) {
-    if (patience_ends_ == kNever) patience_ends_ = now + kListPatience;
-    if (now < patience_ends_) return patience_ends_;
-    next = waiting_.begin();
-  } else {
-    const SharedBytes& list = lists_.at(index_->segments[next->segment].chunk_list);
-    for (bundle::Reuse::Range& range : reuse_.read_parts(next->segment, *list)) {
-      next->known.push_back({range.offset, std::move(range.bytes)});
-    }
+  const auto next = std::ranges::find_if(waiting_, [&](const Recalled& answer) { return ready(answer.segment); });
+  if (next == waiting_.end() || !reuse_.surveyed()) return kNever;
+  const SharedBytes& list = lists_.at(index_->segments[next->segment].chunk_list);
+  for (bundle::Reuse::Range& range : reuse_.read_parts(next->segment, *list)) {
+    next->known.push_back({range.offset, std::move(range.bytes)});
   }
   context_.outputs.notify(std::move(*next));
   waiting_.erase(next);

@@ -29,6 +29,8 @@ class Salvage {
   void put_list(const BlobRef& page, const SharedBytes& bytes);
   // Takes an answer that lacks only `known`, and sends it once the segment's list of chunks is here.
   void recall(Recalled answer);
+  // Sends that answer now, if its list is what it waits for.
+  void hurry(std::uint32_t segment);
   // Sends one waiting answer if it can, and returns when to come back.
   Time poll(Time now);
 
@@ -42,7 +44,6 @@ class Salvage {
   Bitmap local_, reusable_;
   std::map<BlobRef, SharedBytes> lists_;  // null while wanted
   std::deque<Recalled> waiting_;
-  Time patience_ends_ = kNever;
 };
 
 }  // namespace kestrel::store

@@ -87,6 +87,7 @@ Status Stager::commit_discards() {
 }
 
 void Stager::recall(const Recall& request) {
+  if (request.hurry) return salvage_ ? salvage_->hurry(request.segment) : void();
   Recalled answer{request.version, request.segment};
   if (auto saved = packets_.read(request.segment)) {
     answer.packets = std::move(saved->packets);

@@ -126,7 +126,9 @@ Status Succession::record_others() {
   for (const auto& version : history_.versions()) {
     const Ledger& ledger = version->ledger();
     const bool waits = ledger.head.supersedes(target);
-    const std::uint64_t packet_bytes = waits ? 0 : ledger.saved_bytes - ledger.decoded_bytes;
+    // The target may turn out to have no holder, so packets stay for as long as the peer could go back to them.
+    const bool in_play = waits || (!keeper_.ledger()->whole() && bundle::may_precede(ledger.head, target));
+    const std::uint64_t packet_bytes = in_play ? 0 : ledger.saved_bytes - ledger.decoded_bytes;
     if ((waits && !ledger.waiting) || packet_bytes > 0) unsaved_.insert(ledger.head.id());
     if (!unsaved_.contains(ledger.head.id())) continue;
 
@@ -142,7 +144,7 @@ Status Succession::record_others() {
       return saved;
     }
     version->close();
-    if (!waits) KESTREL_TRY(PacketLog::remove(context_.disk, version->folder()));
+    if (!in_play) KESTREL_TRY(PacketLog::remove(context_.disk, version->folder()));
     unsaved_.erase(ledger.head.id());
   }
   return keeper_.drop_unfinished();
@@ -210,8 +212,10 @@ Time Succession::step(Time now) {
   if (keeper_.ready() && now >= record_at_) record_at_ = record_others() ? kNever : now + kRecordAgainAfter;
   if (record_at_ != kLongAgo) lend_others();
   const bool was_completed = keeper_.completed();
+  const bool was_whole = keeper_.ledger()->whole();
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
+  if (keeper_.ledger()->whole() != was_whole && versions > 0) next = record_at_ = now;
   // The target comes first, but however busy that keeps the disk, the installed version gets a turn now and then.
   if (next > now || now - kWatchAtLeastEvery >= watched_at_) {
     watched_at_ = now;

@@ -153,7 +153,7 @@ TEST(NoHolderLeft, APeerThatCannotGetTheIndexSaysThatItIsStuck) {
   trial.fleet.run_for(5s);
   EXPECT_EQ(bundles().at(0).phase, node::Phase::indexing);
   trial.fleet.run_for(10s);
-  EXPECT_EQ(bundles().at(0).phase, node::Phase::no_holder);
+  EXPECT_EQ(bundles().at(0).phase, node::Phase::no_peers);
   expect_settles(trial);
 }
 

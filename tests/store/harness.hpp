@@ -119,7 +119,7 @@ class Peer : private Outputs {
   void hear(const Planned& notice);
   void hear(const Held& notice);
   void hear(const Lost& notice);
-  void hear(const Modified& /*notice*/) { ++modifications; }
+  void hear(const Modified& notice) { modifications += notice.stands ? 1 : 0; }
   void hear(const Stored& /*notice*/) {}
   void hear(const Recalled& notice);
   void hear(const BlobRead& notice);

@@ -156,15 +156,33 @@ TEST(Succession, AReplacedVersionAnnouncesItsPacketsAndGivesItsSegmentsThoughAno
   begin(peer, wrong, 6);
   const Progress before = peer.progress(wrong);
   begin(peer, right, 4);
-  ASSERT_EQ(peer.discards.size(), 1);
-  EXPECT_EQ(peer.discards[0].version, wrong.head.id());
-  EXPECT_GE(peer.discards[0].bytes, before.saved_bytes - before.decoded_bytes);
-  EXPECT_EQ(peer.progress(wrong).saved_bytes, before.decoded_bytes);
-  EXPECT_THAT(peer.discards[0].reason, HasSubstr("version 2"));
   begin(peer, other, 5);
+  EXPECT_THAT(peer.discards, IsEmpty());
   peer.puts = 0;
   install(peer, fixed);
   EXPECT_EQ(peer.puts, fixed.blobs.size() - 4);
+  ASSERT_EQ(peer.discards.size(), 3);
+  EXPECT_EQ(peer.discards[2].version, wrong.head.id());
+  EXPECT_GE(peer.discards[2].bytes, before.saved_bytes - before.decoded_bytes);
+  EXPECT_EQ(peer.progress(wrong).saved_bytes, before.decoded_bytes);
+  EXPECT_THAT(peer.discards[2].reason, HasSubstr("version 4"));
+}
+
+TEST(Succession, FallingBackFindsThePacketsThatWereSavedBeforeTheNewerVersionCame) {
+  const Release orphan = unrelated(2);
+  Peer peer;
+  must(peer.start());
+  begin(peer, folder_v1(), 3);
+  begin(peer, orphan, 1);
+  must(peer.start());
+  peer.run(1s);
+  peer.recalled_packets = 0;
+  peer.send(folder_v1(), FallBack{folder_v1().head});
+  peer.run(250ms);
+  peer.puts_left = SIZE_MAX;
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  EXPECT_GT(peer.recalled_packets, 0);
+  EXPECT_THAT(peer.discards, IsEmpty());
 }
 
 TEST(Succession, AnUnfinishedVersionThatMustMakeRoomIsAnnounced) {
@@ -172,11 +190,11 @@ TEST(Succession, AnUnfinishedVersionThatMustMakeRoomIsAnnounced) {
   Peer peer;
   must(peer.start());
   begin(peer, first, 10);
-  const std::uint64_t decoded = peer.progress(first).decoded_bytes;
+  const std::uint64_t saved = peer.progress(first).saved_bytes;
   peer.disk.options().capacity_bytes = peer.disk.snapshot().used_bytes() + second.bytes() / 2;
   peer.send(second, Adopt{second.head});
   peer.run(5s);
-  EXPECT_THAT(peer.discards, testing::Contains(testing::Field(&Discarded::bytes, decoded)));
+  EXPECT_THAT(peer.discards, testing::Contains(testing::Field(&Discarded::bytes, saved)));
 }
 
 TEST(Succession, WhatIsPublishedHereIsServedAtOnceButCompleteOnlyInTheOutputFolder) {

@@ -1,10 +1,8 @@
 """Open bugs in repairs, and in what becomes of replaced files."""
 
 import os
-import shutil
 
 import pytest
-from databases import tampered
 from harness import expect, kestrel, known_bug, wait_until, write_random
 from mounted import BLIND
 
@@ -71,17 +69,3 @@ def test_closing_a_bundle_closes_the_update_that_is_being_fetched(site, tmp_path
     wait_until(lambda: len(peer.events("progress")) > seen + 5)
     way = [staged, staged.parent, staged.parent.parent]
     expect(any(path.stat().st_mode & 0o007 == 0 for path in way), "others can read the staged file")
-
-
-@known_bug("saved packets are deleted for a version that nobody in reach holds")
-def test_saved_packets_outlast_the_news_of_a_version_that_nobody_holds(fleet, tmp_path):
-    source = fleet.source(write_random(tmp_path / "tree/tiles", 1_000_000).parent)
-    peer = fleet.machine().start("--link-rate", "100kbit", peers=[source])
-    peer.wait_for("progress", lambda event: event["saved_bytes"] and not event["decoded_bytes"])
-    peer.stop()
-    source.stop()
-    source.publish(write_random(tmp_path / "next/tiles", 1_000_000, seed=2).parent)
-    shutil.rmtree(tmp_path / "next")
-    peer.start(peers=[source.start()]).wait_for("progress", version=2)
-    peer.stop()
-    expect(not peer.events("discarded"), "the packets have been deleted")

@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import tarfile
+import time
 
 import pytest
 from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
@@ -251,3 +252,27 @@ def test_verify_finds_modes_that_were_changed_throughout_the_output_folder(fleet
         if not path.is_symlink():
             path.chmod(0o755)
     assert "executable" in kestrel("verify", *peer.places, code=1).stdout
+
+
+def test_an_outage_does_not_make_an_update_larger(fleet, tmp_path):
+    file = write_random(tmp_path / "v1/records", 16_000_000)
+    source = fleet.source(file.parent)
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    laptop.stop()
+    edited = bytearray(file.read_bytes())
+    for at in range(0, len(edited), 160_000):
+        edited[at] ^= 1
+    write_random(tmp_path / "v2/records", 0).write_bytes(edited)
+    new_bytes = source.publish(tmp_path / "v2")["new_bytes"]
+    laptop.start("--down", "400kbit", peers=[source]).wait_for(
+        "progress", lambda event: event["decoded_bytes"] > 500_000, version=2
+    )
+    laptop.stop()
+    source.stop()
+    laptop.start(peers=[source])
+    time.sleep(26)  # the outage
+    source.start(listen=source.address)
+    laptop.wait_for("complete", version=2)
+    fetched = laptop.events("progress")[-1]["packets_innovative"] * 1152
+    assert fetched < 2 * new_bytes, f"it fetched {fetched} bytes for {new_bytes} new ones"

@@ -1,5 +1,7 @@
 """Which version a machine works on, and what its programs read meanwhile."""
 
+import shutil
+
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
 
 
@@ -99,3 +101,16 @@ def test_a_correction_takes_over_from_a_mistake_that_shares_most_of_its_bytes(fl
     source.publish(tmp_path / "v3")
     peer.wait_for("complete", version=3)
     assert not [event for event in peer.events("complete") if event["version"] == 2]
+
+
+def test_saved_packets_outlast_the_news_of_a_version_that_nobody_holds(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "tree/tiles", 1_000_000).parent)
+    peer = fleet.machine().start("--link-rate", "100kbit", peers=[source])
+    peer.wait_for("progress", lambda event: event["saved_bytes"] and not event["decoded_bytes"])
+    peer.stop()
+    source.stop()
+    source.publish(write_random(tmp_path / "next/tiles", 1_000_000, seed=2).parent)
+    shutil.rmtree(tmp_path / "next")
+    peer.start(peers=[source.start()]).wait_for("progress", version=2)
+    peer.stop()
+    assert not peer.events("discarded"), "the packets have been deleted"
