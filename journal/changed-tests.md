@@ -107,7 +107,8 @@ extra file which a program does read, such as a plug-in, passes too.
 
 ## Tests changed with the fixes after 087e4df
 
-A model that wrote none of the changes read all 40 changed test files, as of 4388a89. It found three weaker. They have not been mended.
+A model that wrote none of the changes read all 40 changed test files, as of 4388a89. It found three weaker. The first two have been mended as it
+proposed, each with cases in `tests/audit/test_checker.py` that the weaker check let pass.
 
 | Test | How it is weaker | The mend that it proposed |
 |---|---|---|

@@ -152,8 +152,11 @@ def _replaced_while_waiting(history: History, claim: Record) -> bool:
 
 
 def _no_time_to_repeat(history: History, claim: Record) -> bool:
-    """Its command failed, and soon afterwards the version was replaced or the history ended."""
-    fails = [f for f in _hooks(history, "fails") if _same(f, claim, "machine", "name", "version", "content_hash")]
+    """Its command failed or was spoiled, and soon afterwards the version was replaced or the history ended."""
+    fails = [
+        f for f in _hooks(history, "fails", "ends") if _same(f, claim, "machine", "name", "version", "content_hash")
+    ]
+    fails = [f for f in fails if f in _hooks(history, "fails") or _spoiled_by_the_recorder(history, f)]
     unrecorded = f"--on-complete for {claim['name']} v{claim['version']}: cannot"  # so the attempt never began
     fails += [log for log in history.after(claim, "log") if unrecorded in log["text"] and "No space" in log["text"]]
     if not fails:
@@ -166,7 +169,7 @@ def _no_time_to_repeat(history: History, claim: Record) -> bool:
 
 def hooks_follow_completions(history: History) -> Findings:
     """A command succeeds for each completed version and no other, unless a later one came before its turn."""
-    ends = _hooks(history, "ends")
+    ends = [end for end in _hooks(history, "ends") if not _spoiled_by_the_recorder(history, end)]
     for hook in _hooks(history, "begins"):
         history.tally["hooks"] += 1
         claims = [c for c in history.of("complete") if _same(c, hook, "machine", "name")]
@@ -205,7 +208,9 @@ def _spoiled_by_the_recorder(history: History, end: Record) -> bool:
     """The recorder changed a signed file of that very copy during the run, and the peer refused the run for that."""
     began = max(b["at"] for b in _hooks(history, "begins") if _same(b, end, "machine") and b["at"] <= end["at"])
     refusal = f"--on-complete for {end['name']} v{end['version']}: its run does not count"
-    later = [r for r in history.of("log", "hook") if _same(r, end, "machine") and r["at"] >= end["at"]]
+    runs = [b["at"] for b in _hooks(history, "begins") if _same(b, end, "machine", "name") and b["at"] > end["at"]]
+    until = min(runs, default=math.inf)
+    later = [r for r in history.of("log", "hook") if _same(r, end, "machine") and end["at"] <= r["at"] < until]
     verdict = next((r for r in later if r.get("name") == end["name"] or refusal in r.get("text", "")), None)
     if verdict is None or verdict["kind"] == "hook":
         return False
@@ -244,7 +249,8 @@ def _repair_must_wait(stick: Record, version: Record) -> bool:
 def _switch_must_wait(stick: Record, version: Record) -> bool:
     """The import names a database of that bundle which a user's program has open."""
     tops = [known["path"] for known in stick["knew"] if known.get("path") and known["name"] == version["name"]]
-    named = [path for path in stick.get("open", []) if f'has the database "{path}" open for writing' in stick["log"]]
+    held = stick.get("open_databases", [])
+    named = [path for path in held if f'has the database "{path}" open for writing' in stick["log"]]
     return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
 
 

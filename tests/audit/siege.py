@@ -99,15 +99,16 @@ class Siege(Storm):
         self._make_room(machine)
         knew = [event for event in fleet.ask_status(machine) if event["name"] == name]
         events = fleet.command(machine, "import", stick, *fleet.places(machine), "--out", machine.out)
-        outcome = {key: fleet.records[-1][key] for key in ("code", "log")} | {"open": self._open_files(machine)}
+        outcome = {key: fleet.records[-1][key] for key in ("code", "log")}
+        outcome |= {"open": self._open_files(machine), "open_databases": self._open_files(machine, "database")}
         claimed = [event for event in events if event["event"] in ("complete", "withdrawn")]
         claims = [e | {"snapshot": trees.snapshot(Path(e.get("path", machine.out / name)))} for e in claimed]
         fleet.note("stick", machine, exported=exported, sound=sound, knew=knew, claims=claims, **outcome)
         fleet.ask_status(machine)
         self._crash(machine, random)
 
-    def _open_files(self, machine: Machine) -> list[str]:
-        """Those that users' programs hold there."""
+    def _open_files(self, machine: Machine, kind: str | None = None) -> list[str]:
+        """Those that users' programs hold there, or only programs of that kind."""
         return []
 
     def _accept_the_fleets_versions(self) -> None:

@@ -106,6 +106,11 @@ def busy_stick(knew=2, held="/out/maps/a", named="/out/maps/a"):
     return stick() | {"knew": [version(knew) | {"path": "/out/maps"}], "open": [held], "log": log}
 
 
+def barred_stick(databases):
+    log = 'a program has the database "/out/maps/a" open for writing'
+    return busy_stick(knew=1) | {"open_databases": databases, "log": log}
+
+
 def traffic(count, **fields):
     return record("traffic", None, flows=[["office", "peer", count]], **fields)
 
@@ -347,6 +352,26 @@ CASES = [
             ({**EDITED, "how": "add"}, REFUSED),
         ]
     ),
+    (
+        "hooks_run_once",
+        [complete(TWO), *hook("begins"), EDITED, *hook("ends"), REFUSED, *hook("begins", "ends")],
+        [complete(TWO), *hook("begins", "ends", "begins"), EDITED, *hook("ends"), REFUSED],
+    ),
+    (
+        "hooks_follow_completions",
+        [
+            HOOKED,
+            complete(TWO),
+            *hook("begins"),
+            EDITED,
+            *hook("ends"),
+            REFUSED,
+            *hook("begins", "ends"),
+            *[LISTENING] * 9,
+        ],
+        [HOOKED, complete(TWO), *hook("begins"), EDITED, *hook("ends"), REFUSED, *[LISTENING] * 9],
+    ),
+    ("sticks_carry_versions", [barred_stick(["/out/maps/a"])], [barred_stick([])]),
     ("hooks_run_once", [complete(TWO), *hook("begins")], [complete(TWO), *hook("begins", "begins")]),
     ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),
     ("sticks_carry_versions", [stick(sound=False)], [stick()]),

@@ -60,7 +60,7 @@ class Program:
 
     def __init__(self, fleet: Fleet, machine: Machine, top: Path, kind: str, entry: str) -> None:
         self.machine, self._fleet, self._top, self._entry = machine, fleet, top, entry
-        self._kind = kind.removeprefix("idle ")
+        self.kind = kind.removeprefix("idle ")
         self._number, self.path = next(_numbers), top / entry
         command = [sys.executable, "-I", "-S", str(Path(__file__).with_name("program.py")), kind, str(self.path)]
         pipe = subprocess.PIPE
@@ -80,10 +80,10 @@ class Program:
         with suppress(BrokenPipeError):
             self._process.stdin.write(f"{mark} {number * SLOT_BYTES % TABLE_BYTES}\n".encode())
         saved = self._says(b"saved\n")
-        self._note_change(str(Path(self._entry, mark)) if self._kind == "add" else self._entry)
+        self._note_change(str(Path(self._entry, mark)) if self.kind == "add" else self._entry)
         if saved:  # a shell's marks are separate files, and any other program's belong together
-            work = number if self._kind == "add" else self._number
-            self._fleet.note("wrote", self.machine, work=work, how=self._kind, top=str(self._top), mark=mark)
+            work = number if self.kind == "add" else self._number
+            self._fleet.note("wrote", self.machine, work=work, how=self.kind, top=str(self._top), mark=mark)
         else:
             self.end()
 
@@ -93,7 +93,7 @@ class Program:
             if crash:
                 self._process.kill()
             self._process.communicate()
-            if self._kind == "database":  # which may fold its log
+            if self.kind == "database":  # which may fold its log
                 self._note_change(self._entry)
 
     def _says(self, line: bytes) -> bool:
@@ -101,7 +101,7 @@ class Program:
         return self._process.stdout.readline() == line
 
     def _note_change(self, entry: str) -> None:
-        about = {"how": self._kind, "top": str(self._top), "entry": entry, "left": None}
+        about = {"how": self.kind, "top": str(self._top), "entry": entry, "left": None}
         self._fleet.note("damage", self.machine, place="installed", **about)
 
 

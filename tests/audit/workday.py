@@ -71,8 +71,9 @@ class Workday(Siege):
         self._programs.append(Program(self._fleet, machine, machine.out / name, kind, entry))
         return self._programs[-1]
 
-    def _open_files(self, machine: Machine) -> list[str]:
-        return [str(program.path) for program in self._programs if program.machine is machine and program.running]
+    def _open_files(self, machine: Machine, kind: str | None = None) -> list[str]:
+        running = [program for program in self._programs if program.machine is machine and program.running]
+        return [str(program.path) for program in running if kind in (None, program.kind)]
 
     def _cut_power(self, machine: Machine, random: Random) -> None:
         self._fleet.pause(machine)
