@@ -7,10 +7,9 @@ progress fell unannounced.
 
 **Fix.** It reserves a line's room before it writes, and waits for room. A line that cannot be written, for any reason, no longer
 counts as heard, so a `discarded` is saved for the next start. Where a file system cannot reserve room, a line is finished once
-there is some, but stays cut if the peer ends first.
+there is some. If the peer ends first, it cuts the file back to its last whole line. Doing that at once would make `tail -f` start over at
+every retry, so a peer that is killed in that state still leaves the start of a line.
 
-**Test.** `test_a_full_disk_cuts_no_event_and_hides_no_loss` in `tests/system/test_exits.py`.
+**Test.** `test_a_full_disk_cuts_no_event_and_hides_no_loss` and `test_a_full_disk_without_fallocate_cuts_no_event` in `tests/system/test_exits.py`.
 
 **Cost.** An `fstat` for each line, and an `fallocate` for each block of a log file.
-
-What is left is an expected failure in `tests/system/test_open_witnesses.py`.

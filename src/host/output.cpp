@@ -53,6 +53,14 @@ int reserve(int fd, std::size_t bytes) {
   return ::fallocate(fd, FALLOC_FL_KEEP_SIZE, file.st_size, length) < 0 && is_lack_of_room(errno) ? errno : 0;
 }
 
+// Of a line that stays unfinished, where no room could be reserved. What another writer has put after it stays.
+void take_back(int fd, std::size_t bytes) {
+  struct stat file {};
+  if (bytes == 0 || ::fstat(fd, &file) < 0 || ::lseek(fd, 0, SEEK_CUR) != file.st_size) return;
+  const off_t whole = file.st_size - static_cast<off_t>(bytes);
+  if (::ftruncate(fd, whole) == 0) ::lseek(fd, whole, SEEK_SET);
+}
+
 int unread_bytes(int fd) {
   int bytes = 0;
   ::ioctl(fd, FIONREAD, &bytes);
@@ -114,7 +122,11 @@ struct BackgroundOutput::Shared {
         no_room = is_lack_of_room(error);
         lost |= error != 0 && !no_room;
         if (!no_room) break;
-        if (changed.wait_for(lock, kRetryEvery, [&] { return closing; })) return;
+        if (!changed.wait_for(lock, kRetryEvery, [&] { return closing; })) continue;
+        const std::string_view written(text.data(), text.size() - rest.size());
+        take_back(fd, written.size() - (written.rfind('\n') + 1));
+        no_room = false;
+        return changed.notify_all();
       }
       bytes -= text.size();
       texts.pop_front();
@@ -130,9 +142,10 @@ BackgroundOutput::BackgroundOutput(Stream stream) : shared_(std::make_shared<Sha
 
 BackgroundOutput::~BackgroundOutput() {
   drain();
-  const std::lock_guard lock(shared_->mutex);
+  std::unique_lock lock(shared_->mutex);
   shared_->closing = true;
   shared_->changed.notify_all();
+  shared_->changed.wait_for(lock, kDrainTimeMax, [&] { return !shared_->no_room; });
 }
 
 bool BackgroundOutput::drain() {

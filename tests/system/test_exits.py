@@ -178,3 +178,16 @@ def test_a_watcher_that_was_suspended_counts_again(fleet, office, laptop):
     watcher.process.send_signal(signal.SIGCONT)
     wait_until(lambda: watcher.process.poll() is not None or len(watcher.events()) > before + 2)
     assert watcher.stop() == 1
+
+
+def test_a_full_disk_without_fallocate_cuts_no_event(office, tmp_path):
+    office.stop()
+    refuse = ["-e", "trace=fallocate", "-e", "inject=fallocate:error=EOPNOTSUPP"]
+    with SmallDisk(tmp_path / "log") as disk, (path := disk.folder / "events").open("ab", buffering=0) as file:
+        file.write(b"\n" * (os.fstat(file.fileno()).st_blksize - 20))
+        disk.fill()
+        command = office.command("--on-complete", f"touch {tmp_path}/begun")
+        office.launch(["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", *refuse, *command], stdout=file)
+        wait_until((tmp_path / "begun").exists)
+        office.stop()
+        assert path.read_text().endswith("\n"), "the last line is cut"

@@ -1,9 +1,6 @@
-"""Open bugs in whose word a peer takes for what is newest, and in its log of events. See the README's known issues."""
-
-import os
+"""Open bugs in whose word a peer takes for what is newest. See the README's known issues."""
 
 from harness import expect, kestrel, known_bug, wait_until, write_random
-from small_disk import SmallDisk
 from test_exits import EXIT, office  # noqa: F401
 from test_field import on_a_worse_machine
 from test_fleet import join, own_cache  # noqa: F401
@@ -48,17 +45,3 @@ def test_an_unchanged_publication_is_not_replaced_by_an_earlier_one_with_a_later
     camp.start(peers=[office])
     office.wait_for("complete", version=2)
     expect("publication_ignored" in reasons(office, "--expect", "9", code=1), "nothing stands in the way of a go")
-
-
-@known_bug("where a file system cannot reserve room, a peer that ends on a full disk leaves a line of its log cut")
-def test_a_full_disk_without_fallocate_cuts_no_event(office, tmp_path):
-    office.stop()
-    refuse = ["-e", "trace=fallocate", "-e", "inject=fallocate:error=EOPNOTSUPP"]
-    with SmallDisk(tmp_path / "log") as disk, (path := disk.folder / "events").open("ab", buffering=0) as file:
-        file.write(b"\n" * (os.fstat(file.fileno()).st_blksize - 20))
-        disk.fill()
-        command = office.command("--on-complete", f"touch {tmp_path}/begun")
-        office.launch(["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", *refuse, *command], stdout=file)
-        wait_until((tmp_path / "begun").exists)
-        office.stop()
-        expect(path.read_text().endswith("\n"), "the last line is cut")
