@@ -2,6 +2,7 @@
 
 #include "host/system.hpp"
 #include "store/paths.hpp"
+#include "store/records.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -71,15 +72,19 @@ std::map<std::string, HookAttempts> HookRecords::all_attempts() const {
   return all;
 }
 
-// Release 0.1.0 wrote format 1 after a failure too. It had no list of what is stuck, so a record that is younger than
-// that list is a later release's.
+// Release 0.1.0 wrote format 1 after a failure too. So a record counts only if it is younger than a file which that
+// release cannot have written. A copy of the folder has new dates of birth, but may keep the others.
 void HookRecords::upgrade() {
-  const std::optional<std::int64_t> upgraded_ns = host::birth_ns(store::paths::stuck(state_));
+  std::int64_t upgraded_ns = host::birth_ns(store::paths::stuck(state_)).value_or(INT64_MAX);
+  for (const std::string& path : {store::paths::stuck(state_), store::paths::identity(state_)}) {
+    const Result<disk::Stat> file = disk_.stat(path);
+    if (file && store::is_past_first_format(disk_, path)) upgraded_ns = std::min(upgraded_ns, file->modified_ns);
+  }
   for (const std::string& bundle : bundles_with(".done")) {
     const std::string path = success_path(bundle);
     std::string record(as_text(read(path)));
     if (!record.starts_with(kOldSuccessLine)) continue;
-    if (upgraded_ns && disk_.stat(path).value_or(disk::Stat{}).modified_ns > *upgraded_ns) {
+    if (disk_.stat(path).value_or(disk::Stat{}).modified_ns > upgraded_ns) {
       std::ignore = disk::replace_file(disk_, path, as_bytes(record.replace(0, kOldSuccessLine.size(), kSuccessLine)));
     } else {
       std::ignore = disk_.remove(path);

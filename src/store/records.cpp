@@ -70,6 +70,12 @@ class Window {
 
 }  // namespace
 
+bool is_past_first_format(disk::FileSystem& disk, const std::string& path) {
+  std::array<std::uint8_t, kMagic.size()> magic{};
+  const auto file = disk.open(path, disk::Access::read);
+  return file && (*file)->read(0, magic) && magic == kMagic;
+}
+
 Status check_format(disk::FileSystem& disk, const std::string& path) {
   auto first = kMagic;
   const auto file = disk.open(path, disk::Access::read);

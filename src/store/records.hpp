@@ -19,6 +19,9 @@ enum class Unreadable : std::uint8_t { fail, skip };
 // Fails only if a later release wrote this file, which must not be taken for damage and replaced.
 Status check_format(disk::FileSystem& disk, const std::string& path);
 
+// Whether release 0.1.0 cannot have written this file.
+bool is_past_first_format(disk::FileSystem& disk, const std::string& path);
+
 // Frames the records of one kind and one version. Those of any other fail their checksums.
 class Records {
  public:

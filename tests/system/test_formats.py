@@ -19,8 +19,6 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
 
         publisher.start().wait_for("complete", name="unfinished")
         wait_for_both(publisher)  # only the roster knows of the peer
-        if release != "0.1.0":  # it was younger than the birth of STATE/stuck, which an archive does not keep
-            (peer.state / "hooks/finished.done").touch()
         hook = f'echo "$KESTREL_NAME" >> {tmp_path}/hooks'
         assert peer.start("--on-complete", hook, "--exit-when-complete", peers=[publisher]).wait_for_exit() == 0
 
