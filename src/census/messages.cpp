@@ -6,6 +6,7 @@ namespace kestrel::census {
 namespace {
 
 constexpr std::uint8_t kVersion = 2;
+constexpr unsigned kCutOffBit = 1, kDatedBit = 2;  // of a testimony
 constexpr std::uint32_t kCostMax = 1 << 16;
 static_assert(kReportHeaderBytesMax + kRecordOverheadBytesMax + kCardBytesMax + kPulseBytesMax <=
               link::kMessageBytesMax);
@@ -93,13 +94,25 @@ ListPage read_list_page(Reader& in) {
 
 void write_testimony(Writer& out, const Testimony& testimony) {
   testimony.digest.write(out);
-  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning, testimony.cut_off})
-    out.u8(flag ? 1 : 0);
+  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning}) out.u8(flag ? 1 : 0);
+  out.u8((testimony.cut_off ? kCutOffBit : 0) | (testimony.dates ? kDatedBit : 0));
+  if (const auto& dates = testimony.dates) {
+    out.varint(dates->stamp);
+    for (const auto age : {dates->source_age_ms, dates->publisher_age_ms}) out.varint(age ? *age + 1ULL : 0);
+  }
   for (const link::Address& backer : testimony.backers) backer.write(out);
 }
 
+std::optional<std::uint32_t> read_age(Reader& in) {
+  const std::uint32_t age_and_one = in.varint32();
+  return age_and_one > 0 ? std::optional(age_and_one - 1) : std::nullopt;
+}
+
 Testimony read_testimony(Reader& in) {
-  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
+  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
+  const std::uint64_t flags = in.varint(kCutOffBit | kDatedBit);
+  testimony.cut_off = (flags & kCutOffBit) != 0;
+  if ((flags & kDatedBit) != 0) testimony.dates = {in.varint(), read_age(in), read_age(in)};
   while (in.left() > 0 && testimony.backers.size() < kBackersMax) testimony.backers.push_back(link::Address::read(in));
   return testimony;
 }
@@ -139,7 +152,7 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
     case 8:
       return read_list_page(in);
     case 9:
-      return Question{in.varint(1) == 1};
+      return Question{in.varint(1) == 1, in.left() > 0 ? std::optional(in.varint()) : std::nullopt};
     case 10:
       return read_testimony(in);
     case 11:
@@ -199,7 +212,10 @@ Bytes encode(Time now, const Message& message) {
                           out.varint(page.count);
                           out.sized(page.bytes);
                         },
-                        [&](const Question& question) { out.u8(question.relay ? 1 : 0); },
+                        [&](const Question& question) {
+                          out.u8(question.relay ? 1 : 0);
+                          if (question.stamp) out.varint(*question.stamp);
+                        },
                         [&](const Testimony& testimony) { write_testimony(out, testimony); },
                         [&](const HeadRequest& request) { out.sized(as_bytes(request.bundle)); },
                         [&](const HeadReply& reply) { out.raw(reply.head); },

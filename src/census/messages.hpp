@@ -90,15 +90,23 @@ struct ListPage {
 };
 // "Which heads do you know?"
 struct Question {
-  bool relay = false;  // "and ask your first contacts the same"
+  bool relay = false;                  // "and ask your first contacts the same"
+  std::optional<std::uint64_t> stamp;  // the asker's time, which comes back in the answer's dates
 };
 struct Testimony {
+  // How long ago a source had just this list, if one is known to have had it. See witnesses.hpp.
+  struct Dates {
+    std::uint64_t stamp = 0;
+    std::optional<std::uint32_t> source_age_ms, publisher_age_ms;
+  };
+
   ListDigest digest;
   bool publisher = false;              // one of the heads was published on this machine
   bool met_blank = false;              // it knew of no bundle when this connection began
   bool learning = false;               // it may be about to know more, from its disk or from a first contact
   bool cut_off = false;                // from its first contacts, so that it may have missed versions
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
+  std::optional<Dates> dates;          // if the question had a stamp
 };
 // "Send me your newest signed head of this name."
 struct HeadRequest {

@@ -5,8 +5,6 @@ namespace {
 
 constexpr Duration kPollEvery = 100ms;  // at the most, since a first contact has thousands of neighbours
 constexpr Duration kGapMin = 300ms, kGapMax = 10s;
-// Long enough for the laptops that were being served to finish by way of a relay.
-constexpr Duration kFarewellLasts = 10min;
 
 }  // namespace
 
@@ -40,10 +38,6 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   if (bearing.serial > known.own.heard) {
     known.own.heard = bearing.serial;
     set_hops(known, bearing.hops);
-  }
-  if (bearing.leaving && known.hops < hops()) {
-    farewell_at_ = now;
-    farewell_hops_ = hops();
   }
   // A machine may know its own name by another address than others do.
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
@@ -101,10 +95,6 @@ void Touch::leave(Time now) {
   }
 }
 
-bool Touch::may_have_missed_news(Time now) const { return has_contacts_ && !in_touch() && !was_left(now); }
-
-bool Touch::was_left(Time now) const { return now < farewell_at_ + kFarewellLasts && hops() > farewell_hops_; }
-
 std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) const {
   const link::Remote& remote = neighbours_.remote(connection);
   if (std::ranges::count(contacts_, remote.address) > 0) return remote.address;
@@ -112,10 +102,6 @@ std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) co
     if (peer == remote.id) return address;
   }
   return std::nullopt;
-}
-
-std::vector<link::ConnectionId> Touch::ways(Time now) const {
-  return has_contacts_ && in_touch() && !was_left(now) ? nearer() : std::vector<link::ConnectionId>{};
 }
 
 std::vector<link::ConnectionId> Touch::nearer() const {
@@ -139,7 +125,6 @@ void Touch::set_hops(Known& known, std::uint32_t hops) {
   known.hops = hops;
   if (known.hops < Bearing::kCutOff) ++at_hops_.at(known.hops);
   changed_ |= this->hops() != before;
-  if (this->hops() < before && this->hops() <= farewell_hops_) farewell_at_ = kLongAgo;  // the way is back
 }
 
 }  // namespace kestrel::census

@@ -31,18 +31,15 @@ class Touch {
   void leave(Time now);
 
   [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
-  // It has first contacts and no way to an anchor, and that is not because one has just said that it is stopping.
-  [[nodiscard]] bool may_have_missed_news(Time now) const;
+  [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !in_touch(); }
+  [[nodiscard]] bool has_nobody_to_ask() const { return anchor_ || !has_contacts_; }
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
   // Its address as a first contact. The connection may go to another, such as the one on its LAN.
   [[nodiscard]] std::optional<link::Address> as_contact(link::ConnectionId connection) const;
   [[nodiscard]] bool is_contact(link::ConnectionId connection) const { return as_contact(connection).has_value(); }
-  // The neighbours that are nearer to an anchor.
+  // The neighbours that are nearer to an anchor. A dead link shows only after a while, so they may be gone.
   [[nodiscard]] std::vector<link::ConnectionId> nearer() const;
   [[nodiscard]] bool has_nearer() const { return !anchor_ && in_touch(); }
-  // The neighbours through which it is in touch, if it depends on any for news. A dead link shows only after a while,
-  // so they may be gone.
-  [[nodiscard]] std::vector<link::ConnectionId> ways(Time now) const;
 
  private:
   struct Known {
@@ -53,8 +50,6 @@ class Touch {
   };
 
   [[nodiscard]] std::uint32_t hops() const;
-  // Its way to an anchor has lately ended, but with a farewell.
-  [[nodiscard]] bool was_left(Time now) const;
   void set_hops(Known& known, std::uint32_t hops);
   void tell(Time now, link::ConnectionId connection, Known& known);
 
@@ -66,8 +61,6 @@ class Touch {
   bool has_contacts_ = false, anchor_ = false;
   bool changed_ = false;  // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;
-  Time farewell_at_ = kLongAgo;      // of a neighbour through which it was in touch
-  std::uint32_t farewell_hops_ = 0;  // its own distance until then
 };
 
 }  // namespace kestrel::census

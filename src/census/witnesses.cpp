@@ -9,6 +9,11 @@ constexpr std::size_t kWaysAskedMax = 3;
 constexpr int kAsksPerAnswer = 8;  // a neighbour that leaves so many unanswered is not waited for
 constexpr std::size_t kAttestedMax = 4096;
 
+std::optional<std::uint32_t> age_ms(Time now, Time at) {
+  if (now - at > 1h) return std::nullopt;
+  return static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(now - at).count());
+}
+
 }  // namespace
 
 void Witnesses::set_own(const PeerStatus& status) {
@@ -37,9 +42,9 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
                       .publisher = publisher_,
                       .met_blank = asker != known_.end() && asker->second.met_blank,
                       .learning = own_bundles_ < role_.stored_bundles,
-                      .cut_off = touch_.may_have_missed_news(now)};
+                      .cut_off = touch_.may_have_missed_news()};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
-  const std::vector<link::ConnectionId> ways = touch_.ways(now);
+  const std::vector<link::ConnectionId> ways = touch_.nearer();
   testimony.learning |= !ways.empty() && std::ranges::none_of(ways, [&](auto way) { return is_clear(now, way); });
   if (question.relay) {
     if (now > relays_until_) relays_since_ = now;
@@ -57,15 +62,44 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
       }
     }
   }
+  if (question.stamp) testimony.dates = dates(now, *question.stamp);
   neighbours_.send(now, from, testimony);
 }
 
+// A peer that is itself asking is no source, or its neighbours would only hand its own word back.
+Testimony::Dates Witnesses::dates(Time now, std::uint64_t stamp) const {
+  if (publisher_) return {stamp, 0, 0};
+  Time source_at = touch_.has_nobody_to_ask() && !role_.enquires ? now : kLongAgo, publisher_at = kLongAgo;
+  const std::vector<link::ConnectionId> ways = touch_.nearer();
+  for (const auto& [connection, known] : known_) {
+    if (!known.word || known.word->learning || known.word->digest != own_) continue;
+    publisher_at = std::max(publisher_at, known.publisher_at);
+    if (touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
+      source_at = std::max(source_at, known.source_at);
+  }
+  return {stamp, age_ms(now, std::max(source_at, publisher_at)), age_ms(now, publisher_at)};
+}
+
 void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony) {
-  const auto known = known_.find(from);
-  if (known == known_.end()) return;
-  known->second.word = testimony;
-  known->second.word_at = now;
-  if (!role_.enquires || !is_witness(from, known->second, testimony)) return;
+  const auto found = known_.find(from);
+  if (found == known_.end() || now < started_at_) return;
+  Known& known = found->second;
+  if (const auto& dates = testimony.dates) {
+    if (dates->stamp > static_cast<std::uint64_t>((now - started_at_) / 1ms)) return;
+    // Ages count from the question, since the answer may have been held up for any time.
+    const Time asked_at = started_at_ + std::chrono::milliseconds(dates->stamp);
+    const auto date_of = [&](auto age) { return age ? asked_at - std::chrono::milliseconds(*age) : kLongAgo; };
+    known.source_at = date_of(dates->source_age_ms);
+    known.publisher_at = date_of(dates->publisher_age_ms);
+  } else {
+    if (known.word && known.word->dates) return;
+    known.source_at = known.publisher_at =
+        testimony.publisher ? std::max(neighbours_.added_at(from), now - patience(from)) : kLongAgo;
+  }
+  known.word = testimony;
+  known.word_at = now;
+  const Time vouched_at = role_.has_contacts ? known.source_at : known.publisher_at;
+  if (!role_.enquires || !is_witness(from, known, testimony) || vouched_at < started_at_) return;
   if (attested_.size() == kAttestedMax) attested_.clear();
   attested_.insert(testimony.digest.hash);
   confirmed_ |= testimony.digest == own_;
@@ -73,28 +107,36 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
 
 // While it is fetching, it needs one word from each contact, which may be gone by the end.
 Time Witnesses::poll(Time now) {
-  const bool relays = now < relays_until_;
-  const bool checks = now < checks_until_;
+  started_at_ = std::min(started_at_, now);
+  const bool relays = now < relays_until_ || (role_.enquires && now < checks_until_);
+  const bool checks = now < checks_until_ || (role_.enquires && !role_.has_contacts && attested_.empty());
   if (!role_.enquires && !checks) return kNever;
   if (now < asked_at_ + kAskEvery) return asked_at_ + kAskEvery;
   asked_at_ = now;
   for (const auto& [connection, known] : known_) {
     const bool for_itself = role_.enquires && (complete_ || (attested_.empty() && touch_.is_contact(connection)));
-    if (for_itself || (relays && touch_.is_contact(connection)))
-      neighbours_.send(now, connection, Question{for_itself});
+    if (for_itself || (relays && touch_.is_contact(connection))) ask(now, connection, for_itself);
   }
   if (checks) check_way(now);
   return now + kAskEvery;
 }
 
+// An earlier release ignores a question with a stamp.
+void Witnesses::ask(Time now, link::ConnectionId connection, bool relay) {
+  neighbours_.send(now, connection, Question{relay, static_cast<std::uint64_t>((now - started_at_) / 1ms)});
+  const std::optional<Testimony>& word = known_.at(connection).word;
+  const bool overdue = now - neighbours_.added_at(connection) > patience(connection) / 2;
+  if (word ? !word->dates : overdue) neighbours_.send(now, connection, Question{relay});
+}
+
 // One that answers is enough.
 void Witnesses::check_way(Time now) {
-  std::vector<link::ConnectionId> ways = touch_.ways(now);
+  std::vector<link::ConnectionId> ways = touch_.nearer();
   const auto clear = std::ranges::find_if(ways, [&](auto way) { return is_clear(now, way); });
   if (clear != ways.end()) ways = {*clear};
   const std::size_t first = ways.size() > kWaysAskedMax ? neighbours_.random().below(ways.size()) : 0;
   for (std::size_t i = 0; i < std::min(ways.size(), kWaysAskedMax); ++i) {
-    neighbours_.send(now, ways[(first + i) % ways.size()], Question{});
+    ask(now, ways[(first + i) % ways.size()], false);
   }
 }
 
@@ -136,6 +178,7 @@ bool Witnesses::stands_for_contact(link::ConnectionId connection) const {
 bool Witnesses::is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const {
   if (word.learning || word.digest.height == 0) return false;
   if (word.publisher || std::ranges::find_first_of(word.backers, touch_.contacts()) != word.backers.end()) return true;
+  if (!role_.has_contacts && known.publisher_at == kLongAgo) return false;
   const bool may_repeat_this_peer = word.met_blank && !known.met_blank && word.backers.empty();
   return stands_for_contact(connection) && !word.cut_off && !may_repeat_this_peer;
 }

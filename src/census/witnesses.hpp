@@ -4,8 +4,11 @@
 // Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
 // whose own publication is among the heads; a first contact, unless it is cut off itself, or was blank when they met
 // and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
-// contacts, every neighbour stands in for one. A peer that hears of versions through others first checks that they
-// still answer, and so do they in turn.
+// contacts, any neighbour that passes on a publisher's word stands in for one.
+//
+// What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is a peer with
+// nobody further to ask, since this peer started. So a peer that is asked asks those through which it is in touch, who
+// do the same, and each says how old the source's word is.
 #pragma once
 
 #include <map>
@@ -29,7 +32,10 @@ class Witnesses {
     role_ = role;
     if (role.has_contacts) touch_.expect_contacts();
   }
-  void set_contacts(std::vector<link::Address> contacts) { touch_.set_contacts(std::move(contacts)); }
+  void set_contacts(std::vector<link::Address> contacts) {
+    role_.has_contacts |= !contacts.empty();
+    touch_.set_contacts(std::move(contacts));
+  }
   void set_own(const PeerStatus& status);
 
   void on_reached(const link::Address& address, const link::PeerId& peer) { touch_.on_reached(address, peer); }
@@ -50,8 +56,11 @@ class Witnesses {
     bool met_blank = false;  // this peer knew of no bundle then
     std::optional<Testimony> word;
     Time word_at = kLongAgo;
+    Time source_at = kLongAgo, publisher_at = kLongAgo;  // one of these had the word's list then, or later
   };
 
+  void ask(Time now, link::ConnectionId connection, bool relay);
+  [[nodiscard]] Testimony::Dates dates(Time now, std::uint64_t stamp) const;
   void check_way(Time now);
   // Whether its latest testimony shows that no news is held up behind it.
   [[nodiscard]] bool is_clear(Time now, link::ConnectionId way) const;
@@ -70,7 +79,7 @@ class Witnesses {
   bool publisher_ = false, complete_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
-  Time asked_at_ = kLongAgo, seek_at_ = kNever;
+  Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;
   Time checks_until_ = kLongAgo;    // it has been asked, and so asks those through which it is in touch
   Time deferred_until_ = kLongAgo;  // a first contact is there, and has said to come back
   Time relays_since_ = kLongAgo, relays_until_ = kLongAgo;  // it asks its contacts on a neighbour's behalf

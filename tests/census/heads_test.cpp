@@ -166,6 +166,17 @@ TEST_P(Witness, SoIsAGatewayThatReachesTheContact) {
   EXPECT_EQ(after_a_while(), Currency::confirmed);
 }
 
+TEST_P(Witness, WithNoContactsOnlyAPublishersWordCountsHoweverFarItHasCome) {
+  fleet.publisher = 3;
+  start({});
+  connect(0, 1);
+  connect(1, 2);
+  EXPECT_EQ(after_a_while(), Currency::unknown);
+  connect(2, 3);
+  after_a_while();
+  EXPECT_EQ(after_a_while(), Currency::confirmed);
+}
+
 TEST_P(Witness, ItsWordOutlastsItButNotNewsFromAnyNeighbour) {
   lists[0] = list_of(0);
   start({1}, 0);

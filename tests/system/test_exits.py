@@ -1,12 +1,13 @@
 """An exit code of 0 needs a confirmation, and a peer that ends has said all that it had to say."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
 
 import pytest
-from harness import KESTREL, PATIENCE_S, events_in, kestrel, occasional_bug, wait_until, write_random
+from harness import KESTREL, PATIENCE_S, events_in, kestrel, wait_until, write_random
 from small_disk import SmallDisk
 from test_fleet import ask_json, join
 from test_go import dead_contact  # noqa: F401
@@ -34,8 +35,8 @@ def laptop(fleet, office):
 
 def give_it_time(machine, seconds):
     """A busy machine can only make a wrong exit come later, which passes."""
-    with pytest.raises(subprocess.TimeoutExpired):
-        machine.process.wait(seconds)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        pytest.fail(f"it ended with {machine.process.wait(seconds)}:\n{machine.log()}")
 
 
 def test_a_laptop_that_finds_nobody_gives_1_even_with_no_contacts(office, laptop):
@@ -58,7 +59,7 @@ def test_a_fleet_whose_bundles_are_all_withdrawn_gives_1(fleet, office):
     assert "every bundle has been withdrawn" in blank.log()
 
 
-@pytest.mark.parametrize("relays", [1, pytest.param(2, marks=occasional_bug("it can exit behind two relays"))])
+@pytest.mark.parametrize("relays", [1, 2])
 def test_a_relay_confirms_nothing_while_its_way_to_the_publisher_is_silent(fleet, office, relays):
     relay = office
     for number in range(relays):
@@ -68,6 +69,43 @@ def test_a_relay_confirms_nothing_while_its_way_to_the_publisher_is_silent(fleet
     office.process.send_signal(signal.SIGSTOP)
     laptop = join(fleet, relay, "laptop", EXIT)
     laptop.wait_for("complete")
+    give_it_time(laptop, 6)
+    office.process.send_signal(signal.SIGCONT)
+    assert laptop.wait_for_exit() == 0
+
+
+def test_a_relay_does_not_confirm_a_version_that_the_stopped_publisher_has_replaced(fleet, office, tmp_path):
+    relay = join(fleet, office, "relay")
+    relay.wait_for("complete")
+    wait_until(lambda: relay.status()[0]["in_touch"])
+    office.stop()
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    laptop = join(fleet, relay, "laptop", EXIT)
+    laptop.wait_for("complete", version=1)
+    assert laptop.wait_for_exit() == 1, "it gave 0 on the old version"
+
+
+def test_a_laptop_with_no_first_contacts_does_not_take_an_outdated_neighbours_word(fleet, office, tmp_path):
+    neighbour = fleet.machine()
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+    kestrel("import", tmp_path / "stick", *neighbour.places)
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    laptop = fleet.machine().start(EXIT)
+    neighbour.start(peers=[laptop])
+    laptop.wait_for("complete", version=1)
+    assert laptop.wait_for_exit() == 1, "it gave 0 on the old version"
+
+
+@pytest.mark.parametrize("relays", [1, 3])
+def test_the_word_that_one_laptop_got_does_not_serve_the_next(fleet, office, relays):
+    relay = office
+    for number in range(relays):
+        relay = join(fleet, relay, f"relay{number}")
+        relay.wait_for("complete")
+    laptop = join(fleet, relay, "laptop", EXIT)
+    assert laptop.wait_for_exit() == 0
+    office.process.send_signal(signal.SIGSTOP)
+    laptop.start(EXIT, peers=[relay]).wait_for("complete")
     give_it_time(laptop, 6)
     office.process.send_signal(signal.SIGCONT)
     assert laptop.wait_for_exit() == 0

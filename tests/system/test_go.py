@@ -194,8 +194,10 @@ def test_a_blank_neighbour_does_not_confirm_an_old_version(fleet, office, dead_c
     assert "may have newer" in laptop.log()
 
 
-def test_a_relay_confirms_while_the_publisher_is_off(fleet, office):
-    relay = join(fleet, office, "relay")
+def test_a_relay_with_nobody_further_to_ask_confirms_while_the_publisher_is_off(fleet, office):
+    relay = fleet.machine().start()
+    office.stop()
+    office.start(peers=[relay])
     relay.wait_for("complete")
     office.stop()
     laptop = fleet.machine()

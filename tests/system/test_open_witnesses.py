@@ -1,36 +1,12 @@
 """Open bugs in whose word a peer takes for what is newest. See the README's known issues."""
 
-from harness import expect, kestrel, known_bug, wait_until, write_random
-from test_exits import EXIT, office  # noqa: F401
+from harness import expect, kestrel, known_bug, write_random
+from test_exits import office  # noqa: F401
 from test_field import on_a_worse_machine
 from test_fleet import join, own_cache  # noqa: F401
 from test_last_word import reasons, signing
 
 # ruff: noqa: F811
-
-
-@known_bug("a relay confirms an old version for 10 minutes after the publisher's peer was stopped")
-def test_a_relay_does_not_confirm_a_version_that_the_stopped_publisher_has_replaced(fleet, office, tmp_path):
-    relay = join(fleet, office, "relay")
-    relay.wait_for("complete")
-    wait_until(lambda: relay.status()[0]["in_touch"])
-    office.stop()
-    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    laptop = join(fleet, relay, "laptop", EXIT)
-    laptop.wait_for("complete", version=1)
-    expect(laptop.wait_for_exit() != 0, "it gave 0 on the old version")
-
-
-@known_bug("a laptop with no first contacts believes a neighbour that has never met the publisher")
-def test_a_laptop_with_no_first_contacts_does_not_take_an_outdated_neighbours_word(fleet, office, tmp_path):
-    neighbour = fleet.machine()
-    kestrel("export", tmp_path / "stick", *office.places[:6])
-    kestrel("import", tmp_path / "stick", *neighbour.places)
-    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    laptop = fleet.machine().start(EXIT)
-    neighbour.start(peers=[laptop])
-    laptop.wait_for("complete", version=1)
-    expect(laptop.wait_for_exit() != 0, "it gave 0 on the old version")
 
 
 @known_bug("an unchanged publish yields to what a publisher whose clock is ahead had signed before, while apart")
