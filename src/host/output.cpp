@@ -42,6 +42,12 @@ int write_from(int fd, std::string_view& text) {
   return 0;
 }
 
+// A reader that has gone has had all that it wanted.
+void note_failure(int fd, int error) {
+  if (int none = 0; fd == static_cast<int>(Stream::out) && error != EPIPE)
+    output_error.compare_exchange_strong(none, error);
+}
+
 bool is_lack_of_room(int error) { return error == ENOSPC || error == EDQUOT; }
 
 // A file's last block would take the start of a line, and the process may end before there is room for the rest.
@@ -72,7 +78,7 @@ int unread_bytes(int fd) {
 Status write_to(Stream stream, std::string_view text) {
   const int error = write_from(static_cast<int>(stream), text);
   if (error == 0) return {};
-  if (int none = 0; stream == Stream::out && error != EPIPE) output_error.compare_exchange_strong(none, error);
+  note_failure(static_cast<int>(stream), error);
   return system_failure("write to", stream == Stream::out ? "standard output" : "standard error", error);
 }
 
@@ -121,10 +127,12 @@ struct BackgroundOutput::Shared {
         lock.lock();
         no_room = is_lack_of_room(error);
         lost |= error != 0 && !no_room;
+        if (!no_room) note_failure(fd, error);
         if (!no_room) break;
         if (!changed.wait_for(lock, kRetryEvery, [&] { return closing; })) continue;
         const std::string_view written(text.data(), text.size() - rest.size());
         take_back(fd, written.size() - (written.rfind('\n') + 1));
+        note_failure(fd, error);
         no_room = false;
         return changed.notify_all();
       }

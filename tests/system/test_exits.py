@@ -229,3 +229,10 @@ def test_a_full_disk_without_fallocate_cuts_no_event(office, tmp_path):
         wait_until((tmp_path / "begun").exists)
         office.stop()
         assert path.read_text().endswith("\n"), "the last line is cut"
+
+
+def test_a_peer_whose_events_cannot_be_written_gives_1(office, laptop):
+    with open("/dev/full", "w") as full:
+        laptop.launch(laptop.command(EXIT, peers=[office]), stdout=full)
+    assert laptop.wait_for_exit() == 1
+    assert "cannot write to standard output" in laptop.log()
