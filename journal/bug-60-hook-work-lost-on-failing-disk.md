@@ -8,10 +8,11 @@
 
 **Fix.** A failed sync fails the run. That first fix was not enough: the script still got its GO, since ext4 shut the disk down,
 the third run's command ignored its own error, and a disk that took no writes before a run was skipped. Now a disk that has failed
-a sync fails each run while it stays mounted and shut down. Only the running peer remembers that: after a restart, a command that
-exits with 0 although the disk refused its writes is believed.
+a sync fails each run while it stays mounted and shut down. Only the running peer remembered that, so a restart still gave the
+GO, as a model testing users' programs showed. A peer that repeats another's run in the same boot now holds every disk that has
+shut down against it.
 
 **Tests.** In `tests/system/test_hooks.py`, `test_work_that_a_failing_disk_has_lost_does_not_count` fails on 087e4df, and
-`test_a_repeat_on_the_disk_that_has_shut_down_does_not_count` fails with only the first fix. The script passes.
+`test_a_repeat_on_the_disk_that_has_shut_down_does_not_count` fails with only the first fix, and with two starts without the last. The script passes.
 
 **Cost.** A failing disk that the command never used also holds up the go, until it is unmounted. The log names it.

@@ -186,7 +186,8 @@ Result<int> CompletionHook::run_on_whole_copy(Job& job, std::optional<host::Disk
     return failure(Error::Kind::damaged, "it waits for a whole copy: {}", whole.error().message);
   }
 
-  host::DiskSync watching({disk_.resolve(state_).value_or(state_), path});
+  const bool resumes = job.attempts.process != process_ && job.attempts.boot == host::boot_id();
+  host::DiskSync watching({disk_.resolve(state_).value_or(state_), path}, resumes);
   hold_.take(job.head->name);  // afresh, since the reading took time
   const int code = KESTREL_TRY(run(job, path));
   sync = std::move(watching);

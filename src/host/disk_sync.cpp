@@ -82,11 +82,12 @@ std::map<std::string, std::vector<std::string>> writable_disks(const std::vector
 
 }  // namespace
 
-DiskSync::DiskSync(const std::vector<std::string>& own_paths) : losses_before_(losses()) {
+DiskSync::DiskSync(const std::vector<std::string>& own_paths, bool resumes) : losses_before_(losses()) {
   const std::vector<Mount> mounts = parse_mounts(read_mount_table());
   for (const Mount& mount : mounts) {
     if (!mount.disk_read_only) continue;
     closed_.insert(mount.device);
+    if (resumes && !mount.read_only && mount.is_local_disk()) failed_points().add(mount.point);
     if (!mount.read_only && failed_points().contains(mount.point)) broken_ = mount.point;
   }
   for (const std::string& path : own_paths) {

@@ -19,8 +19,9 @@ namespace kestrel::host {
 // syncs for its own ends are opened beforehand.
 class DiskSync {
  public:
-  // Before the program starts. `own_paths` lie on the disks that this process is using.
-  explicit DiskSync(const std::vector<std::string>& own_paths);
+  // Before the program starts. `own_paths` lie on the disks that this process is using. If it `resumes`
+  // the work of another process, any disk that has shut down may have lost that work.
+  DiskSync(const std::vector<std::string>& own_paths, bool resumes);
 
   // Begins to sync all that has been written so far. Each disk has a thread, which nobody joins.
   void begin();

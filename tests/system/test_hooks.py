@@ -52,7 +52,8 @@ def test_work_that_a_failing_disk_has_lost_does_not_count(fleet, office, tmp_pat
     assert obstacles(laptop)["maps"]
 
 
-def test_a_repeat_on_the_disk_that_has_shut_down_does_not_count(fleet, office, tmp_path):
+@pytest.mark.parametrize("starts", [1, 2])
+def test_a_repeat_on_the_disk_that_has_shut_down_does_not_count(fleet, office, tmp_path, starts):
     """The command ignores its errors, so it exits with 0 once that disk refuses every write."""
     medium, drive, laptop = tmp_path / "medium", tmp_path / "drive", fleet.machine()
     drive.mkdir()
@@ -62,9 +63,12 @@ def test_a_repeat_on_the_disk_that_has_shut_down_does_not_count(fleet, office, t
         subprocess.run([*disk.enter, "sh", "-ec", make], check=True)
         disk.fill()
         hook = f"head -c 8000000 /dev/urandom > {drive}/copy; true"
-        laptop.launch([*disk.enter, *laptop.command("--on-complete", hook, peers=[office])])
-        wait_until(lambda: laptop.log().count("does not count") > 2 or laptop.events("hook"))
-        assert laptop.events("hook") == []
+        for start in range(starts):
+            if start > 0:
+                laptop.stop()
+            laptop.launch([*disk.enter, *laptop.command("--on-complete", hook, peers=[office])])
+            wait_until(lambda: laptop.log().count("does not count") > 2 or laptop.events("hook"))
+            assert laptop.events("hook") == []
         subprocess.run([*disk.enter, "umount", drive], check=True)
         laptop.wait_for("hook", exit_code=0)
 
