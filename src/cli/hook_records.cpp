@@ -76,9 +76,11 @@ std::map<std::string, HookAttempts> HookRecords::all_attempts() const {
 // release cannot have written. A copy of the folder has new dates of birth, but may keep the others.
 void HookRecords::upgrade() {
   std::int64_t upgraded_ns = host::birth_ns(store::paths::stuck(state_)).value_or(INT64_MAX);
+  const bool upgraded = disk_.stat(store::paths::stuck(state_)).has_value();
   for (const std::string& path : {store::paths::stuck(state_), store::paths::identity(state_)}) {
     const Result<disk::Stat> file = disk_.stat(path);
-    if (file && store::is_past_first_format(disk_, path)) upgraded_ns = std::min(upgraded_ns, file->modified_ns);
+    if (upgraded && file && store::is_past_first_format(disk_, path))
+      upgraded_ns = std::min(upgraded_ns, file->modified_ns);
   }
   for (const std::string& bundle : bundles_with(".done")) {
     const std::string path = success_path(bundle);

@@ -27,11 +27,6 @@ def known_bug(what):
     return pytest.mark.xfail(reason=what, raises=BugShown, strict=True)
 
 
-def occasional_bug(what):
-    """Marks a test that fails now and then, for one of the README's known issues whose cause is not yet traced."""
-    return pytest.mark.xfail(reason=what, raises=(AssertionError, pytest.fail.Exception))
-
-
 def expect(condition, message):
     if not condition:
         raise BugShown(message)
