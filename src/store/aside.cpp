@@ -42,6 +42,17 @@ Status copy_tree(disk::FileSystem& disk, const std::string& from, const std::str
   return disk.sync_folder(to);
 }
 
+// A folder that cannot be listed was moved whole.
+// NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path
+Status sync_folders(disk::FileSystem& disk, const std::string& folder) {
+  const auto entries = disk.list(folder);
+  if (!entries) return entries.error().kind == Error::Kind::io ? tl::unexpected(entries.error()) : Status{};
+  for (const disk::Entry& entry : *entries) {
+    if (entry.kind == disk::Kind::folder) KESTREL_TRY(sync_folders(disk, disk::join(folder, entry.name)));
+  }
+  return disk.sync_folder(folder);
+}
+
 }  // namespace
 
 std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
@@ -89,16 +100,25 @@ std::string Aside::name_for(const std::string& path) const {
   return rest.starts_with('/') ? rest.substr(1) : bundle_name_ + rest;
 }
 
+Status Aside::resume_batch() {
+  if (!batch_.empty()) return {};
+  disk::FileSystem& disk = context_.disk;
+  const Result<Bytes> noted = disk::read_file(disk, memo(), kMemoBytesMax);
+  if (!noted) return noted.error().kind == Error::Kind::io ? tl::unexpected(noted.error()) : Status{};
+  for (const std::string& batch : list_aside(disk, context_.config.out, bundle_name_)) {
+    if (disk::name_of(batch) != as_text(*noted)) continue;
+    // Whoever wrote the memo, or moved the last file, may have been killed before its sync.
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(top_)));
+    KESTREL_TRY(sync_folders(disk, batch));
+    batch_ = batch;
+  }
+  return {};
+}
+
 Status Aside::prepare(std::vector<std::string>& paths) {
   disk::FileSystem& disk = context_.disk;
   std::erase_if(paths, [&](const std::string& path) { return !exists(disk, path).value_or(true); });
-  if (batch_.empty()) {
-    const Result<Bytes> noted = disk::read_file(disk, memo(), kMemoBytesMax);
-    if (!noted && noted.error().kind == Error::Kind::io) return tl::unexpected(noted.error());
-    for (const std::string& batch : list_aside(disk, context_.config.out, bundle_name_)) {
-      if (noted && disk::name_of(batch) == as_text(*noted)) batch_ = batch;
-    }
-  }
+  KESTREL_TRY(resume_batch());
   if (batch_.empty() || !KESTREL_TRY(make_way(paths))) {
     KESTREL_TRY(start_batch());
     KESTREL_TRY(make_way(paths));
@@ -165,6 +185,7 @@ Status Aside::copy(std::vector<std::string> paths, std::int64_t since_ns) {
 }
 
 Status Aside::finish() {
+  KESTREL_TRY(resume_batch());
   batch_.clear();
   return disk::remove_tree(context_.disk, memo());
 }

@@ -36,6 +36,8 @@ class Aside {
   // Whether the batch has the folders for all of these, and none of their names.
   Result<bool> make_way(const std::vector<std::string>& paths);
   Result<bool> make_way(const std::string& place);
+  // Finds the batch that the memo names, if there is one, and makes what it has durable.
+  Status resume_batch();
   Status start_batch();
   void announce(const std::string& path, const std::string& place);
 
