@@ -219,6 +219,8 @@ class FileSystem {
   virtual Status set_group(const std::string& /*path*/, std::uint32_t /*group*/) { return {}; }
   // Empty if it has none, or the file system has none. To set one leaves the mode as it is, and is kept likewise.
   virtual Result<AccessList> access_list(const std::string& /*path*/) { return AccessList{}; }
+  // The one that a folder passes on to new entries.
+  virtual Result<AccessList> default_access_list(const std::string& /*folder*/) { return AccessList{}; }
   virtual Status set_access_list(const std::string& /*path*/, const AccessList& /*list*/) { return {}; }
   // Removes a file, a link or an empty folder.
   virtual Status remove(const std::string& path) = 0;

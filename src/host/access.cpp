@@ -18,6 +18,7 @@ namespace kestrel::host {
 namespace {
 
 constexpr const char* kListAttribute = "system.posix_acl_access";
+constexpr const char* kDefaultListAttribute = "system.posix_acl_default";
 // By disk::AccessRule::Kind.
 constexpr std::array<std::uint16_t, 3> kTags{ACL_USER, ACL_GROUP_OBJ, ACL_GROUP};
 
@@ -50,10 +51,11 @@ bool lacks_until_restart(std::uint32_t group) {
          std::count(groups.begin(), groups.begin() + count, group) > 0;
 }
 
-Result<disk::AccessList> read_access_list(const std::string& path) {
-  ssize_t size = ::lgetxattr(path.c_str(), kListAttribute, nullptr, 0);
+Result<disk::AccessList> read_access_list(const std::string& path, bool passed_on) {
+  const char* attribute = passed_on ? kDefaultListAttribute : kListAttribute;
+  ssize_t size = ::lgetxattr(path.c_str(), attribute, nullptr, 0);
   Bytes bytes(std::max<ssize_t>(size, 0));
-  if (size > 0) size = ::lgetxattr(path.c_str(), kListAttribute, bytes.data(), bytes.size());
+  if (size > 0) size = ::lgetxattr(path.c_str(), attribute, bytes.data(), bytes.size());
   if (size < 0 && !means_no_list(errno)) return system_failure("read the access list of", path);
   disk::AccessList list;
   Reader in(ByteView(bytes).first(std::max<ssize_t>(size, 0)));

@@ -11,7 +11,7 @@ void set_creation_mask(std::uint32_t mask);
 
 // See disk::FileSystem for these.
 bool lacks_until_restart(std::uint32_t group);
-Result<disk::AccessList> read_access_list(const std::string& path);
+Result<disk::AccessList> read_access_list(const std::string& path, bool passed_on = false);
 Status write_access_list(const std::string& path, const disk::AccessList& list);
 
 }  // namespace kestrel::host

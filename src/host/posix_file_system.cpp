@@ -389,6 +389,10 @@ bool PosixFileSystem::can_sync_all(const std::string& folder) {
 
 Result<disk::AccessList> PosixFileSystem::access_list(const std::string& path) { return read_access_list(path); }
 
+Result<disk::AccessList> PosixFileSystem::default_access_list(const std::string& folder) {
+  return read_access_list(folder, true);
+}
+
 Status PosixFileSystem::set_access_list(const std::string& path, const disk::AccessList& list) {
   return write_access_list(path, list);
 }

@@ -32,6 +32,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
   Result<disk::AccessList> access_list(const std::string& path) override;
+  Result<disk::AccessList> default_access_list(const std::string& folder) override;
   Status set_access_list(const std::string& path, const disk::AccessList& list) override;
   void let_go(std::uint64_t device) override;
   bool is_mount_point(const std::string& path) override;

@@ -66,6 +66,9 @@ class Drive final : public disk::FileSystem {
   Status sync_all(const std::string& folder) override;
   bool can_sync_all(const std::string& folder) override;
   Result<disk::AccessList> access_list(const std::string& path) override { return disk_.access_list(path); }
+  Result<disk::AccessList> default_access_list(const std::string& folder) override {
+    return disk_.default_access_list(folder);
+  }
   Status set_access_list(const std::string& path, const disk::AccessList& list) override {
     return disk_.set_access_list(path, list);
   }

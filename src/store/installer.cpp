@@ -5,6 +5,7 @@
 #include "store/aside.hpp"
 #include "store/in_use.hpp"
 #include "store/lone_logs.hpp"
+#include "store/modes.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/replaced.hpp"
@@ -20,14 +21,6 @@ Status check_no_hook(const Context& context, const bundle::SignedHead& head) {
   if (!context.config.hook_holds || !context.config.hook_holds(head->name)) return {};
   return failure(Error::Kind::busy, "the --on-complete command is still using {}",
                  bundle::shown(paths::installed(context.config.out, head)));
-}
-
-// A replaced tree shares files with the installed one, which may be closed to others later. A program or a container
-// that has the old folder open needs no way through the workshop.
-void close_workshop(const Context& context) {
-  const std::string workshop = paths::workshop(context.config.out);
-  const auto found = context.disk.stat(workshop);
-  if (found && (found->mode & 0077) != 0) std::ignore = context.disk.set_folder_mode(workshop, found->mode & ~0077U);
 }
 
 // `damaged` says that the tree at `from` is a damaged copy of `successor` itself.

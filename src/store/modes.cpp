@@ -35,6 +35,12 @@ std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int6
   return disk.stat(path).value_or(*found).changed_ns;
 }
 
+void close_workshop(const Context& context) {
+  const std::string workshop = paths::workshop(context.config.out);
+  const auto found = context.disk.stat(workshop);
+  if (found && (found->mode & 0077) != 0) std::ignore = context.disk.set_folder_mode(workshop, found->mode & ~0077U);
+}
+
 Modes::Modes(const Context& context, const bundle::SignedHead& head, const bundle::Tree& tree)
     : context_(context), disk_(context.disk), head_(head), tree_(tree), wishes_(context, head->name) {}
 
@@ -55,6 +61,12 @@ Result<std::optional<std::uint32_t>> Modes::group_above(std::uint32_t entry) {
 Result<Modes::Wanted> Modes::wanted(std::uint32_t entry) {
   const bundle::Entry& signed_as = tree_.entries()[entry];
   auto [wish, in_tree, private_grants] = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
+  if (wish.inherited && !std::exchange(told_of_heritage_, true)) {
+    context_.outputs.notify(Remark{fmt::format(
+        "{} is private, and an earlier release let it take the output folder's group or access list. The new files do "
+        "not get them. If those users are to read it, give them access again once the files are installed",
+        head_->name)});
+  }
   const std::uint32_t file_mode = signed_as.executable ? 0555 : 0444;
   const std::uint32_t closed = wish.closed | disk_.creation_mask() | (head_->is_private ? kOthers : 0);
   Wanted wanted{(signed_as.kind == bundle::Entry::Kind::folder ? 0755 : file_mode) & (~closed | kOwner), wish.group};
@@ -66,7 +78,7 @@ Result<Modes::Wanted> Modes::wanted(std::uint32_t entry) {
   }
   wish.list.insert(wish.list.end(), private_grants.begin(), private_grants.end());
   put_in_order(wish.list);
-  if (in_tree || head_->is_private || !wish.list.empty()) wanted.list = std::move(wish.list);
+  if (in_tree || head_->is_private || wish.list != wishes_.usual_list()) wanted.list = std::move(wish.list);
   return without_refused_group(std::move(wanted));
 }
 
@@ -86,24 +98,38 @@ bool Modes::closed(const Wanted& wanted) const {
          (wanted.list && !wanted.list->empty());
 }
 
+Result<std::string> Modes::birthplace(const std::string& path) {
+  const std::string &out = context_.config.out, workshop = paths::workshop(out);
+  if (disk::parent_of(path) != workshop) return path;
+  const Heritage wanted = KESTREL_TRY(Heritage::of(disk_, out));
+  if (wanted == KESTREL_TRY(Heritage::of(disk_, workshop))) return path;
+  std::string born = fmt::format("{}{}{}", workshop, paths::kLabelMark, head_->name);
+  std::ignore = disk_.remove(born);  // after a crash
+  return born;
+}
+
+Status Modes::finish(const Wanted& access, const std::string& born, const std::string& path, disk::File* file) {
+  Status done = apply(access, born, file);
+  if (done && born != path) done = disk_.rename(born, path);
+  if (!done) std::ignore = disk_.remove(born);
+  return done;
+}
+
 Status Modes::make_folder(std::uint32_t entry, const std::string& path) {
   const Wanted access = KESTREL_TRY(wanted(entry));
-  KESTREL_TRY(closed(access) ? disk_.make_private_folder(path) : disk_.make_folder(path));
-  Status applied = apply(access, path, nullptr);
-  if (!applied) std::ignore = disk_.remove(path);
-  return applied;
+  const std::string born = KESTREL_TRY(birthplace(path));
+  KESTREL_TRY(closed(access) ? disk_.make_private_folder(born) : disk_.make_folder(born));
+  return finish(access, born, path, nullptr);
 }
 
 Result<std::unique_ptr<disk::File>> Modes::make_file(std::uint32_t entry, const std::string& folder,
                                                      const std::string& relative) {
   const Wanted access = KESTREL_TRY(wanted(entry));
-  const std::string path = disk::join(folder, relative);
-  auto file = KESTREL_TRY(
-      disk_.open_beneath(folder, relative, closed(access) ? disk::Access::create_private : disk::Access::create_new));
-  const Status applied = apply(access, path, file.get());
-  if (applied) return file;
-  std::ignore = disk_.remove(path);
-  return tl::unexpected(applied.error());
+  const std::string path = disk::join(folder, relative), born = KESTREL_TRY(birthplace(path));
+  const disk::Access how = closed(access) ? disk::Access::create_private : disk::Access::create_new;
+  auto file = KESTREL_TRY(born == path ? disk_.open_beneath(folder, relative, how) : disk_.open(born, how));
+  KESTREL_TRY(finish(access, born, path, file.get()));
+  return file;
 }
 
 Status Modes::refuse_group(std::uint32_t group, const std::string& path) {

@@ -17,6 +17,10 @@ bool mode_passes(disk::FileSystem& disk, const std::string& out, const bundle::E
 // the last call returned.
 std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int64_t tried_ns);
 
+// Keeps other users away from staged and replaced trees, whose modes do not follow a chmod of the installed one. A
+// program or a container that has a replaced folder open needs no way through the workshop.
+void close_workshop(const Context& context);
+
 class Modes {
  public:
   Modes(const Context& context, const bundle::SignedHead& head, const bundle::Tree& tree);
@@ -44,6 +48,11 @@ class Modes {
 
  private:
   [[nodiscard]] bool closed(const Wanted& wanted) const;
+  // Where to make what is to lie at `path`, so that it inherits what the output folder passes on today. The workshop
+  // may be older than that, and closing it can stop it from passing a group on.
+  Result<std::string> birthplace(const std::string& path);
+  // Applies `access` to the new entry at `born`, and gives it the name `path`. Removes it if that fails.
+  Status finish(const Wanted& access, const std::string& born, const std::string& path, disk::File* file);
   // The group of the nearest folder above the entry that the owner may have given one.
   Result<std::optional<std::uint32_t>> group_above(std::uint32_t entry);
   // If the peer cannot give it its group, that group's bits must not serve another.
@@ -58,6 +67,7 @@ class Modes {
   bool was_private_ = false;
   std::set<std::uint32_t> refused_groups_;
   bool modes_work_ = true;
+  bool told_of_heritage_ = false;
 };
 
 }  // namespace kestrel::store

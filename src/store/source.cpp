@@ -57,6 +57,7 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
       scrubber_(context.disk, *location_),
       proof_(scrubber_.proof()),
       watcher_(context.disk, index_.tree, proof_, location_->top),
+      slices_(context.disk, context.config.state, account.id(), index_),
       held_(static_cast<std::uint32_t>(index_.segments.size())),
       unannounced_(held_) {
   const Bitmap none = held_;
@@ -117,7 +118,8 @@ Result<Time> Source::step(Time now) {
 }
 
 Status Source::check(std::uint32_t segment) {
-  const std::vector<Flaw> flaws = KESTREL_TRY(scrubber_.check(segment)).flaws;
+  const std::vector<Flaw> flaws =
+      KESTREL_TRY(scrubber_.check(segment, std::bind_front(&SliceRecorder::note, &slices_))).flaws;
   const bool right = flaws.empty();
   const bool changed = held_.set(segment, right);
   if (!unannounced_.set(segment, false) && !changed) return {};
@@ -203,6 +205,7 @@ Status Source::commit() {
   account_.set_problem(complaint_.empty() ? obstacle_ : complaint_);
   KESTREL_TRY(account_.save());
   unsaved_ = false;
+  slices_.save();
   return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include "store/account.hpp"
 #include "store/scrubber.hpp"
+#include "store/slice_hashes.hpp"
 #include "store/watcher.hpp"
 
 namespace kestrel::store {
@@ -50,6 +51,7 @@ class Source final : public Holding {
   Scrubber scrubber_;
   Proof& proof_;
   Watcher watcher_;
+  SliceRecorder slices_;  // an earlier release kept no such record
   Bitmap held_, unannounced_;
   std::string complaint_;  // the last one made
   std::string obstacle_;

@@ -100,6 +100,7 @@ std::string TreeWriter::path_of(std::uint32_t entry) const {
 
 Status TreeWriter::mark() {
   KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
+  close_workshop(context_);
   if (!marked_) KESTREL_TRY(mark_staging(context_, ledger_.head));
   marked_ = true;
   return {};

@@ -14,7 +14,18 @@ struct Wish {
   std::uint32_t closed = 0;            // permission bits, beyond those of the peer's umask
   std::optional<std::uint32_t> group;  // nothing for the one that it would get anyway
   disk::AccessList list;
+  bool inherited =
+      false;  // an earlier release let this private entry take readers from the output folder, which is no wish
   bool operator==(const Wish&) const = default;
+};
+
+// What a folder gives to the entries that are made in it.
+struct Heritage {
+  std::optional<std::uint32_t> group;
+  disk::AccessList list;
+  bool operator==(const Heritage&) const = default;
+
+  static Result<Heritage> of(disk::FileSystem& disk, const std::string& folder);
 };
 
 // Whether the rule lets somebody read whom the mode does not name.
@@ -40,6 +51,8 @@ class Wishes {
   // Durably remembers all that OUT/NAME shows. Only a record that was `begun` before a private version can tell later
   // that others may be let in again.
   Status note(bool is_private, bool begin = false);
+  // The access list of an entry about which nothing is wished. Valid after `of`.
+  [[nodiscard]] const disk::AccessList& usual_list() const { return heritage_.list; }
   // Another may have changed the record.
   void forget() { loaded_ = false; }
 
@@ -47,12 +60,16 @@ class Wishes {
   Status load();
   Status save();
   Result<Found> see(const std::string& relative, const disk::Stat& stat, bool is_private);
+  static Found see_private_list(Wish wish, const Wish& before);
+  void disown_heritage(Found& found) const;
   [[nodiscard]] Wish recorded(const std::string& relative) const;
 
   disk::FileSystem& disk_;
   std::string top_, path_;
-  std::uint32_t public_group_ = 0;  // what new entries of a public version get
+  std::string spare_path_;  // a copy beside the tree, for when the state folder is lost
+  Heritage heritage_;       // of the output folder
   bool loaded_ = false, begun_ = false;
+  bool lacks_copy_ = false;             // only one of the two exists
   std::map<std::string, Wish> record_;  // only those that ask for something
 };
 

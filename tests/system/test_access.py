@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import KESTREL, Fleet, expect, kestrel, known_bug, wait_until, write_random
+from harness import KESTREL, Fleet, kestrel, wait_until, write_random
 from mounted import mounted, run
 
 PEER, MEDICS, GUESTS = 61001, 61100, 61200
@@ -37,9 +37,11 @@ class Site:
         run("chown", "-R", f"{PEER}:{PEER}", self.peer.folder)
         self.top = self.peer.out / "maps"
 
-    def start(self, groups=(), umask=0o022, under=()):
+    def start(self, groups=(), umask=0o022, under=(), options=()):
         user = ["setpriv", f"--reuid={PEER}", f"--regid={PEER}", "--groups=" + ",".join(map(str, [PEER, *groups]))]
-        self.peer.launch([*under, *user, self.program, *self.peer.command(peers=[self.source])[1:]], umask=umask)
+        self.peer.launch(
+            [*under, *user, self.program, *self.peer.command(*options, peers=[self.source])[1:]], umask=umask
+        )
         self.peer.wait_for("listening")
         return self
 
@@ -53,6 +55,13 @@ class Site:
         self.source.publish(files, "maps", "--allow-shrink")
         if wait:
             self.peer.wait_for("complete", version=self.version)
+
+    def restart_without_access_records(self, **options):
+        """Earlier releases kept none."""
+        self.peer.stop()
+        for folder in (self.peer.state, self.peer.out / ".kestrel"):
+            shutil.rmtree(folder / "access")
+        return self.start(**options)
 
     def access(self, name=""):
         found = (self.top / name).stat()
@@ -145,14 +154,6 @@ def test_a_grant_that_is_taken_back_during_a_private_version_stays_away(site):
     assert not site.can_read("about")
 
 
-@known_bug("a file that first came in a private version never gets the output folder's access list")
-def test_the_output_folders_readers_get_a_bundle_that_began_as_a_private_one(site):
-    run("setfacl", "-m", "user:61002:rx,default:user:61002:rx", site.peer.out)
-    site.start(umask=0o027).publish(private=True)
-    site.publish()
-    expect(site.can_read("about"), "the public version is closed to that user")
-
-
 @pytest.mark.parametrize("published_meanwhile", [False, True])
 def test_a_public_version_is_open_after_a_private_one_whose_output_folder_was_renamed(site, published_meanwhile):
     site.start().publish(private=True)
@@ -173,18 +174,6 @@ def test_every_version_inherits_the_output_folders_group_although_the_peer_is_no
     for _ in range(4):
         site.publish()
         assert site.can_read("patients/list", groups=[GUESTS])
-
-
-@known_bug("closing a workshop that an earlier release made stops it from passing on the output folder's group")
-def test_an_open_workshop_goes_on_passing_the_output_folders_group_on(site):
-    (site.peer.out / ".kestrel").mkdir()
-    for folder in (site.peer.out, site.peer.out / ".kestrel"):
-        os.chown(folder, PEER, GUESTS)
-        folder.chmod(0o2750)
-    site.start(umask=0o027)
-    for _ in range(4):
-        site.publish()
-    expect(site.can_read("about", groups=[GUESTS]), "the group is shut out")
 
 
 def test_a_file_of_roots_takes_the_readers_group_from_nothing(site):
@@ -265,3 +254,85 @@ def test_a_program_that_cannot_be_made_executable_is_never_complete(fleet, tmp_p
     peer.launch(["unshare", "--mount", "--pid", "--kill-child", "sh", "-c", share, "sh", *peer.command(peers=[source])])
     peer.wait_for_log("will not make it executable")
     assert not peer.events("complete")
+
+
+def test_the_output_folders_readers_get_a_bundle_that_began_as_a_private_one(site):
+    run("setfacl", "-m", "user:61002:rx,default:user:61002:rx", site.peer.out)
+    site.start(umask=0o027).publish(private=True)
+    site.publish()
+    assert site.can_read("about")
+
+
+def test_an_open_workshop_goes_on_passing_the_output_folders_group_on(site):
+    (site.peer.out / ".kestrel").mkdir()
+    for folder in (site.peer.out, site.peer.out / ".kestrel"):
+        os.chown(folder, PEER, GUESTS)
+        folder.chmod(0o2750)
+    site.start(umask=0o027)
+    for _ in range(4):
+        site.publish()
+    assert site.can_read("about", groups=[GUESTS])
+
+
+def test_a_closed_file_comes_back_closed_after_the_state_folder_is_lost(site):
+    site.start().publish()
+    (site.top / "about").chmod(0o440)
+    wait_until((site.peer.state / "access/maps").exists, "the peer's next look")
+    site.peer.stop()
+    (site.top / "about").unlink()
+    run("find", site.peer.state, "-mindepth", "1", "-delete")
+    site.start().peer.wait_for("complete")
+    assert not site.can_read("about")
+
+
+def test_a_reader_who_was_taken_off_the_output_folders_list_for_one_file_stays_off(site):
+    run("setfacl", "-m", "user:61002:rx,default:user:61002:rx", site.peer.out)
+    site.start(umask=0o027).publish()
+    run("setfacl", "-b", site.top / "about")
+    site.publish(names=["patients/list"])
+    for private in (True, False):
+        site.publish(private)
+    assert site.can_read("patients/list")
+    assert not site.can_read("about")
+
+
+def test_new_files_do_not_get_readers_whom_the_output_folder_no_longer_passes_on(site):
+    run("setfacl", "-m", "default:user:61002:rx", site.peer.out)
+    site.start(umask=0o027)
+    run("setfacl", "-k", site.peer.out)
+    site.publish()
+    assert not site.can_read("about")
+    assert sorted(os.listdir(site.peer.out)) == [".kestrel", "maps"]
+
+
+def test_an_update_takes_away_the_readers_that_a_private_bundle_inherited_in_an_earlier_release(site):
+    os.chown(site.peer.out, PEER, GUESTS)
+    site.peer.out.chmod(0o2755)
+    run("setfacl", "-m", "default:user:61003:rx", site.peer.out)
+    site.start(groups=[GUESTS]).publish(private=True)
+    site.peer.stop()
+    run("chgrp", "-R", GUESTS, site.top)  # as that release left it
+    run("setfacl", "-R", "-m", "user:61003:rx,user:61004:rx,mask::rX", site.top)
+    site.restart_without_access_records(groups=[GUESTS])
+    wait_until((site.peer.state / "access/maps").exists, "the peer's first look")
+    site.publish(private=True)
+    assert not site.can_read("about", groups=[GUESTS])
+    assert not site.can_read("about", user=61003)
+    assert site.can_read("about", user=61004)
+    assert "give them access again" in site.peer.log()
+
+    site.publish(private=True)
+    run("chgrp", "-R", GUESTS, site.top)
+    site.publish(private=True)
+    assert site.can_read("about", groups=[GUESTS])
+
+
+def test_closing_a_bundle_closes_the_update_that_is_being_fetched(site):
+    site.start().publish()
+    site.peer.stop()
+    shutil.copytree(site.folder / "v1", site.files)
+    site.source.publish(write_random(site.files / "tiles", 8_000_000).parent)
+    site.start(options=["--link-rate", "100kbit"])
+    [staged] = wait_until(lambda: list(site.peer.out.glob(".kestrel/maps@*/about")))
+    site.top.chmod(0o700)
+    assert not site.can_read(staged)

@@ -55,17 +55,3 @@ def test_a_file_whose_writers_are_hidden_is_not_set_aside_while_open(site, tmp_p
         peer.wait_for("complete", version=2)
         wait_until(lambda: "is now kept as" in peer.log() or "cannot tell" in peer.log())
         expect(not list(peer.out.glob("_aside/*/mine")), "it was moved while open")
-
-
-@known_bug("a bundle that is closed during an update stays readable through the staged tree")
-def test_closing_a_bundle_closes_the_update_that_is_being_fetched(site, tmp_path):
-    source, peer, _ = site
-    source.publish(write_random(tmp_path / "tree/records", 8_000_000).parent)
-    peer.start("--link-rate", "1mbit", peers=[source])
-    [staged] = wait_until(lambda: list(peer.out.glob(".kestrel/maps@*/other")))
-    source.stop()
-    (peer.out / "maps").chmod(0o700)
-    seen = len(peer.events("progress"))
-    wait_until(lambda: len(peer.events("progress")) > seen + 5)
-    way = [staged, staged.parent, staged.parent.parent]
-    expect(any(path.stat().st_mode & 0o007 == 0 for path in way), "others can read the staged file")

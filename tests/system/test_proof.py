@@ -101,3 +101,16 @@ def test_a_write_with_its_date_put_back_while_a_lone_file_is_installed_is_notice
         file.write(b"wrong")
     os.utime(peer.out / "maps", ns=(before.st_atime_ns, before.st_mtime_ns))
     peer.wait_for("discarded")
+
+
+def test_a_publishers_peer_makes_the_record_that_an_earlier_release_did_not_keep(fleet, tmp_path):
+    first, second = (write_random(tmp_path / "files" / name, 30, seed=name) for name in "ab")
+    office = fleet.machine()
+    office.publish(tmp_path / "files")
+    [record] = office.state.glob("versions/*/slices")
+    record.unlink()
+    office.start().wait_for("complete")
+    office.stop()
+    first.write_bytes(with_same_short_check(first.read_bytes()))
+    second.write_bytes(b"b" * 30)
+    assert office.publish(tmp_path / "files")["changed"] == ["a", "b"]
