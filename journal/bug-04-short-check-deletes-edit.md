@@ -25,4 +25,10 @@ short check, and misses one in 65,536. It deletes nothing on that.
 **Wrong guess.** I first deleted the comparison with the installed file altogether. Two tests showed that this sets aside sound
 files after a bad sector or the loss of the state folder.
 
-What is left is an expected failure in `tests/system/test_open_trees.py`.
+**Later.** A peer that serves a version in place now makes the record too, so a publisher gains it at its first start after the upgrade.
+The test is `test_a_publishers_peer_makes_the_record_that_an_earlier_release_did_not_keep`.
+
+**What cannot be fixed.** If two files of one segment are changed before that, their signed bytes are gone. All that is left is a hash of the whole
+segment, which fails on account of either, and 16 bits for each file. A changed file that passes those looks just like an unchanged one.
+To list every neighbour would name up to hundreds of unchanged files at each such change. The verdict of `verify`, and whether `publish` makes a
+version, never depend on it. It is an expected failure in `tests/system/test_open_trees.py`.

@@ -15,7 +15,11 @@ withdrawals and may have a million paths. Access lists are carried from version 
 **Tests.** `tests/system/test_access.py`.
 
 **Cost.** The installed tree is walked before each switch. A private version that an older release installed has no record, so it
-stays closed to others when a public one follows. A lost state folder loses the record, and with it the wishes for entries that are
-missing just then.
+stays closed to others when a public one follows.
 
-What is left is an expected failure in `tests/system/test_open_trees.py`.
+**A lost state folder** took the record along, so a closed file that was missing just then came back open. A copy of the record now lies in
+`OUT/.kestrel/access`. The test is `test_a_closed_file_comes_back_closed_after_the_state_folder_is_lost`.
+
+**Why the earlier release's private bundle stays closed.** Take two laptops with a public version, of which one's owner runs `chmod -R o-rwx`.
+After two private versions under that release, their trees and records are the same. Whatever opens the one lets into the other those whom its
+owner shut out. It is an expected failure in `tests/system/test_open_trees.py`.

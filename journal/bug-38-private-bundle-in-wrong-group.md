@@ -16,6 +16,9 @@ If a restart would cure it, the update waits for that. Root's commands take the 
 **Tests.** `tests/system/test_access.py`.
 
 **Cost.** An update can wait for a restart, with the reason in `status`. After a real refusal the owner must give the group and the
-modes again. A group that an older release let a private bundle inherit looks like a gift, and stays.
+modes again.
 
-What is left is an expected failure in `tests/system/test_open_trees.py`.
+**What an earlier release let a private bundle inherit** looked like a gift, and stayed. On a private tree that has no record, the group and
+the grants that `OUT` passes on are now marked as inherited, and the next update or repair leaves them out and says so. An owner who gave
+that very group on purpose must give it once more, since the two cannot be told apart. The test is
+`test_an_update_takes_away_the_readers_that_a_private_bundle_inherited_in_an_earlier_release`.

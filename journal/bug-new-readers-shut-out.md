@@ -12,8 +12,14 @@
 
 **What failed.** Going by the recorded former place was a race, since a new version could overtake the move.
 
-**Cost.** In a set-group-ID `OUT`, other users cannot enter `.kestrel` even before the first update.
+**Two more, fixed later.**
 
-**Left,** with expected failures there. A file that first came in a private version gets no grants from `OUT` later: its record looks like that
-of a file whose list the owner removed. A `.kestrel` that an earlier release made, or that is older than the bit on `OUT`, still lacks or loses the bit.
-`chmod 2700 OUT/.kestrel` by root, with the right group, should mend that.
+| How it showed | Cause | Fix |
+|---|---|---|
+| A file that first came in a private version never got the grants of `OUT` | Having no record looked like a list that the owner had removed | No record now means the list that `OUT` passes on, and a removed list is recorded |
+| A `.kestrel` that an earlier release made lost the set-group-ID bit when it was closed | New trees inherited from `.kestrel`, not from `OUT` | Where the two differ, a tree's top is made in `OUT` and then moved |
+
+The second fix also ends a leak that I found on the way: a default list that had been taken off `OUT` lived on in `.kestrel`, and went to every new file.
+All three have tests in the same file, each seen failing.
+
+**Cost.** Where the two folders differ, an empty `OUT/.kestrel@NAME` exists for a moment, and after a crash until the next tree is made.

@@ -4,6 +4,9 @@
 
 **Cause.** The mode of the program's own file is taken for the owner's wish.
 
-**Fix.** None yet, for lack of time.
+**Not fixed.** While the peer is stopped, `chmod 600 FILE; sed -i s/a/b/ FILE` leaves a new inode with mode 0600 and the same owner. So does a
+program that saves through `mkstemp`. The old inode is gone, and its mode with it. To open the signed file in the second case would let
+in, in the first, those whom the owner has shut out. The same holds between two looks of a running peer. A second name for every installed
+file would keep the old mode, but a database must never have one. So the file stays closed, and one `chmod` opens it for good.
 
 **Test.** An expected failure in `tests/system/test_open_replacing.py`.

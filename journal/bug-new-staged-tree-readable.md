@@ -4,6 +4,8 @@
 
 **Cause.** The staged tree gets its modes only in the last survey.
 
-**Fix.** None yet, for lack of time.
+**Fix.** `OUT/.kestrel` is closed to other users before anything is staged, so a staged tree's modes need not follow anything.
 
-**Test.** An expected failure in `tests/system/test_open_replacing.py`.
+**Test.** `test_closing_a_bundle_closes_the_update_that_is_being_fetched` in `tests/system/test_access.py`.
+
+**Cost.** Other users cannot look at a download in progress.
