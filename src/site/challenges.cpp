@@ -21,8 +21,10 @@ void Challenges::restart(Time now) {
 }
 
 Challenges::Due Challenges::due(Time now, const Reading& reading) {
-  if (now - looked_at_ < reading.patience) return Due::no;
-  if (reading.total() < kSlowedDown * best_seen_) restart(now);
+  // A gateway that has been steady and then fades is looked at at once. A rate that is still falling is left to settle.
+  const bool slowed = reading.total() < kSlowedDown * best_seen_;
+  if (now - looked_at_ < reading.patience && !(slowed && looks_ > 1)) return Due::no;
+  if (slowed) restart(now);
   looked_at_ = now;
   best_seen_ = std::max(best_seen_, std::floor(reading.total()));
   if (++looks_ < due_after_looks_) return Due::no;

@@ -41,5 +41,13 @@ TEST(Challenges, ComeEverMoreSeldomAndAfreshWhenTheGatewaySlowsDown) {
   EXPECT_THAT(due_at, testing::ElementsAre(1, 4, 16, 64, 100, 103, 115));
 }
 
+TEST(Challenges, AGatewayThatFadesIsLookedAtAtOnceButNotAgainWhileItsRateFalls) {
+  Challenges challenges;
+  challenges.restart(kStart);
+  for (const Duration at : {3s, 6s, 9s}) challenges.due(kStart + at, {{0, 1e5}, 1e7, 3s});
+  EXPECT_EQ(challenges.due(kStart + 10s, {{0, 4e4}, 1e7, 3s}), Challenges::Due::if_suspect);
+  EXPECT_EQ(challenges.due(kStart + 11s, {{0, 1e4}, 1e7, 3s}), Challenges::Due::no);
+}
+
 }  // namespace
 }  // namespace kestrel::site
