@@ -8,7 +8,7 @@
 - **Fix:** A state folder made in a folder of the service's user becomes that user's. An installation is the first until
   the user, the home and the settings all exist. An older systemd gets a drop-in that copies the fleet file. That was
   tested with a stub, never under such a systemd.
-- **Still open:** The stick still hides the package, which may not change `/usr/local`. Its set-up now says so, which is
-  no fix. `test_open_setup.py` shows it.
+- **Fixed later:** The stick still hid the package, and a warning was no fix. The package's set-up now removes the files of an
+  installation in `/usr/local`, unless that is a later release. That departs from Debian's rule to leave `/usr/local` alone.
 - **Test:** `test_installer.py`.
 - **Cost:** None.

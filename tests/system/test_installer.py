@@ -83,3 +83,20 @@ def test_an_import_before_the_first_start_leaves_moved_folders_to_the_service(sy
     system.run("install -d -o kestrel /srv/kestrel; sed -i s,/var/lib/,/srv/, /etc/kestrel/kestrel.toml")
     system.run(f"kestrel import {export_of_a_bundle(fleet, tmp_path)}; test -d /srv/kestrel/bundles/maps")
     assert not system.run("find /srv/kestrel ! -user kestrel").stdout
+
+
+def test_the_package_takes_over_from_the_stick(tmp_path):
+    with System(tmp_path / "system") as system:
+        system.install()
+        system.run(f"cp -r {system.folder}/files/. /usr; /usr/share/kestrel/set-up-service")
+        assert system.run("command -v kestrel").stdout == "/usr/bin/kestrel\n", "the stick's program still runs"
+        assert "reenable kestrel.service" in system.run("cat /run/systemctl").stdout
+        assert system.run("find /usr/local -ipath '*kestrel*' -type f").stdout == ""
+
+
+def test_an_older_package_leaves_the_sticks_program(tmp_path):
+    with System(tmp_path / "system") as system:
+        system.install()
+        system.run(f"cp -r {system.folder}/files/. /usr; echo 'echo kestrel 0.0.9' >/usr/bin/kestrel")
+        system.run("/usr/share/kestrel/set-up-service")
+        assert system.run("command -v kestrel").stdout == "/usr/local/bin/kestrel\n"

@@ -4,17 +4,8 @@ import shutil
 import subprocess
 
 from harness import expect, known_bug, wait_until, write_random, write_tree
-from installation import System
 from mounted import run
 from small_disk import SmallDisk
-
-
-@known_bug("an installation from the stick hides the program of a later Debian package")
-def test_the_package_takes_over_from_the_stick(tmp_path):
-    with System(tmp_path / "system") as system:
-        system.install()
-        system.run(f"cp -r {system.folder}/files/. /usr; /usr/share/kestrel/set-up-service")
-        expect(system.run("command -v kestrel").stdout == "/usr/bin/kestrel\n", "the stick's program still runs")
 
 
 @known_bug("a peer whose ReadWritePaths= names a folder on a drive goes on using the drive after it is unmounted")
