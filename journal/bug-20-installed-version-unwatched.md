@@ -14,5 +14,8 @@ that is served in place is not watched, so the fleet's view no longer lists it a
 
 **Tests.** The two `test_the_installed_version_is_...` in `tests/system/test_read_copy.py`. Each failed without its part of the fix.
 
-**What remains.** While the newer version has a holder, damage is reported but waits for the update, however slow that is. A wrong mode or
-a database's log alone waits for it too. `tests/system/test_open_places.py` shows it.
+**Damage also waited for an update that could be had,** however slow that was. Now the repair goes first if it is under a quarter of what the
+update still has to fetch. It ends as soon as it is stuck, and the next may begin after a minute, or four times as long as the last one took.
+The update pauses meanwhile, and its unsaved packets of up to 3 s are fetched again. Tests: the first two in `tests/system/test_waits.py`.
+
+**What remains.** A wrong mode or a database's log alone still waits for the update.

@@ -1,6 +1,6 @@
 # Bug 48: a share or seed that hangs or goes stopped more than itself
 
-**Found by** models testing histories and the documents' caveats. Two of its forms are fixed, and two are open.
+**Found by** models testing histories and the documents' caveats. Three of its forms are fixed, and one is open.
 
 **A seed that is unplugged** was never fetched, since only a seed that had never been whole was given up. Now one that stays missing or empty
 for 20 s becomes a download, unless it lies at `OUT/NAME`. If it returns before anything has arrived, it is served in place again, so a
@@ -11,6 +11,11 @@ At first a changed seed was given up too. A program then read its own changes th
 read of a seed runs on a thread that can be left behind. It is given up when a probe beside it gets no answer either, so a share that is
 merely slow is still used. That costs a thread for each read. Test: `test_a_seed_that_hangs_while_it_gives_its_bytes_is_done_without`.
 
+**An output folder that hangs at the start** kept the peer from starting, without a word. After 15 s it now names the folder, takes its place
+from the record of the last start, and claims it at the first use. So it joins the fleet and reports why its bundles are stuck. A first start
+has no such record, and waits after the warning. Test: `test_a_peer_starts_though_its_output_folder_does_not_answer`.
+
 **Open, and not attempted.** A seed that matches is checked and served in place, and those reads change the store's own state, so they cannot
-be left behind in the same way. A peer does not start while its output folder hangs. Both are in `tests/system/test_open_places.py`. An
+be left behind in the same way. It needs a file system in between that runs each call on another thread. Reading the seed once beforehand
+would only move the window. `tests/system/test_open_places.py` shows it. An
 export that is given as a seed is not guarded either.

@@ -8,5 +8,7 @@ not saved, so what was copied before a restart still counts. Test:
 `test_a_correction_takes_over_from_a_mistake_that_shares_most_of_its_bytes`, which fails on 087e4df.
 
 **The thin link** is open. If the publisher rewrites its folder in place faster than the link carries a version, no version is ever
-whole. The old bytes are then on no machine, so no choice of target can help. It needs a snapshot of each version at the publisher, which
-is a feature that doubles the room there, and was not attempted. `tests/system/test_open_places.py` shows it.
+whole. No choice of target can help: once a segment is overwritten, the bytes that the laptop lacks are on no machine, and
+nothing can rebuild them from a hash. The edit comes from another program, with no warning, so only a copy taken when the version is
+published could keep them. That is a snapshot of every version at the publisher, which doubles the room there and ends serving in place.
+It was not built. Publishing from a new folder gives the same. `tests/system/test_open_places.py` shows it.

@@ -92,6 +92,10 @@ class Run final : public Command, private host::Observer {
     host::StopSignals signals;
     if (parent_ != 0) host::stop_with_parent(static_cast<int>(parent_));
     screen_.emplace(json_, Screen::Mode::daemon);
+    if (config_.store.out_hangs) {
+      screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
+                                bundle::shown(config_.store.out)));
+    }
     KESTREL_TRY(drop_missing_seeds());
     release::unseal_seeds(disk_, {fleet.publisher, fleet.secret}, config_.store);
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
@@ -135,8 +139,14 @@ class Run final : public Command, private host::Observer {
                      "another kestrel is already running on {}. Stop it, or give this one its own --state",
                      folders.state);
     }
-    if (store::Claim::out_is_away(disk, folders)) return {};  // a bare mount point is root's, and the peer must wait
-    return check_writable(disk, folders.out, "--out");
+    const auto checked = host::within(store::kDiskPatience, [folders]() -> Status {
+      host::PosixFileSystem own;
+      store::probe(own, folders.out);
+      if (store::Claim::out_is_away(own, folders)) return {};  // a bare mount point is root's, and the peer must wait
+      return check_writable(own, folders.out, "--out");
+    });
+    config_.store.out_hangs = !checked;
+    return checked.value_or(Status{});
   }
 
   [[nodiscard]] std::size_t count_stored_bundles() const {

@@ -9,6 +9,10 @@ constexpr Duration kStarvedAfter = 10s;
 constexpr Duration kUnnamedPatience = 3s;
 // A repair of the installed version gets this long, and then the newest gets another try.
 constexpr Duration kMendingLasts = 10min;
+// It interrupts an update that can be had only if it is this many times smaller, and for at most that share of the
+// time.
+constexpr int kMendingShare = 4;
+constexpr Duration kMendingGapMin = 1min;
 // A version is kept for this long after a neighbour's last request, which outlasts a short cut or a restart.
 constexpr Duration kPinLasts = 20s;
 constexpr std::size_t kPinsMax = 4;  // of one bundle
@@ -39,6 +43,16 @@ void Targets::on_progress(const catalogue::Version& version, std::uint64_t saved
   }
 }
 
+void Targets::on_modified(const bundle::SignedHead& head, bool stands) {
+  if (const auto pursuit = pursuits_.find(head->name); pursuit != pursuits_.end())
+    pursuit->second.left_modified = stands;
+}
+
+void Targets::end_mending(Time now, Pursuit& pursuit) {
+  const Time since = std::exchange(pursuit.mending_since, kLongAgo);
+  if (since != kLongAgo) pursuit.may_mend_at = now + std::max(kMendingGapMin, kMendingShare * (now - since));
+}
+
 void Targets::on_completed(Time now, const bundle::SignedHead& head) {
   const std::string& name = head->name;
   if (catalogue_.bundles().at(name).newest.id() == head.id()) {
@@ -46,7 +60,7 @@ void Targets::on_completed(Time now, const bundle::SignedHead& head) {
     return;
   }
   pursuits_[name].given_up = 0;
-  pursuits_[name].mending_since = kLongAgo;
+  end_mending(now, pursuits_[name]);
   pursuits_[name].opened.reset();
   choose(now, name, gather_supplies(&name)[name]);
 }
@@ -100,21 +114,33 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
     const catalogue::Version& version = catalogue_.versions().at(slot);
     if (version.whole && (installed == nullptr || version.head.supersedes(installed->head))) installed = &version;
   }
-  if (installed == nullptr || !wanted.supersedes(installed->head) || !bundle::may_precede(installed->head, wanted) ||
-      has_holder(wanted) || pursuit.starved != wanted.id()) {
-    return nullptr;
-  }
-  if (pursuit.aim && pursuit.aim->id() == installed->head.id()) {
-    if (now - pursuit.mending_since < kMendingLasts) return &installed->head;
-    pursuit.starved.reset();
+  if (installed == nullptr || !wanted.supersedes(installed->head) || !bundle::may_precede(installed->head, wanted)) {
     return nullptr;
   }
   const assemble::Assembly& assembly = assembler_.at(installed->slot);
-  const bool damaged =
-      assembly.blobs && !assembly.segments.hidden() && !assembly.segments.marks()[wire::Mark::held].all();
-  if (!damaged || !has_holder(installed->head)) return nullptr;
+  const bool starved = !has_holder(wanted) && pursuit.starved == wanted.id();
+  if (pursuit.aim && pursuit.aim->id() == installed->head.id()) {
+    // An update that can be had never waits for a repair that is stuck.
+    const bool moving = has_holder(installed->head) && !assembly.blocked && !pursuit.left_modified &&
+                        now - pursuit.quiet_since < kStarvedAfter;
+    if (now - pursuit.mending_since < kMendingLasts && (starved || moving)) return &installed->head;
+    if (starved) pursuit.starved.reset();
+    return nullptr;
+  }
+  const auto& held = assembly.segments.marks()[wire::Mark::held];
+  if (!assembly.blobs || assembly.segments.hidden() || held.all() || !has_holder(installed->head)) return nullptr;
+  const std::uint64_t damage = std::uint64_t{held.size() - held.count()} * assembly.segment_bytes_mean();
+  if (!starved && (now < pursuit.may_mend_at || kMendingShare * damage >= bytes_to_fetch(wanted))) return nullptr;
   pursuit.mending_since = now;
+  pursuit.left_modified = false;
   return &installed->head;
+}
+
+std::uint64_t Targets::bytes_to_fetch(const bundle::SignedHead& head) const {
+  const catalogue::Version* version = catalogue_.find(head.id());
+  if (version == nullptr) return 0;
+  const assemble::Assembly& assembly = assembler_.at(version->slot);
+  return (assembly.segments.unopened().count() + assembly.pieces.size()) * assembly.segment_bytes_mean();
 }
 
 void Targets::choose(Time now, const std::string& name, const Supplies& supplies) {
@@ -140,6 +166,7 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
   const bundle::SignedHead& wanted = bundle::choose_target(candidates);
   const bundle::SignedHead* mended = to_mend(now, wanted, pursuit, supplies);
   const bundle::SignedHead& chosen = mended != nullptr ? *mended : wanted;
+  if (mended == nullptr) end_mending(now, pursuit);
   if (pursuit.aim && pursuit.aim->id() == chosen.id()) return;
   if (pursuit.aim && pursuit.aim->supersedes(chosen)) {
     outputs_.submit(store::FallBack{chosen});

@@ -20,6 +20,7 @@ class Targets {
   void on_newest(Time now, const bundle::SignedHead& head);
   void on_target_opened(Time now, const bundle::SignedHead& head);
   void on_progress(const catalogue::Version& version, std::uint64_t saved_bytes);
+  void on_modified(const bundle::SignedHead& head, bool stands);
   void on_completed(Time now, const bundle::SignedHead& head);
 
   // Looks again at the bundles that are not up to date, and at what neighbours fetch. Call it every second or so.
@@ -36,7 +37,9 @@ class Targets {
     Time quiet_since = kLongAgo;               // it has wanted packets since, and has had none
     unsigned given_up = 0;                     // unfinished versions, since the last whole one
     std::optional<bundle::VersionId> starved;  // the newest, if it has been tried and nothing came
-    Time mending_since = kLongAgo;             // the installed version, while no newer one can be had
+    Time mending_since = kLongAgo;             // the installed version
+    Time may_mend_at = kLongAgo;               // at the cost of an update that can be had
+    bool left_modified = false;                // the store does not repair it, because of a program
   };
   // What neighbours say of one version.
   struct Supply {
@@ -52,6 +55,9 @@ class Targets {
   // The installed version, if it is damaged and is to be the target in place of `wanted`.
   const bundle::SignedHead* to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,
                                     const Supplies& supplies) const;
+  static void end_mending(Time now, Pursuit& pursuit);
+  // Roughly. Zero until the store has planned that version.
+  [[nodiscard]] std::uint64_t bytes_to_fetch(const bundle::SignedHead& head) const;
   void choose(Time now, const std::string& name, const Supplies& supplies);
   void review_pins(Time now);
 

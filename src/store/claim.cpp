@@ -46,9 +46,15 @@ Result<std::string> resolve_new(disk::FileSystem& disk, std::string path) {
   return name == "." ? folder : disk::join(folder, name);
 }
 
-Status resolve_paths(disk::FileSystem& disk, Config& config) {
+// What the last start found out, if the output folder cannot be asked.
+std::optional<DriveRecord> recall_hung_drive(disk::FileSystem& disk, const Config& config) {
+  auto record = config.out_hangs ? DriveRecord::read(disk, config.state) : std::nullopt;
+  return record && record->given_out == config.out ? record : std::nullopt;
+}
+
+Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional<DriveRecord>& known) {
   config.state = KESTREL_TRY(resolve_new(disk, config.state));
-  config.out = KESTREL_TRY(resolve_new(disk, config.out));
+  config.out = known ? known->out : KESTREL_TRY(resolve_new(disk, config.out));
   for (std::string& seed : config.seed_from) {
     seed = KESTREL_TRY(disk.resolve(seed));
     if (paths::within(config.state, seed) || paths::within(config.out, seed)) {
@@ -129,18 +135,19 @@ Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& confi
 
 Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   const std::string given_out = config.out;
-  KESTREL_TRY(resolve_paths(disk, config));
+  const auto hung = recall_hung_drive(disk, config);
+  KESTREL_TRY(resolve_paths(disk, config, hung));
   KESTREL_TRY(check_state_format(disk, config.state));
   Claim claim;
   auto existing = lock(disk, config.state, disk::Access::write, "state");
   if (existing || existing.error().kind != Error::Kind::not_found) claim.state_lock_ = KESTREL_TRY(std::move(existing));
 
-  const auto missing = DriveRecord::find_missing(disk, config.state, given_out, config.out);
+  const auto missing = hung ? hung : DriveRecord::find_missing(disk, config.state, given_out, config.out);
   const auto drive = missing ? missing : DriveRecord::find(disk, given_out, config.out);
   if (drive) config.out = drive->out;
   claim.drive_ = std::make_unique<Drive>(disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
                                          [&disk, out = config.out] { return take_out(disk, out); });
-  if (!missing) KESTREL_TRY(claim.drive_->attach());
+  if (!missing && !config.out_hangs) KESTREL_TRY(claim.drive_->attach());
   KESTREL_TRY(make_own_folder(disk, config.state, paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(open_sign_of_life(disk, config.state));

@@ -171,7 +171,20 @@ Status Download::recover() {
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
   KESTREL_TRY(scrubber_.retry_cached());
   stager_.files().review_dates();
-  return stager_.whole() ? installer_.approach() : Status{};
+  ready = stager_.whole() ? installer_.approach() : Status{};
+  // Nor need it then wait for a program. It gives way only once, since a copy may be faulty in ways that do not show
+  // here.
+  const bool waits = !ready && ready.error().kind == Error::Kind::busy && ledger_.in_out() && !ledger_.switching;
+  if (!waits || gave_way_ || !installed_seems_whole()) return ready;
+  gave_way_ = true;
+  return go_back_to_installed();
+}
+
+bool Download::installed_seems_whole() {
+  Location installed{.index = location_->index, .top = ledger_.path};
+  Scrubber apart(context_.disk, installed);  // the other proof is about the staged tree
+  Watcher watcher(context_.disk, installed.index->tree, apart.proof(), ledger_.path);
+  return watcher.run() && watcher.faults().empty() && put_back_.is_whole(held());
 }
 
 Result<Time> Download::survey(Time now) {
@@ -255,6 +268,7 @@ Status Download::announce_complete(std::int64_t changed_ns) {
     }
   }
   phase_ = Phase::complete;
+  gave_way_ = false;
   account_.set_complete(true);
   account_.set_modified("");
   context_.outputs.notify(Completed{account_.id(), location_->top});

@@ -88,6 +88,7 @@ class Download final : public Holding {
   Status begin_repair(Damage damage);
   Status relink_step();
   Status abandon_repair();
+  bool installed_seems_whole();
   // Gives up a repair that is being staged.
   Status go_back_to_installed();
   void move_top(const std::string& top);
@@ -109,6 +110,7 @@ class Download final : public Holding {
   std::deque<PutSegment> waiting_;  // for a repair to have somewhere to write them
   std::uint64_t waiting_bytes_ = 0;
   std::vector<std::uint32_t> restoring_;  // entries, while relinking
+  bool gave_way_ = false;                 // a repair that waited has been given up since the copy was last complete
   Time tend_at_ = kLongAgo;
   Time check_at_ = kLongAgo;
   std::int64_t wishes_noted_ns_ = 0;

@@ -161,7 +161,8 @@ std::vector<MarkedTree> History::orphans(const Ledger& newest) const {
     const auto owns = [&](const bundle::SignedHead& head) {
       return paths::staged(context_.config.out, head) == tree.top;
     };
-    return owns(newest.head) || std::ranges::any_of(versions_, owns, &SavedVersion::head);
+    return (owns(newest.head) && !newest.served_in_place()) ||
+           std::ranges::any_of(versions_, owns, &SavedVersion::head);
   });
   return trees;
 }

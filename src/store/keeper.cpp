@@ -147,7 +147,8 @@ Time Keeper::pursue(Time now) {
       backoff_ = now - unblocked_at_ > kCalm + backoff_ ? kBackoffMin : std::min(2 * backoff_, most);
       retry_at_ = now + backoff_;
     }
-    if (now < retry_at_) return retry_at_;
+    // A program may hold the switch up for days, and other bundles may need the room of earlier versions meanwhile.
+    if (now < retry_at_) return problem_->kind == Error::Kind::busy ? std::min(retry_at_, prune(now)) : retry_at_;
     unblocked_at_ = now;
     retry_at_ = kNever;
     if (const Status recovered = recover()) {

@@ -92,3 +92,18 @@ def test_status_names_an_output_folder_that_does_not_answer(fleet, tmp_path, sha
         command, env=with_share(share), capture_output=True, text=True, timeout=PATIENCE_S, check=True
     )
     assert f'"{laptop.out}" does not answer' in shown.stdout
+
+
+def test_a_peer_starts_though_its_output_folder_does_not_answer(fleet, tmp_path, share):
+    office = fleet.machine()
+    office.out = share / "out"
+    office.publish(write_tree(tmp_path / "maps"))
+    office.start().wait_for("complete")
+    office.stop()
+    share.with_suffix(".away").touch()
+    office.launch(office.command(), env=with_share(share))
+    wait_until(share.with_suffix(".waiting").exists)
+    office.wait_for("listening")
+    office.wait_for_log("maps is stuck")
+    share.with_suffix(".away").unlink()
+    office.wait_for("complete")

@@ -13,19 +13,6 @@ def comes_true(condition, seconds=AFTER_ANY_PATIENCE_S):
     return wait_until(lambda: condition() or time.monotonic() > deadline) and condition()
 
 
-@known_bug("a peer does not start while the share that has its output folder is hung")
-def test_a_peer_starts_though_its_output_folder_does_not_answer(fleet, tmp_path):
-    share, office = tmp_path / "share", fleet.machine()
-    office.out = share / "out"
-    office.publish(write_tree(tmp_path / "maps"))
-    office.start().wait_for("complete")
-    office.stop()
-    share.with_suffix(".away").touch()
-    office.launch(office.command(), env=with_share(share))
-    wait_until(share.with_suffix(".waiting").exists)
-    expect(comes_true(lambda: office.events("listening")), "it does not listen")
-
-
 @known_bug("a seed that is served in place holds up its bundle for as long as its share hangs")
 def test_a_matching_seed_that_hangs_while_it_is_checked_is_done_without(fleet, tmp_path):
     share = tmp_path / "share"
@@ -47,18 +34,3 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     source.publish(records.parent)
     first = peer.start(peers=[source]).wait_for("complete")
     expect(first["version"] == 1, "what had crossed the link was wasted")
-
-
-@known_bug("damage to the installed version waits for a newer one that is on its way")
-def test_the_installed_version_is_repaired_during_a_slow_update(fleet, tmp_path):
-    source = fleet.source(write_tree(tmp_path / "v1"))
-    other = fleet.machine().start("--down", "4mbit", peers=[source])
-    peer = fleet.machine().start("--down", "4mbit", peers=[source, other])
-    for machine in (other, peer):
-        machine.wait_for("complete")
-    write_random(write_tree(tmp_path / "v2") / "more", 150_000_000, 5)
-    source.publish(tmp_path / "v2")
-    peer.wait_for("progress", version=2)
-    (peer.out / "maps/notes.txt").unlink()
-    peer.wait_for_log("notes.txt")
-    expect(comes_true((peer.out / "maps/notes.txt").exists, 15), "the file is not restored")
