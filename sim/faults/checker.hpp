@@ -31,6 +31,10 @@ class Checker final : public Tap {
   void forget_reports();
   // Whether the running peer has said that this version is complete, and has not taken that back.
   [[nodiscard]] bool complete(const bundle::VersionId& version) const { return complete_.contains(version); }
+  // Whether it is the latest to have been reported complete, even if a newer version has become the target since.
+  [[nodiscard]] bool finished(const bundle::VersionId& version) const {
+    return std::ranges::any_of(finished_, [&](const auto& entry) { return entry.second.id() == version; });
+  }
   // That the files of a complete version are still right.
   void check_files(Time now, const bundle::VersionId& version);
   void check_no_failed_segments(Time now);

@@ -33,10 +33,10 @@ TEST(Outage, DoesNotEndTheFallBackOnAnOlderVersion) {
   fleet.host(2).set_contacts({fleet.network().address(1)});
   fleet.host(2).start_at(fleet.now());
   fleet.run_for(25s);
-  ASSERT_FALSE(trial.checker(2).complete(first));
+  ASSERT_FALSE(trial.checker(2).finished(first));
   fleet.host(2).set_contacts({});  // or it would make a new connection, which has no bad marks
   fleet.apply({.action = Action::cut, .for_s = 12, .hosts = {2}});
-  EXPECT_TRUE(fleet.run_until(fleet.now() + 2min, [&] { return trial.checker(2).complete(first); }));
+  EXPECT_TRUE(fleet.run_until(fleet.now() + 2min, [&] { return trial.checker(2).finished(first); }));
 }
 
 }  // namespace
