@@ -47,6 +47,9 @@ stage() {
 clean_up
 trap clean_up EXIT
 stage || fail "cannot write the new files, so nothing has changed. If the disk is full, make room and run this again"
+if [ "$prefix" = /usr/local ] && [ ! -e /usr/local/bin/kestrel ] && [ ! -e /usr/bin/kestrel ]; then
+  touch "$prefix/share/kestrel/first-installation"
+fi
 sync
 for file in $files; do mv -f "$prefix/$file$new" "$prefix/$file"; done
 if [ -e "$settings/fleet.toml$new" ]; then mv -f "$settings/fleet.toml$new" "$settings/fleet.toml"; fi

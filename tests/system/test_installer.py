@@ -2,7 +2,7 @@
 
 import pytest
 from harness import kestrel, write_tree
-from installation import System
+from installation import PACKAGING, System
 
 AS_SERVICE = "setpriv --reuid=kestrel --regid=kestrel --init-groups env HOME=/var/lib/kestrel"
 
@@ -100,3 +100,15 @@ def test_an_older_package_leaves_the_sticks_program(tmp_path):
         system.run(f"cp -r {system.folder}/files/. /usr; echo 'echo kestrel 0.0.9' >/usr/bin/kestrel")
         system.run("/usr/share/kestrel/set-up-service")
         assert system.run("command -v kestrel").stdout == "/usr/local/bin/kestrel\n"
+
+
+@pytest.mark.parametrize("from_package", [False, True])
+def test_an_installation_after_a_removal_enables_the_service_again(system, from_package):
+    system.install()
+    system.run(f"cd /usr/local; rm $(tar -tf {system.folder}/stick/*.tar.gz); : >/run/systemctl")
+    if from_package:
+        system.run(f"cp -r {system.folder}/files/. /usr; sh {PACKAGING}/debian/postinst configure ''")
+    else:
+        system.install()
+    assert "enable kestrel.service" in system.run("cat /run/systemctl").stdout
+    assert not system.run("find /usr/share/kestrel /usr/local -name 'first-*' || true").stdout
