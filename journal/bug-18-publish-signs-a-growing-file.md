@@ -13,5 +13,9 @@ is not waited for: every container with an unprivileged publisher would wait fiv
 
 **Cost.** On FUSE, and for another user's files, `publish` waits five minutes after any change, also one that kept the date.
 
-**Left.** A copy that stalls for five minutes, by a process that `publish` may not examine or on another machine. Nothing tells it from a finished one,
-and refusing all such files would forbid publishing anything that root owns. `test_open_switch.py` shows it.
+**Left.** A copy that stalls for five minutes, by a process that `publish` may not examine or on another machine. `test_open_switch.py` shows it.
+
+**Why no fix can tell.** That test and `test_where_writers_are_hidden_publish_goes_by_the_time_of_change_and_not_by_the_date` give `publish` the same file, and
+differ only in a handle of another process. Linux shows that handle in three ways. A lease is refused to a stranger before the writers are counted,
+`/proc` is closed, and `ETXTBSY` needs the right to execute the file. Inotify has no past, and a share says nothing of its other clients. So `publish` could
+only refuse every such file for good, and nothing could then be published from a share. This is by reading: nothing was built.

@@ -15,5 +15,7 @@ sought no log for it.
 **Cost.** A few more calls of stat for such files. After a restart, one may be copied aside with a log that is not its
 own.
 
-**Still open.** The gate still cannot recognise such a database while it has no log, so a second program can use the log
-up first.
+**A second program** could still use the log up. With SQLCipher 3.4, an idle connection across an update and a second one after it lost the first's row.
+The gate now also waits for a file that is open for writing, has at least two pages of 1,024 bytes, and begins with bytes that look random. That run then
+lost nothing. A case in `test_open_databases.py` was seen to fail without it. Any other such file, like an encrypted container, now holds an update while
+it is open. Two tests had used random bytes for an ordinary file, and now use other content.

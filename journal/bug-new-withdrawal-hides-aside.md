@@ -4,6 +4,6 @@
 
 **Cause.** Where the bundle was never installed, no ledger gives the output folder.
 
-**Fix.** None yet, for lack of time.
+**Fix.** A withdrawal's ledger keeps the path.
 
-**Test.** An expected failure in `tests/system/test_open_replacing.py`.
+**Test.** In `tests/system/test_withdrawn.py`, seen to fail without the fix.

@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/random.hpp"
 #include "host/fd.hpp"
 
 namespace kestrel::host {
@@ -35,11 +36,23 @@ class Closings {
   std::uint64_t next_ = 1;
 };
 
+std::uint64_t sum_of_content(int fd) {
+  std::string piece(64 << 10, '\0');
+  std::uint64_t sum = 0;
+  for (off_t offset = 0;;) {
+    const ssize_t count = uninterrupted([&] { return ::pread(fd, piece.data(), piece.size(), offset); });
+    if (count <= 0) return sum;
+    sum = Random::mix(sum + std::hash<std::string_view>{}({piece.data(), static_cast<std::size_t>(count)}));
+    offset += count;
+  }
+}
+
 }  // namespace
 
 std::uint64_t last_closing(int fd) {
   static Closings closings;
-  return closings.last(fd);
+  const std::uint64_t last = closings.last(fd);
+  return last != 0 ? last : sum_of_content(fd);
 }
 
 }  // namespace kestrel::host

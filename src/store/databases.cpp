@@ -6,9 +6,25 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/in_use.hpp"
+#include "store/paths.hpp"
 #include "store/proof.hpp"
 
 namespace kestrel::store {
+
+namespace {
+
+// An encrypted database has no header, and no log until its program first reads it. It has at least two pages, and even
+// its first bytes look random, which those of hardly any other format do.
+bool is_open_and_encrypted(disk::FileSystem& disk, const std::string& path, std::uint64_t size) {
+  constexpr std::size_t kPageBytes = 1024, kValuesMin = 230;  // random bytes have 251 values, give or take 2
+  if (size % kPageBytes != 0 || size < 2 * kPageBytes) return false;
+  std::array<std::uint8_t, kPageBytes> first{};
+  const auto file = disk.open(path, disk::Access::read);
+  return file && (*file)->writers() == disk::Writers::some && disk::read_exactly(**file, 0, first) &&
+         std::set(first.begin(), first.end()).size() >= kValuesMin;
+}
+
+}  // namespace
 
 bool has_database_name(std::string path) {
   constexpr std::array kEndings{".db", ".db3", ".s3db", ".sqlite", ".sqlite3", ".sqlitedb", ".gpkg", ".mbtiles"};
@@ -20,6 +36,7 @@ Status Databases::search(const std::string& top) {
   top_ = top;
   folders_.clear();
   found_.clear();
+  closed_.clear();
   return refresh();
 }
 
@@ -47,6 +64,7 @@ Status Databases::search_folders(std::vector<std::string> todo) {
     folders_[folder] = disk_.stat(folder).value_or(disk::Stat{});
     const auto entries = disk_.list(folder);
     if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
+    if (!entries && entries.error().kind == Error::Kind::denied) closed_.push_back(folder);
     if (!entries) continue;
     std::set<std::string> files;
     for (const disk::Entry& entry : *entries) {
@@ -73,7 +91,13 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
     // One that cannot be read may be a database too.
     const Result<disk::Journal> journal = stat->size == 0 ? disk::Journal::none : disk::journal_of(disk_, path);
     if (journal != disk::Journal::none || has_database_name(path)) found_[path] = journal == disk::Journal::write_ahead;
+    if (journal == disk::Journal::none && is_open_and_encrypted(disk_, path, stat->size)) found_[path] = false;
   }
+}
+
+void Databases::suppose(const Database& database) {
+  const auto hides = [&](const std::string& folder) { return paths::within(database.path, folder); };
+  if (std::ranges::any_of(closed_, hides)) found_.insert({database.path, database.write_ahead});
 }
 
 std::vector<Database> Databases::list() const {

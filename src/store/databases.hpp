@@ -27,6 +27,9 @@ class Databases {
   Status search(const std::string& top);
   // Looks again, but only where names have changed since.
   Status refresh();
+  [[nodiscard]] bool has_closed_folders() const { return !closed_.empty(); }
+  // Counts this one too, if it would lie in a folder that could not be listed.
+  void suppose(const Database& database);
   // Those with a write-ahead log come first.
   [[nodiscard]] std::vector<Database> list() const;
 
@@ -37,6 +40,7 @@ class Databases {
   disk::FileSystem& disk_;
   std::string top_;
   std::map<std::string, disk::Stat> folders_;
+  std::vector<std::string> closed_;
   std::map<std::string, bool> found_;  // by path: whether it has a write-ahead log
 };
 

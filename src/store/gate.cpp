@@ -114,8 +114,10 @@ Status Gate::approach() {
     KESTREL_TRY(judge(guard));
   }
   KESTREL_TRY(leaving_.search(top_));
+  KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.has_closed_folders() ? "" : arriving_));
+  for (const Database& next : coming_.list())
+    leaving_.suppose({top_ + next.path.substr(arriving_.size()), next.write_ahead});
   const std::vector<Database> all = leaving_.list();
-  KESTREL_TRY(coming_.search(all.empty() ? "" : arriving_));
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
   const bool open_ended = std::ranges::any_of(all, [&](const Database& database) {
     const std::string next = successor_of(database);

@@ -60,7 +60,8 @@ Result<Time> Removal::step(Time now) {
   if (!look_at || *look_at <= now || phase_ == Phase::complete) return look_at;
   // A file that has a writer, or cannot be removed, is pruned later.
   if (history_.prune_step(now, account_.ledger(), empty_, false).value_or(kNever) <= now) return now;
-  account_.set_place(Place::staged, "");
+  // The path tells `status` where to look for what was set aside.
+  account_.set_place(Place::staged, paths::installed(context_.config.out, account_.ledger().head));
   account_.set_complete(true);
   KESTREL_TRY(account_.save());
   phase_ = Phase::complete;

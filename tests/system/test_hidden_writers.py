@@ -140,3 +140,20 @@ def test_on_tmpfs_a_file_counts_only_without_a_writer_and_is_read_again_after_on
         else:
             machine.wait_for_log("differs from what was signed")
         machine.stop()
+
+
+def test_on_tmpfs_a_mapped_write_is_noticed_when_no_inotify_watch_is_left(fleet, tmp_path):
+    script = 'echo 0 >/proc/sys/user/max_inotify_watches && exec "$@"'  # the limit of its own namespace
+    for number in range(40 * PATIENCE_S + 500):  # too many for the slow rereading
+        write_random(tmp_path / f"tree/a{number}", 2000, seed=number)
+    source, peer = fleet.source(write_random(tmp_path / "tree/records", 50_000).parent), fleet.machine()
+    with mounted("tmpfs", peer.out):
+        peer.launch(["unshare", "--map-root-user", "sh", "-c", script, "sh", *peer.command(peers=[source])])
+        peer.wait_for("complete")
+        with mapped(peer.out / "maps/records"):
+            wait_until(lambda: not peer.status()[0]["complete"])
+        wait_until(lambda: peer.status()[0]["complete"])
+        with mapped(peer.out / "maps/records") as write:
+            write(WORK)
+        wait_until(lambda: holders(peer.out / "_aside"))
+        peer.stop()

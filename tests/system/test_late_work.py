@@ -25,6 +25,7 @@ def test_a_write_to_a_tree_that_could_not_be_removed_is_set_aside(fleet, tmp_pat
 
 def test_a_log_begun_after_an_update_is_paired_with_an_encrypted_database_of_any_name(fleet, tmp_path):
     records = write_random(tmp_path / "tree/records", 8192)
+    records.write_bytes(bytes(512) + records.read_bytes()[512:])  # a header of its own, so the gate does not know it
     first, source = records.read_bytes(), fleet.source(records.parent)
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")

@@ -95,7 +95,8 @@ def test_a_withdrawal_waits_too(fleet):
 
 
 @pytest.mark.parametrize(
-    ("name", "size", "companion"), [("new.db", 0, None), ("secret.sqlite", 4096, None), ("secret", 4096, "-wal")]
+    ("name", "size", "companion"),
+    [("new.db", 0, None), ("secret.sqlite", 4096, None), ("secret", 4096, "-wal"), ("secret", 4096, None)],
 )
 def test_an_added_database_counts_even_if_it_is_empty_or_encrypted(fleet, name, size, companion):
     site = Site(fleet)
@@ -111,7 +112,9 @@ def test_an_added_database_counts_even_if_it_is_empty_or_encrypted(fleet, name, 
 def test_a_reader_and_a_writer_of_another_file_hold_nothing_up(fleet):
     site = Site(fleet)
     reader = sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)
-    with closing(reader), write_random(site.peer.out / "maps/app.log", 4096).open("ab"):
+    log = site.peer.out / "maps/app.log"
+    log.write_text("started\n" * 512)
+    with closing(reader), log.open("ab"):
         reader.execute("select * from note").fetchall()
         site.update()
         site.peer.wait_for("complete", version=2)
@@ -163,6 +166,22 @@ def test_where_nothing_would_show_a_program_the_update_waits_until_the_database_
         commit("mine")
     assert not site.peer.status()[0]["complete"]
     site.database.rename(site.peer.out / "mine")
+    assert site.settled_rows() == {"mine"}
+
+
+def test_a_database_in_a_folder_that_the_peer_may_not_list_holds_the_update(fleet):
+    make_database(fleet.folder / "tree/ward/notes")
+    site = Site(fleet, under=["setpriv", "--bounding-set=-dac_override,-dac_read_search"])
+    site.peer.stop()
+    hidden = site.peer.out / "maps/ward/notes"
+    os.chown(hidden.parent, 12345, -1)
+    hidden.parent.chmod(0o711)
+    with program(hidden) as commit:
+        site.update()
+        site.start()
+        site.wait_until_held(hidden)
+        commit("mine")
+    os.chown(hidden.parent, 0, -1)
     assert site.settled_rows() == {"mine"}
 
 

@@ -115,3 +115,13 @@ def test_a_stopped_publisher_with_withdrawn_files_is_not_complete(laptop, tmp_pa
     assert not laptop.status()[0]["complete"]
     laptop.start().wait_for("complete", version=3)
     assert not signed_files_in(laptop.out)
+
+
+def test_status_lists_a_users_folder_that_a_withdrawal_set_aside(fleet, source):
+    peer = fleet.machine()
+    kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
+    write_random(peer.out / "maps/mine", 100)
+    peer.start(peers=[source]).wait_for("withdrawn")
+    [mine] = wait_until(lambda: list(peer.out.glob("_aside/*/mine")))
+    peer.stop()
+    assert peer.status()[0]["aside"] == str(mine.parent)
