@@ -4,8 +4,11 @@
 
 **Twice.** A laptop that lost its state folder and came back under another name had two rows, since only the name and site joined them.
 A card now carries a mark of the machine: a hash of its built-in network card's address and of the disk and path of its output folder.
-Rows with one mark are treated like rows with one name. `/etc/machine-id` was not used, since clones of an image share it. A machine
-that also gets another output folder or disk still counts twice while its old row lasts.
+Rows with one mark are treated like rows with one name. `/etc/machine-id` was not used, since clones of an image share it.
+
+With another output folder as well it still counted twice. The card's address alone cannot be the mark, since peers on one machine each count. So there are
+two more marks: the folder itself, which follows a move, and the port, of which a machine has each only once. A peer that changes its state, name, folder
+and port together is a second peer by every sign, and still counts as one. That mark also needs a built-in card, a port on all addresses and Linux 5.14.
 
 **A lost copy.** With the date set back and the count of starts lost, both put a saved card after a keeper's newer one. A card now names
 its four runs before, which proves the order. A saved card no longer beats a keeper's without that proof.

@@ -18,7 +18,7 @@ constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2;
 
 // docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t { earlier_runs = 7, machine = 8, start = 9 };
+enum class Tag : std::uint8_t { earlier_runs = 7, marks = 8, start = 9 };
 
 // A run's top bits count the starts, from 1 and round again. The rest are random, in case a count is lost.
 constexpr int kRandomRunBits = 20;
@@ -89,7 +89,7 @@ void read_holdings(Reader& in, Card& card) {
   status.holdings.resize(in.varint(kHoldingsMax));
   for (Holding& holding : status.holdings) holding = read_holding(in);
   read_fields<Tag>(in, [&](Tag tag, Reader& value) {
-    if (tag == Tag::machine) status.machine = value.varint();
+    while (tag == Tag::marks && value.left() > 0) status.marks.push_back(value.varint());
     if (tag == Tag::start) {
       card.series = value.varint32();
       card.started_ms = value.varint();
@@ -105,7 +105,9 @@ Bytes fields_of(const link::EndpointConfig& config) {
   Bytes fields;
   Writer out(fields);
   if (!runs.empty()) write_field(out, Tag::earlier_runs, runs);
-  write_number_field(out, Tag::machine, config.machine);
+  Bytes marks;
+  for (const std::uint64_t mark : config.marks) Writer(marks).varint(mark);
+  if (!marks.empty()) write_field(out, Tag::marks, marks);
   Bytes start;
   for (const std::uint64_t number : {std::uint64_t{config.starts.series}, config.starts.date_ms})
     Writer(start).varint(number);

@@ -8,7 +8,9 @@ namespace {
 
 constexpr Duration kSampleEvery = 1s;
 constexpr Duration kEvictableAfter = 5s;  // without a beat
-constexpr std::size_t kFelledMax = 4 * kWatchersMax, kFetchedListsMax = 4, kHeadsHeardMax = 4096;
+constexpr Duration kAgesDifferBy = 3s;    // between peers, for one watch, since beats are whole seconds and take time
+constexpr Duration kRefusalLasts = 3s, kYieldAfterMin = 8s, kYieldAfterMax = 24s;
+constexpr std::size_t kFelledMax = 4 * kWatchersMax, kHeadsHeardMax = 4096;
 constexpr Duration kEchoesFor = 30s;  // every peer's tree has withered by then
 // The first wave has passed when the list has not grown for this long plus some round trips.
 constexpr Duration kLull = 3s, kSettleMax = 40s;
@@ -62,18 +64,15 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                         [&](const HandoverReceipt& receipt) { keepers_.on(receipt); },
                         [&](const Question& question) { witnesses_.on(now, connection, question); },
                         [&](const Testimony& testimony) { witnesses_.on(now, connection, testimony); },
-                        [&](const ListRequest& request) {
-                          if (own_list_) answer(now, neighbours_, connection, request, *own_list_);
-                        },
-                        [&](const ListPage& page) { on(connection, page); },
+                        [&](const ListRequest& request) { lists_.on(now, connection, request); },
+                        [&](const ListPage& page) { lists_.on(connection, page); },
                         [&](const HeadRequest& request) { on(now, connection, request); },
                         [&](const HeadReply& reply) {
                           if (watching_ && heads_heard_.size() < kHeadsHeardMax) heads_heard_.push_back(reply.head);
                         },
                         [&](const Bearing& bearing) { touch_.on(now, connection, bearing); },
-                        [&](const Offer& offer) {
-                          if (Tree* tree = admit(now, offer)) tree->on(now, connection, offer);
-                        },
+                        [&](const Offer& offer) { on(now, connection, offer); },
+                        [&](const Refusal& refusal) { on(now, connection, refusal); },
                         [&](const auto& other) {
                           const auto tree = trees_.find(other.watch);
                           if (tree != trees_.end()) tree->second.on(now, connection, other);
@@ -84,9 +83,12 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
 Time Census::poll(Time now) {
   if (sampler_ && now - sampled_at_ >= kSampleEvery) sample(now);
   if (watching_ && now >= watching_->until) fell(now, watching_->watch);
-  if (was_paused(now)) count_afresh(now, watching_->until);
+  if (was_paused(now) || must_yield(now)) count_afresh(now, watching_->until);
   if (watching_) watching_->polled_at = now;
-  if (watching_ && now - list_asked_at_ >= kHeartbeat) fetch_list(now);
+  if (watching_ && now - list_asked_at_ >= kHeartbeat) {
+    list_asked_at_ = now;
+    lists_.fetch(now, roster_.lists_needed(now));
+  }
   if (watching_ && !watching_->settled) settle(now);
 
   Time next = std::min({keepers_.poll(now), witnesses_.poll(now), sampler_ ? touch_.poll(now) : kNever});
@@ -104,7 +106,7 @@ Time Census::poll(Time now) {
 void Census::sample(Time now) {
   sampled_at_ = now;
   const PeerStatus status = sampler_(now);
-  own_list_ = status.list;
+  lists_.set_own(status.list);
   own_heads_ = status.signed_heads;
   if (status.publisher) touch_.become_anchor();
   witnesses_.set_own(status);
@@ -137,19 +139,57 @@ Time Census::heard_at() const {
   return latest;
 }
 
-Tree* Census::admit(Time now, const Offer& offer) {
-  if (const auto tree = trees_.find(offer.watch); tree != trees_.end()) return &tree->second;
-  const auto is_echo = [&](const Felled& felled) {
-    return felled.watch == offer.watch && offer.route.beat <= felled.beat && now - felled.at < kEchoesFor;
-  };
-  if (std::ranges::any_of(felled_, is_echo)) return nullptr;
-  if (trees_.size() >= kWatchersMax) {
-    const auto stalest =
-        std::ranges::max_element(trees_, {}, [&](const auto& pair) { return pair.second.beatless_for(now); });
-    if (stalest->second.beatless_for(now) < kEvictableAfter) return nullptr;
-    fell(now, stalest->first);
+void Census::on(Time now, link::ConnectionId from, const Offer& offer) {
+  if (!trees_.contains(offer.watch)) {
+    const auto is_echo = [&](const Felled& felled) {
+      return felled.watch == offer.watch && offer.route.beat <= felled.beat && now - felled.at < kEchoesFor;
+    };
+    if (std::ranges::any_of(felled_, is_echo)) return;
+    const Time began_at = now - offer.route.beat * kHeartbeat;
+    if (!make_room(now, began_at)) {
+      if (sampler_) neighbours_.send(now, from, Refusal{offer.watch});  // no count needs an onlooker
+      return;
+    }
+    plant(now, offer.watch, began_at, nullptr);
   }
-  return &plant(now, offer.watch, now - offer.route.beat * kHeartbeat, nullptr);
+  trees_.at(offer.watch).on(now, from, offer);
+}
+
+// A count needs every peer, so all must come to serve the same watches: the oldest. One that is refused takes no place.
+bool Census::make_room(Time now, Time began_at) {
+  if (trees_.size() < kWatchersMax + (is_refused(now) ? 1 : 0)) return true;
+  const auto claim = [&](const auto& pair) {
+    if (watching_ && pair.first == watching_->watch) return kLongAgo;
+    return pair.second.beatless_for(now) < kEvictableAfter ? pair.second.began_at() : kNever;
+  };
+  const auto weakest = std::ranges::max_element(trees_, {}, claim);
+  if (claim(*weakest) <= began_at + kAgesDifferBy) return false;
+  for (const link::ConnectionId each : neighbours_.all()) {
+    if (sampler_ && weakest->second.uses(each)) neighbours_.send(now, each, Refusal{weakest->first});
+  }
+  fell(now, weakest->first);
+  return true;
+}
+
+void Census::on(Time now, link::ConnectionId from, const Refusal& refusal) {
+  const auto tree = trees_.find(refusal.watch);
+  if (tree == trees_.end()) return;
+  tree->second.on(now, from, refusal);
+  if (!watching_ || watching_->watch != refusal.watch) return;
+  if (!is_refused(now)) {
+    watching_->yields_at =
+        now + kYieldAfterMin + Duration(neighbours_.random().below((kYieldAfterMax - kYieldAfterMin).count()));
+  }
+  watching_->refused_at = now;
+  watching_->settled = false;
+  watching_->reached_at.reset();
+}
+
+bool Census::is_refused(Time now) const { return watching_ && now - watching_->refused_at < kRefusalLasts; }
+
+// Watches of one age may each have a part of the fleet. The first to begin again is then the youngest everywhere.
+bool Census::must_yield(Time now) const {
+  return is_refused(now) && now >= watching_->yields_at && trees_.at(watching_->watch).has_children();
 }
 
 Tree& Census::plant(Time now, WatchId watch, Time began_at, Roster* roster) {
@@ -174,6 +214,7 @@ void Census::watch(Time now) {
 
 void Census::count_afresh(Time now, Time until) {
   if (watching_) fell(now, watching_->watch);
+  lists_.forget_fetches();
   while (!watching_) {
     const WatchId watch{static_cast<std::uint32_t>(neighbours_.random().next())};
     if (trees_.contains(watch)) continue;
@@ -204,23 +245,7 @@ void Census::settle(Time now) {
   const bool lull = now - std::max(began_at, roster_.grew_at()) > kLull + kLullRoundTrips * rtt;
   if (!lull && now - began_at <= kSettleMax) return;
   if (now - began_at < kAwaitStrangers && (!reached_at || roster_.has_only_saved())) return;
-  watching_->settled = !list_fetch_ || now - began_at > kSettleMax;
-}
-
-void Census::fetch_list(Time now) {
-  list_asked_at_ = now;
-  const std::optional<crypto::Hash> needed = roster_.list_needed(now);
-  if (!needed || find_list(*needed)) return list_fetch_.reset();
-  if (!list_fetch_ || list_fetch_->hash() != *needed) list_fetch_.emplace(*needed);
-  list_fetch_->request(now, neighbours_);
-}
-
-void Census::on(link::ConnectionId from, const ListPage& page) {
-  SharedList list = list_fetch_ ? list_fetch_->on(from, page) : nullptr;
-  if (!list) return;
-  list_fetch_.reset();
-  if (fetched_lists_.size() == kFetchedListsMax) fetched_lists_.pop_front();
-  fetched_lists_.push_back(std::move(list));
+  watching_->settled = !lists_.awaited() || now - began_at > kSettleMax;
 }
 
 void Census::request_head(Time now, const std::string& bundle) {
@@ -233,19 +258,12 @@ void Census::on(Time now, link::ConnectionId from, const HeadRequest& request) {
   }
 }
 
-SharedList Census::find_list(const crypto::Hash& hash) const {
-  const auto has_hash = [&](const SharedList& list) { return list && list->digest().hash == hash; };
-  const auto fetched = std::ranges::find_if(fetched_lists_, has_hash);
-  if (fetched != fetched_lists_.end()) return *fetched;
-  return has_hash(own_list_) ? own_list_ : nullptr;
-}
-
 View Census::view(Time now) const {
   View view{.rows = roster_.rows(now),
             .settled = watching_ && watching_->settled && !was_paused(now),
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
   view.refused = watching_ && !view.reached && has_live_neighbour(now);
-  for (Row& row : view.rows) row.status.list = find_list(row.status.digest.hash);
+  for (Row& row : view.rows) row.status.list = lists_.find(row.status.digest.hash);
   return view;
 }
 

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "census/keepers.hpp"
-#include "census/list_fetch.hpp"
+#include "census/lists.hpp"
 #include "census/roster.hpp"
 #include "census/touch.hpp"
 #include "census/tree.hpp"
@@ -66,17 +66,18 @@ class Census {
 
  private:
   void sample(Time now);
-  Tree* admit(Time now, const Offer& offer);
+  bool make_room(Time now, Time began_at);
+  void on(Time now, link::ConnectionId from, const Offer& offer);
+  void on(Time now, link::ConnectionId from, const Refusal& refusal);
+  [[nodiscard]] bool is_refused(Time now) const;
+  [[nodiscard]] bool must_yield(Time now) const;
   Tree& plant(Time now, WatchId watch, Time began_at, Roster* roster);
   void fell(Time now, WatchId watch);
   void count_afresh(Time now, Time until);
   [[nodiscard]] bool was_paused(Time now) const;
   [[nodiscard]] bool has_live_neighbour(Time now) const;
   void settle(Time now);
-  void fetch_list(Time now);
-  void on(link::ConnectionId from, const ListPage& page);
   void on(Time now, link::ConnectionId from, const HeadRequest& request);
-  [[nodiscard]] SharedList find_list(const crypto::Hash& hash) const;
 
   Neighbours neighbours_;
   Sampler sampler_;
@@ -94,11 +95,9 @@ class Census {
   };
   std::deque<Felled> felled_;
   Entry own_;
-  SharedList own_list_;
   decltype(PeerStatus::signed_heads) own_heads_;
   std::vector<Bytes> heads_heard_;
-  std::deque<SharedList> fetched_lists_;  // the latest few
-  std::optional<ListFetch> list_fetch_;
+  Lists lists_{neighbours_};
   Time list_asked_at_ = kLongAgo;
   Time sampled_at_ = kLongAgo;
 
@@ -106,6 +105,8 @@ class Census {
     WatchId watch;
     Time since, until, polled_at;
     std::optional<Time> reached_at;
+    Time refused_at = kLongAgo;
+    Time yields_at = kNever;  // if it is still refused then, while others serve it
     bool settled = false;
   };
   std::optional<Watching> watching_;

@@ -15,7 +15,6 @@ class ListFetch {
  public:
   explicit ListFetch(const crypto::Hash& hash) : hash_(hash) {}
 
-  [[nodiscard]] const crypto::Hash& hash() const { return hash_; }
   // Asks for the first pages that are missing. Call about once a second.
   void request(Time now, Neighbours& neighbours);
   // Returns the list once it is whole and has the right hash.

@@ -161,6 +161,8 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
       return HeadReply{to_bytes(in.rest())};
     case 13:
       return read_bearing(in);
+    case 15:
+      return Refusal{read_watch(in)};
     case 14:
       return Handover{{.card = read_card(in), .gone_since = now - std::chrono::seconds(in.varint32())}};
     default:
@@ -179,6 +181,7 @@ Bytes encode(Time now, const Message& message) {
                           write_watch(out, offer.watch);
                           write_route(out, offer.route);
                         },
+                        [&](const Refusal& refusal) { write_watch(out, refusal.watch); },
                         [&](const Seek& seek) { write_watch(out, seek.watch); },
                         [&](const Report& report) {
                           write_watch(out, report.watch);

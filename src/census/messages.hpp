@@ -40,6 +40,10 @@ struct Offer {
 struct Seek {
   WatchId watch{};
 };
+// "I serve all the watchers that I can, and not this one."
+struct Refusal {
+  WatchId watch{};
+};
 // From child to parent.
 struct Report {
   WatchId watch{};
@@ -128,7 +132,7 @@ struct Bearing {
 };
 
 using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,
-                             Question, Testimony, HeadRequest, HeadReply, Bearing, Handover>;
+                             Question, Testimony, HeadRequest, HeadReply, Bearing, Handover, Refusal>;
 
 constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4;
 

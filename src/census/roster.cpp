@@ -136,12 +136,18 @@ std::vector<Row> Roster::rows(Time now) const {
   return rows;
 }
 
-std::optional<crypto::Hash> Roster::list_needed(Time now) const {
-  ListDigest highest;
+ListsNeeded Roster::lists_needed(Time now) const {
+  std::set<std::pair<std::uint64_t, crypto::Hash>, std::greater<>> heard, silent;
   for (const auto& [id, known] : known_) {
-    if (known.needs.height > highest.height && unheard_for(now, known) == 0s) highest = known.needs;
+    if (known.needs.height > 0)
+      (unheard_for(now, known) == 0s ? heard : silent).emplace(known.needs.height, known.needs.hash);
   }
-  return highest.height > 0 ? std::optional(highest.hash) : std::nullopt;
+  ListsNeeded needed;
+  if (!heard.empty()) needed.heard = heard.begin()->second;
+  for (const auto& [height, hash] : silent) {
+    if (needed.silent.size() < ListsNeeded::kSilentMax) needed.silent.push_back(hash);
+  }
+  return needed;
 }
 
 bool Roster::has_only_saved() const {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "census/lists.hpp"
 #include "census/table.hpp"
 
 namespace kestrel::census {
@@ -20,8 +21,7 @@ class Roster {
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;
-  // The highest list of heads that is named by a card which has too few of them, among the peers that are heard now.
-  [[nodiscard]] std::optional<crypto::Hash> list_needed(Time now) const;
+  [[nodiscard]] ListsNeeded lists_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
   // Whether some row is known only from a saved roster.

@@ -51,7 +51,7 @@ struct PeerStatus {
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
   std::uint64_t unlisted = 0, unlisted_unready = 0;  // names for which its card had no room
   ListDigest digest;
-  std::uint64_t machine = 0;  // the same under any key and name, or 0
+  std::vector<std::uint64_t> marks;  // a row that has one of these is the same machine, under any key and name
   // Not on the card.
   SharedList list;                                                   // the one that has this digest, where it is known
   bool publisher = false;                                            // one of those heads was published on this machine

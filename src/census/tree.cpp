@@ -39,6 +39,7 @@ Tree::Tree(Time now, WatchId watch, Time began_at, Neighbours& neighbours, const
       keepers_(keepers),
       roster_(roster),
       epoch_(static_cast<std::uint32_t>(now.time_since_epoch() / kTick)),
+      began_at_(began_at),
       started_at_(now),
       beat_at_(now),
       tick_at_(roster != nullptr ? now : now + Duration(neighbours.random().below(kTick.count() / 2)) + kTick / 4) {
@@ -115,6 +116,11 @@ void Tree::on(Time now, link::ConnectionId from, const Ack& ack) {
   if (joined_ || (own_slot_ && !uplink_->has_delivered(*own_slot_))) return;
   joined_ = true;
   spread_offers(now);
+}
+
+void Tree::on(Time now, link::ConnectionId from, const Refusal& /*refusal*/) {
+  drop_child(now, from);
+  awaited_[from] = now;
 }
 
 Time Tree::poll(Time now) {

@@ -6,7 +6,8 @@
 // it.
 //
 // Silence does not end a count. A peer offers a way only once its parent has its card, and tells its own parent that
-// more is to come until each of its neighbours has reported to it, offered, or been given up on and spoken for.
+// more is to come until each of its neighbours has reported to it, offered, or been given up on and spoken for. One
+// that refuses the watch is never given up on.
 #pragma once
 
 #include "census/inbox.hpp"
@@ -32,6 +33,7 @@ class Tree {
   void on(Time now, link::ConnectionId from, const Seek& seek);
   void on(Time now, link::ConnectionId from, const Report& report);
   void on(Time now, link::ConnectionId from, const Ack& ack);
+  void on(Time now, link::ConnectionId from, const Refusal& refusal);
   // Requires !withered(now).
   Time poll(Time now);
   // Marks every entry as gone.
@@ -41,6 +43,7 @@ class Tree {
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
   // Whether nearly all the entries that are to come are here.
   [[nodiscard]] bool caught_up() const;
+  [[nodiscard]] Time began_at() const { return began_at_; }
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }
   [[nodiscard]] Duration beatless_for(Time now) const { return roster_ != nullptr ? 0s : now - beat_at_; }
   [[nodiscard]] bool withered(Time now) const;
@@ -82,7 +85,7 @@ class Tree {
   std::map<link::ConnectionId, Time> awaited_;          // neighbours not known to be in the tree, and when first called
   Route route_;
   std::uint32_t epoch_, ticks_ = 0;
-  Time started_at_, beat_at_, tick_at_;
+  Time began_at_, started_at_, beat_at_, tick_at_;
   bool send_at_once_ = false;
   bool joined_ = false;  // some parent has had this peer's card
 };

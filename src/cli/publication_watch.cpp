@@ -20,11 +20,13 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
   }
   std::ranges::sort(heads);
   // A new record comes with a new head, and one that blocks a go may be deleted at any time.
-  const bool stale = heads != heads_ || !overriding.empty();
+  const bool stale = heads != heads_ || !overriding.empty() || !peer.echoed.empty();
   if (stale && queued_ < 2) {
     heads_ = std::move(heads);
     ++queued_;
-    worker_.post([this, overriding, successors] {
+    worker_.post([this, overriding, successors, echoed = peer.echoed] {
+      for (const store::Publication& own : echoed)
+        std::ignore = store::note_heard(disk_, state_, own);  // or at the next tick
       reread(overriding, successors);
       --queued_;
     });

@@ -9,7 +9,6 @@
 #include "cli/places.hpp"
 #include "cli/publication_watch.hpp"
 #include "host/clock.hpp"
-#include "host/machine_mark.hpp"
 #include "host/patience.hpp"
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
@@ -84,7 +83,6 @@ class Run final : public Command, private host::Observer {
     KESTREL_TRY(check_folders());
     config_.node.publisher = config_.store.publisher = fleet.publisher;
     config_.node.link.fleet_secret = fleet.secret;
-    config_.node.link.machine = host::machine_mark(config_.store.out, fleet.secret);
     config_.lan = !no_lan_;
     config_.node.recode = !no_recode_;
     config_.contacts.insert(config_.contacts.end(), fleet.contacts.begin(), fleet.contacts.end());

@@ -38,7 +38,7 @@ std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
   std::map<std::uint64_t, std::vector<const census::Row*>> by_mark;
   for (const census::Row& row : rows) {
     by_name[{row.status.name, row.status.site}].push_back(&row);
-    if (row.status.machine != 0) by_mark[row.status.machine].push_back(&row);
+    for (const std::uint64_t mark : row.status.marks) by_mark[mark].push_back(&row);
   }
   std::set<link::PeerId> replaced;
   add_replaced(by_name, replaced);

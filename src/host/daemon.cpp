@@ -4,6 +4,7 @@
 
 #include "census/census.hpp"
 #include "host/clock.hpp"
+#include "host/machine_mark.hpp"
 #include "host/start_count.hpp"
 #include "host/waiter.hpp"
 
@@ -23,6 +24,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
 
   config.node.link.identity = daemon->store_->store().identity();
   config.node.link.starts = count_start(daemon->disk_, daemon->state_);
+  config.node.link.marks = machine_marks(config.store.out, config.listen, config.node.link.fleet_secret);
   config.node.link.entropy = random_secret();
   config.node.link.draw_secret = random_secret;
   config.node.seed = random_seed();

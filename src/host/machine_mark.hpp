@@ -5,11 +5,16 @@
 #include <string>
 
 #include "base/bytes.hpp"
+#include "link/address.hpp"
 
 namespace kestrel::host {
 
-// A keyed hash of the built-in network card's address and of where `out` lies. Clones of one disk differ in the first,
-// and peers on one machine in the second. It does not touch `out`, which may be away or hang.
-std::uint64_t machine_mark(const std::string& out, ByteView key);
+// Keyed hashes of the network card's address, in which clones of one disk differ, each with one thing in which the
+// peers of one machine differ:
+//
+// - The disk and path of `out`, which outlast the folder.
+// - That folder itself, wherever it is moved. Left out if it is away or hangs.
+// - The port, if the peer takes it on all addresses of a machine that has a built-in card. No other peer can then.
+std::vector<std::uint64_t> machine_marks(const std::string& out, const link::Address& listen, ByteView key);
 
 }  // namespace kestrel::host

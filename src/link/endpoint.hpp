@@ -145,8 +145,8 @@ struct EndpointConfig {
   crypto::Secret fleet_secret{};
   crypto::Secret identity{};  // this peer's lasting private key
   Starts starts;
-  std::uint64_t machine = 0;  // a mark that outlasts the identity. 0 if unknown
-  crypto::Secret entropy{};   // fresh for each start: the static key derives from it
+  std::vector<std::uint64_t> marks;  // of the machine, which outlast the identity
+  crypto::Secret entropy{};          // fresh for each start: the static key derives from it
   // The system's generator, asked for each ephemeral key. Null only in simulations, where those derive from `entropy`.
   crypto::Secret (*draw_secret)() = nullptr;
   std::string site;

@@ -77,7 +77,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       case link::Channel::data:
       case link::Channel::report:
       case link::Channel::site:
-        return swarm_.on_message(now, connection, message);
+        swarm_.on_message(now, connection, message);
+        return holdings_.find_echoes(swarm_.catalogue(), swarm_.fetcher());
       case link::Channel::membership:
         return membership_.on_message(now, connection, message);
       case link::Channel::census:
@@ -277,7 +278,8 @@ NodeStatus Node::status(Time now) const {
           .segments_failed = swarm.assembler().failures(),
           .peers_shunned = swarm.reputation().convictions(),
           .buffer_drops = parts_->ports_.buffer_drops(),
-          .narrow_path = parts_->progress_.narrow_path(now)};
+          .narrow_path = parts_->progress_.narrow_path(now),
+          .echoed = parts_->holdings_.echoed()};
 }
 
 }  // namespace kestrel::node

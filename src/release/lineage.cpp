@@ -134,9 +134,9 @@ Status Lineage::reaffirm() {
   auto publication = store::Publication::of(crypto::public_key(request_.key), *newest_);
   publication.repeated = true;
   publication.signed_elsewhere = last_signed_here() != newest_->id();
-  if (RunningPeer* running = peer(); running != nullptr && running->has_neighbours()) {
-    publication.repeated_at_ms = request_.date_ms;
-  }
+  publication.repeated_at_ms = request_.date_ms;
+  RunningPeer* running = peer();
+  publication.apart = running == nullptr || !running->has_neighbours();
   return store::note_publication(disk_, request_.state, publication);
 }
 

@@ -12,6 +12,8 @@ constexpr std::string_view kFirstLine = "kestrel publication 2\n", kFirstLineOfF
 constexpr std::string_view kLastEnding = ".last";
 constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
 constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
+constexpr std::string_view kHeardEnding = ".heard";        // likewise
+constexpr unsigned kSignedElsewhere = 1, kApart = 2;
 constexpr std::uint64_t kRecordBytesMax = 512;
 
 std::string folder_in(const std::string& state) { return disk::join(state, "publications"); }
@@ -36,7 +38,7 @@ Bytes encode(const Publication& publication) {
   out.u8(publication.repeated ? 1 : 0);
   out.u8(static_cast<std::uint8_t>(publication.kind));
   out.varint(publication.repeated_at_ms);
-  out.u8(publication.signed_elsewhere ? 1 : 0);
+  out.u8((publication.signed_elsewhere ? kSignedElsewhere : 0) | (publication.apart ? kApart : 0));
   out.raw(crypto::sha256(record));
   return record;
 }
@@ -70,7 +72,9 @@ std::optional<Publication> Publication::parse(ByteView record) {
   if (first_line == kFirstLine) {
     publication.kind = static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::withdrawal)));
     publication.repeated_at_ms = in.varint();
-    publication.signed_elsewhere = in.varint(1) == 1;
+    const std::uint64_t flags = in.varint(kSignedElsewhere | kApart);
+    publication.signed_elsewhere = (flags & kSignedElsewhere) != 0;
+    publication.apart = (flags & kApart) != 0;
     const crypto::Hash sum = crypto::sha256(record.first(record.size() - in.left()));
     if (in.array<sizeof sum>() != sum) return std::nullopt;
   }
@@ -79,10 +83,10 @@ std::optional<Publication> Publication::parse(ByteView record) {
 }
 
 // A repeat signs nothing that a later head could name. So that head must have been unknown to a peer that was hearing
-// the fleet, and must have a later date too.
+// the fleet, at the repeat or since, and must have a later date too.
 bool Publication::is_replaced_by(const bundle::Head& head) const {
   if (damaged || head.number <= number || !head.ancestry.has(id)) return false;
-  return !repeated || (repeated_at_ms > 0 && head.signed_at_ms > repeated_at_ms);
+  return !repeated || (repeated_at_ms > 0 && !awaits_the_fleet() && head.signed_at_ms > repeated_at_ms);
 }
 
 bool Publication::ignored_for(const bundle::SignedHead& newest) const {
@@ -101,7 +105,8 @@ std::string publication_path(const std::string& state, const std::string& bundle
 }
 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
-  return note_publication(disk, state, publication, [&] {  // it may be the same record once more
+  return note_publication(disk, state, publication, [&]() -> Status {  // it may be the same record once more
+    KESTREL_TRY(disk::remove_tree(disk, path_in(state, publication.bundle, kHeardEnding)));
     return disk::remove_tree(disk, path_in(state, publication.bundle, kReplacedEnding));
   });
 }
@@ -119,6 +124,10 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
   return disk.sync_folder(folder_in(state));
 }
 
+Status note_heard(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
+  return disk::replace_file(disk, path_in(state, publication.bundle, kHeardEnding), encode(publication));
+}
+
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
   return disk::replace_file(disk, path_in(state, publication.bundle, kReplacedEnding), encode(publication));
 }
@@ -130,7 +139,9 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
     publication = read_file(disk, state, bundle, kLastEnding);
   }
   if (!publication || publication->damaged) return publication;
+  const bool heard = publication->apart && read_file(disk, state, bundle, kHeardEnding) == publication;
   publication->replaced = read_file(disk, state, bundle, kReplacedEnding) == publication;
+  publication->heard = heard;
   return publication;
 }
 

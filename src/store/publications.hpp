@@ -22,15 +22,18 @@ struct Publication {
   crypto::Hash content_hash{};
   Kind kind = Kind::unknown;
   bool repeated = false;             // the version was there already, so a head that names it may still be the earlier
-  std::uint64_t repeated_at_ms = 0;  // the date of that, if the peer was hearing the fleet
+  std::uint64_t repeated_at_ms = 0;  // the date of that
   bool signed_elsewhere = false;     // the version that was repeated
+  bool apart = false;                // no peer here had a neighbour at that time
   // Not in the record.
+  bool heard = false;     // since that repeat, a neighbour has named this version, and no later one was known
   bool replaced = false;  // this peer has seen a head that replaces it
   bool damaged = false;   // nothing is known of it but the name
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static std::optional<Publication> parse(ByteView record);
 
+  [[nodiscard]] bool awaits_the_fleet() const { return apart && !heard; }
   // Whether that head is known to have been signed after this was published, by a publisher who knew of it.
   [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const;
   // Given the newest head of its name.
@@ -40,12 +43,13 @@ struct Publication {
   bool operator==(const Publication&) const = default;
 };
 
-// All are durable. Only the command that publishes calls the first two, and only the peer the last.
+// All are durable. Only the command that publishes calls the first two, and only the peer the others.
 // For a version that is on record already.
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 // For a new one, which `record_version` writes. The note before stays in force unless that succeeds.
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication,
                         const std::function<Status()>& record_version);
+Status note_heard(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 // A head names only so many ancestors.
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 

@@ -97,6 +97,24 @@ TEST_P(FreshCount, AWatcherThatItsNeighboursRefuseEndsNoCount) {
   EXPECT_EQ(served.rows.size(), kWatchersMax + 2);
 }
 
+TEST_P(FreshCount, WatchersThatCompeteForTheLastPlacesCountEveryPeerOrNone) {
+  constexpr std::uint32_t kPeers = 30, kWatchers = kWatchersMax + 6;
+  Fleet crowd({.peers = kPeers, .sites = 3, .dials = 4, .loss = 0.1, .rtt_max = 300ms, .seed = GetParam()});
+  crowd.run_for(30s);
+  std::set<std::uint32_t> served;
+  for (int second = 0; second < 400; ++second) {
+    // Half of them begin together, then the rest. Each stays until it has had its answer for a while.
+    for (std::uint32_t i = 0; i < (second < 20 ? kWatchers / 2 : kWatchers); ++i) {
+      if (!served.contains(i)) crowd[i].census.watch(crowd.now());
+      const View seen = crowd[i].census.view(crowd.now());
+      if (!seen.settled || !served.insert(i).second) continue;
+      EXPECT_EQ(std::ranges::count(seen.rows, false, &Row::silent), kPeers) << i << " at " << second;
+    }
+    crowd.run_for(1s);
+  }
+  EXPECT_EQ(served.size(), kWatchers);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FreshCount, ::testing::Range<std::uint64_t>(1, 21));
 
 TEST(Keeper, SpeaksForAWholeFleetThatWasPreparedInTurns) {

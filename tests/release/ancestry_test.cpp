@@ -96,6 +96,18 @@ TEST_F(Publishers, ARepeatYieldsOnlyToALaterHeadAndOnlyIfTheFleetWasHeard) {
   EXPECT_TRUE(last("/office").ignored_for(sign("/east", first)));
 }
 
+TEST_F(Publishers, TheFleetMayAlsoBeHeardAfterTheRepeatButNotBeforeIt) {
+  const bundle::SignedHead first = sign("/office");
+  repeat("/office", false);
+  const store::Publication earlier = last("/office");
+  ASSERT_TRUE(store::note_heard(disk, "/office", earlier));
+  const store::Publication heard = last("/office");
+  repeat("/office", false);
+  ASSERT_TRUE(store::note_heard(disk, "/office", earlier));
+  EXPECT_FALSE(heard.ignored_for(sign("/north", first)));
+  EXPECT_TRUE(last("/office").ignored_for(sign("/south", first)));
+}
+
 TEST_F(Publishers, AnyFlippedBitInTheRecordPreventsAGo) {
   const bundle::SignedHead own = sign("/office");
   const std::string path = store::publication_path("/office", "kit");

@@ -6,8 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import kestrel
-from test_fleet import ask, ask_json, join
+from harness import events_in, kestrel, write_random
+from test_fleet import ask, ask_json, by_name, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
 # ruff: noqa: F811
@@ -21,6 +21,62 @@ def test_a_machine_that_was_wiped_and_renamed_counts_once(fleet, office, wiped):
         shutil.rmtree(laptop.folder / folder)
     laptop.start("--name", "north", "--site", "camp", peers=[office]).wait_for("complete")
     assert ask_json(fleet, office, "--expect", "3", code=1)["verified"] == 2
+
+
+def test_a_machine_that_is_set_up_anew_with_its_files_elsewhere_counts_once(fleet, office):
+    laptop = join(fleet, office, "laptop", "--exit-when-complete")
+    assert laptop.wait_for_exit() == 0
+    shutil.rmtree(laptop.state)
+    laptop.out = laptop.out.rename(laptop.folder / "elsewhere")
+    laptop.start("--name", "north", peers=[office]).wait_for("complete")
+    assert ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 2
+
+
+def with_cards(folder, built_in=(), **addresses):
+    """The start of a command line that shows a program these network cards."""
+    for name, address in addresses.items():
+        (folder / name).mkdir(parents=True)
+        (folder / name / "address").write_text(address + "\n")
+        if name.startswith("br"):
+            (folder / name / "bridge").mkdir()
+        if name in built_in:
+            (folder / name / "addr_assign_type").write_text("0\n")
+            (folder / name / "device").symlink_to("/")
+    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /sys/class/net && exec "$@"', folder]
+
+
+@pytest.mark.usefixtures("lab")
+@pytest.mark.parametrize("alike", [{"tun0": ""}, {"sit0": "00:00:00:00"}, {"br0": "00:16:3e:00:00:00"}])
+def test_boxes_of_one_image_count_each_though_they_have_a_tunnel_or_bridge(fleet, office, tmp_path, alike):
+    box = fleet.machine()
+    for name in ("01", "02"):
+        cards = with_cards(tmp_path / name, eth0=f"02:00:00:00:00:{name}", **alike)
+        box.launch([*cards, *box.command("--name", name, peers=[office])])
+        ask(fleet, office, "--expect", "2" if name == "01" else "3", "--wait", "--timeout", "60")
+        box.stop()
+        for folder in (box.state, box.out):
+            shutil.rmtree(folder)
+    assert ask_json(fleet, office, "--expect", "3")["verified"] == 3
+
+
+@pytest.mark.parametrize(("card", "port", "counted"), [("01", 7400, 2), ("02", 7400, 3), ("01", 7401, 3)])
+def test_a_machine_with_all_new_folders_is_known_by_its_card_and_port(fleet, lab, cache, tmp_path, card, port, counted):
+    network, office = lab.namespace(), fleet.machine()
+    office.publish(write_random(tmp_path / "small", 100))
+    network.start(office, "--name", "office", listen="127.0.0.1:7500")
+
+    def view():
+        return events_in(kestrel("fleet", *office.places[:6], "--json", code=1, under=network.enter).stdout)[-1]
+
+    for name, its_card, its_port in [("old", "01", 7400), ("new", card, port)]:
+        laptop = fleet.machine()
+        cards = with_cards(tmp_path / name, ["eth0"], eth0=f"02:00:00:00:00:{its_card}")
+        command = laptop.command("--name", name, "--no-lan", peers=["127.0.0.1:7500"], listen=f"0.0.0.0:{its_port}")
+        laptop.launch([*network.enter, *cards, *command])
+        laptop.wait_for("complete")
+        assert by_name(view())[name]["state"] == "verified"
+        laptop.stop()
+    assert view()["verified"] == counted
 
 
 @pytest.mark.parametrize("starts_before", [1, 3])

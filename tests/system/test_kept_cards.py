@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import events_in, kestrel, wait_until
+from harness import events_in, kestrel, wait_until, write_random
 from test_fleet import ask_json, by_name, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, office, start_unfinished  # noqa: F401
 
@@ -72,3 +72,17 @@ def test_a_finished_laptop_counts_after_its_only_keeper_has_left_too(fleet, offi
     wait_until_kept(office)
     camp.stop()
     assert by_name(ask_json(fleet, office, "--expect", "3"))["laptop"]["state"] == "verified"
+
+
+def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed(fleet, cache, tmp_path):
+    names = [f"{i:02}".ljust(64, "x") for i in range(14)]
+    source = fleet.machine()
+    for name in names:
+        source.publish(write_random(tmp_path / "small", 100), name)
+    laptop = join(fleet, source.start("--name", "hq"), "laptop")
+    assert laptop_counts(source, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+    source.publish(write_random(tmp_path / "other", 100, seed=2), names[-2])
+    assert laptop_counts(source, "--expect", "2", "--bundle", names[-1], code=0)
+    assert not laptop_counts(source, "--expect", "2", "--bundle", names[-2], code=1)
+    assert not laptop_counts(source, "--expect", "2", code=1)

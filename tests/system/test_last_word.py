@@ -163,3 +163,36 @@ def verdict_after_a_colleague_publishes(fleet, tmp_path, repeats, others=(), und
 def test_a_count_ends_on_a_disk_with_slow_syncs(fleet, tmp_path):
     slow = ["strace", "-f", "-o", "/dev/null", "-e", "inject=fsync,fdatasync:delay_enter=1000000"]
     assert verdict_after_a_colleague_publishes(fleet, tmp_path, 1, "xyz", slow) == "go"
+
+
+def test_a_repeat_with_no_peer_running_lets_a_colleague_follow(fleet, edition):
+    office = fleet.machine()
+    for _ in range(2):
+        office.publish(edition(1))
+    camp = join(fleet, office.start(), "camp")
+    assert reasons(office, "--expect", "2", "--wait", code=0) == []
+    office.stop()
+    camp.publish(edition(2))
+    office.start(peers=[camp]).wait_for("complete", version=2)
+    assert reasons(office, "--expect", "2", "--wait", "--timeout", "60", code=0) == []
+
+
+@pytest.mark.parametrize("laptop_echoes", [False, True])
+def test_but_not_one_who_had_published_before_it(fleet, edition, laptop_echoes):
+    office = fleet.source(edition(1))
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    for machine in (camp, office):
+        machine.stop()
+    camp.publish(edition(2))
+    office.publish(edition(1))
+    if laptop_echoes:
+        laptop = join(fleet, office.start(), "laptop")
+        wait_until((office.state / "publications/maps.heard").exists)
+        for machine in (laptop, office):
+            machine.stop()
+    assert is_ignored(office, camp.start(), 2)
+
+
+def test_a_colleague_may_follow_such_a_repeat_at_once(fleet, tmp_path):
+    assert verdict_after_a_colleague_publishes(fleet, tmp_path, repeats=2) == "go"

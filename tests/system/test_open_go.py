@@ -4,7 +4,6 @@ import shutil
 
 from harness import expect, known_bug, write_random
 from test_fleet import ask_json, by_name, join
-from test_last_word import verdict_after_a_colleague_publishes
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
 # ruff: noqa: F811
@@ -17,24 +16,16 @@ def test_two_finished_laptops_with_one_name_both_count(fleet, office):
     expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 3, "one of them does not count")
 
 
-@known_bug("a machine that gets a new state folder, name and output folder counts twice")
-def test_a_machine_that_is_set_up_anew_counts_once(fleet, office):
-    laptop = join(fleet, office, "laptop", "--exit-when-complete")
-    assert laptop.wait_for_exit() == 0
-    shutil.rmtree(laptop.state)
-    laptop.out = laptop.out.rename(laptop.folder / "elsewhere")
-    laptop.start("--name", "north", peers=[office]).wait_for("complete")
-    expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 2, "it counts twice")
-
-
-@known_bug("a laptop that is off and missed an update does not count for a bundle that its status has no room for")
-def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed(fleet, cache, tmp_path):
+@known_bug("a silent laptop does not count for a bundle that its status has no room for, once nobody has its list")
+def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed_after_a_restart(fleet, cache, tmp_path):
     names = [f"{i:02}".ljust(64, "x") for i in range(14)]
     source = fleet.machine()
     for name in names:
         source.publish(write_random(tmp_path / "small", 100), name)
     assert join(fleet, source.start("--name", "hq"), "laptop", "--exit-when-complete").wait_for_exit() == 0
     source.publish(write_random(tmp_path / "other", 100, seed=2), names[0])
+    source.stop()
+    source.start("--name", "hq")
     view = ask_json(fleet, source, "--expect", "9", "--bundle", names[-1], code=1)
     expect(by_name(view)["laptop"]["state"] == "verified", "it does not count")
 
@@ -49,8 +40,3 @@ def test_a_restored_publisher_that_has_signed_nothing_since_prevents_no_go(fleet
             shutil.copytree(source.state, restored.state)
     restored.start(peers=[source.start()]).wait_for("complete", version=35)
     expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
-
-
-@known_bug("an unchanged publish with no peer running prevents a go once another machine publishes")
-def test_a_repeated_publish_lets_a_colleague_follow(fleet, tmp_path):
-    expect(verdict_after_a_colleague_publishes(fleet, tmp_path, repeats=2) == "go", "there is no go")
