@@ -8,10 +8,11 @@
 - **Fix:** The service, its hooks and its user get the documented defaults. Every output folder is now behind `Drive`,
   which checks every 2 s where the given path leads, and fails all calls once that has changed. The manual now names the
   mount point in `ReadWritePaths=`.
-- **Still open:** A service that keeps the old `ReadWritePaths=` line goes on using an unmounted drive. Its own mount
-  table does not change, and `ProtectProc=` hides the machine's. No cure in the program was built. `test_open_setup.py`
-  shows it.
-- **Test:** `test_installer.py::test_the_service_and_root_share_their_default_folders`, and the first of
+- **The old line:** A service that kept it still used an unmounted drive. The guess that its own mount table does not
+  change was wrong: its copy of the mount loses the `master:` tag. `Drive` now looks for that every 2 s and before each
+  rename, and then fails all calls until a restart. A first try looked only at the last mount on that point, and was
+  fooled by the next drive. The tag stays while the machine has another mount that shares events with that one.
+- **Test:** `test_installer.py::test_the_service_and_root_share_their_default_folders`, and the first and last of
   `test_claim.py`.
 - **Cost:** A changed link needs a restart, and goes unnoticed for a few seconds. A service that used the hidden folders
   needs an upgrade step.

@@ -239,6 +239,8 @@ class FileSystem {
   virtual void let_go(std::uint64_t /*device*/) {}
   // Whether something is mounted on `path`, so that what lies beneath it is really somewhere else.
   [[nodiscard]] virtual bool is_mount_point(const std::string& /*path*/) { return false; }
+  // Whether the mount that shows `path` is a sandbox's copy of one that is still there outside it.
+  [[nodiscard]] virtual bool follows_outer_mount(const std::string& /*path*/) { return false; }
   // Whom this process works as.
   [[nodiscard]] virtual User user() { return {}; }
   // Whether that user has joined this group since the process started, which therefore cannot give it to a file.

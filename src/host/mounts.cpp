@@ -50,8 +50,10 @@ std::vector<Mount> parse_mounts(std::string_view text) {
     if (dash - words.begin() < 6 || words.end() - dash < 3) continue;
     const std::string of_disk = fmt::format(",{},", words.back());
     const auto has = [&](std::string_view option) { return of_disk.find(option) != std::string::npos; };
+    const auto names_master = [](const std::string& word) { return word.starts_with("master:"); };
     mounts.push_back({words[2], unescaped(words[3]), unescaped(words[4]), dash[1], dash[2], words[5].starts_with("ro"),
-                      has(",ro,") || has(",emergency_ro,") || has(",shutdown,"), words.back()});
+                      has(",ro,") || has(",emergency_ro,") || has(",shutdown,"), words.back(),
+                      std::any_of(words.begin() + 6, dash, names_master)});
   }
   return mounts;
 }

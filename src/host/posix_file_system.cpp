@@ -408,6 +408,14 @@ bool PosixFileSystem::is_mount_point(const std::string& path) {
   return std::ranges::count(parse_mounts(read_mount_table()), resolve(path).value_or(path), &Mount::point) > 0;
 }
 
+bool PosixFileSystem::follows_outer_mount(const std::string& path) {
+  const std::vector<Mount> mounts = parse_mounts(read_mount_table());
+  const Mount* holder = holder_of(mounts, path);
+  // A drive that is mounted outside later is tucked beneath a copy that has been left behind.
+  const auto is_loose = [&](const Mount& mount) { return mount.point == holder->point && !mount.follows; };
+  return holder != nullptr && std::ranges::none_of(mounts, is_loose);
+}
+
 disk::User PosixFileSystem::user() { return {::geteuid(), ::getegid()}; }
 
 bool PosixFileSystem::lacks_until_restart(std::uint32_t group) { return host::lacks_until_restart(group); }

@@ -36,6 +36,7 @@ class PosixFileSystem final : public disk::FileSystem {
   Status set_access_list(const std::string& path, const disk::AccessList& list) override;
   void let_go(std::uint64_t device) override;
   bool is_mount_point(const std::string& path) override;
+  bool follows_outer_mount(const std::string& path) override;
   disk::User user() override;
   bool lacks_until_restart(std::uint32_t group) override;
   std::uint32_t creation_mask() override;

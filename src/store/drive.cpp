@@ -60,7 +60,11 @@ Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const
 }
 
 Drive::Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take take)
-    : disk_(disk), state_(std::move(state)), record_(std::move(record)), take_(std::move(take)) {}
+    : disk_(disk),
+      state_(std::move(state)),
+      record_(std::move(record)),
+      take_(std::move(take)),
+      follows_(!record_.mount_point.empty() && disk_.follows_outer_mount(record_.mount_point)) {}
 
 bool Drive::attached_to(std::uint64_t device) const {
   const std::scoped_lock lock(mutex_);
@@ -81,8 +85,20 @@ Status Drive::check_given_path() {
                  bundle::shown(record_.given_out), bundle::shown(record_.out));
 }
 
+// A sandbox that binds a folder of the drive keeps its copy of the mount when the machine's goes. That copy then
+// follows nothing, while the mount above it still does.
+Status Drive::check_not_left_behind() {
+  if (!follows_ || disk_.follows_outer_mount(record_.mount_point)) return {};
+  if (!disk_.follows_outer_mount(disk::parent_of(record_.mount_point))) return {};
+  exchange_device(std::nullopt);
+  return failure(Error::Kind::io,
+                 "the drive that holds {} is not mounted at {} any more, but the service keeps it in use. Stop the "
+                 "service before you unplug the drive, and start it again once a drive is mounted there",
+                 bundle::shown(record_.out), bundle::shown(record_.mount_point));
+}
+
 void Drive::review() {
-  const bool leads_here = check_given_path().has_value();
+  const bool leads_here = check_given_path() && check_not_left_behind();
   const auto named = disk_.stat(paths::lock(paths::workshop(record_.out)));
   const std::scoped_lock taking(taking_);
   if (!lock_) return;
@@ -115,6 +131,7 @@ Status Drive::attach() {
                    bundle::shown(record_.out), bundle::shown(record_.mount_point), bundle::shown(paths::drive(state_)));
   }
   KESTREL_TRY(check_given_path());
+  KESTREL_TRY(check_not_left_behind());
   lock_ = KESTREL_TRY(take_());
   exchange_device(device);
   return {};
@@ -172,10 +189,13 @@ Status Drive::set_group(const std::string& path, std::uint32_t group) {
 Status Drive::remove(const std::string& path) {
   return guarded(path, [&] { return disk_.remove(path); });
 }
+// These two install a version, which cannot wait for the next review.
 Status Drive::rename(const std::string& from, const std::string& to) {
+  std::ignore = check_not_left_behind();
   return guarded(to, [&] { return disk_.rename(from, to); });
 }
 Status Drive::exchange(const std::string& first, const std::string& second) {
+  std::ignore = check_not_left_behind();
   return guarded(second, [&] { return disk_.exchange(first, second); });
 }
 Status Drive::sync_folder(const std::string& folder) {

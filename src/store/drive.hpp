@@ -40,7 +40,7 @@ class Drive final : public disk::FileSystem {
 
   // Fails with `io` while the drive is away.
   Status attach();
-  // Call now and then, to notice a link that has been changed, or a lock that has been replaced.
+  // Call now and then, to notice a changed link, a replaced lock, or a drive that only this process still has.
   void review();
 
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
@@ -74,6 +74,7 @@ class Drive final : public disk::FileSystem {
   }
   void let_go(std::uint64_t device) override { disk_.let_go(device); }
   bool is_mount_point(const std::string& path) override { return disk_.is_mount_point(path); }
+  bool follows_outer_mount(const std::string& path) override { return disk_.follows_outer_mount(path); }
   disk::User user() override { return disk_.user(); }
   bool lacks_until_restart(std::uint32_t group) override { return disk_.lacks_until_restart(group); }
   std::uint32_t creation_mask() override { return disk_.creation_mask(); }
@@ -87,12 +88,14 @@ class Drive final : public disk::FileSystem {
   [[nodiscard]] bool attached_to(std::uint64_t device) const;
   std::optional<std::uint64_t> exchange_device(std::optional<std::uint64_t> device);
   Status check_given_path();
+  Status check_not_left_behind();
   Status hold_if_workshop(const std::string& path, Status made);
 
   disk::FileSystem& disk_;
   std::string state_;
   DriveRecord record_;
   Take take_;
+  bool follows_;       // the drive was a sandbox's copy of an outer mount at the start
   std::mutex taking_;  // guards lock_
   std::unique_ptr<disk::File> lock_;
   mutable std::mutex mutex_;             // guards device_, and is never held over a call to the disk

@@ -4,6 +4,7 @@ import fcntl
 import os
 import shutil
 import struct
+import subprocess
 from pathlib import Path
 
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
@@ -174,3 +175,19 @@ def test_a_mount_on_the_bundles_name_is_named_before_anything_is_fetched(fleet, 
         laptop.launch([*volume.enter, *laptop.command(peers=[source])])
         laptop.wait_for_log("is mounted on")
         assert laptop.status()[0]["decoded_bytes"] == 0
+
+
+def test_a_peer_with_its_own_mount_of_the_folder_lets_an_unmounted_drive_go(fleet, tmp_path):
+    source, laptop, point = fleet.source(write_tree(tmp_path / "v1")), fleet.machine(), tmp_path / "disk/drive"
+    laptop.out = point / "out"
+    with SmallDisk(point.parent) as machine:
+        script = 'mount --make-shared "${0%/*}"; mkdir "$0"; mount -t tmpfs none "$0"; mkdir "$0/out"'
+        run(*machine.enter, "sh", "-ec", script, point)
+        sandbox = ["unshare", "--mount", "--propagation=slave", "sh", "-ec", 'mount --bind "$0" "$0"; exec "$@"']
+        laptop.launch([*machine.enter, *sandbox, laptop.out, *laptop.command(peers=[source])])
+        laptop.wait_for("complete")
+        wait_until(lambda: subprocess.run([*machine.enter, "umount", point], check=False).returncode == 0)
+        run(*machine.enter, "mount", "-t", "tmpfs", "none", point)
+        source.publish(write_tree(tmp_path / "v2", seed=2), "maps", "--allow-shrink")
+        wait_until(lambda: len(laptop.events("complete")) > 1 or "is not mounted" in laptop.log())
+        assert len(laptop.events("complete")) == 1, "version 2 is called complete, on the drive that was unmounted"
