@@ -20,7 +20,8 @@ a broken laptop beside the spare that took its name, which is a false GO.
 The two histories give the same cards, so nothing can tell them apart.
 
 A silent laptop that missed an update did not count for a `--bundle` that its card omits. Peers now keep their last 16 lists of heads in memory, and a
-watcher asks for those of silent peers too (`test_kept_cards.py`). It remains open once those peers have restarted: the lists are not on disk.
+watcher asks for those of silent peers too (`test_kept_cards.py`). A keeper saves the lists that its cards name, so they outlast a restart.
+The cost is one more file, in fleets with many bundles. A list that no neighbour of the watcher has still gives no go.
 
 A publisher restored from a backup over 32 versions old cannot tell its last publication from one that it signed after the restore, which was ignored.
 Only a head that names it shows that, and a head has no room for all its ancestors. Dates would give a false GO with a wrong clock. No fix was attempted.

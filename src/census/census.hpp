@@ -43,6 +43,7 @@ class Census {
   // Whether a tree uses this connection. Closing it costs some resending, and nothing worse.
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
 
+  Lists& lists() { return lists_; }
   Keepers& keepers() { return keepers_; }
   Witnesses& witnesses() { return witnesses_; }
   // When a neighbour last sent anything. kLongAgo if this peer is cut off from the fleet, with or without neighbours.

@@ -1,11 +1,13 @@
 #include "census/lists.hpp"
 
+#include <set>
 #include <utility>
 
 namespace kestrel::census {
 namespace {
 
 constexpr std::size_t kListsMax = 2 * ListsNeeded::kSilentMax;  // of each kind
+constexpr std::string_view kSavedMagic = "kestrel lists 1\n";
 constexpr unsigned kUnansweredMax = 5;
 
 void remember(std::deque<SharedList>& lists, SharedList list) {
@@ -25,6 +27,28 @@ SharedList Lists::find(const crypto::Hash& hash) const {
     if (found != lists->end()) return *found;
   }
   return nullptr;
+}
+
+Bytes Lists::save(std::span<const Entry> entries) const {
+  std::set<crypto::Hash> named;
+  for (const Entry& entry : entries) {
+    const PeerStatus status = Card::parse(*entry.card).value_or(Card{}).status;
+    if (status.unlisted > 0 && find(status.digest.hash)) named.insert(status.digest.hash);
+  }
+  if (named.empty()) return {};
+  Bytes saved = to_bytes(as_bytes(kSavedMagic));
+  for (const crypto::Hash& hash : named) Writer(saved).sized(find(hash)->bytes());
+  return saved;
+}
+
+// A damaged list has another hash, which no card names.
+void Lists::restore(Time /*now*/, ByteView saved, Duration /*elapsed*/) {
+  Reader in(saved);
+  if (as_text(in.raw(kSavedMagic.size())) != kSavedMagic) return;
+  while (in.left() > 0) {
+    auto list = HeadList::parse(in.sized(kListBytesMax));
+    if (list) remember(fetched_, std::make_shared<const HeadList>(std::move(*list)));
+  }
 }
 
 void Lists::fetch(Time now, const ListsNeeded& needed) {

@@ -23,6 +23,10 @@ class Lists {
   void set_own(SharedList list);
   [[nodiscard]] SharedList find(const crypto::Hash& hash) const;
 
+  // Those that these cards name in place of some bundles, to outlast a restart. Empty if there is none.
+  [[nodiscard]] Bytes save(std::span<const Entry> entries) const;
+  void restore(Time now, ByteView saved, Duration elapsed);
+
   // Asks the neighbours for those that are missing. Call about once a second.
   void fetch(Time now, const ListsNeeded& needed);
   // Whether a count should wait for one.

@@ -59,10 +59,7 @@ std::string roster_path(const std::string& folder, const Fleet& fleet) {
 }
 
 FleetService::FleetService(host::Daemon& daemon, const std::string& state, const Fleet& fleet, Screen& screen)
-    : daemon_(daemon),
-      screen_(screen),
-      roster_path_(roster_path(state, fleet)),
-      kept_(daemon, kept_cards_path(state, fleet)) {}
+    : daemon_(daemon), screen_(screen), roster_path_(roster_path(state, fleet)), kept_(daemon, state, fleet) {}
 
 FleetService::~FleetService() {
   stopping_ = true;

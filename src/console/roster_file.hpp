@@ -17,7 +17,7 @@ class SavedRoster {
  public:
   explicit SavedRoster(const std::string& path);
 
-  // To a census, or to its keepers.
+  // To a census, or to its keepers or lists.
   void restore_to(auto& holder, Time now) const { holder.restore(now, saved_, age_); }
 
  private:

@@ -74,7 +74,8 @@ def test_a_finished_laptop_counts_after_its_only_keeper_has_left_too(fleet, offi
     assert by_name(ask_json(fleet, office, "--expect", "3"))["laptop"]["state"] == "verified"
 
 
-def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed(fleet, cache, tmp_path):
+@pytest.mark.parametrize("restarts", [0, 2])
+def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed(fleet, cache, tmp_path, restarts):
     names = [f"{i:02}".ljust(64, "x") for i in range(14)]
     source = fleet.machine()
     for name in names:
@@ -82,7 +83,11 @@ def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed(fleet, cache, 
     laptop = join(fleet, source.start("--name", "hq"), "laptop")
     assert laptop_counts(source, "--expect", "2", "--wait", code=0)
     laptop.stop()
+    wait_until(lambda: list(source.state.glob("lists-*")))
     source.publish(write_random(tmp_path / "other", 100, seed=2), names[-2])
+    for _ in range(restarts):
+        source.stop()
+        source.start("--name", "hq")
     assert laptop_counts(source, "--expect", "2", "--bundle", names[-1], code=0)
     assert not laptop_counts(source, "--expect", "2", "--bundle", names[-2], code=1)
     assert not laptop_counts(source, "--expect", "2", code=1)

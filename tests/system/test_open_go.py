@@ -3,7 +3,7 @@
 import shutil
 
 from harness import expect, known_bug, write_random
-from test_fleet import ask_json, by_name, join
+from test_fleet import ask_json, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
 # ruff: noqa: F811
@@ -14,20 +14,6 @@ def test_two_finished_laptops_with_one_name_both_count(fleet, office):
     for _ in range(2):
         assert join(fleet, office, "debian", "--exit-when-complete").wait_for_exit() == 0
     expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 3, "one of them does not count")
-
-
-@known_bug("a silent laptop does not count for a bundle that its status has no room for, once nobody has its list")
-def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed_after_a_restart(fleet, cache, tmp_path):
-    names = [f"{i:02}".ljust(64, "x") for i in range(14)]
-    source = fleet.machine()
-    for name in names:
-        source.publish(write_random(tmp_path / "small", 100), name)
-    assert join(fleet, source.start("--name", "hq"), "laptop", "--exit-when-complete").wait_for_exit() == 0
-    source.publish(write_random(tmp_path / "other", 100, seed=2), names[0])
-    source.stop()
-    source.start("--name", "hq")
-    view = ask_json(fleet, source, "--expect", "9", "--bundle", names[-1], code=1)
-    expect(by_name(view)["laptop"]["state"] == "verified", "it does not count")
 
 
 @known_bug("a publisher that is restored from a backup over 32 versions old prevents a go")
