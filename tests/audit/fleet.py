@@ -291,6 +291,9 @@ class Fleet:
         if event["event"] == "complete":
             event["snapshot"] = trees.snapshot(Path(event["path"]))
             machine.complete[event["name"]] = event
+        elif event["event"] == "discarded":
+            if machine.complete.get(event["name"], {}).get("version") == event["version"]:
+                del machine.complete[event["name"]]
         elif "name" in event and event["event"] != "hook":
             machine.complete.pop(event["name"], None)
         self.note(event.pop("event"), machine, **event)

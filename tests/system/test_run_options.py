@@ -168,11 +168,11 @@ def test_a_full_pipe_does_not_stop_the_peer(fleet, source):
     assert peer.stop() == 0
 
 
-@pytest.mark.parametrize("redirection", [">&- 2>&- <&-", ">/dev/full 2>&1"])
-def test_broken_streams_harm_nothing(fleet, source, redirection):
+@pytest.mark.parametrize(("redirection", "code"), [(">&- 2>&- <&-", 0), ("2>/dev/full", 0), (">/dev/full 2>&1", 1)])
+def test_broken_streams_harm_nothing(fleet, source, redirection, code):
     peer = fleet.machine()
     peer.launch(["sh", "-c", f'exec "$@" {redirection}', "sh", *peer.command("--exit-when-complete", peers=[source])])
-    assert peer.wait_for_exit() == 0
+    assert peer.wait_for_exit() == code
     peer.verify()
 
 
