@@ -1,5 +1,7 @@
 #include "host/daemon.hpp"
 
+#include <unistd.h>
+
 #include <future>
 
 #include "census/census.hpp"
@@ -20,6 +22,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   auto daemon = std::make_unique<Daemon>(KESTREL_TRY(UdpSocket::open(config.listen)), config, observer);
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
   config.store.fresh_identity = random_secret();
+  config.store.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
   daemon->store_ = KESTREL_TRY(StoreThreads::start(std::make_shared<PosixFileSystem>(), config.store, on_notice));
 
   config.node.link.identity = daemon->store_->store().identity();

@@ -24,11 +24,7 @@ constexpr int kTriesMax = 4;
 // An open is seldom held up. If they keep coming after the move, a program reaches the old tree by its working folder
 // or a mount. It is in no danger from the move, and it would never stop.
 constexpr int kStragglersMax = 2;
-constexpr std::size_t kGuardedMax = 400;  // open files for each tree. Any more are only checked on the approach
-
-std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) {
-  return all.subspan(first, std::min(all.size() - first, kGuardedMax));
-}
+constexpr std::size_t kLooksAtOnce = 400;  // the pause between looks grows with each so many files
 
 }  // namespace
 
@@ -65,12 +61,13 @@ class Gate::Guard {
   const Database* challenged(Duration time = {}, const std::set<std::string>& ignored = {}) {
     const auto matters = [&](const Database& database) { return !ignored.contains(database.path); };
     if (std::ranges::none_of(barred_, matters)) return nullptr;
-    for (;; time -= kLookEvery) {
+    const Duration pause = kLookEvery * static_cast<int>(1 + barred_.size() / kLooksAtOnce);
+    for (;; time -= pause) {
       for (std::size_t at = 0; at < barred_.size(); ++at) {
         if (matters(barred_[at]) && barrier_->challenged(at)) return &barred_[at];
       }
       if (time <= 0s) return nullptr;
-      barrier_->keep_up(kLookEvery);
+      barrier_->keep_up(pause);
     }
   }
 
@@ -80,8 +77,17 @@ class Gate::Guard {
   std::unique_ptr<disk::Barrier> barrier_;
 };
 
-Gate::Gate(disk::FileSystem& disk, std::string top, std::string arriving)
-    : disk_(disk), top_(std::move(top)), arriving_(std::move(arriving)), leaving_(disk), coming_(disk) {}
+Gate::Gate(disk::FileSystem& disk, std::string top, std::string arriving, std::size_t open_files_max)
+    : disk_(disk),
+      top_(std::move(top)),
+      arriving_(std::move(arriving)),
+      leaving_(disk),
+      coming_(disk),
+      guarded_max_(std::max<std::size_t>(open_files_max / 4, 1)) {}
+
+std::span<const Database> Gate::batch_of(std::span<const Database> all, std::size_t first) const {
+  return all.subspan(first, std::min(all.size() - first, guarded_max_));
+}
 
 std::string Gate::successor_of(const Database& database) const { return arriving_ + database.path.substr(top_.size()); }
 
@@ -119,11 +125,12 @@ Status Gate::approach() {
     leaving_.suppose({top_ + next.path.substr(arriving_.size()), next.write_ahead});
   const std::vector<Database> all = leaving_.list();
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
-  const bool open_ended = std::ranges::any_of(all, [&](const Database& database) {
-    const std::string next = successor_of(database);
-    return !disk_.stat(next) && disk_.stat(disk::parent_of(next));
-  });
-  for (std::size_t first = 0; first < all.size(); first += kGuardedMax) {
+  // The same goes for those that get no barrier.
+  const bool open_ended = all.size() > guarded_max_ || std::ranges::any_of(all, [&](const Database& database) {
+                            const std::string next = successor_of(database);
+                            return !disk_.stat(next) && disk_.stat(disk::parent_of(next));
+                          });
+  for (std::size_t first = 0; first < all.size(); first += guarded_max_) {
     Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(all, first), kQuiet));
     KESTREL_TRY(judge(guard));
     for (const Database& database : batch_of(all, first)) {

@@ -20,7 +20,7 @@ class Gate {
   };
 
   // `arriving` is a free name in the workshop, or that of the tree which is to take the name `top`.
-  Gate(disk::FileSystem& disk, std::string top, std::string arriving);
+  Gate(disk::FileSystem& disk, std::string top, std::string arriving, std::size_t open_files_max);
 
   // Finds the databases, which takes time. Fails with `busy`, and names the file, if the tree must stay for now.
   Status approach();
@@ -32,6 +32,7 @@ class Gate {
   class Guard;
 
   [[nodiscard]] std::string successor_of(const Database& database) const;
+  [[nodiscard]] std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) const;
   Status judge(const Guard& guard);
   Status hold(const Database& database);
   // Whether the move may be made although a program keeps this database open.
@@ -40,6 +41,7 @@ class Gate {
   disk::FileSystem& disk_;
   std::string top_, arriving_;
   Databases leaving_, coming_;
+  std::size_t guarded_max_;         // open files for each tree. Any more databases are only watched on the approach
   int stragglers_ = 0;              // opens of an old database that showed only some time after a move
   std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does
 };

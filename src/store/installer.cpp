@@ -14,7 +14,8 @@ namespace kestrel::store {
 namespace {
 
 Gate gate_for(const Context& context, const bundle::SignedHead& head) {
-  return {context.disk, paths::installed(context.config.out, head), paths::staged(context.config.out, head)};
+  return {context.disk, paths::installed(context.config.out, head), paths::staged(context.config.out, head),
+          context.config.open_files_max};
 }
 
 Status check_no_hook(const Context& context, const bundle::SignedHead& head) {

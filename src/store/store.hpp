@@ -47,6 +47,7 @@ struct Config {
   bundle::Guard seed_guard;  // without one, a seed that hangs while it gives its bytes holds up that bundle
   // Whether that bundle's --on-complete command is running, so that its files must stay. Called on any thread.
   std::function<bool(const std::string& name)> hook_holds;
+  std::size_t open_files_max = 1600;  // of the process
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.

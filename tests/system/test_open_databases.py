@@ -185,6 +185,21 @@ def test_a_database_in_a_folder_that_the_peer_may_not_list_holds_the_update(flee
     assert site.settled_rows() == {"mine"}
 
 
+def test_a_program_that_opens_the_last_of_many_databases_at_the_moment_of_the_switch_gets_the_named_file(fleet):
+    for number in range(450):
+        make_database(fleet.folder / f"tree/a{number}")
+    site = Site(fleet)
+    report = ["sh", "-c", 'exec 3<>"$0"; read _; stat -L -c %i /dev/fd/3 "$0"', site.database]
+    with tampered(site.peer, "renameat2", "delay_enter=3s:when=1") as entered:
+        site.update()
+        entered()
+        with subprocess.Popen(report, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as opener:
+            wait_until(lambda: HELD in site.peer.log() or len(site.peer.events("complete")) > 1)
+            got, named = opener.communicate(b"\n")[0].split()
+    assert got == named
+    site.peer.wait_for("complete", version=2)
+
+
 def commit_once(path, text):
     """It starts a program that may have to wait in its call of open."""
     code = (

@@ -1,8 +1,9 @@
 """Open bugs of the switch, and of finding a file's writers."""
 
+import re
 import subprocess
 
-from databases import tampered
+from databases import program, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
 from test_hidden_writers import another_users_old_file
@@ -25,6 +26,18 @@ def test_two_programs_that_open_a_lone_database_at_the_moment_of_the_switch_get_
                 got, named = second.stdout.readline(), second.stdout.readline()
     assert got
     expect(got == named, "the second program has another file than its path names")
+
+
+@known_bug("each retry of a held switch walks the staged tree")
+def test_the_staged_tree_is_not_surveyed_again_and_again_while_the_update_waits(fleet):
+    site = Site(fleet)
+    with program(site.database):
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "%%stat", "delay_exit=1us"):
+            trace = site.peer.folder / "trace"
+            wait_until(lambda: trace.read_text().count('/out/maps/readme"') > 3)
+    expect(not re.search(r'/maps@[0-9a-f]+/readme"', trace.read_text()), "each retry looks at the staged files")
 
 
 @known_bug("publish signs another user's file whose copy has stalled for five minutes")
