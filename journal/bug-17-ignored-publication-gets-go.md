@@ -24,4 +24,9 @@ date is later. A wrong clock can defeat that last test, but only for a publisher
 After a recovery with `--number` on a blank machine, the old publisher gives NO-GO until it publishes again or its note is deleted.
 The note has a new format; the old one is still read.
 
+**A clock that is ahead.** A head whose date is over a minute in this machine's future now orders nothing, and `NAME.doubted` keeps that
+finding after the date has come. A publisher whose clock is so far ahead therefore stops the go after another's repeat, even if it did sign later.
+If the head arrives only after its date, it is the same, byte for byte, as one that a right clock signed later. Only a repeat that signs
+a version, or never yields, could tell them apart, and each breaks a documented use.
+
 What is left is an expected failure in `tests/system/test_open_witnesses.py`.

@@ -1,6 +1,7 @@
 #include "cli/publication_watch.hpp"
 
 #include "cli/text.hpp"
+#include "host/clock.hpp"
 
 namespace kestrel::cli {
 
@@ -34,13 +35,25 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
   return overriding.empty() || any_ignored_;
 }
 
+void PublicationWatch::judge(store::Publication& own, const bundle::Head& successor) {
+  store::Publication dated = own;  // the node keeps its copy for long, so that has no date
+  dated.today_ms = host::calendar_ms();
+  if (dated.doubts(successor)) {
+    own.doubted = true;
+    std::ignore = store::note_doubted(disk_, state_, own);
+  } else if (own.is_replaced_by(successor)) {
+    own.replaced = store::note_replaced(disk_, state_, own).has_value();
+  }
+}
+
 void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
                               const std::vector<bundle::SignedHead>& successors) {
   std::vector<store::Publication> publications = store::read_publications(disk_, state_, publisher_);
-  for (const bundle::SignedHead& head : successors) {
-    const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
-    if (own == publications.end() || own->replaced || !own->is_replaced_by(*head)) continue;
-    own->replaced = store::note_replaced(disk_, state_, *own).has_value();
+  for (const auto* heads : {&successors, &overriding}) {  // the latter in case the note could not be written
+    for (const bundle::SignedHead& head : *heads) {
+      const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
+      if (own != publications.end() && !own->replaced && !own->doubted) judge(*own, *head);
+    }
   }
   std::vector<bundle::VersionId> confirmed;
   for (const bundle::SignedHead& head : overriding) {

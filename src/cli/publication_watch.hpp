@@ -21,6 +21,7 @@ class PublicationWatch {
   bool on_tick(const node::NodeStatus& peer);
 
  private:
+  void judge(store::Publication& own, const bundle::Head& successor);
   void reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
 
   std::string state_;

@@ -13,6 +13,8 @@ constexpr std::string_view kLastEnding = ".last";
 constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
 constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
 constexpr std::string_view kHeardEnding = ".heard";        // likewise
+constexpr std::string_view kDoubtedEnding = ".doubted";    // likewise
+constexpr std::uint64_t kClockSlackMs = 60'000;
 constexpr unsigned kSignedElsewhere = 1, kApart = 2;
 constexpr std::uint64_t kRecordBytesMax = 512;
 
@@ -86,7 +88,12 @@ std::optional<Publication> Publication::parse(ByteView record) {
 // the fleet, at the repeat or since, and must have a later date too.
 bool Publication::is_replaced_by(const bundle::Head& head) const {
   if (damaged || head.number <= number || !head.ancestry.has(id)) return false;
+  if (doubted || doubts(head)) return false;
   return !repeated || (repeated_at_ms > 0 && !awaits_the_fleet() && head.signed_at_ms > repeated_at_ms);
+}
+
+bool Publication::doubts(const bundle::Head& head) const {
+  return repeated && head.number > number && today_ms > 0 && head.signed_at_ms > today_ms + kClockSlackMs;
 }
 
 bool Publication::ignored_for(const bundle::SignedHead& newest) const {
@@ -128,6 +135,10 @@ Status note_heard(disk::FileSystem& disk, const std::string& state, const Public
   return disk::replace_file(disk, path_in(state, publication.bundle, kHeardEnding), encode(publication));
 }
 
+Status note_doubted(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
+  return disk::replace_file(disk, path_in(state, publication.bundle, kDoubtedEnding), encode(publication));
+}
+
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
   return disk::replace_file(disk, path_in(state, publication.bundle, kReplacedEnding), encode(publication));
 }
@@ -140,8 +151,10 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
   }
   if (!publication || publication->damaged) return publication;
   const bool heard = publication->apart && read_file(disk, state, bundle, kHeardEnding) == publication;
+  const bool doubted = publication->repeated && read_file(disk, state, bundle, kDoubtedEnding) == publication;
   publication->replaced = read_file(disk, state, bundle, kReplacedEnding) == publication;
   publication->heard = heard;
+  publication->doubted = doubted;
   return publication;
 }
 

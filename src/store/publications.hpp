@@ -26,14 +26,18 @@ struct Publication {
   bool signed_elsewhere = false;     // the version that was repeated
   bool apart = false;                // no peer here had a neighbour at that time
   // Not in the record.
-  bool heard = false;     // since that repeat, a neighbour has named this version, and no later one was known
-  bool replaced = false;  // this peer has seen a head that replaces it
-  bool damaged = false;   // nothing is known of it but the name
+  bool heard = false;          // since that repeat, a neighbour has named this version, and no later one was known
+  bool replaced = false;       // this peer has seen a head that replaces it
+  bool doubted = false;        // this peer has seen a head with a date in the future, so dates cannot order this repeat
+  std::uint64_t today_ms = 0;  // if the reader has a calendar
+  bool damaged = false;        // nothing is known of it but the name
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static std::optional<Publication> parse(ByteView record);
 
   [[nodiscard]] bool awaits_the_fleet() const { return apart && !heard; }
+  // Whether that head shows that its signer's clock is ahead, which matters only to a repeat.
+  [[nodiscard]] bool doubts(const bundle::Head& head) const;
   // Whether that head is known to have been signed after this was published, by a publisher who knew of it.
   [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const;
   // Given the newest head of its name.
@@ -50,6 +54,8 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication,
                         const std::function<Status()>& record_version);
 Status note_heard(disk::FileSystem& disk, const std::string& state, const Publication& publication);
+// That date will pass.
+Status note_doubted(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 // A head names only so many ancestors.
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 

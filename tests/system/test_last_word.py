@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import KESTREL, events_in, kestrel, wait_until, write_random
+from test_field import on_a_worse_machine
 from test_fleet import join, own_cache  # noqa: F401
 
 
@@ -196,3 +197,21 @@ def test_but_not_one_who_had_published_before_it(fleet, edition, laptop_echoes):
 
 def test_a_colleague_may_follow_such_a_repeat_at_once(fleet, tmp_path):
     assert verdict_after_a_colleague_publishes(fleet, tmp_path, repeats=2) == "go"
+
+
+def test_an_unchanged_publication_does_not_yield_to_a_date_in_the_future(fleet, tmp_path):
+    office = fleet.source(write_random(tmp_path / "v1", 100_000), "--name", "office")
+    camp, laptop = (join(fleet, office, name) for name in ("camp", "laptop"))
+    for machine in (camp, laptop):
+        machine.wait_for("complete")
+    camp.stop()
+    words = signing(camp, "publish", write_random(tmp_path / "v2", 100_000, seed=2), "--name", "maps")
+    kestrel(*words, env=on_a_worse_machine("SHIM_DATE_AHEAD"))
+    assert office.publish(tmp_path / "v1")["version"] == 1
+    camp.start(peers=[office])
+    office.wait_for("complete", version=2)
+    office.wait_for_log("Nothing shows that")
+    assert "publication_ignored" in reasons(office, "--expect", "9", code=1)
+    office.stop()
+    office.start(peers=[camp], env=on_a_worse_machine("SHIM_DATE_AHEAD"))  # that date has come
+    office.wait_for_log("Nothing shows that")
