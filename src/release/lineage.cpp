@@ -114,7 +114,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.floor = (*newest_)->floor;
     head.ancestry = (*newest_)->ancestry.after(newest_->id(), last_signed_here());
   }
-  head.unseen_up_to = newest_ && (*newest_)->number == highest_ ? (*newest_)->unseen_up_to : head.number - 1;
+  head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
   return head;
 }

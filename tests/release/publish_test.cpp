@@ -50,6 +50,14 @@ TEST_F(Publish, APublisherWhoseStateWasLostCanPassTheFleetsNumberButNotGoBack) {
   EXPECT_EQ(must(publish(disk, request())).head.number, 9);
 }
 
+TEST_F(Publish, NumbersThatArePassedOverMayHideAWithdrawal) {
+  PublishRequest next = request();
+  for (const auto& [number, unseen] : {std::pair{1, 0}, {2, 0}, {9, 8}, {10, 8}}) {
+    next.number = number;
+    EXPECT_EQ(must(publish(disk, next)).head.unseen_up_to, unseen) << number;
+  }
+}
+
 TEST_F(Publish, RecordsNothingIfItsInputChanges) {
   PublishRequest disturbed = request();
   disturbed.build.progress = [&](std::uint64_t, std::uint64_t) { disk.edit("/in/stock.csv", 0, Bytes{0}); };
