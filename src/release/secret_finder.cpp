@@ -15,14 +15,17 @@ constexpr std::array<char, 256> kMeanings = [] {
   std::array<char, 256> meanings{};
   for (const char letter : std::string_view("0123456789+/")) meanings[letter] = letter;
   for (char letter = 'a'; letter <= 'z'; ++letter) meanings[letter] = meanings[letter - 'a' + 'A'] = letter;
-  meanings[0] = meanings['\r'] = meanings['\n'] = kFiller;
+  meanings[0] = meanings['\r'] = meanings['\n'] = meanings[' '] = meanings['\t'] = meanings['\\'] = kFiller;
   return meanings;
 }();
 
 std::string letters_of(ByteView bytes) {
   std::string letters;
+  bool escaped = false;  // a quoted string spells its line breaks and tabs with letters
   for (const std::uint8_t byte : bytes) {
-    if (kMeanings[byte] > kFiller) letters += kMeanings[byte];
+    const bool spelt = escaped && (byte == 'n' || byte == 'r' || byte == 't');
+    if (kMeanings[byte] > kFiller && !spelt) letters += kMeanings[byte];
+    if (byte != 0) escaped = byte == '\\';
   }
   return letters;
 }

@@ -5,7 +5,8 @@
 
 namespace kestrel::release {
 
-// The forms are UTF-8, UTF-16 and UTF-32 of either byte order and letter case, broken into lines or not, and base64.
+// The forms are UTF-8, UTF-16 and UTF-32 of either byte order and letter case, and base64. Each may be broken into
+// lines, which may be indented or quoted in a string.
 class SecretFinder {
  public:
   static constexpr std::size_t kCopyBytesMax = 1024;  // ranges must overlap by this much

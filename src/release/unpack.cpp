@@ -6,27 +6,21 @@
 #include <utility>
 
 #include "release/embedded.hpp"
+#include "release/zstd_stream.hpp"
 
 namespace kestrel::release {
 namespace {
 
 constexpr std::size_t kBlockBytes = 32 << 10;
-constexpr int kLayersMax = 8;
+constexpr int kLayersMax = 16;
 constexpr std::uint64_t kAllowedBytes = std::uint64_t{1} << 30;
-constexpr std::uint64_t kAllowedGrowth = 100;
+constexpr std::uint64_t kAllowedGrowth = 100'000;  // zstd shrinks a blank disk image some 30,000 times
 constexpr std::uint64_t kHeaderBytes = 512, kAttemptBytes = 4 << 10;  // what each counts as
 constexpr std::size_t kWindowBytes = 4 << 20;
+constexpr std::size_t kHeldBytesMax = 256 << 20;  // of a 7z archive inside another, whose reader must seek
+constexpr std::size_t kSignatureBytes = 6;
 
 using Archive = std::unique_ptr<archive, decltype(&archive_read_free)>;
-
-// What libarchive reads from.
-class Stream {
- public:
-  virtual ~Stream() = default;
-  // Empty at the end, and after an error. It is valid until the next call.
-  virtual ByteView next() = 0;
-  virtual la_int64_t seek(la_int64_t /*offset*/, int /*whence*/) { return ARCHIVE_FATAL; }
-};
 
 class SeekableStream : public Stream {
  public:
@@ -86,12 +80,51 @@ class FileStream final : public SeekableStream {
   Bytes block_;
 };
 
+// The rest of a window on a stream, and then that stream. Once it has passed the window, that holds its last block.
+class OnwardStream final : public Stream {
+ public:
+  OnwardStream(Bytes& window, std::size_t at, Stream& rest) : window_(window), at_(at), rest_(rest) {}
+
+  ByteView next() override {
+    if (at_ == window_.size()) {
+      const ByteView block = rest_.next();
+      if (block.empty()) return {};
+      window_.assign(block.begin(), block.end());
+      at_ = 0;
+      passed_ = true;
+    }
+    const std::size_t size = std::min(window_.size() - at_, kBlockBytes);
+    return ByteView(window_).subspan(std::exchange(at_, at_ + size), size);
+  }
+
+  [[nodiscard]] bool passed() const { return passed_; }
+
+ private:
+  Bytes& window_;
+  std::size_t at_;
+  Stream& rest_;
+  bool passed_ = false;
+};
+
 struct Walk {
   const Search& search;
   std::uint64_t bytes_left;
   bool found = false;
-  [[nodiscard]] bool over() const { return found || bytes_left == 0; }
-  void spend(std::uint64_t bytes) { bytes_left -= std::min(bytes_left, bytes); }
+  std::string obstacle{};  // why the search cannot be finished
+  int guesses = 0;         // how many of the open layers were taken for archives by a few bytes inside other data
+  [[nodiscard]] bool over() const { return found || !obstacle.empty(); }
+  void spend(std::uint64_t bytes) {
+    bytes_left -= std::min(bytes_left, bytes);
+    if (bytes_left == 0) obstacle = "it unpacks to too much";
+  }
+  // What is broken, no other program reads either. libarchive tells that from its own limits only in words.
+  void note_failure(archive* reader) {
+    const char* error = archive_error_string(reader);
+    if (error == nullptr || guesses > 0) return;
+    for (const char* limit : {"ZIP compression method", "codec ID", "many filters", "memory"}) {
+      if (std::string_view(error).find(limit) != std::string_view::npos) obstacle = error;
+    }
+  }
 };
 
 // An archive's present member. All that is read of it is searched, whether or not it is an archive itself.
@@ -104,8 +137,12 @@ class MemberStream final : public Stream {
     const void* data = nullptr;
     std::size_t size = 0;
     for (la_int64_t offset = 0; size == 0;) {
-      ended_ = ended_ || walk_.over() || archive_read_data_block(from_, &data, &size, &offset) != ARCHIVE_OK;
-      if (ended_) return {};
+      if (ended_ || walk_.over()) return {};
+      const int result = archive_read_data_block(from_, &data, &size, &offset);
+      if (result < ARCHIVE_OK) walk_.note_failure(from_);
+      // A warning, as of a wrong checksum, may come with bytes.
+      ended_ = result != ARCHIVE_OK;
+      if (ended_ && (result != ARCHIVE_WARN || data == nullptr)) return {};
     }
     const ByteView block(static_cast<const std::uint8_t*>(data), size);
     if (!is_new_) return block;
@@ -146,7 +183,7 @@ constexpr std::array<Support, 6> kCompressions{archive_read_support_filter_gzip,
 constexpr std::array<Support, 4> kFormats{archive_read_support_format_tar, archive_read_support_format_cpio,
                                           archive_read_support_format_zip, archive_read_support_format_7zip};
 
-Archive open(Stream& stream, std::span<const Support> supports, bool seekable) {
+Archive open(Stream& stream, std::span<const Support> supports, bool seekable, Walk& walk) {
   Archive reader(archive_read_new(), archive_read_free);
   for (const Support support : supports) support(reader.get());
   archive_read_set_callback_data(reader.get(), &stream);
@@ -160,8 +197,9 @@ Archive open(Stream& stream, std::span<const Support> supports, bool seekable) {
       return static_cast<Stream*>(from)->seek(offset, whence);
     });
   }
-  if (archive_read_open1(reader.get()) != ARCHIVE_OK) reader.reset();
-  return reader;
+  if (archive_read_open1(reader.get()) == ARCHIVE_OK) return reader;
+  walk.note_failure(reader.get());
+  return {nullptr, archive_read_free};
 }
 
 // Each returns how much of the stream it has read, which is 0 if that is not what it looks for.
@@ -173,13 +211,18 @@ std::uint64_t bytes_read(const Archive& reader) {
 }
 
 // For data that is no archive itself, but may have some inside. `window` has what was taken from the stream already.
-// `file` is the stream, if that is a file. In any other, only the first kWindowBytes of each archive can be read.
+// `file` is the stream, if that is a file. In any other, only the first kWindowBytes of a zip or 7z can be read,
+// since their readers go past what follows them.
 void search_embedded(Bytes window, Stream& stream, FileStream* file, Walk& walk, int layer) {
   using Kind = Embedded::Kind;
   const auto search_one = [&](Stream& one, Kind kind) {
     walk.spend(kAttemptBytes);
-    if (kind != Kind::zip_member && kind != Kind::seven_zip) return search_content(one, walk, layer + 1);
-    return search_members(one, walk, layer + 1, kind == Kind::seven_zip);
+    ++walk.guesses;
+    const std::uint64_t read = kind == Kind::zip_member || kind == Kind::seven_zip
+                                   ? search_members(one, walk, layer + 1, kind == Kind::seven_zip)
+                                   : search_content(one, walk, layer + 1);
+    --walk.guesses;
+    return read;
   };
   std::uint64_t offset = 0;  // of the window
   std::uint64_t from = 0;    // within it
@@ -189,8 +232,14 @@ void search_embedded(Bytes window, Stream& stream, FileStream* file, Walk& walk,
       window.insert(window.end(), block.begin(), block.end());
       ended = block.empty();
     }
-    const std::size_t to = window.size() - (ended ? 0 : kWindowBytes);
+    std::size_t to = window.size() - (ended ? 0 : kWindowBytes);
     for (std::optional<Embedded> found; !walk.over() && (found = find_embedded(window, from, to));) {
+      if (file == nullptr && !found->size && found->kind != Kind::zip_member && found->kind != Kind::seven_zip) {
+        OnwardStream onward(window, found->start, stream);
+        from = found->start + std::max<std::uint64_t>(search_one(onward, found->kind), 1);
+        if (onward.passed()) from = to = 0;
+        continue;
+      }
       MemoryStream near(ByteView(window).subspan(found->start, found->size.value_or(std::dynamic_extent)));
       std::optional<FileStream> whole;
       if (file != nullptr && !found->size) whole.emplace(file->from(offset + found->start));
@@ -205,16 +254,18 @@ void search_embedded(Bytes window, Stream& stream, FileStream* file, Walk& walk,
 }
 
 void finish(MemberStream& member, bool was_unpacked, Walk& walk, int layer) {
+  if (layer + 1 >= kLayersMax) walk.obstacle = "its archives lie too deep within each other";
   if (!was_unpacked) search_embedded(member.take_start(), member, nullptr, walk, layer);
   member.drain();
 }
 
 std::uint64_t search_members(Stream& stream, Walk& walk, int layer, bool seekable) {
-  const Archive reader = open(stream, kFormats, seekable);
+  const Archive reader = open(stream, kFormats, seekable, walk);
   archive_entry* entry = nullptr;
   std::uint64_t read = 0;
   while (reader && !walk.over()) {
     const int result = archive_read_next_header(reader.get(), &entry);
+    if (result == ARCHIVE_FATAL) walk.note_failure(reader.get());
     if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) break;
     walk.spend(kHeaderBytes);
     if (result != ARCHIVE_OK && result != ARCHIVE_WARN) continue;
@@ -225,28 +276,53 @@ std::uint64_t search_members(Stream& stream, Walk& walk, int layer, bool seekabl
   return read;
 }
 
+std::uint64_t search_held(Stream& stream, Walk& walk, int layer) {
+  Bytes held;
+  for (ByteView block; held.size() <= kHeldBytesMax && !(block = stream.next()).empty();) {
+    held.insert(held.end(), block.begin(), block.end());
+  }
+  if (held.size() > kHeldBytesMax) walk.obstacle = "it has a 7z archive of over 256 MiB inside another archive";
+  MemoryStream whole(held);
+  return search_members(whole, walk, layer, true);
+}
+
+bool begins_as(const PeekedStream& stream, Embedded::Kind kind) {
+  const auto found = find_embedded(stream.start(), 0, 1);
+  return found && found->kind == kind;
+}
+
 std::uint64_t search_content(Stream& stream, Walk& walk, int layer) {
-  const Archive reader = open(stream, kCompressions, false);
-  archive_entry* entry = nullptr;
-  if (!reader || archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) return 0;
-  const bool compressed = archive_filter_count(reader.get()) > 1;
-  if (!compressed && stream.seek(0, SEEK_SET) == 0) return search_members(stream, walk, layer, true);
-  MemberStream plain(reader.get(), walk, compressed);
-  const std::uint64_t read = search_members(plain, walk, layer, false);
-  if (!compressed) return read;
-  finish(plain, read > 0, walk, layer);
-  return bytes_read(reader);
+  PeekedStream packed(stream, kSignatureBytes);
+  std::optional<ZstdStream> zstd;
+  if (begins_as(packed, Embedded::Kind::zstd)) zstd.emplace(packed);
+  const auto search = [&]() -> std::uint64_t {
+    const Archive reader = open(zstd ? static_cast<Stream&>(*zstd) : packed, kCompressions, false, walk);
+    archive_entry* entry = nullptr;
+    if (!reader || archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) return 0;
+    const bool compressed = zstd || archive_filter_count(reader.get()) > 1;
+    if (!compressed && stream.seek(0, SEEK_SET) == 0) return search_members(stream, walk, layer, true);
+    MemberStream member(reader.get(), walk, compressed);
+    PeekedStream plain(member, kSignatureBytes);
+    const std::uint64_t read = begins_as(plain, Embedded::Kind::seven_zip) ? search_held(plain, walk, layer)
+                                                                           : search_members(plain, walk, layer, false);
+    if (!compressed) return read;
+    finish(member, read > 0, walk, layer);
+    return zstd ? zstd->packed_bytes() : bytes_read(reader);
+  };
+  const std::uint64_t read = search();
+  if (zstd && zstd->lacked_memory()) walk.obstacle = "there is too little memory to unpack it";
+  return read;
 }
 
 }  // namespace
 
-Result<bool> search_unpacked(disk::File& file, std::uint64_t size, const Search& search) {
+Result<Finding> search_unpacked(disk::File& file, std::uint64_t size, const Search& search) {
   FileStream stream(file, 0, size);
   Walk walk{search, kAllowedBytes + kAllowedGrowth * size};
   if (search_content(stream, walk, 0) == 0 && stream.seek(0, SEEK_SET) == 0)
     search_embedded({}, stream, &stream, walk, 0);
   KESTREL_TRY(stream.status);
-  return walk.found;
+  return Finding{walk.found, walk.obstacle};
 }
 
 }  // namespace kestrel::release

@@ -12,10 +12,15 @@ struct Search {
   std::size_t overlap_bytes;  // of the ranges that it is shown of one member
 };
 
+struct Finding {
+  bool found;
+  std::string obstacle;  // if not empty, why a part that other programs can read was not searched
+};
+
 // Whether the search finds anything in the members of `file`, or in theirs. It knows tar, cpio, zip, 7z, gzip, bzip2,
-// xz, zstd and lz4, also where they lie inside other data. It passes over what is encrypted or broken, and ends at
-// eight layers, or at 1 GiB plus a hundred times the file's size, so that no file can keep it busy for ever. Fails only
+// xz, zstd and lz4, also where they lie inside other data. It passes over what is encrypted or broken, and gives up
+// at 16 layers, or at 1 GiB plus 100,000 times the file's size, so that no file can keep it busy for ever. Fails only
 // if the file cannot be read.
-Result<bool> search_unpacked(disk::File& file, std::uint64_t size, const Search& search);
+Result<Finding> search_unpacked(disk::File& file, std::uint64_t size, const Search& search);
 
 }  // namespace kestrel::release

@@ -5,13 +5,18 @@ import bz2
 import ctypes
 import gzip
 import io
+import json
 import lzma
 import random
+import subprocess
 import tarfile
+import tempfile
+import textwrap
 import zipfile
+from pathlib import Path
 
 import pytest
-from harness import kestrel
+from harness import expect, kestrel, known_bug
 
 FILLER = random.Random(1).randbytes(300_000)
 
@@ -38,6 +43,21 @@ def zstd_packed(data):
     return packed.raw[:size]
 
 
+def with_long_window(data):
+    """A zstd frame of stored blocks that asks for a window of 1 GiB, as `zstd --long=30` does in a pipe."""
+    blocks = [data[at : at + 100_000] for at in range(0, len(data), 100_000)]
+    return (
+        b"\x28\xb5\x2f\xfd\x00\xa0" + b"".join((len(it) << 3).to_bytes(3, "little") + it for it in blocks) + b"\1\0\0"
+    )
+
+
+def seven_zipped(data):
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "copy").write_bytes(FILLER + data * 5)
+        subprocess.run(["cmake", "-E", "tar", "cf", "made", "--format=7zip", "copy"], cwd=folder, check=True)
+        return Path(folder, "made").read_bytes()
+
+
 def in_image(data, at=1):
     return bytes(4096) + FILLER * at + data + bytes(100) + FILLER
 
@@ -55,6 +75,11 @@ FORMS = {
     **{f"base64+{n}": [lambda data, n=n: b"x" * n + data, base64.encodebytes] for n in range(3)},
     "mailed utf-16": [recoded("utf-16"), base64.encodebytes],
     "base64 in utf-16": [base64.encodebytes, recoded("utf-16")],
+    "indented base64": [base64.encodebytes, lambda data: textwrap.indent(data.decode(), "    ").encode()],
+    "base64 in JSON": [base64.encodebytes, lambda data: json.dumps(data.decode()).encode()],
+    "7z in a tar": [seven_zipped, tarred],
+    "7z.gz": [seven_zipped, gzip.compress],
+    "zip in a zst with a long window": [zipped, with_long_window],
     "tar": [tarred],
     "gz": [gzip.compress],
     "compressed disk image": [lambda data: bytes(4096) + data, gzip.compress],
@@ -66,6 +91,17 @@ FORMS = {
     **{f"{name} in a disk image": [lambda data: data * 5, pack, in_image] for name, pack in PACKERS.items()},
     "large tar.gz in a disk image": [lambda data: FILLER * 40 + data * 5, tarred, gzip.compress, in_image],
     "zip far into a compressed disk image": [zipped, lambda data: in_image(data, at=27), gzip.compress],
+    "large gz in a compressed disk image": [
+        lambda data: FILLER * 40 + data * 50,
+        gzip.compress,
+        in_image,
+        gzip.compress,
+    ],
+    "gz behind a large one in a disk image in a tar": [
+        lambda data: gzip.compress(FILLER * 40) + FILLER + gzip.compress(data * 5),
+        in_image,
+        tarred,
+    ],
     "gz in a disk image in a tar": [lambda data: data * 5, gzip.compress, in_image, tarred],
 }
 
@@ -92,3 +128,24 @@ def test_a_broken_archive_is_signed_like_any_file(fleet):
     for steps in ([tarred, gzip.compress], [zipped], [lzma.compress]):
         assert publish(fleet, FILLER, [*steps, lambda data: data[: len(data) // 2]]) == ""
         assert publish(fleet, FILLER, [*steps, lambda data: data[:20] + FILLER]) == ""
+
+
+def test_a_copy_is_found_behind_a_large_blank_image(fleet):
+    blank = zstd_packed(bytes(64 << 20)) * 20
+    assert "to the whole fleet" in publish(fleet, fleet.key.read_bytes() * 5, [zstd_packed, lambda data: blank + data])
+
+
+def test_a_search_that_gives_up_does_not_count_as_clean(fleet):
+    def as_deflate64(data):
+        return data.replace(b"\x08\x00\x00\x00\x21\x00", b"\x09\x00\x00\x00\x21\x00")
+
+    with zipfile.ZipFile(made := io.BytesIO(), "w") as archive:
+        archive.writestr(zipfile.ZipInfo("copy"), fleet.key.read_bytes(), zipfile.ZIP_DEFLATED)
+    assert "cannot be searched" in publish(fleet, made.getvalue(), [as_deflate64])
+    assert "cannot be searched" in publish(fleet, fleet.key.read_bytes(), [zipped] * 20)
+
+
+@known_bug("only the first 4 MiB are searched of a zip or 7z that lies in a disk image which is itself packed")
+def test_a_copy_far_into_a_zip_in_a_compressed_disk_image(fleet):
+    steps = [lambda data: FILLER * 40 + data * 50, zipped, in_image, gzip.compress]
+    expect("to the whole fleet" in publish(fleet, fleet.key.read_bytes(), steps), "the key is signed")
