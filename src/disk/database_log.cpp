@@ -37,6 +37,17 @@ Result<std::optional<std::string>> unfolded_log(FileSystem& disk, const std::str
   return std::nullopt;
 }
 
+Result<bool> may_hold_changes(FileSystem& disk, const std::string& log) {
+  const Result<Stat> found = disk.stat(log);
+  if (!found && found.error().kind != Error::Kind::not_found) return tl::unexpected(found.error());
+  if (!found || found->kind != Kind::file || found->size == 0) return false;
+  if (!log.ends_with("-journal")) return true;
+  using Header = std::array<std::uint8_t, 28>;
+  Header first{};
+  const auto file = disk.open(log, Access::read);
+  return !file || (*file)->read(0, first).value_or(0) != first.size() || first != Header{};
+}
+
 Result<bool> has_log_header(FileSystem& disk, const std::string& log) {
   using Magic = std::array<std::uint8_t, 3>;
   constexpr Magic kWal{0x37, 0x7f, 0x06}, kJournal{0xd9, 0xd5, 0x05};

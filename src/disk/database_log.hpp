@@ -18,6 +18,9 @@ std::optional<std::string> logged_file(std::string_view name);
 // The path of a log with content beside the file at `path`, if there is one.
 Result<std::optional<std::string>> unfolded_log(FileSystem& disk, const std::string& path);
 
+// Whether a log has content, and is not a journal whose header SQLite has cleared, as `journal_mode=PERSIST` does.
+Result<bool> may_hold_changes(FileSystem& disk, const std::string& log);
+
 // Whether a log begins as one that SQLite would apply. It tells such a log from a text that is named "trip-journal",
 // and from the cleared journal that SQLite may leave behind.
 Result<bool> has_log_header(FileSystem& disk, const std::string& log);

@@ -47,13 +47,16 @@ Status check_not_output(disk::FileSystem& disk, const std::string& top, std::str
                  shown(top), relation, shown(folder));
 }
 
-Status check_log_folded(disk::FileSystem& disk, const std::string& database) {
-  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, database));
-  if (!log || !KESTREL_TRY(disk::has_log_header(disk, *log))) return {};
+Status unfolded(const std::string& database, const std::string& log) {
   return failure(Error::Kind::busy,
                  "the database {} has changes that are only in its log {}: close every program that uses it. If the "
                  "log stays, open the database with its program and close it again, then publish",
-                 shown(database), shown(*log));
+                 shown(database), shown(log));
+}
+
+Status check_log_folded(disk::FileSystem& disk, const std::string& database) {
+  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, database));
+  return log && KESTREL_TRY(disk::has_log_header(disk, *log)) ? unfolded(database, *log) : Status{};
 }
 
 // A log counts even if it is left out, since its database is then the less whole.
@@ -63,11 +66,20 @@ Status check_logs_folded(disk::FileSystem& disk, const Input& input) {
     const std::optional<std::string> database = disk::logged_file(log);
     if (!database) return Status{};
     const std::string path = disk::join(input.top, *database);
-    if (tree.find(*database)) return check_log_folded(disk, path);
-    const bool left_out = std::ranges::count(input.scan.excluded, *database, &bundle::Scan::Excluded::path) > 0;
-    if (!left_out || !tree.find(log) || !disk::has_log_header(disk, disk::join(input.top, log)).value_or(true)) {
-      return Status{};
+    if (const auto signed_file = tree.find(*database)) {
+      const std::string beside = disk::join(input.top, log);
+      // The peer judges a log that is not signed by this same test.
+      const bool unsigned_log = !tree.find(log) && tree.entries()[*signed_file].kind == bundle::Entry::Kind::file;
+      if (unsigned_log && KESTREL_TRY(disk::may_hold_changes(disk, beside))) return unfolded(path, beside);
+      return check_log_folded(disk, path);
     }
+    const bool left_out = std::ranges::count(input.scan.excluded, *database, &bundle::Scan::Excluded::path) > 0;
+    const std::optional<std::uint32_t> entry = tree.find(log);
+    if (!left_out || !entry || tree.entries()[*entry].size == 0) return Status{};
+    // A journal whose header has been cleared still has its pages.
+    const auto journal = disk::journal_of(disk, path);
+    const bool is_database = journal ? *journal != disk::Journal::none : journal.error().kind == Error::Kind::denied;
+    if (!is_database && !disk::has_log_header(disk, disk::join(input.top, log)).value_or(true)) return Status{};
     return failure(Error::Kind::bad_input,
                    "the database {} is left out, but its log {} has rows of it, and would go to every machine: leave "
                    "that out too, by ending the pattern with *",

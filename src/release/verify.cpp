@@ -128,7 +128,8 @@ class Comparison {
     const std::optional<std::string> logged = disk::logged_file(extra);
     const std::optional<std::uint32_t> entry = logged ? index_.tree.find(*logged) : std::nullopt;
     if (!entry || index_.tree.entries()[*entry].kind != Entry::Kind::file) return {};
-    if (const auto log = KESTREL_TRY(disk::unfolded_log(disk_, path_of(*entry)))) note_log(*entry, *log);
+    const std::string log = path_of(*entry) + extra.substr(logged->size());
+    if (KESTREL_TRY(disk::may_hold_changes(disk_, log))) note_log(*entry, log);
     return {};
   }
 

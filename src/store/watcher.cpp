@@ -99,9 +99,9 @@ Status Watcher::on_stranger(const std::string& relative) {
   const std::optional<std::string> logged = disk::logged_file(relative);
   const std::optional<std::uint32_t> entry = logged ? tree_.find(*logged) : std::nullopt;
   if (!entry || tree_.entries()[*entry].kind != bundle::Entry::Kind::file) return {};
-  const auto log = disk_.stat(disk::join(top_, relative));
-  if (!log) return means_absent(log.error()) ? Status{} : tl::unexpected(log.error());
-  return log->kind == disk::Kind::file && log->size > 0 ? fault(*entry) : Status{};
+  const Result<bool> changes = disk::may_hold_changes(disk_, disk::join(top_, relative));
+  if (!changes) return means_absent(changes.error()) ? Status{} : tl::unexpected(changes.error());
+  return *changes ? fault(*entry) : Status{};
 }
 
 }  // namespace kestrel::store

@@ -1,5 +1,6 @@
 """`publish` is not led to sign too much, too little, or too openly."""
 
+import sqlite3
 import subprocess
 
 import pytest
@@ -62,3 +63,23 @@ def test_old_bytes_are_kept_only_as_often_as_they_were_there(fleet, tmp_path):
     machine.publish(file.parent, "maps", "--allow-shrink")
     (file.parent / "blank").rename(file.parent / "moved")
     assert machine.publish(file.parent)["version"] == 3
+
+
+@pytest.fixture
+def with_cleared_journal(tmp_path):
+    folder = write_random(tmp_path / "data/map", 1000).parent
+    database = sqlite3.connect(folder / "patients.db")
+    database.executescript("pragma journal_mode=persist; create table t(x); insert into t values (1), (2);")
+    database.close()
+    return folder
+
+
+def test_the_cleared_journal_of_a_database_that_is_left_out_is_not_signed(fleet, with_cleared_journal):
+    assert "has rows of it" in refusal(fleet.machine(), with_cleared_journal, "--exclude", "*.db")
+
+
+def test_a_cleared_journal_may_be_left_out(fleet, with_cleared_journal):
+    office = fleet.machine()
+    office.publish(with_cleared_journal, "maps", "--exclude", "*-journal")
+    office.start().wait_for("complete")
+    office.verify()
