@@ -31,6 +31,16 @@ bool belongs_to_service(disk::FileSystem& disk, const std::string& folder) {
   return found && home && found->owner == home->owner;
 }
 
+// This user's first. Root acts for the service too, and for whoever called sudo.
+std::vector<std::string> caches_of_peers() {
+  std::vector<std::string> caches{default_places().cache};
+  if (!host::is_administrator()) return caches;
+  for (const std::string& home : {std::string(kServiceHome), host::home_of(host::environment("SUDO_USER"))}) {
+    if (!home.empty()) caches.push_back(disk::join(home, ".cache/kestrel"));
+  }
+  return caches;
+}
+
 }  // namespace
 
 Places default_places() {
@@ -56,7 +66,7 @@ Status check_writable(disk::FileSystem& disk, const std::string& folder, std::st
 }
 
 Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_peer) {
-  KESTREL_TRY(check_state_drive(disk, state, default_places().cache));
+  KESTREL_TRY(check_state_drive(disk, state, caches_of_peers()));
   // A new folder is root's own, unless it is made in one of the service's.
   const bool inherited = disk.stat(state) || belongs_to_service(disk, nearest_existing(disk, state));
   if (host::is_administrator() && inherited) {

@@ -4,6 +4,7 @@
 #include "crypto/hash.hpp"
 #include "disk/files.hpp"
 #include "host/mounts.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -21,20 +22,25 @@ std::string resolved(disk::FileSystem& disk, const std::string& path) {
 
 }  // namespace
 
-Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::string& cache) {
+Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::vector<std::string>& caches) {
   const std::string path = resolved(disk, state);
-  const bool exists = disk.stat(disk::join(path, ".")).has_value();  // the dot wakes an automounter
+  const auto content = disk.list(disk::join(path, "."));  // the dot wakes an automounter
+  const bool exists = content ? !content->empty() : disk.stat(disk::join(path, ".")).has_value();
   const std::vector<host::Mount> mounts = host::parse_mounts(host::read_mount_table());
   const host::Mount* holder = host::holder_of(mounts, path);
   if (holder == nullptr) return {};
   for (std::string folder = path; !exists && folder.size() > holder->point.size(); folder = disk::parent_of(folder)) {
-    if (!disk.stat(note_of(cache, folder))) continue;
+    // A service sees its own home as a mount point, but a note that lies on a missing drive could not be read.
+    const auto cache = std::ranges::find_if(caches, [&](const std::string& it) {
+      return !store::paths::within(it, folder) && disk.stat(note_of(it, folder));
+    });
+    if (cache == caches.end()) continue;
     return failure(Error::Kind::not_found,
                    "the drive that holds {} is not mounted at {}. Mount it, and try again. If it is gone for good, "
                    "remove {}",
-                   bundle::shown(state), bundle::shown(folder), bundle::shown(note_of(cache, folder)));
+                   bundle::shown(state), bundle::shown(folder), bundle::shown(note_of(*cache, folder)));
   }
-  const std::string note = note_of(cache, holder->point);
+  const std::string note = note_of(caches.front(), holder->point);
   if (holder->point == "/" || holder->type == "tmpfs" || disk.stat(note)) return {};
   // A peer must run without a cache folder too.
   if (disk::make_folders(disk, disk::parent_of(note)))

@@ -6,8 +6,8 @@
 
 namespace kestrel::cli {
 
-// Notes the drive that has `state`. Fails if that folder would have to be made beneath the bare mount point of a drive
-// that was noted before.
-Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::string& cache);
+// Notes the drive that has `state`, in the first of `caches`. Fails if the state would begin afresh in or beneath the
+// bare mount point of a drive that is noted in any of them.
+Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::vector<std::string>& caches);
 
 }  // namespace kestrel::cli

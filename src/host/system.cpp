@@ -86,6 +86,11 @@ Status become_owner_of(const std::string& path) {
   return {};
 }
 
+std::string home_of(const std::string& user) {
+  const passwd* found = ::getpwnam(user.c_str());  // NOLINT(concurrency-mt-unsafe): no other thread looks users up
+  return found != nullptr ? found->pw_dir : "";
+}
+
 Result<std::string> make_unique_folder(const std::string& prefix) {
   std::string path = prefix + "XXXXXX";
   if (::mkdtemp(path.data()) == nullptr) return system_failure("make the folder", prefix + "*");

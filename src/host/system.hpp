@@ -23,6 +23,8 @@ std::string own_executable();
 [[nodiscard]] bool can_write_in(const std::string& folder);
 // For the rest of the process's life, works as the user who owns this path. Only for an administrator.
 Status become_owner_of(const std::string& path);
+// Empty if there is no such user.
+std::string home_of(const std::string& user);
 // Makes a new private folder, whose path is `prefix` and some random letters.
 Result<std::string> make_unique_folder(const std::string& prefix);
 int process_id();

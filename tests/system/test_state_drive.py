@@ -1,11 +1,15 @@
 """A drive that holds the state folder as well as the bundles."""
 
-from harness import kestrel, write_tree
+import pytest
+from harness import expect, kestrel, known_bug, write_tree
 from mounted import run
+from small_disk import SmallDisk
 from test_field import skip_unless_able_to_mount
+from test_import_guards import release
 
 
-def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, monkeypatch):
+@pytest.mark.parametrize("state", ["state", "."])
+def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, monkeypatch, state):
     skip_unless_able_to_mount()
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     source, laptop = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
@@ -13,7 +17,7 @@ def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, m
     point.mkdir()
     run("truncate", "-s", "64M", image)
     run("mkfs.ext4", "-q", image)
-    laptop.state, laptop.out = point / "state", point / "out"
+    laptop.state, laptop.out = point / state, (tmp_path if state == "." else point) / "out"
     script = 'mount -o loop "$0" "$1" && shift && exec "$@"'
     laptop.launch(["unshare", "--mount", "sh", "-c", script, image, point, *laptop.command(peers=[source])])
     laptop.wait_for("complete")
@@ -25,3 +29,31 @@ def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, m
 
     next(note for note in (tmp_path / "cache").rglob("*") if str(note) + '"' in refused.stderr).unlink()
     laptop.start(peers=[source]).wait_for("complete")
+
+
+def import_as_root_without_the_drive(fleet, tmp_path, peers_cache):
+    """Gives what it printed on standard error."""
+    stick, laptop = release(fleet.machine(), tmp_path, 1), fleet.machine()
+    image, point = tmp_path / "image", tmp_path / "drive"
+    laptop.state, laptop.out = point / "state", point / "out"
+    with SmallDisk(point) as disk:
+        run("truncate", "-s", "64M", image)
+        run("mkfs.ext4", "-q", image)
+        run(*disk.enter, "mount", "-n", "-t", "tmpfs", "none", "/var/lib")
+        run(*disk.enter, "mount", "-o", "loop", image, point)
+        kestrel("import", stick, *laptop.places, under=[*disk.enter, "env", f"XDG_CACHE_HOME={peers_cache}"])
+        run(*disk.enter, "umount", point)
+        run(*disk.enter, "umount", "-l", point)
+        as_root = [*disk.enter, "env", f"XDG_CACHE_HOME={tmp_path}/cache", "sh", "-c", '"$@"; :', "-"]
+        return kestrel("import", stick, *laptop.places, under=as_root).stderr
+
+
+def test_root_knows_of_a_drive_that_only_the_service_has_seen(fleet, tmp_path):
+    assert "is not mounted" in import_as_root_without_the_drive(fleet, tmp_path, "/var/lib/kestrel/.cache")
+    assert not list((tmp_path / "drive").iterdir())
+
+
+@known_bug("root looks for notes of drives only in the usual cache folders of the service and of sudo's caller")
+def test_root_knows_of_a_drive_that_is_noted_in_another_cache_folder(fleet, tmp_path):
+    said = import_as_root_without_the_drive(fleet, tmp_path, tmp_path / "elsewhere")
+    expect("is not mounted" in said, "it is installed into the bare mount point")
