@@ -1,6 +1,9 @@
 #include "bundle/glob.hpp"
 
+#include <utf8proc.h>
+
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cwctype>
 
@@ -32,6 +35,31 @@ char32_t take_character(std::u32string_view& rest) {
   return character;
 }
 
+// For a character beyond ASCII. It goes by Unicode's categories, since a machine may have no locale that knows them.
+bool is_in_class(char32_t character, std::string_view name) {
+  // Each class, and how the names of its categories begin.
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kClasses{{{"upper", "Lu Lt"},
+                                                                                    {"lower", "Ll"},
+                                                                                    {"alpha", "L M"},
+                                                                                    {"alnum", "L M N"},
+                                                                                    {"punct", "P S"},
+                                                                                    {"space", "Z"},
+                                                                                    {"blank", "Zs"},
+                                                                                    {"cntrl", "Cc"},
+                                                                                    {"graph", "L M N P S"},
+                                                                                    {"print", "L M N P S Zs"}}};
+  std::basic_string<utf8proc_uint8_t> bytes;
+  for (; character != 0; character >>= 8) bytes.insert(bytes.begin(), static_cast<utf8proc_uint8_t>(character));
+  utf8proc_int32_t point = 0;
+  if (utf8proc_iterate(bytes.data(), std::ssize(bytes), &point) < 0 || point < 128) return false;
+  const std::string_view category = utf8proc_category_string(point);
+  const auto* const found = std::ranges::find(kClasses, name, [](const auto& it) { return it.first; });
+  if (found == kClasses.end()) return false;
+  const std::string listed = ' ' + std::string(found->second) + ' ';
+  const auto lists = [&](std::string_view it) { return listed.find(' ' + std::string(it) + ' ') != std::string::npos; };
+  return lists(category) || lists(category.substr(0, 1));
+}
+
 }  // namespace
 
 // Takes what follows a '['. False, taking nothing, if no ']' closes it.
@@ -41,7 +69,7 @@ bool Glob::take_set(std::u32string_view& rest, Step& step) {
   if (set.negated) in.remove_prefix(1);
   for (bool first = true; !in.empty() && (first || in[0] != ']'); first = false) {
     if (const std::size_t end = in.find(U":]", 2); in.starts_with(U"[:") && end != std::u32string_view::npos) {
-      const std::wctype_t type = std::wctype(std::string(in.begin() + 2, in.begin() + end).c_str());
+      const std::wctype_t type = std::wctype(set.classes.emplace_back(in.begin() + 2, in.begin() + end).c_str());
       for (char32_t ascii = 1; ascii < 128; ++ascii) {
         if (std::iswctype(ascii, type) != 0) set.ranges.emplace_back(ascii, ascii);
       }
@@ -85,7 +113,9 @@ Glob::Glob(std::string_view pattern) {
 
 bool Glob::Step::takes(char32_t character) const {
   const auto holds = [&](const auto& range) { return range.first <= character && character <= range.second; };
-  return !(wild && character == '/') && std::ranges::any_of(ranges, holds) != negated;
+  const auto has = [&](const std::string& name) { return is_in_class(character, name); };
+  const bool listed = std::ranges::any_of(ranges, holds) || std::ranges::any_of(classes, has);
+  return !(wild && character == '/') && listed != negated;
 }
 
 bool Glob::matches(std::string_view path) const {

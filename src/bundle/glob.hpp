@@ -22,6 +22,7 @@ class Glob {
     enum class Kind : std::uint8_t { one, name_part, anything, folders } kind = Kind::one;
     // For `one`: the characters that it lists, or with `negated` those that it does not take.
     std::vector<std::pair<char32_t, char32_t>> ranges;
+    std::vector<std::string> classes;  // such as "upper". `ranges` has their members in ASCII
     bool negated = false;
     bool wild = true;
     [[nodiscard]] bool takes(char32_t character) const;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <filesystem>
+#include <set>
 #include <thread>
 
 #include "bundle/names.hpp"
@@ -65,9 +67,11 @@ class Publish final : public Command {
   // such a path itself.
   Status take_patterns() {
     const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
+    const std::string normal = std::filesystem::path(request_.path).lexically_normal();
+    const std::set<std::string> leads{top, request_.path, normal, "./" + normal};
     for (const std::string& pattern : patterns_) {
       request_.build.exclusions.add(pattern);
-      for (const std::string& lead : {top, request_.path}) {
+      for (const std::string& lead : leads) {
         const std::string steps = '/' + lead + '/';
         const bool plain = steps.find("/./") == std::string::npos && steps.find("/../") == std::string::npos;
         if (plain && signing_.disk.stat(top + steps)) continue;

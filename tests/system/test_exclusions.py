@@ -31,6 +31,8 @@ def make_files(top, paths):
         ("secret-?.txt", ["secret-a.txt", "secret-ä.txt", "secret-语.txt"], ["secret-ab.txt", "secret-.txt"]),
         ("secret-??.txt", ["secret-ab.txt"], ["secret-ä.txt"]),
         ("[ÜÄ]bersicht", ["Übersicht", "Äbersicht"], ["Öbersicht"]),
+        ("[[:upper:]]*", ["Élise", "Bob", "Жанна"], ["élise", "语"]),
+        ("[![:alpha:]]", ["€", "1"], ["é", "语"]),
         ("[à-ö]", ["ä"], ["ü", "a"]),
         ("*a" * 30 + "b", ["a" * 200 + "b"], ["a" * 200]),
     ],
@@ -53,3 +55,10 @@ def test_generated_patterns_agree_with_git(fleet, tmp_path):
         git = ["git", "--git-dir", repository, "--work-tree", top, "ls-files", "--others", "--exclude", pattern]
         kept = subprocess.run(git, cwd=top, capture_output=True, text=True, check=True).stdout.split()
         assert signed_files(fleet, top, pattern) == set(kept), pattern
+
+
+@pytest.mark.parametrize(("path", "pattern"), [("./maps", "maps/private"), ("maps", "./maps/private")])
+def test_a_pattern_may_spell_the_folder_another_way(fleet, tmp_path, monkeypatch, path, pattern):
+    make_files(tmp_path / "maps", ["ok", "private/names"])
+    monkeypatch.chdir(tmp_path)
+    assert fleet.machine().publish(path, "maps", "--exclude", pattern)["added"] == ["ok"]
