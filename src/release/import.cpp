@@ -29,12 +29,13 @@ Result<std::vector<std::string>> find_folders(disk::FileSystem& disk, const Impo
   const std::string from = KESTREL_TRY(disk.resolve(request.from));
   std::vector<std::string> folders;
   for (const disk::Entry& entry : KESTREL_TRY(disk.list(from))) {
-    if (entry.kind == disk::Kind::folder && entry.name.ends_with(kParcelSuffix)) {
-      folders.push_back(disk::join(from, entry.name));
-    }
+    if (entry.kind == disk::Kind::file || !entry.name.ends_with(kParcelSuffix)) continue;
+    const std::string path = disk::join(from, entry.name);
+    folders.push_back(disk.resolve(path).value_or(path));  // a link that leads nowhere is then named as unreadable
   }
   // Beside exports, a file with the label's name is somebody's own.
-  if (from.ends_with(kParcelSuffix) || (folders.empty() && disk.stat(disk::join(from, kLabelFile)))) folders = {from};
+  const bool named = from.ends_with(kParcelSuffix), labelled = disk.stat(disk::join(from, kLabelFile)).has_value();
+  if (folders.empty() ? named || labelled : named && labelled) folders = {from};
   if (folders.empty()) {
     return failure(Error::Kind::not_found, "{} holds no export: give the folder NAME-vNUMBER{}, or the one above it",
                    shown(from), kParcelSuffix);

@@ -58,3 +58,19 @@ def test_an_old_stick_does_not_replace_a_newer_version_whose_record_is_damaged(f
     assert "already knows version 2" in kestrel("import", old, *laptop.places, code=2).stderr
     assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "files2")
     kestrel("import", new, *laptop.places)
+
+
+def test_an_export_that_is_a_link_counts(fleet, tmp_path):
+    office, laptop = fleet.machine(), fleet.machine()
+    stick = release(office, tmp_path, 1)
+    withdraw(office)
+    (stick / "maps-v2.kestrel").symlink_to(export(office, tmp_path / "other") / "maps-v2.kestrel")
+    assert "is withdrawn" in kestrel("import", stick, *laptop.places).stdout
+    assert not (laptop.out / "maps").exists()
+
+
+def test_the_folder_above_an_export_may_be_named_like_one(fleet, tmp_path):
+    office, laptop = fleet.machine(), fleet.machine()
+    stick = release(office, tmp_path, 1).rename(tmp_path / "maps.kestrel")
+    kestrel("import", stick, *laptop.places)
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "files1")
