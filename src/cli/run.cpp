@@ -13,6 +13,7 @@
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
 #include "release/sealed_seeds.hpp"
+#include "release/spare_room.hpp"
 #include "store/claim.hpp"
 #include "store/originals.hpp"
 #include "store/state_folder.hpp"
@@ -137,6 +138,7 @@ class Run final : public Command, private host::Observer {
                      "another kestrel is already running on {}. Stop it, or give this one its own --state",
                      folders.state);
     }
+    release::set_room_aside_for_all(disk, disk::join(folders.state, "publisher"));
     const auto checked = host::within(store::kDiskPatience, [folders]() -> Status {
       host::PosixFileSystem own;
       store::probe(own, folders.out);

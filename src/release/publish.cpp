@@ -173,7 +173,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   }
   KESTREL_TRY(recorded);
   std::ignore = disk.remove(memo_path(lineage, request.name));
-  std::ignore = disk.remove(spare_path(lineage.own_file(""), request.name));
+  give_own_room_up(disk, lineage.own_file(""), request.name);
   return unchanged ? as_unchanged(std::move(published), *newest) : published;
 }
 

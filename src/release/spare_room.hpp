@@ -5,9 +5,12 @@
 
 namespace kestrel::release {
 
-std::string spare_path(const std::string& folder, const std::string& name);
 // Does nothing if it is set aside already, or if there is none.
 void set_room_aside(disk::FileSystem& disk, const std::string& folder, const std::string& name);
+// For each bundle that has been published from this folder, since an earlier release set none aside.
+void set_room_aside_for_all(disk::FileSystem& disk, const std::string& folder);
+// False if that bundle had none.
+bool give_own_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name);
 // That bundle's own room, or else another's. False if none is left.
 bool give_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name);
 

@@ -1,5 +1,8 @@
 """`withdraw` works on a full disk."""
 
+import contextlib
+import itertools
+import shutil
 import subprocess
 
 import pytest
@@ -50,3 +53,22 @@ def test_publishing_the_same_files_sets_the_room_aside(office, disk, publish):
         path.unlink()
     publish("maps")
     withdraw_when_full(office, disk, "maps")
+
+
+def test_a_peer_sets_aside_the_room_that_an_earlier_release_did_not(office, disk, publish):
+    publish("maps")
+    (disk.folder / "publisher/maps.spare").unlink()
+    shutil.rmtree(disk.folder / "publisher/maps.spare-files", ignore_errors=True)
+    office.launch([*disk.enter, *office.command()])
+    office.wait_for("complete")
+    office.stop()
+    withdraw_when_full(office, disk, "maps")
+
+
+def test_a_bundle_can_be_withdrawn_with_no_inode_free(office, disk, publish):
+    subprocess.run([*disk.enter, "mount", "-o", "remount,nr_inodes=200", office.state], check=True)
+    publish("maps")
+    with contextlib.suppress(OSError):
+        for number in itertools.count():
+            (disk.folder / f"ballast{number}").touch()
+    kestrel("withdraw", "maps", *office.places[:6], under=disk.enter)
