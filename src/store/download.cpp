@@ -49,7 +49,7 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
       put_back_(context.disk, *location_->index, ledger_.path) {
   if (installed()) {
-    scrubber_.proof().carry_on_from(ledger_.proven_ns, ledger_.stamps);
+    scrubber_.proof().carry_on_from(ledger_.proven_ns);
     return;
   }
   stager_.files().begin(earlier ? &*earlier : nullptr);

@@ -64,7 +64,7 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
   const Ledger& ledger = account.ledger();
   if (ledger.place == place && ledger.path == location_->top) {
     held_ = ledger.held;
-    proof_.carry_on_from(ledger.proven_ns, {});
+    proof_.carry_on_from(ledger.proven_ns);
   }
   for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) unannounced_.set(at);
   context.outputs.notify(Planned{account.id(), std::make_shared<const std::vector<BlobRef>>(index_.blobs()), held_,

@@ -41,9 +41,9 @@ def copy(request, fleet, tmp_path):
     return machine, tiles
 
 
-def assert_incomplete_before_the_edit_is_read(machine):
+def assert_incomplete_before_the_edit_is_read(machine, size=SIZE):
     wait_until(lambda: not machine.status()[0]["complete"])
-    assert machine.status()[0]["decoded_bytes"] == SIZE
+    assert machine.status()[0]["decoded_bytes"] == size
     assert "differs" not in machine.log()
 
 
@@ -62,3 +62,19 @@ def test_nor_does_one_that_was_changed_while_the_peer_was_stopped(copy):
     edit(tiles)
     start_slowly(machine, tiles)
     assert_incomplete_before_the_edit_is_read(machine)
+
+
+def test_nor_does_one_that_the_previous_version_shares_and_whose_date_was_put_back(fleet, tmp_path):
+    tiles = write_random(tmp_path / "v1/tiles", SIZE)
+    source = fleet.source(tiles.parent)
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    write_random(tiles.with_name("notes"), 1000)
+    source.publish(tiles.parent)
+    laptop.wait_for("complete", version=2)
+    laptop.stop()
+    tiles = laptop.out / "maps/tiles"
+    assert tiles.stat().st_nlink == 2
+    edit(tiles, forged=True)
+    start_slowly(laptop, tiles)
+    assert_incomplete_before_the_edit_is_read(laptop, SIZE + 1000)
