@@ -24,6 +24,12 @@ grant is now limited by itself. Under 79 kbit/s a peer kept its one parent howev
 cap. A move to a link of 36 ms was still exempt, so a round trip must also stay within 25 ms of the path's best. Each has a case in
 `caps_test.cpp` that fails on the first fix.
 
-**Still open.** Handshakes, gossip and pings do not wait for `--up`, so 16 kbit/s among 24 holders is exceeded: see the expected
-failure in `tests/system/test_open_links.py`. A move to a link under 25 ms longer than the LAN cannot be told from a queue. That
+**Handshakes, gossip and pings** were not counted at all, so a laptop with `--up 16kbit` among 24 holders sent 38 kbit/s (simulated).
+`link::UpCap` is now the one account of all that leaves. It paces, keeps an exact window of 20 s, and drops such upkeep when it does
+not fit. A size check whose filler was dropped is not asked, or the path would be called narrow. Tests:
+`SmallUp.HoldsFromTheStartAmongManyHolders` and `SmallUp.HoldsForASourceThatACrowdDials`, which look at every 20 s, and
+`test_a_very_small_up_holds_among_many_holders`. The cost: that laptop takes 37 s and not 25. Letting reports run a whole packet
+ahead of the rate was tried, and left it 2.5% over in 35 s. Under about 500 bit/s one datagram is more than 20 s allow, and still leaves.
+
+**Still open.** A move to a link under 25 ms longer than the LAN cannot be told from a queue. That
 tester also holds that a site on a LAN of 70 ms loses a promise. It does: nothing tells that LAN from a metered link, and the cap wins.

@@ -40,9 +40,9 @@ Connection::Connection(Time now, const Agreement& agreement, Sender& sender, Han
       ends_at_(now + kConfirmTime),
       state_(remote_.dialled ? State::open : State::unconfirmed) {}
 
-void Connection::transmit(const Local& from, const Address& to, ByteView message) {
+bool Connection::transmit(const Local& from, const Address& to, ByteView message) {
   std::array<std::uint8_t, kDatagramBytesMax> buffer;  // NOLINT(*-member-init): sealing writes all that is sent
-  sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]));
+  return sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]), exempt_);
 }
 
 Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
@@ -57,8 +57,8 @@ Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram
   return message;
 }
 
-void Connection::signal(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
-  transmit(local_, remote_.address, compose(kind, token, datagram_bytes));
+bool Connection::signal(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
+  return transmit(local_, remote_.address, compose(kind, token, datagram_bytes));
 }
 
 void Connection::signal_both_ways(Signal kind) {
@@ -69,7 +69,7 @@ void Connection::signal_both_ways(Signal kind) {
 void Connection::send(Time now, ByteView message) {
   if (state_ != State::open) return;
   if (session_.worn_out()) return close(now);
-  transmit(local_, remote_.address, message);
+  if (!transmit(local_, remote_.address, message)) return;
   size_check_.on_sent(now, message.size() + kOverheadBytes);
   if (!passive_) signal_at_ = std::min(signal_at_, now + kOwedTime);
 }
@@ -189,20 +189,22 @@ bool Connection::poll(Time now) {
     state_ = State::ended;
     return false;
   }
-  if (now >= size_check_.due()) {
-    if (const std::size_t bytes = size_check_.on_asking(now)) {
-      signal(Signal::filler, 0, bytes);
-      // The kernel sends a short datagram in one piece with the long ones before it, and a router may drop that whole.
-      signal(Signal::filler, 0, kPingBytes);
-    }
-    signal(Signal::ping, kSizeToken);
-  }
+  if (now >= size_check_.due()) check_size(now);
   if (now < signal_at_) return false;
   ping(now);
   if (now < doubt_at_) return false;
   doubt_at_ = now + kDoubtGap;
   doubting_ = true;
   return true;
+}
+
+void Connection::check_size(Time now) {
+  if (const std::size_t bytes = size_check_.on_asking(now)) {
+    if (!signal(Signal::filler, 0, bytes)) return;  // or the path would get the blame
+    // The kernel sends a short datagram in one piece with the long ones before it, and a router may drop that whole.
+    signal(Signal::filler, 0, kPingBytes);
+  }
+  signal(Signal::ping, kSizeToken);
 }
 
 void Connection::ping(Time now) {

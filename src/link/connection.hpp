@@ -27,6 +27,7 @@ class Connection {
   std::optional<Arrival> receive(Time now, const Address& from, const Local& at, ByteSpan datagram);
   void close(Time now);
   void set_stopping() { stopping_ = true; }
+  void set_exempt(bool exempt) { exempt_ = exempt; }
   // Pings now, and not when the connection has been idle for a while.
   void check(Time now);
   // Its identity has turned up elsewhere: it ends soon unless it answers, and if it answers it is a clone.
@@ -64,15 +65,17 @@ class Connection {
     Time asked_at = kLongAgo;
   };
 
-  void transmit(const Local& from, const Address& to, ByteView message);
+  // These return whether --up let it leave.
+  bool transmit(const Local& from, const Address& to, ByteView message);
+  bool signal(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
   Bytes compose(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
-  void signal(Signal kind, std::uint64_t token = 0, std::size_t datagram_bytes = 0);
   // Also signals by the system's own choice of address and port. If that gets through, the other end moves there.
   void signal_both_ways(Signal kind);
   static std::optional<std::uint64_t> validation_token(ByteView message);
   void on_heard(Time now);
   std::optional<Trouble> on_signal(ByteView message);
   void validate(Time now, const Address& from, const Local& at);
+  void check_size(Time now);
   void ping(Time now);
   void say_goodbye(Time now);
 
@@ -95,6 +98,7 @@ class Connection {
   State state_;
   std::uint8_t goodbyes_ = 0;
   bool ever_heard_ = false, challenged_ = false, doubting_ = false, passive_ = false, stopping_ = false;
+  bool exempt_ = false;  // from --up
 };
 
 }  // namespace kestrel::link

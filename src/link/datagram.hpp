@@ -12,19 +12,25 @@ enum class Kind : std::uint8_t { beacon = 0x14, initiation = kWireVersion << 4 |
 // The part of a connection's id that datagrams carry.
 constexpr std::uint16_t index_of(ConnectionId id) { return static_cast<std::uint16_t>(id); }
 
-// Sends and counts.
+// Sends and counts, and drops the upkeep that --up has no room for.
 class Sender {
  public:
   explicit Sender(Wire& wire) : wire_(wire) {}
 
-  void send(const Local& from, const Address& to, ByteView datagram, Channel channel = Channel::link) {
+  void set_time(Time now) { now_ = now; }
+  // Returns whether it left. Data and reports have waited for the cap, and their senders spend it.
+  bool send(const Local& from, const Address& to, ByteView datagram, Channel channel = Channel::link,
+            bool exempt = false) {
     const std::size_t bytes = ip_bytes(to, datagram);
+    const bool upkeep = channel != Channel::data && channel != Channel::report;
+    if (upkeep && !exempt && !cap_.admit_upkeep(now_, static_cast<double>(bytes))) return false;
     (channel == Channel::data ? counters_.data_bytes_sent : counters_.control_bytes_sent) += bytes;
     if (channel == Channel::data) ++counters_.data_packets_sent;
     if (channel == Channel::census) counters_.census_bytes_sent += bytes;
-    if (from == Local{}) return wire_.send(to, datagram);
-    wire_.send_from(from, to, datagram);
+    from == Local{} ? wire_.send(to, datagram) : wire_.send_from(from, to, datagram);
+    return true;
   }
+  UpCap& cap() { return cap_; }
   Counters& counters() { return counters_; }
 
   static std::size_t ip_bytes(const Address& address, ByteView datagram) {
@@ -34,6 +40,8 @@ class Sender {
  private:
   Wire& wire_;
   Counters counters_;
+  UpCap cap_;
+  Time now_{};
 };
 
 }  // namespace kestrel::link

@@ -26,6 +26,7 @@ Endpoint::~Endpoint() = default;
 
 const PeerId& Endpoint::id() const { return handshaker_->id(); }
 const Counters& Endpoint::counters() const { return sender_->counters(); }
+UpCap& Endpoint::up_cap() { return sender_->cap(); }
 bool Endpoint::is_own(const Address& address) const { return handshaker_->is_own(address); }
 const Remote& Endpoint::remote(ConnectionId connection) const {
   return connections_.at(index_of(connection))->remote();
@@ -65,12 +66,14 @@ void Endpoint::schedule(Connection& connection) {
 }
 
 void Endpoint::dial(Time now, const Address& address, const DialOptions& options) {
+  sender_->set_time(now);
   handshaker_->dial(now, address, fresh_id(), options);
 }
 
 void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
   if (message.empty() || message.size() > kMessageBytesMax) throw std::length_error("a message must fit a datagram");
   if (Connection* found = find(connection)) {
+    sender_->set_time(now);
     found->send(now, message);
     schedule(*found);
   }
@@ -87,6 +90,10 @@ void Endpoint::set_stopping(ConnectionId connection) {
   if (Connection* found = find(connection)) found->set_stopping();
 }
 
+void Endpoint::set_exempt(ConnectionId connection, bool exempt) {
+  if (Connection* found = find(connection)) found->set_exempt(exempt);
+}
+
 void Endpoint::set_passive(Time now, ConnectionId connection, bool passive) {
   if (Connection* found = find(connection)) {
     found->set_passive(now, passive);
@@ -101,6 +108,7 @@ void Endpoint::start_afresh(ConnectionId connection, std::uint32_t round) {
 Time Endpoint::due() const { return std::min(handshaker_->due(), timers_.empty() ? kNever : timers_.top().first); }
 
 Time Endpoint::poll(Time now) {
+  sender_->set_time(now);
   while (!timers_.empty() && timers_.top().first <= now) {
     const auto [at, id] = timers_.top();
     timers_.pop();
@@ -125,6 +133,7 @@ void Endpoint::attend(Time now, Connection& connection) {
 }
 
 void Endpoint::receive(Time now, const Address& from, ByteSpan datagram, const Local& at) {
+  sender_->set_time(now);
   Counters& counters = sender_->counters();
   counters.bytes_received += Sender::ip_bytes(from, datagram);
   const auto kind = static_cast<Kind>(datagram.empty() || datagram.size() > kDatagramBytesMax ? 0 : datagram[0]);

@@ -10,6 +10,7 @@
 #include "base/time.hpp"
 #include "crypto/signature.hpp"
 #include "link/address.hpp"
+#include "link/up_cap.hpp"
 
 namespace kestrel::link {
 
@@ -180,6 +181,8 @@ class Endpoint {
   void close(Time now, ConnectionId connection);
   // Has the goodbye say that this peer is stopping.
   void set_stopping(ConnectionId connection);
+  // While it is exempt, its upkeep does not count against --up.
+  void set_exempt(ConnectionId connection, bool exempt);
   // A passive end answers pings but sends none, so the connection lasts only as long as the other end cares for it.
   void set_passive(Time now, ConnectionId connection, bool passive);
   // From within on_message, to use the connection as if it were new. Whatever the other end sent before this message,
@@ -190,6 +193,8 @@ class Endpoint {
   // Valid from on_connected until on_closed returns.
   [[nodiscard]] const Remote& remote(ConnectionId connection) const;
   [[nodiscard]] const Counters& counters() const;
+  // Those who send data or reports must wait for it, and spend it.
+  UpCap& up_cap();
   // Whether a dial to this address came back to this very peer. Only a hint: an eavesdropper can cause it.
   [[nodiscard]] bool is_own(const Address& address) const;
 

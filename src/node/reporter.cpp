@@ -9,7 +9,7 @@ constexpr double kNewsShare = 0.004, kNewsRatePlenty = 10e3, kNewsShareLeast = 0
 constexpr double kNewsRateMin = 400, kNewsBurstBytes = 24e3, kNewsReportBytes = 75;
 constexpr Duration kNewsIntervalMin = 25ms, kNewsIntervalMax = 3s;
 constexpr Duration kStarvedReminder = 4s;
-constexpr double kCapShare = 0.95, kCapBurstSeconds = 0.2;  // the rest is for gossip and the fleet's view
+constexpr double kCapShare = 0.95, kCapBurstSeconds = 0.2;
 
 }  // namespace
 
@@ -77,8 +77,9 @@ Time Reporter::attend(Time now, Recipient& to, const fetch::Parent& parent, Dura
   if (due > now) return due;
   const bool capped = caps_.up != rate::kUnlimited && caps_.apply(now, parent.near, parent.path());
   if (capped && cap_bucket_.credit() < 0) return cap_bucket_.reaches(0, kCapShare * caps_.up);
+  if (capped && up_cap_.report_ready_at(now) > now) return up_cap_.report_ready_at(now);
   const std::uint32_t bytes = send(now, to, parent);
-  if (capped) cap_bucket_.spend(bytes);
+  if (capped) cap_bucket_.spend(bytes), up_cap_.spend(now, bytes);
   if (for_flow > now) news_bucket_.spend(bytes);
   return std::min(flow_due(*to.neighbour, parent), news_due(now, to, parent, interval));
 }
@@ -89,9 +90,7 @@ std::uint32_t Reporter::send(Time now, Recipient& to, const fetch::Parent& paren
   uploader_.fill(connection, report);
   fetcher_.fill(now, parent, report);
   announcer_.tell_news(connection);
-  const std::uint32_t bytes = to.neighbour->send_report(now, std::move(report));
-  uploader_.charge(now, connection, bytes);
-  return bytes;
+  return to.neighbour->send_report(now, std::move(report));
 }
 
 }  // namespace kestrel::node

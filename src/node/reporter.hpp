@@ -9,9 +9,9 @@ namespace kestrel::node {
 
 class Reporter {
  public:
-  Reporter(const site::Caps& caps, const fetch::Fetcher& fetcher, serve::Uploader& uploader,
+  Reporter(const site::Caps& caps, link::UpCap& up_cap, const fetch::Fetcher& fetcher, serve::Uploader& uploader,
            serve::Announcer& announcer)
-      : caps_(caps), fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
+      : caps_(caps), up_cap_(up_cap), fetcher_(fetcher), uploader_(uploader), announcer_(announcer) {}
 
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { recipients_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection) { recipients_.remove(connection); }
@@ -34,12 +34,13 @@ class Reporter {
   std::uint32_t send(Time now, Recipient& to, const fetch::Parent& parent);
 
   site::Caps caps_;
+  link::UpCap& up_cap_;
   const fetch::Fetcher& fetcher_;
   serve::Uploader& uploader_;
   serve::Announcer& announcer_;
   wire::PerNeighbour<Recipient> recipients_;
   rate::Bucket news_bucket_;
-  rate::Bucket cap_bucket_;  // reports have the first call on --up, and data gets what they leave
+  rate::Bucket cap_bucket_;  // the reports' part of --up, so that they leave some for data
 };
 
 }  // namespace kestrel::node

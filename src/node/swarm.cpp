@@ -13,6 +13,7 @@ constexpr Duration kTargetEvery = 500ms;
 
 Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings)
     : endpoint_(endpoint),
+      caps_(settings.caps),
       timers_(timers),
       surroundings_(surroundings),
       random_(settings.seed),
@@ -21,10 +22,11 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       reputation_(surroundings),
       assembler_(settings.coding, reputation_, random_, *this),
       fetcher_(settings.caps, catalogue_, assembler_, reputation_, random_, surroundings),
-      uploader_(settings.caps, catalogue_, assembler_, random_, *this),
+      uploader_(settings.caps, endpoint.up_cap(), catalogue_, assembler_, random_, *this),
       announcer_(catalogue_, assembler_),
-      reporter_(settings.caps, fetcher_, uploader_, announcer_),
+      reporter_(settings.caps, endpoint.up_cap(), fetcher_, uploader_, announcer_),
       targets_(catalogue_, assembler_, fetcher_, uploader_, *this) {
+  endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);
 }
 
@@ -123,6 +125,8 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
   }
   const link::ConnectionId connection = neighbour.connection();
   site_.on_report(connection);
+  // An idle member gives no fresh proof, so its pings and gossip go by the latest round trip.
+  if (caps_.exempt_site) endpoint_.set_exempt(connection, site_.is_near(connection) && neighbour.path().was_local());
   fetcher_.on_report(now, connection, heard->report);
   for (const wire::Note& note : heard->notes) on_note(now, neighbour, note);
   malformed_ += uploader_.on_report(now, connection, heard->report);

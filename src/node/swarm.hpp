@@ -78,6 +78,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Time plan(Time now);
 
   link::Endpoint& endpoint_;
+  site::Caps caps_;
   Timers& timers_;
   Surroundings& surroundings_;
   Random random_;

@@ -30,8 +30,8 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   const int excess = note_transit(now, stamp);
   if (!echo || has_wrapped(*echo, now)) return;
   const Duration sample = age_of(*echo, now) + kStampUnit;
-  const bool local = sample < std::min(kLocalRtt, rtt_min_ + kLocalGrowth);
-  if (local && now - local_at_ >= kLocalProofsApart) earlier_local_at_ = std::exchange(local_at_, now);
+  was_local_ = sample < std::min(kLocalRtt, rtt_min_ + kLocalGrowth);
+  if (was_local_ && now - local_at_ >= kLocalProofsApart) earlier_local_at_ = std::exchange(local_at_, now);
   rtt_min_ = std::min(rtt_min_, sample);
   // A pause makes a few samples huge, so the average is quick to fall and slow to rise.
   rtt_ += sample < rtt_ ? (sample - rtt_) / 2 : (std::min(sample, 2 * rtt_ + 50ms) - rtt_) / 8;

@@ -36,6 +36,8 @@ class Path {
   // Whether round trips of the last few seconds show that the neighbour is on a local network. One is no proof, since a
   // stamp from before a pause can pass for a new one.
   [[nodiscard]] bool is_local(Time now) const { return now - earlier_local_at_ < kLocalLasts; }
+  // Whether the latest round trip was that of a local network.
+  [[nodiscard]] bool was_local() const { return was_local_; }
   // Whether is_local needs another round trip soon, if it is to hold.
   [[nodiscard]] bool needs_local_proof(Time now) const { return now - earlier_local_at_ > kLocalLasts / 3; }
   // Typical difference in delay between one data packet and the next, in seconds.
@@ -57,6 +59,7 @@ class Path {
   int data_excess_min_ = INT16_MAX, data_excess_ = 0;       // over the base, in stamp units
   double jitter_ = 0;
   int samples_ = 0;
+  bool was_local_ = false;
 };
 
 }  // namespace kestrel::rate

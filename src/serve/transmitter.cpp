@@ -5,11 +5,9 @@
 namespace kestrel::serve {
 namespace {
 
-constexpr double kBurstSecondsMax = 0.012;      // at the child's grant
-constexpr double kCappedBurstSecondsMax = 0.1;  // at the --up rate, which a burst overdraws. Trains count too
-// How much of their rates the buckets hold. A child's is deep enough to ride out the loop's rest and waiting for a
-// turn.
-constexpr double kChildBucketSeconds = 0.006, kCapBucketSeconds = 0.02;
+constexpr double kBurstSecondsMax = 0.012;  // at the child's grant
+// Of its grant. That is enough to ride out the loop's rest and waiting for a turn.
+constexpr double kChildBucketSeconds = 0.006;
 constexpr Duration kSpareLasts = 20ms;
 
 }  // namespace
@@ -21,22 +19,16 @@ Transmitter::Burst Transmitter::next_burst(Time now, Child& child) {
   if (child.trains.due(now, child.feedback, outlet.rate())) packets = std::max(packets, rate::kTrainPackets);
   const bool capped = cap != rate::kUnlimited && caps_.apply(now, child.near, child.path());
   if (capped)
-    packets = static_cast<int>(std::clamp<double>(kCappedBurstSecondsMax * cap / rate::kPacketBytes, 1, packets));
+    packets =
+        static_cast<int>(std::clamp<double>(link::UpCap::kBurstSecondsMax * cap / rate::kPacketBytes, 1, packets));
 
   // If the bucket spills, the grant is not what limits this flow.
   const double depth = std::max(kChildBucketSeconds * grant, 2 * packets * rate::kPacketBytes);
   if (child.bucket.fill(now, grant, depth)) child.spilled_at = now;
   Time ready_at = outlet.ready_at(now);
   if (child.bucket.credit() < 0) ready_at = std::max(ready_at, child.bucket.reaches(0, grant));
-  if (capped) {
-    cap_bucket_.fill(now, cap, kCapBucketSeconds * cap);
-    if (cap_bucket_.credit() < 0) ready_at = std::max(ready_at, cap_bucket_.reaches(0, cap));
-  }
+  if (capped) ready_at = std::max(ready_at, up_cap_.data_ready_at(now));
   return {ready_at, packets};
-}
-
-void Transmitter::charge(Time now, const Child& child, double bytes) {
-  if (caps_.apply(now, child.near, child.path())) cap_bucket_.spend(bytes);
 }
 
 int Transmitter::send(Time now, Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {
@@ -96,7 +88,7 @@ void Transmitter::transmit(Time now, Child& child, Upload& upload, code::PacketV
   ++upload.in_flight_total;
   child.bucket.spend(bytes);
   admission_.outlet(child.near).spend(bytes);
-  charge(now, child, bytes);
+  if (caps_.apply(now, child.near, child.path())) up_cap_.spend(now, bytes);
 }
 
 }  // namespace kestrel::serve

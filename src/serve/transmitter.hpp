@@ -2,6 +2,7 @@
 #pragma once
 
 #include "assemble/coder.hpp"
+#include "link/up_cap.hpp"
 #include "serve/admission.hpp"
 #include "serve/quota.hpp"
 
@@ -14,26 +15,25 @@ class Transmitter {
     int packets;
   };
 
-  Transmitter(const site::Caps& caps, const assemble::Coder& coder, Admission& admission, Random& random)
-      : caps_(caps), coder_(coder), admission_(admission), random_(random) {}
+  Transmitter(const site::Caps& caps, link::UpCap& up_cap, const assemble::Coder& coder, Admission& admission,
+              Random& random)
+      : caps_(caps), up_cap_(up_cap), coder_(coder), admission_(admission), random_(random) {}
 
   // When this child may next be sent something, and how much at once.
   Burst next_burst(Time now, Child& child);
   // Sends what the upload calls for, up to `packets_max`, and returns how many that was. It recodes from `unfinished`,
   // or else mixes the upload's bytes.
   int send(Time now, Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max);
-  // Counts bytes sent to that neighbour against --up.
-  void charge(Time now, const Child& child, double bytes);
 
  private:
   void send_mixes(Time now, Child& child, Upload& upload, Quota quota, const code::Decoder* unfinished);
   void transmit(Time now, Child& child, Upload& upload, code::PacketView packet);
 
   site::Caps caps_;
+  link::UpCap& up_cap_;
   const assemble::Coder& coder_;
   Admission& admission_;
   Random& random_;
-  rate::Bucket cap_bucket_;
   Bytes coefficients_, payloads_, message_;
 };
 

@@ -8,13 +8,13 @@ namespace kestrel::serve {
 
 class Uploader {
  public:
-  Uploader(const site::Caps& caps, const catalogue::Catalogue& catalogue, const assemble::Assembler& assembler,
-           Random& random, Outputs& outputs)
+  Uploader(const site::Caps& caps, link::UpCap& up_cap, const catalogue::Catalogue& catalogue,
+           const assemble::Assembler& assembler, Random& random, Outputs& outputs)
       : assembler_(assembler),
         random_(random),
         source_(catalogue, assembler, outputs),
         admission_(caps),
-        transmitter_(caps, assembler.coder(), admission_, random) {}
+        transmitter_(caps, up_cap, assembler.coder(), admission_, random) {}
 
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { children_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection);
@@ -34,10 +34,6 @@ class Uploader {
   void on_holdings_changed();
   // Says whether there is room for the neighbour as a child, and whether it waits for the disk.
   void fill(link::ConnectionId connection, wire::Report& report) const;
-  // Counts other traffic to the neighbour against --up.
-  void charge(Time now, link::ConnectionId connection, double bytes) {
-    transmitter_.charge(now, children_.at(connection), bytes);
-  }
 
   // Each returns when to call it again.
   Time poll(Time now);

@@ -65,7 +65,8 @@ class Uploading : public testing::Test, protected assemble::testing::Workbench, 
   }
 
   wire::testing::StubNeighbour child{1};
-  Uploader uploader{{}, catalogue, assembler, random, *this};
+  link::UpCap up_cap;
+  Uploader uploader{{}, up_cap, catalogue, assembler, random, *this};
   const SharedBytes first_segment = std::make_shared<const Bytes>(Version::content(0, kSegmentBytes));
 };
 

@@ -1,4 +1,6 @@
 // Every byte counts against --up and --down, unless its path is shown to be local at the time.
+#include <numeric>
+
 #include "rate/path.hpp"
 #include "sim/matrix/run.hpp"
 #include "tests/sim/fleets.hpp"
@@ -99,6 +101,38 @@ TEST(SmallUp, HoldsForReportsAndStillLetsThePeerFetch) {
   fleet.run_for(5s);
   EXPECT_LT(matrix::mbit_over(fleet, fleet.network().access(3).up, 20s), 1.02 * 0.064);
   EXPECT_GT(mbit_in(fleet, 3), 30);
+}
+
+// The most that a host sends in any 20 s of the next two minutes.
+double most_mbit_out(Simulation& fleet, std::uint32_t host) {
+  std::vector<double> seconds(120);
+  for (double& mbit : seconds) mbit = matrix::mbit_over(fleet, fleet.network().access(host).up, 1s);
+  double most = 0;
+  for (auto from = seconds.begin(); from + 20 <= seconds.end(); ++from)
+    most = std::max(most, std::accumulate(from, from + 20, 0.0) / 20);
+  return most;
+}
+
+TEST(SmallUp, HoldsFromTheStartAmongManyHolders) {
+  for (const double cap : {0.008, 0.016, 0.064}) {
+    Scenario scenario = flat_fleet(24, 1, 2, 4);
+    scenario.hosts[24].up_cap_mbit = cap;
+    Simulation fleet(scenario);
+    ASSERT_TRUE(fleet.prime());
+    EXPECT_LE(most_mbit_out(fleet, 24), 1.02 * cap);
+    EXPECT_EQ(fleet.host(24).share(), 1) << cap;
+    EXPECT_FALSE(fleet.host(24).status().narrow_path);
+  }
+}
+
+TEST(SmallUp, HoldsForASourceThatACrowdDials) {
+  Scenario scenario = flat_fleet(1, 30, 2, 0.05);
+  scenario.hosts[0].up_cap_mbit = 0.016;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  EXPECT_LE(most_mbit_out(fleet, 0), 1.02 * 0.016);
+  fleet.run_for(3min);
+  for (std::uint32_t host = 1; host <= 30; ++host) EXPECT_EQ(fleet.host(host).share(), 1) << host;
 }
 
 }  // namespace

@@ -3,30 +3,11 @@
 Real processes show these only on a quiet machine, so the tests run the same peer in the simulator, whose results depend
 on nothing but the build and the seed."""
 
-import json
-import subprocess
-from pathlib import Path
 from statistics import mean, median
 
 import pytest
-from harness import KESTREL, PATIENCE_S, ROOT, expect, known_bug
-
-SCENARIOS, MATRIX = Path(__file__).with_name("scenarios"), ROOT / "sim/matrix/scenarios"
-
-
-def simulate(scenario, *changes, seeds=3):
-    """The results of that many runs, in each of which every peer finished."""
-    results = []
-    for seed in range(1, seeds + 1):
-        settings = [part for change in (*changes, f"seed={seed}") for part in ("--set", change)]
-        command = [Path(KESTREL).with_name("kestrel-sim"), scenario, "--threads", "1", "--json", *settings]
-        done = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=True)
-        results.append(json.loads(done.stdout.splitlines()[-1]))
-    return results
-
-
-def median_of(key, results):
-    return median(result[key] for result in results)
+from harness import expect, known_bug
+from simulated import MATRIX, SCENARIOS, median_of, simulate
 
 
 @known_bug("with 30% loss in long runs, or in runs on a thin link, a laptop takes over 1.5 times as long as with none")
@@ -62,10 +43,3 @@ def test_a_starved_peer_takes_under_2_percent_useless_packets():
     results = simulate(SCENARIOS / "starved.toml")
     useless = mean(host["useless_share"] for result in results for host in result["hosts"][-2:])
     expect(useless < 0.02, f"{useless:.1%} of their packets were useless")
-
-
-@known_bug("handshakes, gossip and pings take a peer past a very small --up")
-def test_a_very_small_up_holds_among_many_holders():
-    laptops = [result["hosts"][-1] for result in simulate(SCENARIOS / "small_up.toml")]
-    kbit = median(laptop["copies_out"] * 4e6 * 8e-3 / laptop["completed_s"] for laptop in laptops)
-    expect(kbit <= 1.02 * 16, f"it sent {kbit:.1f} kbit/s")

@@ -1,0 +1,60 @@
+#include "link/up_cap.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace kestrel::link {
+namespace {
+
+constexpr Duration kWindow = 20s, kWindowGrain = 20ms;
+constexpr double kWindowShareMax = 1.02;
+constexpr double kCatchUpSeconds = 0.02;  // so that a late wake-up loses nothing
+constexpr double kPacketBytesMax = 1280;
+// Upkeep may come in bursts, as at the start. In the long run it must leave room for reports, or nothing is fetched.
+constexpr double kUpkeepShareMax = 0.6, kUpkeepBurstSeconds = 2, kUpkeepBurstBytesMin = 3 * kPacketBytesMax;
+
+}  // namespace
+
+void UpCap::set_rate(double rate) { rate_ = std::isfinite(rate) ? rate : 0; }
+
+Time UpCap::ready_at(Time now, double lead) const {
+  if (rate_ == 0) return now;
+  const Time paced_at = all_.bytes <= lead ? now : all_.at + from_seconds((all_.bytes - lead) / rate_);
+  return std::max(paced_at, room_at(std::max(kBurstSecondsMax * rate_, kPacketBytesMax)));
+}
+
+Time UpCap::room_at(double bytes) const {
+  double excess = window_bytes_ + bytes - kWindowShareMax * rate_ * to_seconds(kWindow);
+  Time at = kLongAgo;
+  for (auto spent = window_.begin(); excess > 0 && spent != window_.end(); ++spent) {
+    excess -= spent->bytes;
+    at = spent->until;
+  }
+  return at;
+}
+
+void UpCap::pace(Time now, double bytes) {
+  all_ = {now, std::max(all_.left(now, rate_), -kCatchUpSeconds * rate_) + bytes};
+}
+
+void UpCap::spend(Time now, double bytes) {
+  if (rate_ == 0) return;
+  pace(now, bytes);
+  for (; !window_.empty() && window_.front().until <= now; window_.pop_front()) window_bytes_ -= window_.front().bytes;
+  if (window_.empty() || window_.back().until < now + kWindow) window_.push_back({now + kWindow + kWindowGrain, 0});
+  window_.back().bytes += bytes;
+  window_bytes_ += bytes;
+}
+
+bool UpCap::admit_upkeep(Time now, double bytes) {
+  if (rate_ == 0) return true;
+  const double debt = std::max(upkeep_.left(now, kUpkeepShareMax * rate_), 0.0) + bytes;
+  if (debt > std::max(kUpkeepBurstSeconds * rate_, kUpkeepBurstBytesMin)) return false;
+  upkeep_ = {now, debt};
+  const bool fits = room_at(bytes) <= now;
+  // Data and reports stand back even for what does not fit, so that its repeat will.
+  fits ? spend(now, bytes) : pace(now, bytes);
+  return fits;
+}
+
+}  // namespace kestrel::link

@@ -1,0 +1,25 @@
+"""Runs the peer in the simulator, whose results depend on nothing but the build and the seed."""
+
+import json
+import subprocess
+from pathlib import Path
+from statistics import median
+
+from harness import KESTREL, PATIENCE_S, ROOT
+
+SCENARIOS, MATRIX = Path(__file__).with_name("scenarios"), ROOT / "sim/matrix/scenarios"
+
+
+def simulate(scenario, *changes, seeds=3):
+    """The results of that many runs, in each of which every peer finished."""
+    results = []
+    for seed in range(1, seeds + 1):
+        settings = [part for change in (*changes, f"seed={seed}") for part in ("--set", change)]
+        command = [Path(KESTREL).with_name("kestrel-sim"), scenario, "--threads", "1", "--json", *settings]
+        done = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=True)
+        results.append(json.loads(done.stdout.splitlines()[-1]))
+    return results
+
+
+def median_of(key, results):
+    return median(result[key] for result in results)
