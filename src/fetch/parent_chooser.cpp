@@ -15,7 +15,9 @@ constexpr double kExploreEveryRounds = 6;
 constexpr double kRoundExtraSeconds = 0.1;  // added to round trips, so that very short ones count as alike
 
 // Roughly the seconds to a first 100 kB from this neighbour, multiplied for each time that it has failed this peer.
+// One on trial goes first, or it would be avoided without ever being named.
 double cost_of(const Parent& parent) {
+  if (parent.reliability.on_trial()) return 0;
   const double seconds = to_seconds(parent.path().rtt()) + kRoundExtraSeconds + 1e5 / parent.promised_rate;
   return seconds * (1 + 4 * parent.reliability.failings());
 }

@@ -41,11 +41,13 @@ class Reliability {
   }
   [[nodiscard]] int failings() const { return stalls_ + broken_offers_; }
   [[nodiscard]] bool suspected() const { return failures_ > 0; }
+  // It has failed without ever sending anything, and only another request can show whether to name it.
+  [[nodiscard]] bool on_trial() const { return suspected() && !ever_sent_ && !named_ && failings() <= kTrialsMax; }
   // One that has stalled very often is likely cut off.
   [[nodiscard]] bool worth_questioning() const;
 
  private:
-  static constexpr int kStallsBorne = 1, kBrokenOffersBorne = 2;
+  static constexpr int kStallsBorne = 1, kBrokenOffersBorne = 2, kTrialsMax = 2;
 
   Time rests_until_ = kLongAgo;
   int stalls_ = 0;         // since its latest useful packet
