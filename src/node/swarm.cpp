@@ -283,6 +283,7 @@ void Swarm::keep_house(Time now) {
                                             .useful = fetcher_.useful_packets(),
                                             .uplink = uploader_.admission().capacity(true),
                                             .loss = fetcher_.downlink().loss().share,
+                                            .queue = fetcher_.downlink().intake(true).queue(),
                                             .uplink_found = uploader_.admission().has_met_limit(true)}));
   if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now);
   timers_.set(Timer::target, targets_.waiting() ? targeted_at_ + kTargetEvery : kNever);

@@ -28,6 +28,8 @@ class Intake {
   // A parent sends at least a packet a second, so the cap has room for only so many.
   [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
   [[nodiscard]] double through() const { return through_.value(); }
+  // The delay that all its flows have had in common lately.
+  [[nodiscard]] double queue() const { return queue_trend_; }
   [[nodiscard]] const Budget& budget() const { return budget_; }
   // Of the link's own loss. A full queue drops in runs too.
   [[nodiscard]] double burstiness() const { return loss_.burstiness(); }

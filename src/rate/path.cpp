@@ -28,6 +28,7 @@ int Path::note_transit(Time now, Stamp stamp) {
 void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   const Duration silence = std::min(now - heard_at_, kClockLife);
   const int excess = note_transit(now, stamp);
+  report_excess_ = excess;
   if (!echo || has_wrapped(*echo, now)) return;
   const Duration sample = age_of(*echo, now) + kStampUnit;
   was_local_ = sample < std::min(kLocalRtt, rtt_min_ + kLocalGrowth);

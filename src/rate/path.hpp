@@ -36,6 +36,10 @@ class Path {
   // Whether round trips of the last few seconds show that the neighbour is on a local network. One is no proof, since a
   // stamp from before a pause can pass for a new one.
   [[nodiscard]] bool is_local(Time now) const { return now - earlier_local_at_ < kLocalLasts; }
+  // The seconds that the latest report spent in queues on its way here, if that was lately.
+  [[nodiscard]] std::optional<double> report_queue(Time now) const {
+    return now - heard_at_ < 2s ? std::optional(report_excess_ * to_seconds(kStampUnit)) : std::nullopt;
+  }
   // Whether the latest round trip was that of a local network.
   [[nodiscard]] bool was_local() const { return was_local_; }
   // Whether is_local needs another round trip soon, if it is to hold.
@@ -53,10 +57,10 @@ class Path {
 
   Duration rtt_, rtt_min_;
   Time heard_at_ = kLongAgo;
-  Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;  // the latest two short round trips
-  Stamp transit_ = 0;                                       // arrival less stamp, of the latest message
-  Stamp transit_base_ = 0;                                  // the least since the clock has been known
-  int data_excess_min_ = INT16_MAX, data_excess_ = 0;       // over the base, in stamp units
+  Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;                 // the latest two short round trips
+  Stamp transit_ = 0;                                                      // arrival less stamp, of the latest message
+  Stamp transit_base_ = 0;                                                 // the least since the clock has been known
+  int data_excess_min_ = INT16_MAX, data_excess_ = 0, report_excess_ = 0;  // over the base, in stamp units
   double jitter_ = 0;
   int samples_ = 0;
   bool was_local_ = false;

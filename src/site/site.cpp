@@ -23,6 +23,8 @@ constexpr int kPatiencesAfterLagging = 4;
 // A peer counts as behind once it has had the time to measure its rate inside the site.
 constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
 constexpr double kTrialsPerSecond = 2, kStarvedPerSecond = 0.25;  // among a member and its neighbours inside
+constexpr double kCrowdedSeconds = 0.02, kCrowdedRatio = 1.5;
+constexpr Duration kCrowdedLasts = 2min;
 
 }  // namespace
 
@@ -243,12 +245,38 @@ bool Site::steps_forward(Time now, double expected) {
   return may_fetch_outside(now) || random_.chance(expected / (inside_ + 1));
 }
 
-void Site::try_outside(Time now, double elapsed) {
-  const Trials::Reading reading{
-      .behind = now - behind_at_ < kBehindLasts && now - std::min(behind_since_, fed_inside_since_) >= kBehindAfter,
-      .gateway = election_.is_gateway(),
-      .through = intake_.far + intake_.near,
-      .patience = patience_};
+// What an outsider's reports meet on their way here. Only a ping may bring one.
+double Site::queue_from_outside(Time now) {
+  const auto outsider = std::ranges::find_if(members_, [&](const Member& member) {
+    return is_outsider(member) && member.neighbour->remote().unanswered_since == kNever;
+  });
+  if (outsider == members_.end()) return 0;
+  wire::Neighbour& neighbour = *outsider->neighbour;
+  if (now - neighbour.remote().heard_at > kMeasureEvery && !neighbour.notes().unconfirmed())
+    neighbour.tell(wire::PingNote{});
+  return neighbour.path().report_queue(now).value_or(0);
+}
+
+// Where members share one radio channel, copies from outside cross it too, and gain only what they take from others.
+// The signs are an uplink that is far faster in a probe than what the member gets, and a queue that delays insiders and
+// outsiders alike. A gateway may also be waiting for a weak member, so its own uploads must have been squeezed too.
+bool Site::is_held_by_channel(Time now, double queue) {
+  const double uplink = std::min(uplink_probed_, caps_.exempt_site ? rate::kUnlimited : caps_.up);
+  const double achieved = std::max(intake_.far + intake_.near, election_.is_gateway() ? uplink_ : 0);
+  if (!wanting_ || uplink <= kCrowdedRatio * achieved) return false;
+  // Its own data from outside would make a queue too.
+  const bool long_queue = !may_fetch_outside(now) && intake_.far < intake_.near && queue > kCrowdedSeconds;
+  if (long_queue && queue_from_outside(now) > std::max(kCrowdedSeconds, queue / 2)) crowded_at_ = now;
+  return now - crowded_at_ < kCrowdedLasts;
+}
+
+void Site::try_outside(Time now, double queue, double elapsed) {
+  const bool held_by_channel = is_held_by_channel(now, queue);
+  const Trials::Reading reading{.behind = !held_by_channel && now - behind_at_ < kBehindLasts &&
+                                          now - std::min(behind_since_, fed_inside_since_) >= kBehindAfter,
+                                .gateway = election_.is_gateway(),
+                                .through = intake_.far + intake_.near,
+                                .patience = patience_};
   if (trials_.review(now, reading) && steps_forward(now, kTrialsPerSecond * elapsed)) trials_.start(now, reading);
 }
 
@@ -263,7 +291,7 @@ Time Site::poll(Time now, const Demand& demand) {
   const double useful_uplink = std::min(uplink_, ample);
   election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
-  try_outside(now, elapsed);
+  try_outside(now, demand.queue, elapsed);
   redirect(now);
   appeal(now);
 

@@ -35,6 +35,7 @@ class Site {
     Sides<std::uint64_t> useful = {};  // packets so far
     double uplink = 0;                 // the rate at which it can send inside the site
     double loss = 0;                   // the share of what is sent to it
+    double queue = 0;                  // the seconds that all data from inside the site has lately waited
     bool uplink_found = false;         // its uploads have met that limit, so it is more than a guess
   };
 
@@ -98,7 +99,9 @@ class Site {
   bool suspects_gateway(Time now, bool check, double own_loss);
   void challenge(Time now, const Demand& demand, double elapsed);
   bool steps_forward(Time now, double expected);
-  void try_outside(Time now, double elapsed);
+  double queue_from_outside(Time now);
+  bool is_held_by_channel(Time now, double queue);
+  void try_outside(Time now, double queue, double elapsed);
   void hear_list(Time now, Member& from, std::vector<wire::Candidate> list);
   void gossip(Time now);
   void send_list(Time now, wire::Neighbour& to) const;
@@ -131,8 +134,9 @@ class Site {
   Time content_at_ = kLongAgo;  // when it last got anything, or wanted nothing
   Time runner_up_since_ = kNever;
   Time behind_since_ = kLongAgo, behind_at_ = kLongAgo;
-  Time lagged_at_ = kLongAgo;  // it had been behind for a whole patience
-  Time alone_from_ = kNever;   // until then, a newcomer waits to meet its site
+  Time lagged_at_ = kLongAgo;   // it had been behind for a whole patience
+  Time crowded_at_ = kLongAgo;  // insiders and outsiders met one long queue
+  Time alone_from_ = kNever;    // until then, a newcomer waits to meet its site
 };
 
 }  // namespace kestrel::site

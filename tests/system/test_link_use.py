@@ -2,10 +2,21 @@
 
 from statistics import median
 
-from simulated import SCENARIOS, simulate
+from simulated import SCENARIOS, median_of, simulate
 
 
 def test_a_very_small_up_holds_among_many_holders():
     laptops = [result["hosts"][-1] for result in simulate(SCENARIOS / "small_up.toml")]
     kbit = median(laptop["copies_out"] * 4e6 * 8e-3 / laptop["completed_s"] for laptop in laptops)
     assert kbit <= 1.02 * 16, f"it sent {kbit:.1f} kbit/s"
+
+
+def test_one_copy_crosses_into_a_site_on_one_channel():
+    copies = median_of("site_copies_max", simulate(SCENARIOS / "camp_on_one_channel.toml"))
+    assert copies <= 1.5, f"{copies} copies crossed"
+
+
+def test_thin_uplinks_that_pass_a_probe_at_full_speed_are_not_taken_for_a_channel():
+    site = ("camp.medium_mbit=0", "camp.down_mbit=100", "camp.delay_ms=25")
+    laptops = ("laptop.count=4", "laptop.up_mbit=0.5", "laptop.down_mbit=5", "laptop.policer=true")
+    assert median_of("last_over_bound", simulate(SCENARIOS / "camp_on_one_channel.toml", *site, *laptops)) < 1.5

@@ -32,12 +32,6 @@ def test_tcp_keeps_a_third_of_a_link_with_a_short_queue():
     expect(tcp_mbit >= link_mbit / 3, f"TCP got {tcp_mbit} of {link_mbit} Mbit/s")
 
 
-@known_bug("several copies cross the link of a site that shares one slow radio channel")
-def test_one_copy_crosses_into_a_site_on_one_channel():
-    copies = median_of("site_copies_max", simulate(SCENARIOS / "camp_on_one_channel.toml"))
-    expect(copies <= 1.5, f"{copies} copies crossed")
-
-
 @known_bug("a peer that is short of processor time takes packets that add nothing")
 def test_a_starved_peer_takes_under_2_percent_useless_packets():
     results = simulate(SCENARIOS / "starved.toml")
