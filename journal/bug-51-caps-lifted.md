@@ -29,7 +29,9 @@ cap. A move to a link of 36 ms was still exempt, so a round trip must also stay 
 not fit. A size check whose filler was dropped is not asked, or the path would be called narrow. Tests:
 `SmallUp.HoldsFromTheStartAmongManyHolders` and `SmallUp.HoldsForASourceThatACrowdDials`, which look at every 20 s, and
 `test_a_very_small_up_holds_among_many_holders`. The cost: that laptop takes 37 s and not 25. Letting reports run a whole packet
-ahead of the rate was tried, and left it 2.5% over in 35 s. Under about 500 bit/s one datagram is more than 20 s allow, and still leaves.
+ahead of the rate was tried, and left it 2.5% over in 35 s. Upkeep may come in a burst of 0.3 s of the cap. With 1 to 5 s, a source with a
+crowd of 300 spent over a tenth of its cap on control traffic, the more the longer the burst. Why was not traced. With 3 to 10 s, a crowd
+was slow to get its copy from a source of 16 kbit/s. Under about 500 bit/s one datagram is more than 20 s allow, and still leaves.
 
 **Still open.** A move to a link under 25 ms longer than the LAN cannot be told from a queue. That
 tester also holds that a site on a LAN of 70 ms loses a promise. It does: nothing tells that LAN from a metered link, and the cap wins.
