@@ -19,11 +19,15 @@ second reading of the whole bundle before a go. A change in the number of names 
 date back within the same 2 s as such a change is found by that reading.
 
 At first a start excused a file with a second name and a signed date in the same way. A model testing the store edited such a file
-while the peer was stopped, and put the date back. A start has not seen the names change, so that exception is gone.
+while the peer was stopped, and put the date back. That exception now holds only while an update is under way, whose
+links explain the new times. I first removed it there too, and every update then cast doubt on the installed version, which two tests caught.
+
+On tmpfs the first look at a file's writers also passed for a write, so every install was doubted and reported twice. That broke the set-up of
+an earlier tester's script. A first look now makes only suspects (`test_on_tmpfs_an_untouched_copy_is_reported_complete_once`).
 
 **Tests.** `tests/system/test_rereading.py`, and `Reports.ARestartDoesNotMakeACopyCompleteWhoseDiskHadFailed`.
 
 **Cost.** After `touch`, `chmod` or `chgrp`, the copy shows as checking until those files have been read, and `complete` is then
-reported again. The hook does not run again. The peer keeps 16 bytes more for each file. After a restart in the middle of an
-update, the installed version counts only once its linked files have been read. On exFAT over FUSE a remount gives every file a new inode
+reported again. The hook does not run again. The peer keeps 16 bytes more for each file.
+On exFAT over FUSE a remount gives every file a new inode
 number, which the peer cannot tell from a replacement, so the copy shows as checking until it has been read.

@@ -26,6 +26,11 @@ Proof::Proof(const bundle::Index& index)
   for (std::uint32_t segment = 0; segment < suspects_.size(); ++segment) suspects_.set(segment);
 }
 
+void Proof::carry_on_from(std::int64_t proven_ns, Stamps stamps) {
+  earlier_proven_ns_ = proven_ns;
+  earlier_stamps_ = std::move(stamps);
+}
+
 std::uint64_t Proof::digest(const disk::Stat& stat) {
   std::uint64_t sum = 0;
   for (const std::uint64_t field : {stat.device, stat.inode, stat.size, static_cast<std::uint64_t>(stat.modified_ns),
@@ -54,7 +59,8 @@ Time Proof::steady_at(Time now) {
 bool Proof::may_be_written(std::uint32_t entry, const disk::Stat& stat) const {
   const Seen& seen = seen_[entry];
   if (seen.digest != 0) return stat.names == seen.names || content_digest(stat) != seen.content_digest;
-  return earlier_proven_ns_ != 0 && stat.changed_ns > earlier_proven_ns_;
+  return earlier_proven_ns_ != 0 && stat.changed_ns > earlier_proven_ns_ &&
+         (stat.names == 1 || !earlier_stamps_.contains(stat.modified_ns));
 }
 
 void Proof::observe(std::uint32_t entry, const disk::Stat& stat) {

@@ -32,7 +32,8 @@ class Proof {
   // Files with this time of modification have not been written since the store dated them.
   void set_stamp(std::int64_t stamp_ns) { stamp_ns_ = stamp_ns; }
   // The last process had proven the copy, when no file had a later time of change than this. 0 if that is not known.
-  void carry_on_from(std::int64_t proven_ns) { earlier_proven_ns_ = proven_ns; }
+  // An update that is under way may since have linked files that bear one of these `stamps`.
+  void carry_on_from(std::int64_t proven_ns, Stamps stamps = {});
 
   // Never 0.
   static std::uint64_t digest(const disk::Stat& stat);
@@ -42,8 +43,10 @@ class Proof {
   [[nodiscard]] bool as_last_seen(std::uint32_t entry, const disk::Stat& stat) const;
   // It may have been written, although it looks the same.
   void suspect_file(std::uint32_t entry);
+  // It is to be read again, though nothing speaks of a write.
+  void suspect_segments(std::uint32_t entry);
   // A file that a program may have written since the whole copy was last proven. While there is one, the copy must not
-  // count as complete. Being seen to gain or lose a name, as in every update, makes a file no more than a suspect.
+  // count as complete. Gaining or losing a name, as in every update, makes a file no more than a suspect.
   [[nodiscard]] std::optional<std::uint32_t> written() const { return written_; }
   // The store itself changed the file. Unless it was surely `alone` in that, the file's segments are no longer proven.
   void changed_by_store(std::uint32_t entry, const disk::Stat& stat, bool alone);
@@ -86,12 +89,12 @@ class Proof {
 
   void remember(std::uint32_t entry, const disk::Stat& stat);
   [[nodiscard]] bool may_be_written(std::uint32_t entry, const disk::Stat& stat) const;
-  void suspect_segments(std::uint32_t entry);
 
   const bundle::Index& index_;
   std::vector<Seen> seen_;  // by entry
   std::optional<std::uint32_t> written_;
   std::int64_t earlier_proven_ns_ = 0;
+  Stamps earlier_stamps_;
   Bitmap proven_, suspects_, passed_;
   Bitmap from_medium_;  // segments that it has given since their files last changed
   std::map<std::uint32_t, std::vector<std::uint32_t>> cached_;

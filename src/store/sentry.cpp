@@ -19,7 +19,7 @@ Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<con
       watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
       right_(ledger.held.size()) {
   right_.set_range(0, right_.size(), true);
-  scrubber_.proof().carry_on_from(ledger.proven_ns);
+  scrubber_.proof().carry_on_from(ledger.proven_ns, ledger.stamps);
 }
 
 Time Sentry::step(Time now) {

@@ -35,6 +35,7 @@ Status Watcher::run() {
 
 void Watcher::forget() {
   survey_.rewind();
+  closings_.clear();
   faults_.clear();
   found_.clear();
 }
@@ -57,7 +58,8 @@ Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& st
   const bool open = (*file)->writers() == disk::Writers::some;
   const std::uint64_t closing = (*file)->last_closing();
   closings_.resize(tree_.entries().size());
-  if (std::exchange(closings_[entry], closing) != closing) proof_.suspect_file(entry);
+  const std::uint64_t earlier = std::exchange(closings_[entry], closing);
+  if (earlier != closing) earlier == 0 ? proof_.suspect_segments(entry) : proof_.suspect_file(entry);
   return open ? fault(entry) : Status{};
 }
 

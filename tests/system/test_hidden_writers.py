@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 from contextlib import contextmanager, suppress
 
 import pytest
@@ -157,3 +158,12 @@ def test_on_tmpfs_a_mapped_write_is_noticed_when_no_inotify_watch_is_left(fleet,
             write(WORK)
         wait_until(lambda: holders(peer.out / "_aside"))
         peer.stop()
+
+
+def test_on_tmpfs_an_untouched_copy_is_reported_complete_once(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "tree/records", 50_000).parent), fleet.machine()
+    with mounted("tmpfs", peer.out):
+        peer.start(peers=[source]).wait_for("complete")
+        time.sleep(6)  # for a few looks
+        peer.stop()
+    assert len(peer.events("complete")) == 1
