@@ -21,4 +21,10 @@ The test is strict, and covers both kinds of count. Its set-up did not make sure
 
 **Tests.** `tests/system/test_counted_once.py`, and `NorDoBothFaultsTogether`.
 
+**Still open,** each with a test in `test_open_go.py`. No further fix was attempted.
+
+- A machine that changes its state, name, folder and port. Only its network card is left, and a second peer on that machine, which must count, has the same.
+- The restored backup with both dates wrong. The count, the laptop's date and the saved roster's date then all give the wrong order, and the
+  four named runs do not reach. A laptop that restarted often, finished and was packed looks the same. Only a list of all runs would tell them apart.
+
 **Cost.** A card grows by about 40 bytes, in tags that older readers skip.

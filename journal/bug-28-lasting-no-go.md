@@ -17,11 +17,17 @@
 
 **Still open,** in `test_open_go.py`. Machines that share a name count only while they run. Telling them apart by their marks would count
 a broken laptop beside the spare that took its name, which is a false GO.
-The two histories give the same cards, so nothing can tell them apart.
+No cure is possible without that. In one history, laptop A finishes and is packed, and then B does the same under A's name. In the other, A
+finishes, is switched off and breaks, and its spare B takes its name. A sends nothing after it is off, so every peer gets the same bytes at the same
+times in both. Any rule gives both the same count, and two is false in the second. The cure is to give each laptop its own name.
 
 A silent laptop that missed an update did not count for a `--bundle` that its card omits. Peers now keep their last 16 lists of heads in memory, and a
 watcher asks for those of silent peers too (`test_kept_cards.py`). A keeper saves the lists that its cards name, so they outlast a restart.
 The cost is one more file, in fleets with many bundles. A list that no neighbour of the watcher has still gives no go.
 
 A publisher restored from a backup over 32 versions old cannot tell its last publication from one that it signed after the restore, which was ignored.
-Only a head that names it shows that, and a head has no room for all its ancestors. Dates would give a false GO with a wrong clock. No fix was attempted.
+Only a head that names it shows that, and a head has no room for all its ancestors. Dates would give a false GO with a wrong clock.
+With today's heads no safe rule exists. Take a version 1 that the fleet built on, and another version 1 that was signed after a restore to an empty
+folder. The record of each has the same form, and a head of version 35 from the same machine names neither. To excuse the first is to excuse the second,
+whose files never went out. A cure is possible with a new format: each version would carry the ids of all its ancestors in a page that a peer fetches
+and keeps. That was not attempted.

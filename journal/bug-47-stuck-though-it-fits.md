@@ -11,6 +11,9 @@
   gone. The handle and the files are closed when the drive goes. A drive must be a mount point. The import lets the
   store try again.
 - **Still open:** The two bundles. It needs `fallocate`, or one bundle giving up its progress. Not tried.
+  Giving up progress is ruled out. A reservation that is only in memory is given up already when it no longer fits, and
+  frees no block. So only blocks that are taken ahead can cure it. `Room` would have to stop counting them twice, and
+  they would have to be given back for a version that is overtaken, and not be taken where blocks can be shared.
   `test_open_setup.py` shows it.
 - **Wrong guess:** Closing the handle seemed enough, until the new test found the staged files open. Committing an
   installed copy as well erased the reason that `status` shows.

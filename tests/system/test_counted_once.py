@@ -59,8 +59,8 @@ def test_boxes_of_one_image_count_each_though_they_have_a_tunnel_or_bridge(fleet
     assert ask_json(fleet, office, "--expect", "3")["verified"] == 3
 
 
-@pytest.mark.parametrize(("card", "port", "counted"), [("01", 7400, 2), ("02", 7400, 3), ("01", 7401, 3)])
-def test_a_machine_with_all_new_folders_is_known_by_its_card_and_port(fleet, lab, cache, tmp_path, card, port, counted):
+def count_after_a_new_set_up(fleet, lab, tmp_path, card, port):
+    """The office, a laptop with card 01 on port 7400, and then one with a new name and folders."""
     network, office = lab.namespace(), fleet.machine()
     office.publish(write_random(tmp_path / "small", 100))
     network.start(office, "--name", "office", listen="127.0.0.1:7500")
@@ -76,7 +76,12 @@ def test_a_machine_with_all_new_folders_is_known_by_its_card_and_port(fleet, lab
         laptop.wait_for("complete")
         assert by_name(view())[name]["state"] == "verified"
         laptop.stop()
-    assert view()["verified"] == counted
+    return view()["verified"]
+
+
+@pytest.mark.parametrize(("card", "port", "counted"), [("01", 7400, 2), ("02", 7400, 3), ("01", 7401, 3)])
+def test_a_machine_with_all_new_folders_is_known_by_its_card_and_port(fleet, lab, cache, tmp_path, card, port, counted):
+    assert count_after_a_new_set_up(fleet, lab, tmp_path, card, port) == counted
 
 
 @pytest.mark.parametrize("starts_before", [1, 3])
@@ -99,8 +104,8 @@ def test_a_wrong_date_and_a_lost_count_of_starts_do_not_bring_back_a_copy(fleet,
     assert not laptop_counts(office.start("--name", "office"), "--expect", "2", code=1)  # from the saved roster alone
 
 
-@pytest.mark.parametrize("count", ["lost", "restored"])
-def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, office, cache, count):
+def counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count, **last_whole_run):
+    """The laptop's count of starts is lost or restored, and the watcher's date jumps ahead."""
     camp, laptop = join(fleet, office, "camp"), fleet.machine()
     camp.wait_for("complete")
     camp.stop()
@@ -108,7 +113,7 @@ def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, 
     for _ in range(7):
         assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
         backups.append((laptop.state / "starts").read_bytes())
-    laptop.start("--name", "laptop", peers=[office])
+    laptop.start("--name", "laptop", peers=[office], **last_whole_run)
     assert laptop_counts(office, "--expect", "3", "--wait", code=0)  # by now the office keeps this run's card
     shutil.rmtree(cache)
     laptop.stop()
@@ -126,7 +131,12 @@ def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, 
     office.process.send_signal(signal.SIGCONT)
 
     move_the_date(cache, HOUR_S)
-    assert not laptop_counts(office, "--expect", "9", code=1)
+    return laptop_counts(office, "--expect", "9", code=1)
+
+
+@pytest.mark.parametrize("count", ["lost", "restored"])
+def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, office, cache, count):
+    assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count)
 
 
 def test_a_loss_that_was_reported_outlasts_a_restart_of_its_keeper(fleet, office):

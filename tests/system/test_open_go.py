@@ -3,6 +3,8 @@
 import shutil
 
 from harness import expect, known_bug, write_random
+from test_counted_once import count_after_a_new_set_up, counts_after_a_loss_that_only_a_saved_roster_has
+from test_field import on_a_worse_machine
 from test_fleet import ask_json, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
@@ -26,3 +28,15 @@ def test_a_restored_publisher_that_has_signed_nothing_since_prevents_no_go(fleet
             shutil.copytree(source.state, restored.state)
     restored.start(peers=[source.start()]).wait_for("complete", version=35)
     expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
+
+
+@known_bug("a machine that gets a new state folder, name, output folder and port counts twice")
+def test_a_machine_that_changes_its_port_with_all_else_counts_once(fleet, lab, cache, tmp_path):
+    expect(count_after_a_new_set_up(fleet, lab, tmp_path, "01", 7401) == 2, "its earlier copy counts too")
+
+
+@known_bug("a laptop that is restored from a backup can be credited with a lost copy if two dates are wrong")
+def test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_are_wrong(fleet, office, cache):
+    ahead = on_a_worse_machine("SHIM_DATE_AHEAD")
+    counts = counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, "restored", env=ahead)
+    expect(not counts, "the run before the loss is taken for the later one")
