@@ -25,7 +25,9 @@ links explain the new times. I first removed it there too, and every update then
 On tmpfs the first look at a file's writers also passed for a write, so every install was doubted and reported twice. That broke the set-up of
 an earlier tester's script. A first look now makes only suspects (`test_on_tmpfs_an_untouched_copy_is_reported_complete_once`).
 
-**Tests.** `tests/system/test_rereading.py`, and `Reports.ARestartDoesNotMakeACopyCompleteWhoseDiskHadFailed`.
+**Tests.** `tests/system/test_rereading.py`, and `Reports.ARestartDoesNotMakeACopyCompleteWhoseDiskHadFailed`. The older version's part has
+`Succession.TheInstalledVersionDoesNotCountWhileAFileThatWasWrittenIsReadAgain`. A first test of the published file made its reads fail, and passed
+without the fix: a failed read is a flaw in a segment, and only a failed open is an error.
 
 **Cost.** After `touch`, `chmod` or `chgrp`, the copy shows as checking until those files have been read, and `complete` is then
 reported again. The hook does not run again. The peer keeps 16 bytes more for each file.

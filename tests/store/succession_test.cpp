@@ -240,6 +240,34 @@ TEST(Succession, AVersionThatWasBeingFetchedCanBeServedFromAFolder) {
   EXPECT_EQ(status_of(peer).newest.path, "/top");
 }
 
+// The bytes are the same, so no read ever fails.
+TEST(Succession, TheInstalledVersionDoesNotCountWhileAFileThatWasWrittenIsReadAgain) {
+  for (const bool while_stopped : {false, true}) {
+    SCOPED_TRACE(while_stopped);
+    Peer peer;
+    must(peer.start());
+    install(peer, file_v1());
+    peer.puts_left = 0;
+    peer.offer(file_v2());
+    peer.run(30s);
+    const auto counts = [&] {
+      return must(read_bundles(peer.disk.outside(), "/state")).at(0).installed.value().complete;
+    };
+    ASSERT_TRUE(counts());
+
+    if (while_stopped) peer.stop();
+    peer.disk.edit("/out/maps", 0, file_v1().files.at(""));
+    if (while_stopped) must(peer.start());
+    bool doubted = false;
+    peer.between_steps = [&] { doubted = doubted || !counts(); };
+    peer.run(30s);
+    EXPECT_TRUE(doubted);
+    EXPECT_THAT(peer.remarks, testing::Contains(HasSubstr("maps\" may have been changed")));
+    EXPECT_TRUE(counts());
+    peer.between_steps = nullptr;
+  }
+}
+
 TEST(Withdrawal, FreesAFullDiskKeepsAUsersFileAndLetsTheNameReturn) {
   const Release end = Release::withdrawal(3), again = unrelated(4);
   Peer peer;

@@ -5,6 +5,7 @@ import os
 import pytest
 from databases import tampered
 from harness import wait_until, write_random
+from test_read_copy import verified_in_fleet
 
 SIZE, EDIT_AT = 100_000_000, 90_000_000
 
@@ -78,3 +79,15 @@ def test_nor_does_one_that_the_previous_version_shares_and_whose_date_was_put_ba
     edit(tiles, forged=True)
     start_slowly(laptop, tiles)
     assert_incomplete_before_the_edit_is_read(laptop, SIZE + 1000)
+
+
+def test_nor_does_a_published_file_that_cannot_be_opened_to_be_read_again(fleet, tmp_path):
+    tiles = write_random(tmp_path / "tiles", 500_000)
+    office = fleet.source(tiles, "--name", "office", "--http", "0")
+    wait_until(lambda: verified_in_fleet(office, "office") == [1])
+    with tampered(office, "openat2", "error=EIO"):
+        fleet.machine().start(peers=[office])  # its request fails, so the office looks into it
+        office.wait_for_log("Input/output error")
+        wait_until(lambda: verified_in_fleet(office, "office") == [])
+        assert not office.status()[0]["complete"]
+    wait_until(lambda: verified_in_fleet(office, "office") == [1])
