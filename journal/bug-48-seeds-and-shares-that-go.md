@@ -1,6 +1,6 @@
 # Bug 48: a share or seed that hangs or goes stopped more than itself
 
-**Found by** models testing histories and the documents' caveats. Three of its forms are fixed, and one is open.
+**Found by** models testing histories and the documents' caveats. Four of its forms are fixed, and one is open.
 
 **A seed that is unplugged** was never fetched, since only a seed that had never been whole was given up. Now one that stays missing or empty
 for 20 s becomes a download, unless it lies at `OUT/NAME`. If it returns before anything has arrived, it is served in place again, so a
@@ -15,7 +15,12 @@ merely slow is still used. That costs a thread for each read. Test: `test_a_seed
 from the record of the last start, and claims it at the first use. So it joins the fleet and reports why its bundles are stuck. A first start
 has no such record, and waits after the warning. Test: `test_a_peer_starts_though_its_output_folder_does_not_answer`.
 
-**Open, and not attempted.** A seed that matches is checked and served in place, and those reads change the store's own state, so they cannot
-be left behind in the same way. It needs a file system in between that runs each call on another thread. Reading the seed once beforehand
-would only move the window. `tests/system/test_open_places.py` shows it. An
-export that is given as a seed is not guarded either.
+**A matching seed that hangs while it is checked** held up its bundle, since those reads change the store's own state and could not be
+left behind. We first thought that it needed a file system in between. It was enough to put all that a look changes into one shared
+object, `Source::Lookout`, which a look that hangs keeps. The comparison of names and the reads for neighbours are guarded too. The seed is
+then given up like one that differs. That costs a thread for each look, until the seed has once been complete. After that, programs may
+rely on it, and it is waited for like published files. Test: `test_a_matching_seed_that_hangs_while_it_is_checked_is_done_without`.
+
+**Open, and not attempted.** A start with no record of the drive waits while the output folder hangs, as `tests/system/test_open_places.py` shows.
+To take the path as it was typed would leave the mount point unknown. A hung share is often unmounted by force, and the peer would then install
+into the bare mount point. An export that is given as a seed is not guarded either.

@@ -31,6 +31,7 @@ class StoreThreads::Crew final : public store::Outputs, public std::enable_share
 
   Status open(store::Config config) {
     config.seed_guard = while_it_answers;
+    config.seed_disk = disk_;
     store_ = KESTREL_TRY(store::Store::open(*disk_, std::move(config), *this));
     return {};
   }

@@ -2,6 +2,7 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
+#include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
 #include "store/report.hpp"
@@ -243,10 +244,11 @@ Status Keeper::hold() {
   if (ledger.place == Place::published) in_place = ledger.path;
   // A seed is served in place unless that would throw away a download.
   if (ledger.place == Place::seed || (!ledger.in_out() && ledger.place == Place::staged && ledger.saved_bytes == 0)) {
-    for (const std::string& seed : seeds_) {
-      const std::string difference = Source::find_difference(context_.disk, seed, index_->tree, Place::seed);
-      if (difference.empty()) in_place = in_place.value_or(seed);
-      if (!difference.empty() && seed == ledger.path) context_.outputs.notify(Remark{difference});
+    for (const std::string& seed : std::vector(seeds_)) {
+      const std::optional<std::string> difference = find_difference(seed, Place::seed);
+      if (!difference) continue;
+      if (difference->empty()) in_place = in_place.value_or(seed);
+      if (!difference->empty() && seed == ledger.path) context_.outputs.notify(Remark{*difference});
     }
   }
   if (in_place) {
@@ -258,6 +260,18 @@ Status Keeper::hold() {
   index_fetch_.reset();
   stage_ = Stage::holding;
   return {};
+}
+
+std::optional<std::string> Keeper::find_difference(const std::string& top, Place place) {
+  const auto compare = [top, place, index = index_](disk::FileSystem& disk) {
+    return Source::find_difference(disk, top, index->tree, place);
+  };
+  auto difference = guarded(place == Place::seed ? context_.config.seed_guard : nullptr, context_.disk, top, compare);
+  if (difference) return difference;
+  context_.outputs.notify(hung_seed_remark(top));
+  std::erase(seeds_, top);
+  lapsed_seed_.clear();
+  return std::nullopt;
 }
 
 std::shared_ptr<Location> Keeper::offer(const std::string& top, const std::string& origin) {
@@ -335,9 +349,7 @@ void Keeper::return_to_place() {
   const Place place = lapsed_seed_.empty() ? Place::published : Place::seed;
   const std::string top = place == Place::seed ? lapsed_seed_ : ledger.origin;
   if (!staging() || ledger.in_out() || ledger.saved_bytes > 0 || download_->held().count() > 0) return;
-  if (top.empty() || !location_->origin.empty() ||
-      !Source::find_difference(context_.disk, top, index_->tree, place).empty())
-    return;
+  if (top.empty() || !location_->origin.empty() || find_difference(top, place) != "") return;
   download_.reset();
   feed_.reset();
   lapsed_seed_.clear();
@@ -379,6 +391,7 @@ Result<Time> Keeper::step_holding(Time now) {
     look_at_places_at_ = now + kLookAtPlacesEvery;
     if (source_) KESTREL_TRY(leave_place_if_out_exists());
   }
+  if (source_ && source_->hung()) std::erase(seeds_, location_->top);
   if (source_ && source_->disappointed()) start_over();
   if (source_ && source_->lapsed(now) && check_way(false)) {
     if (version_->ledger().place == Place::seed) lapsed_seed_ = location_->top;

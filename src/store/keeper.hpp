@@ -70,6 +70,8 @@ class Keeper {
   Time evict(Time now);
   // Gives up a download that has got nowhere, once the files are back whose absence began it.
   void return_to_place();
+  // As Source's. Nothing if `top` is a seed that hangs, which this version then does without.
+  std::optional<std::string> find_difference(const std::string& top, Place place);
   // The ledger is about another output folder than the peer's.
   void move_out_folder();
   void start_over();

@@ -7,6 +7,7 @@
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
+#include "store/guarded.hpp"
 #include "store/shelf.hpp"
 
 namespace kestrel::store {
@@ -70,7 +71,11 @@ SharedBytes Server::read(Location& location, std::uint32_t segment) {
   auto plain = std::make_shared<Bytes>(wanted.plain.bytes);
   for (const std::string* top : {&location.origin, &location.top}) {
     std::shared_lock gate(location.gate);
-    const bool filled = !top->empty() && bundle::read_stream(disk_, *top, location.index->tree, wanted.offset, *plain);
+    if (top->empty()) continue;
+    const auto fill = [index = location.index, from = *top, offset = wanted.offset, plain](disk::FileSystem& disk) {
+      return bundle::read_stream(disk, from, index->tree, offset, *plain).has_value();
+    };
+    const bool filled = guarded(location.guard, disk_, *top, fill).value_or(false);
     gate.unlock();
     if (filled && wanted.plain.matches(*plain)) return plain;
   }

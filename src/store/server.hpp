@@ -17,8 +17,9 @@ struct Location {
   std::string origin;                        // the published files, while they are being copied to `top`
   std::string shelf;                         // see shelf.hpp
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
-  // The serve lane holds this shared while it has a file open. The work lane holds it to change `top`, and for the
-  // length of a lease, which no other open handle may overlap.
+  bundle::Guard guard;                       // while `top` is a seed that would be given up if it hung
+  // The serve lane holds this shared while it has a file open. The work lane holds it to change `top` or `guard`, and
+  // for the length of a lease, which no other open handle may overlap.
   std::shared_mutex gate;
 };
 

@@ -3,6 +3,7 @@
 #include "bundle/names.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
+#include "store/guarded.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -48,16 +49,42 @@ class Inspector final : public Survey::Visitor {
 
 }  // namespace
 
+Source::Lookout::Lookout(const Context& context, const VersionId& version, std::shared_ptr<Location> place,
+                         bool may_outlast)
+    : own_disk(may_outlast ? context.config.seed_disk : nullptr),
+      disk(own_disk ? *own_disk : context.disk),
+      location(std::move(place)),
+      scrubber(disk, *location),
+      watcher(disk, location->index->tree, scrubber.proof(), location->top),
+      slices(context.disk, context.config.state, version, *location->index) {}
+
+template <class Task>
+auto Source::look(Task task) -> std::optional<std::invoke_result_t<Task, Lookout&>> {
+  if (hung_) return std::nullopt;
+  auto answer = guarded(location_->guard, context_.disk, location_->top,
+                        [task, lookout = lookout_](disk::FileSystem&) { return task(*lookout); });
+  if (answer) return answer;
+  hung_ = true;
+  complaint_ = hung_seed_remark(location_->top).message;
+  context_.outputs.notify(Remark{complaint_});
+  return std::nullopt;
+}
+
+void Source::set_guard(bundle::Guard guard) {
+  const std::scoped_lock gate(location_->gate);
+  location_->guard = std::move(guard);
+}
+
 Source::Source(const Context& context, Account& account, std::shared_ptr<Location> location, Place place)
     : context_(context),
       account_(account),
       location_(std::move(location)),
       index_(*location_->index),
       place_(place),
-      scrubber_(context.disk, *location_),
+      lookout_(std::make_shared<Lookout>(context, account.id(), location_, place == Place::seed)),
+      scrubber_(lookout_->scrubber),
       proof_(scrubber_.proof()),
-      watcher_(context.disk, index_.tree, proof_, location_->top),
-      slices_(context.disk, context.config.state, account.id(), index_),
+      watcher_(lookout_->watcher),
       held_(static_cast<std::uint32_t>(index_.segments.size())),
       unannounced_(held_) {
   const Bitmap none = held_;
@@ -66,6 +93,7 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
     held_ = ledger.held;
     proof_.carry_on_from(ledger.proven_ns);
   }
+  if (place == Place::seed) set_guard(context.config.seed_guard);
   for (auto at = held_.find(false); at < held_.size(); at = held_.find(false, at + 1)) unannounced_.set(at);
   context.outputs.notify(Planned{account.id(), std::make_shared<const std::vector<BlobRef>>(index_.blobs()), held_,
                                  unannounced_, none, none});
@@ -85,9 +113,17 @@ void Source::set_obstacle(const std::string& obstacle) {
   context_.outputs.notify(Remark{obstacle});
 }
 
+void Source::doubt(std::uint32_t segment) {
+  look([segment](Lookout& lookout) {
+    lookout.scrubber.doubt(segment);
+    return true;
+  });
+}
+
 bool Source::lapsed(Time now) const { return now - kPatience >= away_since_; }
 
 Result<Time> Source::step(Time now) {
+  if (hung_) return now;
   away_since_ = !complaint_.empty() && is_away(context_.disk, location_->top) ? std::min(away_since_, now) : kNever;
   if (proof_.written()) withdraw_completion();
   // The rest may take minutes to read.
@@ -109,17 +145,21 @@ Result<Time> Source::step(Time now) {
   } else if (now < scrubber_.survey_at()) {
     const Time scrub_at = completed_ ? scrubber_.scrub(now) : kNever;
     return std::min({finish_at, scrubber_.survey_at(), scrub_at, scrubber_.retry_failed(now, held_)});
-  } else if (const Result<bool> round_done = watcher_.step(); round_done.value_or(true)) {
-    if (!round_done) withdraw_completion();
+  } else if (const auto round_done = look([](Lookout& lookout) { return lookout.watcher.step(); });
+             round_done && round_done->value_or(true)) {
+    if (!*round_done) withdraw_completion();
     scrubber_.end_survey(now + watcher_.pause());
   }
-  if (!watcher_.faults().empty()) withdraw_completion();  // and finish() says why
+  if (!hung_ && !watcher_.faults().empty()) withdraw_completion();  // and finish() says why
   return now;
 }
 
 Status Source::check(std::uint32_t segment) {
-  const std::vector<Flaw> flaws =
-      KESTREL_TRY(scrubber_.check(segment, std::bind_front(&SliceRecorder::note, &slices_))).flaws;
+  auto checked = look([segment](Lookout& lookout) {
+    return lookout.scrubber.check(segment, std::bind_front(&SliceRecorder::note, &lookout.slices));
+  });
+  if (!checked) return {};
+  const std::vector<Flaw> flaws = KESTREL_TRY(std::move(*checked)).flaws;
   const bool right = flaws.empty();
   const bool changed = held_.set(segment, right);
   if (!unannounced_.set(segment, false) && !changed) return {};
@@ -154,14 +194,14 @@ void Source::complain(const std::string& problem, bool is_damage) {
                 : fmt::format("{} is served, but does not count as complete yet: {}", version, problem)});
 }
 
-std::string Source::inspect() {
-  if (const Status watched = watcher_.run(); !watched) return watched.error().message;
-  const std::set<std::uint32_t>& faults = watcher_.faults();
-  if (faults.empty() && place_ == Place::published) return "";
-  std::string difference = Inspector(location_->top, index_.tree).run(context_.disk, place_);
+std::string Source::Lookout::inspect(Place place) {
+  if (const Status watched = watcher.run(); !watched) return watched.error().message;
+  const std::set<std::uint32_t>& faults = watcher.faults();
+  if (faults.empty() && place == Place::published) return "";
+  std::string difference = Inspector(location->top, location->index->tree).run(disk, place);
   if (!difference.empty() || faults.empty()) return difference;
-  const std::string path = disk::join(location_->top, index_.tree.path(*faults.begin()));
-  if (!disk::unfolded_log(context_.disk, path).value_or(std::nullopt)) {
+  const std::string path = disk::join(location->top, location->index->tree.path(*faults.begin()));
+  if (!disk::unfolded_log(disk, path).value_or(std::nullopt)) {
     return fmt::format("a program has {} open for writing, and on this file system its writes need not show",
                        bundle::shown(path));
   }
@@ -170,15 +210,16 @@ std::string Source::inspect() {
 
 Status Source::finish() {
   const auto sound = [&] {
-    const std::string difference = inspect();
-    if (!difference.empty()) complain(difference);
-    if (difference.empty() && !proof_.proven().all()) finish_at_ = kLongAgo;
-    return difference.empty() && proof_.proven().all();
+    const auto difference = look([place = place_](Lookout& lookout) { return lookout.inspect(place); });
+    if (!difference) return false;
+    if (!difference->empty()) complain(*difference);
+    if (difference->empty() && !proof_.proven().all()) finish_at_ = kLongAgo;
+    return difference->empty() && proof_.proven().all();
   };
   if (!sound()) return {};
   if (!proof_.cached().empty()) {
-    const Status readable = scrubber_.retry_cached();
-    if (!readable) complain(readable.error().message, false);
+    const auto readable = look([](Lookout& lookout) { return lookout.scrubber.retry_cached(); });
+    if (readable && !*readable) complain(readable->error().message, false);
     return {};
   }
   complaint_.clear();
@@ -187,13 +228,14 @@ Status Source::finish() {
   unsaved_ = true;
   KESTREL_TRY(commit());
   if (!sound() || !obstacle_.empty()) return {};  // again, since the sync took time
+  if (location_->guard) set_guard({});            // programs may now rely on these files, so they are waited for
   completed_ = was_whole_ = true;
   context_.outputs.notify(Completed{account_.id(), location_->top});
   return {};
 }
 
 Status Source::commit() {
-  if (!unsaved_) return {};
+  if (!unsaved_ || hung_) return {};
   account_.set_place(place_, location_->top);
   KESTREL_TRY(account_.save_index(index_));
   std::uint64_t held_bytes = 0;
@@ -205,7 +247,7 @@ Status Source::commit() {
   account_.set_problem(complaint_.empty() ? obstacle_ : complaint_);
   KESTREL_TRY(account_.save());
   unsaved_ = false;
-  slices_.save();
+  lookout_->slices.save();
   return {};
 }
 

@@ -21,7 +21,7 @@ class Source final : public Holding {
   Result<Time> step(Time now) override;
   Status recover() override { return commit(); }
   Status commit() override;
-  void doubt(std::uint32_t segment) override { scrubber_.doubt(segment); }
+  void doubt(std::uint32_t segment) override;
   [[nodiscard]] bool completed() const override { return completed_; }
   void withdraw_completion() override;
 
@@ -29,14 +29,32 @@ class Source final : public Holding {
   void set_obstacle(const std::string& obstacle);
   // A seed that has not been whole since this process began is only good for its parts.
   [[nodiscard]] bool disappointed() const { return place_ == Place::seed && !was_whole_ && !complaint_.empty(); }
+  // It is disappointed because the seed has stopped answering.
+  [[nodiscard]] bool hung() const { return hung_; }
   // Whether the files have been away for more than a moment. Changed files do not lapse: a program may be reading
   // them, and a copy elsewhere would hide that.
   [[nodiscard]] bool lapsed(Time now) const;
 
  private:
+  // All that a look at the files changes. A look that hangs keeps it, and the Source then touches it no more.
+  struct Lookout {
+    Lookout(const Context& context, const VersionId& version, std::shared_ptr<Location> place, bool may_outlast);
+    // How the files differ from what was signed, as far as can be seen without reading them.
+    std::string inspect(Place place);
+
+    std::shared_ptr<disk::FileSystem> own_disk;
+    disk::FileSystem& disk;
+    std::shared_ptr<Location> location;
+    Scrubber scrubber;
+    Watcher watcher;
+    SliceRecorder slices;  // an earlier release kept no such record
+  };
+
+  // Runs a task on the Lookout. Nothing if the seed has hung, now or before.
+  template <class Task>
+  auto look(Task task) -> std::optional<std::invoke_result_t<Task, Lookout&>>;
+  void set_guard(bundle::Guard guard);
   Status check(std::uint32_t segment);
-  // How the files differ from what was signed, as far as can be seen without reading them.
-  std::string inspect();
   Status finish();
   [[nodiscard]] bool recorded_complete() const {
     return account_.ledger().place == place_ && account_.ledger().complete;
@@ -48,16 +66,16 @@ class Source final : public Holding {
   std::shared_ptr<Location> location_;
   const bundle::Index& index_;
   Place place_;
-  Scrubber scrubber_;
+  std::shared_ptr<Lookout> lookout_;
+  Scrubber& scrubber_;
   Proof& proof_;
-  Watcher watcher_;
-  SliceRecorder slices_;  // an earlier release kept no such record
+  const Watcher& watcher_;
   Bitmap held_, unannounced_;
   std::string complaint_;  // the last one made
   std::string obstacle_;
   bool unsaved_ = false;
   bool in_doubt_ = false;  // something has spoken against the files since they last passed
-  bool completed_ = false, was_whole_ = false;
+  bool completed_ = false, was_whole_ = false, hung_ = false;
   Time finish_at_ = kLongAgo, away_since_ = kNever;
 };
 

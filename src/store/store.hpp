@@ -44,7 +44,8 @@ struct Config {
   bool out_hangs = false;              // it did not answer just now, so it is claimed only when it is first used
   // How to read those seeds whose files do not hold their plain bytes.
   std::vector<bundle::LocalCopy> sealed_seeds;
-  bundle::Guard seed_guard;  // without one, a seed that hangs while it gives its bytes holds up that bundle
+  bundle::Guard seed_guard;                     // without one, a seed that hangs while it is read holds up that bundle
+  std::shared_ptr<disk::FileSystem> seed_disk;  // comes with the guard, for tasks that may outlast the store
   // Whether that bundle's --on-complete command is running, so that its files must stay. Called on any thread.
   std::function<bool(const std::string& name)> hook_holds;
   std::size_t open_files_max = 1600;  // of the process

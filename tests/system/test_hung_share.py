@@ -81,6 +81,21 @@ def test_a_seed_that_hangs_while_it_gives_its_bytes_is_done_without(fleet, tmp_p
     assert peer.stop() == 0
 
 
+def test_a_matching_seed_that_hangs_while_it_is_checked_is_done_without(fleet, tmp_path, share):
+    peer = fleet.machine().start("--seed-from", write_tree(share / "maps"), env=with_share(share))
+    share.with_suffix(".frail").touch()
+    fleet.source(write_tree(tmp_path / "maps"), peers=[peer])
+    wait_until(share.with_suffix(".waiting").exists)
+    assert peer.wait_for("complete")["path"] == str(peer.out / "maps")
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "maps")
+    assert f'"{share}/maps" does not answer' in peer.log()
+    for sign in (".frail", ".away"):  # the look that was left behind now goes on
+        path = share.with_suffix(sign)
+        path.rmdir() if path.is_dir() else path.unlink()
+    peer.verify()
+    assert peer.stop() == 0
+
+
 def test_status_names_an_output_folder_that_does_not_answer(fleet, tmp_path, share):
     laptop = fleet.machine()
     laptop.out = share / "out"
