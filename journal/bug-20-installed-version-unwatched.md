@@ -18,4 +18,7 @@ that is served in place is not watched, so the fleet's view no longer lists it a
 update still has to fetch. It ends as soon as it is stuck, and the next may begin after a minute, or four times as long as the last one took.
 The update pauses meanwhile, and its unsaved packets of up to 3 s are fetched again. Tests: the first two in `tests/system/test_waits.py`.
 
-**What remains.** A wrong mode or a database's log alone still waits for the update.
+**A wrong mode or a database's log alone still waited,** since the Node looked only for lost segments. The `Sentry` now also says when
+every byte has passed and a fault remains. That counts as damage of one segment, and needs no neighbour. It is said only after the reading,
+or a deleted tree would pass for a small repair. A program that holds such a repair up costs the update one short pause a minute.
+Tests: `test_a_wrong_mode_is_put_right_...` and `test_a_log_that_a_program_left_...` in `test_waits.py`. Both failed before.

@@ -48,6 +48,11 @@ void Targets::on_modified(const bundle::SignedHead& head, bool stands) {
     pursuit->second.left_modified = stands;
 }
 
+void Targets::on_watched(const store::Watched& watched) {
+  if (const auto pursuit = pursuits_.find(watched.head->name); pursuit != pursuits_.end())
+    pursuit->second.blemished = watched.blemished ? std::optional(watched.version) : std::nullopt;
+}
+
 void Targets::end_mending(Time now, Pursuit& pursuit) {
   const Time since = std::exchange(pursuit.mending_since, kLongAgo);
   if (since != kLongAgo) pursuit.may_mend_at = now + std::max(kMendingGapMin, kMendingShare * (now - since));
@@ -121,16 +126,22 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
   const bool starved = !has_holder(wanted) && pursuit.starved == wanted.id();
   if (pursuit.aim && pursuit.aim->id() == installed->head.id()) {
     // An update that can be had never waits for a repair that is stuck.
-    const bool moving = has_holder(installed->head) && !assembly.blocked && !pursuit.left_modified &&
-                        now - pursuit.quiet_since < kStarvedAfter;
-    if (now - pursuit.mending_since < kMendingLasts && (starved || moving)) return &installed->head;
+    const bool supplied = has_holder(installed->head) || !assembly.blobs || !assembly.lacking();
+    const bool moving =
+        supplied && !assembly.blocked && !pursuit.left_modified && now - pursuit.quiet_since < kStarvedAfter;
+    if (now - pursuit.mending_since < kMendingLasts && ((starved && !pursuit.only_blemished) || moving))
+      return &installed->head;
     if (starved) pursuit.starved.reset();
     return nullptr;
   }
   const auto& held = assembly.segments.marks()[wire::Mark::held];
-  if (!assembly.blobs || assembly.segments.hidden() || held.all() || !has_holder(installed->head)) return nullptr;
-  const std::uint64_t damage = std::uint64_t{held.size() - held.count()} * assembly.segment_bytes_mean();
-  if (!starved && (now < pursuit.may_mend_at || kMendingShare * damage >= bytes_to_fetch(wanted))) return nullptr;
+  if (!assembly.blobs || assembly.segments.hidden()) return nullptr;
+  if (held.all() ? pursuit.blemished != installed->head.id() : !has_holder(installed->head)) return nullptr;
+  const std::uint64_t damage = std::max<std::uint64_t>(held.size() - held.count(), 1) * assembly.segment_bytes_mean();
+  const bool urgent = starved && !held.all();
+  if (!urgent && (now < pursuit.may_mend_at || kMendingShare * damage >= bytes_to_fetch(wanted))) return nullptr;
+  pursuit.blemished.reset();
+  pursuit.only_blemished = held.all();
   pursuit.mending_since = now;
   pursuit.left_modified = false;
   return &installed->head;

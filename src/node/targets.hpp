@@ -21,6 +21,7 @@ class Targets {
   void on_target_opened(Time now, const bundle::SignedHead& head);
   void on_progress(const catalogue::Version& version, std::uint64_t saved_bytes);
   void on_modified(const bundle::SignedHead& head, bool stands);
+  void on_watched(const store::Watched& watched);
   void on_completed(Time now, const bundle::SignedHead& head);
 
   // Looks again at the bundles that are not up to date, and at what neighbours fetch. Call it every second or so.
@@ -33,13 +34,15 @@ class Targets {
   struct Pursuit {
     std::optional<bundle::SignedHead> aim;  // the store's target, or the one that it has been given since
     std::optional<bundle::SignedHead> opened;
-    std::uint64_t saved_bytes = 0;             // of the target
-    Time quiet_since = kLongAgo;               // it has wanted packets since, and has had none
-    unsigned given_up = 0;                     // unfinished versions, since the last whole one
-    std::optional<bundle::VersionId> starved;  // the newest, if it has been tried and nothing came
-    Time mending_since = kLongAgo;             // the installed version
-    Time may_mend_at = kLongAgo;               // at the cost of an update that can be had
-    bool left_modified = false;                // the store does not repair it, because of a program
+    std::uint64_t saved_bytes = 0;               // of the target
+    Time quiet_since = kLongAgo;                 // it has wanted packets since, and has had none
+    unsigned given_up = 0;                       // unfinished versions, since the last whole one
+    std::optional<bundle::VersionId> starved;    // the newest, if it has been tried and nothing came
+    Time mending_since = kLongAgo;               // the installed version
+    Time may_mend_at = kLongAgo;                 // at the cost of an update that can be had
+    bool left_modified = false;                  // the store does not repair it, because of a program
+    std::optional<bundle::VersionId> blemished;  // the installed version, if its repair needs no neighbour
+    bool only_blemished = false;                 // that is why it is being mended
   };
   // What neighbours say of one version.
   struct Supply {

@@ -205,6 +205,7 @@ struct Watched {
   VersionId version;
   bundle::SignedHead head;
   bool sound;
+  bool blemished = false;  // every byte has passed, but it needs a repair, as of a mode or a database's log
 };
 // The store cannot take data now, for this reason. The same notice without a reason says that it can again.
 struct Blocked {

@@ -28,13 +28,14 @@ Time Sentry::step(Time now) {
   if (now < paused_until_) return paused_until_;
   const Result<Time> next = look(now);
   if (!next) {
-    tell(not_whole(next.error().message));
+    tell(not_whole(next.error().message), false);
     watcher_.forget();
     scrubber_.end_survey(kLongAgo);
     return paused_until_ = now + watcher_.pause();
   }
   const bool checked = scrubber_.surveyed_once() && scrubber_.proof().proven().all();
-  if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem));
+  const bool blemished = checked && !watcher_.faults().empty();
+  if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem), blemished);
   return *next;
 }
 
@@ -77,10 +78,10 @@ std::string Sentry::not_whole(const std::string& reason) const {
   return fmt::format("{}, so version {} of {} is not whole here", reason, head_->number, head_->name);
 }
 
-void Sentry::tell(std::string problem) {
-  if (problem == problem_) return;
-  context_.outputs.notify(Watched{head_.id(), head_, problem.empty()});
-  if (!problem.empty()) context_.outputs.notify(Remark{problem});
+void Sentry::tell(std::string problem, bool blemished) {
+  if (std::exchange(blemished_, blemished) == blemished && problem == problem_) return;
+  context_.outputs.notify(Watched{head_.id(), head_, problem.empty(), blemished});
+  if (!problem.empty() && problem != problem_) context_.outputs.notify(Remark{problem});
   problem_ = std::move(problem);
 }
 

@@ -25,7 +25,7 @@ class Sentry {
   [[nodiscard]] bool complete(const Ledger& ledger) const;
   [[nodiscard]] std::string find_problem() const;
   [[nodiscard]] std::string not_whole(const std::string& reason) const;
-  void tell(std::string problem);
+  void tell(std::string problem, bool blemished);
 
   const Context& context_;
   bundle::SignedHead head_;
@@ -35,6 +35,7 @@ class Sentry {
   Bitmap right_;
   std::map<std::uint32_t, std::string> wrong_;  // by segment
   std::optional<std::string> problem_;          // empty once every byte has passed
+  bool blemished_ = false;
   std::optional<std::uint32_t> failed_;
   Time paused_until_ = kNever, read_at_ = kLongAgo;
 };

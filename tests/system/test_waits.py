@@ -1,5 +1,6 @@
 """What is waiting holds up nothing else: not a repair, not a go, and not another bundle."""
 
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -40,6 +41,31 @@ def test_the_installed_version_is_repaired_during_a_slow_update(updating, tmp_pa
     assert snapshot(updating.out / "maps") == snapshot(tmp_path / "v1")
     wait_for_the_update_to_go_on(updating)
     assert not [event for event in updating.events("discarded") if event["version"] == 2]
+
+
+def test_a_wrong_mode_is_put_right_during_a_slow_update(updating, tmp_path):
+    (updating.out / "maps/tool").chmod(0o444)
+    wait_until(lambda: (updating.out / "maps/tool").stat().st_mode & 0o100)
+    wait_for_the_update_to_go_on(updating)
+    assert snapshot(updating.out / "maps") == snapshot(tmp_path / "v1")
+    assert not [event for event in updating.events("discarded") if event["version"] == 2]
+
+
+def test_a_log_that_a_program_left_is_set_aside_during_a_slow_update(fleet, tmp_path):
+    source = fleet.source(with_database(tmp_path / "v1", 500_000))
+    peer = fleet.machine().start("--down", "2mbit", peers=[source])
+    peer.wait_for("complete")
+    shutil.copytree(tmp_path / "v1", tmp_path / "v2")
+    source.publish(write_random(tmp_path / "v2/more", 100_000_000, 5).parent)
+    peer.wait_for("progress", lambda event: event["packets_innovative"], version=2)
+    with closing(sqlite3.connect(shutil.copy(tmp_path / "v1/a.db", tmp_path / "own.db"))) as database:
+        database.executescript("pragma journal_mode=wal; insert into t values (1)")
+        log = (tmp_path / "own.db-wal").read_bytes()
+        shutil.copy(tmp_path / "own.db-wal", tmp_path / "left").rename(peer.out / "maps/a.db-wal")
+    wait_until(lambda: not (peer.out / "maps/a.db-wal").exists())
+    wait_for_the_update_to_go_on(peer)
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
+    assert log in [path.read_bytes() for path in peer.out.glob("_aside/**/a.db-wal")]
 
 
 def test_an_update_does_not_wait_for_a_repair_that_a_program_holds_up(updating):
