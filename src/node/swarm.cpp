@@ -251,6 +251,7 @@ void Swarm::notify_version(Time now, const catalogue::Version& version, const st
                    targets_.on_completed(now, version.head);
                  },
                  [&](const store::Modified& modified) { targets_.on_modified(version.head, modified.stands); },
+                 [&](const store::Watched& watched) { targets_.on_watched(watched); },
                  [&](const store::Planned& planned) { assembler_.on_planned(slot, planned); },
                  [&](const store::Held& held) { assembler_.on_held(slot, held); },
                  [&](const store::Lost& lost) { assembler_.on_lost(slot, lost); },
