@@ -39,3 +39,12 @@ for which the peer has neither a lease nor the whole process table needs a resta
 - By reading, and not shown: an open that is held up in the kernel for longer than the grace and the sync; a kill of the peer while a program waits at
   the barrier; an idle encrypted database with an unusual name and no log; a connection that is made after the awaited restart and has read nothing;
   and a write to another file of the new tree in the moment before a move back, if the next tries fail too, since the staged tree's check then undoes it.
+
+**What a model testing the store then found in the stoppers.** The peer said `complete`, ran the hook and gave 0 while they made the new database
+unopenable. It now waits until the watcher has lifted them, which the test of two programs asserts and was seen to fail on. They also moved to
+`_aside` with a changed staged database. They are now removed first, which has no test of its own.
+
+The same model lost rows in four more cases of two programs: an old version with a rollback journal whose programs or successor use WAL (two cases), a
+new version with a signed `-wal`, and a peer that is killed during its 8 s. So the sentence above about rollback journals holds only if both versions
+keep them. **These are open, and no fix was built.** `test_open_switch.py` shows one. A cure for all would be to switch with the new database
+unopenable and put it in place afterwards, so that only one side of the switch can have a program. Every reader would then get an error for 50 ms in each update.

@@ -14,3 +14,7 @@ encrypted database, is copied before it is set aside.
 
 **Cost.** Without reflinks, each update and repair writes a copy of every database, and needs room for it. That includes maps in `.mbtiles` and `.gpkg` files.
 Nothing more is fetched.
+
+**The first fix left a hole**, which a model testing the store found. A read-only viewer leaves an empty `-wal` and a `-shm` in the publisher's folder.
+They were signed, and then linked like any unchanged file, so two databases shared one log, and 20 of 20 rows were lost. No file with a companion's name is linked
+now. `test_a_log_that_was_signed_is_not_shared_between_versions` failed before, and both of the finder's cases pass.

@@ -15,3 +15,7 @@ may not read gets no copy, and the log says so.
 **Not done.** `CAP_LEASE` would spare the service all this. But it lets a peer that has been broken into delay the writers of any file that it can read,
 and `publish` compares its own capabilities with the peer's. The peer's own files on a share still move at once: no restart proves anything about
 another machine.
+
+**The copy caused two new bugs**, found by a model testing the store. It took the room that an update needed, and a folder that did not fit was copied
+again and again, 1.6 GB in 20 s. The original is safe where it is, so a copy is now made only if it takes under a tenth of the free room.
+`test_no_copy_of_another_users_file_takes_much_of_the_free_room` failed before, and both of the finder's scripts pass.

@@ -12,7 +12,8 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::uint64_t kNamedMax = 1000;
-constexpr int kCopiesMax = 10;  // of a file that keeps changing
+constexpr int kCopiesMax = 10;                         // of a file that keeps changing
+constexpr std::uint64_t kFreeBytesPerCopiedByte = 10;  // the original is safe, so a copy must not crowd out an update
 constexpr std::uint64_t kMemoBytesMax = 1 << 10;
 
 std::map<std::uint64_t, std::string> by_number(disk::FileSystem& disk, const std::string& out,
@@ -163,6 +164,12 @@ Status Aside::copy(std::vector<std::string> paths, std::int64_t since_ns) {
   disk::FileSystem& disk = context_.disk;
   if (!needs_copies(paths, since_ns)) return {};
   std::erase_if(paths, [&](const std::string& path) { return !exists(disk, path).value_or(true); });
+  std::uint64_t room = KESTREL_TRY(disk.free_bytes(disk::parent_of(top_))) / kFreeBytesPerCopiedByte;
+  const auto overflows = [&](const std::string& /*path*/, const disk::Stat& stat) {
+    return stat.size > std::exchange(room, room - std::min(room, stat.size));
+  };
+  if (std::ranges::any_of(paths, [&](const std::string& path) { return any_file(disk, path, overflows); }))
+    return failure(Error::Kind::no_space, "it would take over a tenth of the free room");
   // All are copied first, so that a failure begins no batch.
   const std::string spare = top_ + std::string(paths::kCopySuffix);
   const auto spare_for = [&](const std::string& path) { return disk::join(spare, disk::name_of(path)); };

@@ -237,7 +237,8 @@ Status Download::finish_staged() {
   if (!installed() && !ledger_.switching && !unmark_switch(context_, ledger_.head)) account_.set_switching(true);
   KESTREL_TRY(std::move(done));
   if (!ready) return commit();
-  return stager_.whole() ? announce_complete(files.changed_ns()) : installer_.settle();
+  if (installer_.left_stoppers()) withdraw_completion();
+  return stager_.whole() && !installer_.left_stoppers() ? announce_complete(files.changed_ns()) : installer_.settle();
 }
 
 Status Download::finish_installed() {

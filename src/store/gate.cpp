@@ -152,6 +152,7 @@ bool Gate::leave_behind(const Database& database) {
 // A program that the barrier has stopped gets the file that it found, whatever the name means by then. So the name must
 // mean that file again before the program is let through.
 Status Gate::pass(const Move& move) {
+  left_stoppers_ = false;
   KESTREL_TRY(leaving_.refresh());
   std::vector<Database> old_ones = leaving_.list();
   std::vector<Database> new_ones = coming_.list();
@@ -169,6 +170,7 @@ Status Gate::pass(const Move& move) {
     Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), patience));
     if (patience == kPatience && !behind.with(disk::Writers::some).empty() &&
         std::erase_if(old_ones, [&](const Database& database) { return leave_behind(database); }) > 0) {
+      left_stoppers_ = true;
       patience = kQuiet;
       continue;
     }

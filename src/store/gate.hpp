@@ -27,6 +27,8 @@ class Gate {
   // Follows a successful approach. It makes the move, or fails as that does, or with the move's own error. After a
   // failure the move has been undone, unless that failed too, or a program is already opening a new database.
   Status pass(const Move& move);
+  // Whether the latest move has left a new database with stoppers, so that programs cannot use it yet.
+  [[nodiscard]] bool left_stoppers() const { return left_stoppers_; }
 
  private:
   class Guard;
@@ -41,7 +43,8 @@ class Gate {
   disk::FileSystem& disk_;
   std::string top_, arriving_;
   Databases leaving_, coming_;
-  std::size_t guarded_max_;         // open files for each tree. Any more databases are only watched on the approach
+  std::size_t guarded_max_;  // open files for each tree. Any more databases are only watched on the approach
+  bool left_stoppers_ = false;
   int stragglers_ = 0;              // opens of an old database that showed only some time after a move
   std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does
 };

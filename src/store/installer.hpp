@@ -23,6 +23,7 @@ class Installer {
   Status undo();
   // While installed: gives what was replaced its lasting name, or removes a repair that was only begun.
   Status settle();
+  [[nodiscard]] bool left_stoppers() const { return gate_.left_stoppers(); }
 
  private:
   Status move_in();

@@ -6,6 +6,7 @@
 #include "disk/files.hpp"
 #include "store/databases.hpp"
 #include "store/dates.hpp"
+#include "store/in_use.hpp"
 #include "store/stray_logs.hpp"
 
 namespace kestrel::store {
@@ -112,6 +113,7 @@ Result<bool> Linker::link() {
   if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
   // Each name of a database would get a log of its own, and SQLite would apply each to the other's pages.
   if (candidate_->stat.size % kLeastPageBytes == 0 && is_database(disk_, source)) return false;
+  if (principal_of(source) != source) return false;  // nor may two databases share a log that was signed
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
   const Modes::Wanted wanted = KESTREL_TRY(files_.modes().wanted(entry_));
   disk::Stat read_only = candidate_->stat;

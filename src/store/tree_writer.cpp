@@ -8,6 +8,7 @@
 #include "store/in_use.hpp"
 #include "store/paths.hpp"
 #include "store/staging_mark.hpp"
+#include "store/stoppers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -272,6 +273,7 @@ Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared, bool set_asi
     if (!copy->clone(0, shared, 0, stat.size)) KESTREL_TRY(copy_range(shared, *copy, 0, stat.size));
     KESTREL_TRY(copy->sync());
     if (set_aside) {
+      KESTREL_TRY(remove_stoppers(disk, path_of(entry)));
       std::vector paths{path_of(entry)};
       for (const std::string_view suffix : kCompanionSuffixes) paths.push_back(path_of(entry) + std::string(suffix));
       KESTREL_TRY(aside_.move(std::move(paths)));

@@ -50,3 +50,13 @@ def test_a_shared_file_that_is_set_aside_with_a_log_is_parted_from_the_installed
     site.peer.stop()
     installed.write_bytes(b"later work")
     assert log.with_name("secret").read_bytes() == signed
+
+
+def test_a_log_that_was_signed_is_not_shared_between_versions(fleet):
+    site = Site(fleet)
+    with closing(sqlite3.connect(f"file:{site.top / 'notes'}?mode=ro", uri=True)) as viewer:
+        viewer.execute("select * from note")  # which leaves an empty log and its index
+    for _ in range(2):
+        update_another_file(site)
+    site.peer.stop()
+    assert [site.database.with_name(f"notes-{end}").stat().st_nlink for end in ("wal", "shm")] == [1, 1]

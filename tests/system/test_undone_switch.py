@@ -140,6 +140,7 @@ def test_two_programs_that_open_a_database_on_either_side_of_the_switch_lose_no_
     for turn in range(3):
         first.commit(f"first{turn}")
         second.commit(f"second{turn}")
+    assert site.version not in [event["version"] for event in site.peer.events("complete")]
     first.close()
     wait_until(lambda: not any(path.is_symlink() for path in site.database.parent.iterdir()))
     second.commit("late")

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from harness import wait_until, write_random
 from mounted import BLIND
+from small_disk import SmallDisk
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root to give a file away")
@@ -55,3 +56,15 @@ def test_another_users_open_file_outlasts_the_removal_of_what_was_set_aside(flee
     peer.launch(command)
     [kept] = wait_until(lambda: list(peer.out.glob(f"_aside/*/{name}")))
     assert (kept.stat().st_ino, kept.read_bytes()) == (inode, early + b"late")
+
+
+def test_no_copy_of_another_users_file_takes_much_of_the_free_room(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "tree/table", 1000).parent), fleet.machine()
+    with SmallDisk(peer.out, "64M") as disk:
+        peer.launch([*disk.enter, *BLIND, *peer.command(peers=[source])])
+        peer.wait_for("complete")
+        os.chown(write_random(disk.folder / "maps/mine", 20_000_000), 12345, -1)
+        source.publish(write_random(tmp_path / "tree/table", 1000, seed=2).parent)
+        peer.wait_for_log("They move to _aside once this machine has been restarted")
+        peer.stop()
+        assert [path.relative_to(disk.folder).parts[0] for path in disk.folder.rglob("mine")] == [".kestrel"]
