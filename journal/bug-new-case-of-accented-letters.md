@@ -10,3 +10,7 @@ The C library's `towlower` needs a locale, which a static program on a bare mach
 **Tests.** The last two of `tests/system/test_fleet.py`, which fail without it.
 
 **Cost.** One more library, which Debian also ships as a static archive. A label is shown folded, so `Straße` becomes `strasse`.
+
+**The fix caused a false go**, found by a model testing the fleet's view. A laptop of 087e4df that was wiped and set up again counted twice, as its two
+cards had the label folded differently. The view now folds every label itself (`Verdict.AMachineCountsOnceThoughAnEarlierReleaseFoldedItsSiteOtherwise`, and
+the finder's script, which failed before). A no-break space also made another site, so labels are now folded to their compatibility form.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "host/letter_case.hpp"
+
 namespace kestrel::console {
 namespace {
 
@@ -34,10 +36,10 @@ void add_replaced(const std::map<Key, std::vector<const census::Row*>>& machines
 }  // namespace
 
 std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
-  std::map<std::pair<std::string_view, std::string_view>, std::vector<const census::Row*>> by_name;
+  std::map<std::pair<std::string_view, std::string>, std::vector<const census::Row*>> by_name;
   std::map<std::uint64_t, std::vector<const census::Row*>> by_mark;
   for (const census::Row& row : rows) {
-    by_name[{row.status.name, row.status.site}].push_back(&row);
+    by_name[{row.status.name, host::fold_case(row.status.site)}].push_back(&row);  // earlier releases folded only ASCII
     for (const std::uint64_t mark : row.status.marks) by_mark[mark].push_back(&row);
   }
   std::set<link::PeerId> replaced;

@@ -6,8 +6,8 @@
 
 namespace kestrel::host {
 
-// The same for texts that differ only in letter case, or in how an accent is encoded. In one that is not UTF-8, only
-// ASCII letters change.
+// The same for texts that differ only in letter case, or in how an accent or a space is encoded. In one that is not
+// UTF-8, only ASCII letters change.
 std::string fold_case(std::string_view text);
 
 }  // namespace kestrel::host

@@ -87,6 +87,12 @@ TEST(Verdict, MachinesWithOneNameCountWhileAllAreHeardOrIfTheirSitesDiffer) {
             Verdict::go);
 }
 
+TEST(Verdict, AMachineCountsOnceThoughAnEarlierReleaseFoldedItsSiteOtherwise) {
+  const std::vector rows{peer("pc", {verified()}, 1h, "Équipe"), peer("pc", {verified()}, 0s, "équipe")};
+  EXPECT_EQ(verdict(rows, {.expected = 2}), Verdict::no_go);
+  EXPECT_EQ(assess(settled(rows), {}).sites.size(), 1);
+}
+
 TEST(Verdict, OfTwoVersionsWithOneNumberOnlyTheWinnerCounts) {
   census::Holding winner = verified();
   winner.version_id = 9;

@@ -280,7 +280,7 @@ def test_the_search_ignores_the_case_of_any_letter(fleet, bundle):
 
 
 def test_letter_case_does_not_matter_in_any_label(fleet, bundle):
-    source = fleet.source(bundle, "--site", "Kélé")
-    for number, site in enumerate(["KÉLÉ", "ke\u0301le\u0301"]):
+    source = fleet.source(bundle, "--site", "Kélé A")
+    for number, site in enumerate(["KÉLÉ\u00a0A", "ke\u0301le\u0301 a"]):
         join(fleet, source, f"laptop{number}", "--site", site)
-    assert [site["name"] for site in ask_json(fleet, source, "--expect", "3", "--wait")["sites"]] == ["kélé"]
+    assert [site["name"] for site in ask_json(fleet, source, "--expect", "3", "--wait")["sites"]] == ["kélé a"]
