@@ -16,3 +16,6 @@ shut down against it.
 `test_a_repeat_on_the_disk_that_has_shut_down_does_not_count` fails with only the first fix, and with two starts without the last. The script passes.
 
 **Cost.** A failing disk that the command never used also holds up the go, until it is unmounted. The log names it.
+
+**Open.** The last fix cannot tell a disk that has shut down from one that was remounted read-only while it has a second, writable mount. A model testing
+the go showed that a hook which had failed before a restart then never counts. I kept the fix, since the false go was worse. `test_open_hooks.py` shows it.

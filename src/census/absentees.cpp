@@ -7,7 +7,8 @@ constexpr std::size_t kAbsentMax = 8192;  // one peer may be the only keeper of 
 constexpr Duration kAbsentFor = 24h;
 constexpr Duration kAgesDifferBy = 2min;  // between the keepers of a peer. By more, it had come back and gone again
 
-constexpr std::size_t kCardsPerRound = 4, kCardsAtLeaving = 32;
+constexpr std::size_t kCardsPerRound = 4, kCardsAtLeaving = 32, kHeirs = 3;
+constexpr int kTriesAtLeaving = 4;  // no receipt is waited for
 constexpr Duration kRoundEvery = 1s;
 constexpr unsigned kUnansweredMax = 60;  // each slows the rounds, since an earlier release never answers
 
@@ -75,9 +76,20 @@ Time Absentees::poll(Time now) {
   return now + kRoundEvery;
 }
 
+std::vector<link::ConnectionId> Absentees::heirs() const {
+  std::vector<link::ConnectionId> pool = touch_.has_nearer() ? touch_.nearer() : neighbours_.all();
+  while (pool.size() > kHeirs) {
+    std::swap(pool[neighbours_.random().below(pool.size())], pool.back());
+    pool.pop_back();
+  }
+  return pool;
+}
+
 void Absentees::leave(Time now) {
-  const std::vector<link::ConnectionId> heirs = touch_.has_nearer() ? touch_.nearer() : neighbours_.all();
-  if (owes_any_ && !heirs.empty()) hand_on(now, heirs[neighbours_.random().below(heirs.size())], kCardsAtLeaving);
+  if (!owes_any_) return;
+  for (const link::ConnectionId heir : heirs()) {
+    for (int i = 0; i < kTriesAtLeaving; ++i) hand_on(now, heir, kCardsAtLeaving);
+  }
 }
 
 bool Absentees::hand_on(Time now, link::ConnectionId heir, std::size_t cards_max) {

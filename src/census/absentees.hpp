@@ -26,7 +26,9 @@ class Absentees {
 
   void on(const HandoverReceipt& receipt);
   Time poll(Time now);
-  // A last try, to any neighbour if none is nearer.
+  // A few neighbours that are nearer to an anchor, or any if none is.
+  [[nodiscard]] std::vector<link::ConnectionId> heirs() const;
+  // A last try, to those.
   void leave(Time now);
 
   // Each counts for a day. Bad news has no such end, since a watcher's own list has none: it counts for as long as it

@@ -31,17 +31,22 @@ void Keepers::set_own(SharedBytes card) {
   due_at_ = kLongAgo;
 }
 
+// Its keepers may be stopping too, so neighbours that are nearer to an anchor also get the farewell.
 void Keepers::leave(Time now) {
+  std::vector<link::ConnectionId> heirs = own_.card ? absentees_.heirs() : std::vector<link::ConnectionId>{};
   for (const auto& [connection, keeper] : keepers_) {
-    for (int i = 0; i < kFarewells; ++i) neighbours_.send(now, connection, Deposit{own_.card, true});
-    neighbours_.set_stopping(connection);
+    if (std::ranges::count(heirs, connection) == 0) heirs.push_back(connection);
   }
-  absentees_.leave(now);
+  for (const link::ConnectionId heir : heirs) {
+    for (int i = 0; i < kFarewells; ++i) neighbours_.send(now, heir, Deposit{own_.card, true});
+    neighbours_.set_stopping(heir);
+  }
   keepers_.clear();
   own_ = {};
   for (const auto& [connection, kept] : kept_) {  // before the connections close
     if (kept.bad_news) absentees_.add({.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at});
   }
+  absentees_.leave(now);
 }
 
 void Keepers::on_connected(link::ConnectionId connection) {
@@ -91,7 +96,10 @@ void Keepers::on(Time /*now*/, link::ConnectionId from, const Receipt& receipt) 
 
 void Keepers::on(Time now, link::ConnectionId from, const Handover& handover) {
   if (!keeps_) return;
-  if (absentees_.add(handover.entry)) {
+  const auto id_of = [](const SharedBytes& card) {
+    return card ? Card::parse(*card).value_or(Card{}).id : link::PeerId{};
+  };
+  if (id_of(handover.entry.card) != id_of(own_.card) && absentees_.add(handover.entry)) {
     changed_();
     vouch_(now, handover.entry);
   }

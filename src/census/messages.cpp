@@ -204,7 +204,7 @@ Bytes encode(Time now, const Message& message) {
                           out.u8(deposit.leaving ? 1 : 0);
                         },
                         [&](const Receipt& receipt) { out.varint(receipt.serial); },
-                        [&](const HandoverReceipt& receipt) { out.fixed(receipt.card_end); },
+                        [&](const HandoverReceipt& receipt) { out.fixed(receipt.card_hash); },
                         [&](const ListRequest& request) {
                           out.raw(request.hash);
                           for (const std::uint32_t page : request.pages) out.varint(page);

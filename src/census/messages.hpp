@@ -76,10 +76,9 @@ struct Handover {
   Entry entry;
 };
 struct HandoverReceipt {
-  std::uint64_t card_end = 0;  // which is part of its signature
+  std::uint64_t card_hash = 0;
 
-  // Requires a card that parses.
-  static HandoverReceipt of(ByteView card) { return {Reader(card.last(sizeof card_end)).fixed<std::uint64_t>()}; }
+  static HandoverReceipt of(ByteView card) { return {Reader(crypto::sha256(card)).fixed<std::uint64_t>()}; }
   bool operator==(const HandoverReceipt&) const = default;
 };
 // "Send me these pages of the list of heads that has this hash."

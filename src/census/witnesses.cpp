@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kAskEvery = 500ms, kCrowdedFor = 1min;
 constexpr Duration kSeekAfter = 2s, kSeekEvery = 10s;
+constexpr Duration kStartLasts = 15s;  // for which a peer may yet hear from first contacts that have not answered
 constexpr std::size_t kWaysAskedMax = 3;
 constexpr int kAsksPerAnswer = 8;  // a neighbour that leaves so many unanswered is not waited for
 constexpr std::size_t kAttestedMax = 4096;
@@ -46,6 +47,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   testimony.learning |= !ways.empty() && std::ranges::none_of(ways, [&](auto way) { return is_clear(now, way); });
+  testimony.learning |= !publisher_ && started_at_ > now - kStartLasts && !absent_contacts().empty();
   if (question.relay) {
     if (now > relays_until_) relays_since_ = now;
     relays_until_ = now + kAsksPerAnswer * kAskEvery;
@@ -148,7 +150,12 @@ std::vector<link::Address> Witnesses::contacts_to_seek(Time now) {
   if (seek_at_ == kNever) seek_at_ = now + kSeekAfter;
   if (now < seek_at_) return {};
   seek_at_ = now + kSeekEvery;
+  return absent_contacts();
+}
+
+std::vector<link::Address> Witnesses::absent_contacts() const {
   std::vector<link::Address> missing = touch_.contacts();
+  std::erase_if(missing, [&](const link::Address& address) { return neighbours_.is_own(address); });
   for (const auto& [connection, known] : known_) std::erase(missing, touch_.as_contact(connection));
   return missing;
 }

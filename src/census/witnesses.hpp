@@ -61,6 +61,7 @@ class Witnesses {
 
   void ask(Time now, link::ConnectionId connection, bool relay);
   [[nodiscard]] Testimony::Dates dates(Time now, std::uint64_t stamp) const;
+  [[nodiscard]] std::vector<link::Address> absent_contacts() const;
   void check_way(Time now);
   // Whether its latest testimony shows that no news is held up behind it.
   [[nodiscard]] bool is_clear(Time now, link::ConnectionId way) const;

@@ -236,3 +236,23 @@ def test_a_peer_whose_events_cannot_be_written_gives_1(office, laptop):
         laptop.launch(laptop.command(EXIT, peers=[office]), stdout=full)
     assert laptop.wait_for_exit() == 1
     assert "cannot write to standard output" in laptop.log()
+
+
+def test_a_first_contact_that_has_just_started_confirms_nothing_before_it_has_tried_the_others(
+    fleet, office, laptop, tmp_path
+):
+    relay = join(fleet, office, "relay")
+    relay.wait_for("complete")
+    relay.stop()
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    office.wait_for("complete", version=2)
+    contacts = [office.address, relay.address]
+    office.process.send_signal(signal.SIGSTOP)
+    try:
+        laptop.start(EXIT, peers=contacts)
+        relay.start(peers=contacts, listen=relay.address)
+        give_it_time(laptop, 5)
+    finally:
+        office.process.send_signal(signal.SIGCONT)
+    assert laptop.wait_for_exit() == 0
+    assert laptop.events("complete")[-1]["version"] == 2

@@ -1,6 +1,7 @@
 """What a laptop last said outlasts the peers that heard it, though nobody was watching."""
 
 import shutil
+import time
 
 import pytest
 from harness import events_in, kestrel, wait_until, write_random
@@ -91,3 +92,23 @@ def test_a_silent_laptop_counts_for_a_bundle_that_has_not_changed(fleet, cache, 
     assert laptop_counts(source, "--expect", "2", "--bundle", names[-1], code=0)
     assert not laptop_counts(source, "--expect", "2", "--bundle", names[-2], code=1)
     assert not laptop_counts(source, "--expect", "2", code=1)
+
+
+def test_a_keeper_that_stops_hands_on_the_loss_of_a_laptop_that_has_just_lost_power(fleet, office):
+    camp = join(fleet, office, "camp")
+    laptop = join(fleet, camp, "laptop")
+    assert laptop_counts(office, "--expect", "3", "--wait", code=0)
+    laptop.kill()
+    office.kill()
+    camp.stop()
+    (laptop.out / "maps").unlink()
+    for kept in [*office.state.glob("kept-*"), *camp.state.glob("kept-*")]:
+        kept.unlink()
+    start_unfinished(laptop, camp.start("--name", "camp", peers=[office]))
+    wait_until_kept(camp)
+    laptop.kill()
+    office.start("--name", "office", listen=office.address)
+    office.wait_for_log("connected to the fleet")
+    time.sleep(3)  # for the camp to learn that the office is an anchor. Without that, it tells any neighbour
+    camp.stop()
+    wait_until_kept(office)

@@ -1,5 +1,6 @@
 """Open bugs of the fleet's view. See the README's known issues."""
 
+import os
 import shutil
 
 from harness import expect, known_bug, write_random
@@ -40,3 +41,18 @@ def test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_ar
     ahead = on_a_worse_machine("SHIM_DATE_AHEAD")
     counts = counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, "restored", env=ahead)
     expect(not counts, "the run before the loss is taken for the later one")
+
+
+@known_bug("a finished laptop is on no list if it goes off together with all the peers that know of it")
+def test_a_finished_laptop_counts_though_it_went_off_with_its_keeper(fleet, office):
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    office.stop()
+    laptop = join(fleet, camp, "laptop")
+    assert laptop_counts(camp, "--expect", "2", "--wait", code=0)
+    laptop.kill()
+    office.start("--name", "office", peers=[camp]).wait_for_log("connected to the fleet")
+    camp.kill()
+    shutil.rmtree(os.environ["XDG_CACHE_HOME"])
+    names = [peer["name"] for peer in ask_json(fleet, office, "--expect", "9", code=1)["peers"]]
+    expect("laptop" in names, "the laptop is not listed")

@@ -1,6 +1,9 @@
 """Open bugs of --on-complete."""
 
+import subprocess
+
 from harness import expect, known_bug, wait_until, write_random
+from small_disk import SmallDisk
 
 
 @known_bug("a command that has exited with 0 runs again if its peer is killed before the success is on record")
@@ -14,3 +17,23 @@ def test_a_success_outlives_a_peer_that_is_killed_before_it_is_recorded(fleet, t
     record.rmdir()
     laptop.start(*options, peers=[office]).wait_for("hook", exit_code=0)
     expect(len(runs.read_text().splitlines()) == 1, "the command ran again")
+
+
+@known_bug(
+    "after a restart, a healthy disk that is read-only beneath a writable mount is taken for one that has failed"
+)
+def test_a_repeat_counts_beside_a_disk_that_was_made_read_only(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
+    with SmallDisk(tmp_path / "medium", "32M") as disk:
+        make = "truncate -s 16M image; mkfs.ext4 -q image; mkdir a b; mount -o loop image a; mount --bind a b"
+        script = f"cd {tmp_path / 'medium'}; {make}; mount -o remount,ro a"
+        subprocess.run([*disk.enter, "sh", "-ec", script], check=True)
+        command = [*disk.enter, *laptop.command("--on-complete", f"test -e {tmp_path / 'ready'}", peers=[office])]
+        laptop.launch(command)
+        laptop.wait_for("hook", exit_code=1)
+        laptop.stop()
+        (tmp_path / "ready").touch()
+        laptop.launch(command)
+        wait_until(lambda: "does not count" in laptop.log() or laptop.events("hook"))
+        laptop.stop()
+    expect(laptop.events("hook"), "its success does not count")
