@@ -117,3 +117,31 @@ proposed, each with cases in `tests/audit/test_checker.py` that the weaker check
 | `SiteLabel.LiftsItOnASlowLocalNetwork` | It demanded that a namesake 100 ms away lifts a cap, and now demands the cap | None. That is [the fix of the caps](bug-51-caps-lifted.md), at the cost of such sites' exemption |
 
 The later change to the test of a database whose writers cannot be seen, which expected a switch after a reboot, has not been checked.
+
+## Tests changed from 4388a89 to bcf5ce1
+
+The verdicts are model-labelled, by a model that read every hunk that removed or altered a line, and wrote none of those in this table. It
+ran nothing for this. It did not compare each expected failure with the passing test that took its place, nor check the changes in the last table.
+
+| Change | Verdict |
+|---|---|
+| The audit's `hooks_run_once`, `hooks_follow_completions` and `sticks_carry_versions` | Stricter: they are the mends proposed above |
+| `ExemptSite`'s laptop moves by 17 ms, not 40 | Stricter: a smaller move must now bring the cap back |
+| A database whose writers cannot be seen waits to be moved away, not for a restart | Demanded: a restart proved nothing. It asserts more |
+| A replaced version's packets are announced after the install, and with all its saved bytes | Demanded: packets now stay until a later version is whole. The same figures are checked |
+| `Outage.DoesNotEndTheFallBackOnAnOlderVersion` asks whether the version was ever finished | As strict. It polled a state that lasts only a moment |
+| A peer whose only neighbour is cut off says that it has no peers, not that no peer has the index | Demanded: that is the true cause. **Weaker in reach:** this test no longer covers a live neighbour that lacks the index |
+| A relay confirms while the publisher is off only if it has no first contacts | Demanded: the old test asked for the very 0 that bug 26 forbids. Users of 087e4df lose that, and the changelog says so |
+| The clerks of the database stress write each line in one call | The test was wrong: two names on one line passed for a lost row. As strict |
+| A user's log is text, and an encrypted file begins with zeros | Demanded: an open file that looks random now holds an update. As strict for what each tests |
+| The fixture of 087e4df no longer has a hook's record dated anew; a search for leftovers also matches files that are being deleted | Stricter |
+| The store's harness does not count the end of a modification as one; shims, options and renamings | As strict |
+
+**Not checked by anybody but their author:**
+
+| Change | Why |
+|---|---|
+| `test_broken_streams_harm_nothing` expects 1 when standard output is full, and has a new case for standard error | A peer whose events are lost now gives 1 |
+| The audit does not take a `discarded` of another version for the end of a completion | A storm timed out on a peer that was complete. Such an event now follows `complete` |
+| The audit takes `withdrawn` from `import` as a claim | `import` no longer prints `complete` for it |
+| The test of labels has a no-break space, and the expected failure of two programs has a second case | More cases |
