@@ -46,5 +46,6 @@ unopenable. It now waits until the watcher has lifted them, which the test of tw
 
 The same model lost rows in four more cases of two programs: an old version with a rollback journal whose programs or successor use WAL (two cases), a
 new version with a signed `-wal`, and a peer that is killed during its 8 s. So the sentence above about rollback journals holds only if both versions
-keep them. **These are open, and no fix was built.** `test_open_switch.py` shows one. A cure for all would be to switch with the new database
+keep them. The first two are fixed: the gate now asks what mode either file has at that moment, and the test of two programs has that case, which
+failed before. **The other two are open, and no fix was built.** Nor was one for a rollback journal that is in use at the end of the 8 s. A cure for all would be to switch with the new database
 unopenable and put it in place afterwards, so that only one side of the switch can have a program. Every reader would then get an error for 50 ms in each update.

@@ -144,4 +144,4 @@ ran nothing for this. It did not compare each expected failure with the passing 
 | `test_broken_streams_harm_nothing` expects 1 when standard output is full, and has a new case for standard error | A peer whose events are lost now gives 1 |
 | The audit does not take a `discarded` of another version for the end of a completion | A storm timed out on a peer that was complete. Such an event now follows `complete` |
 | The audit takes `withdrawn` from `import` as a claim | `import` no longer prints `complete` for it |
-| The test of labels has a no-break space, and the expected failure of two programs has a second case | More cases |
+| The test of labels has a no-break space, and the test of two programs has a rollback journal too | More cases |

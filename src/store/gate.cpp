@@ -4,6 +4,7 @@
 #include <set>
 
 #include "bundle/names.hpp"
+#include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
@@ -144,9 +145,16 @@ Status Gate::approach() {
 
 // One program keeps the old file open, and another is about to get the new one, by the same path. Neither may begin a
 // log there. A write-ahead log that is open goes along with its file, but a rollback journal is removed by its path.
+// Where both files have rollback journals, SQLite itself refuses to write the one that has moved.
 bool Gate::leave_behind(const Database& database) {
-  return database.write_ahead && database.path.starts_with(top_ + '/') && has_writer(disk_, database.path) &&
-         place_stoppers(disk_, successor_of(database));
+  const auto logs_ahead = [&](const std::string& path) {
+    return disk::journal_of(disk_, path) == disk::Journal::write_ahead;
+  };
+  const std::string next = successor_of(database);
+  const bool fits = database.write_ahead || logs_ahead(database.path) ||
+                    (logs_ahead(next) && !disk_.stat(database.path + "-journal"));
+  return fits && database.path.starts_with(top_ + '/') && has_writer(disk_, database.path) &&
+         place_stoppers(disk_, next);
 }
 
 // A program that the barrier has stopped gets the file that it found, whatever the name means by then. So the name must

@@ -3,7 +3,6 @@
 import re
 import subprocess
 
-import pytest
 from databases import program, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
@@ -11,11 +10,9 @@ from test_hidden_writers import another_users_old_file
 from test_open_databases import Site
 
 
-@known_bug("two programs that open a database on either side of a switch can get different files, if the first stays")
-@pytest.mark.parametrize(("lone", "old_journal"), [(True, "wal"), (False, "delete")])
-def test_two_programs_that_open_a_database_at_the_moment_of_the_switch_get_the_same_file(fleet, lone, old_journal):
-    site = Site(fleet, lone, old_journal)
-    site.journal = "wal"
+@known_bug("two programs that open a lone database on either side of a switch get different files, if the first stays")
+def test_two_programs_that_open_a_lone_database_at_the_moment_of_the_switch_get_the_same_file(fleet):
+    site = Site(fleet, lone=True)
     old = site.database.stat().st_ino
     # It gives the file that it got, and the one that had the name by then.
     report = ["sh", "-c", 'exec 3<>"$0"; stat -L -c %i /dev/fd/3 "$0"; read _', site.database]

@@ -117,10 +117,13 @@ def test_a_program_that_stands_in_the_old_tree_begins_no_log_in_the_new_one(flee
     assert snapshot(site.peer.out / "maps") == snapshot(site.top)
 
 
-@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize(("old_journal", "restart"), [("wal", False), ("wal", True), ("delete", False)])
 @pytest.mark.parametrize("early_row", [False, True])
-def test_two_programs_that_open_a_database_on_either_side_of_the_switch_lose_no_row(fleet, early_row, restart):
-    site, rows = Site(fleet), set()
+def test_two_programs_that_open_a_database_on_either_side_of_the_switch_lose_no_row(
+    fleet, early_row, old_journal, restart
+):
+    site, rows = Site(fleet, journal=old_journal), set()
+    site.journal = "wal"
     old = site.database.stat().st_ino
     with tampered(site.peer, "renameat2", "delay_enter=5s:delay_exit=5s:when=1") as entered:
         site.update()
