@@ -1,7 +1,10 @@
 """Open bugs of the switch, and of finding a file's writers."""
 
 import re
+import sqlite3
 import subprocess
+import sys
+from contextlib import closing
 
 from databases import program, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
@@ -26,6 +29,19 @@ def test_two_programs_that_open_a_lone_database_at_the_moment_of_the_switch_get_
                 got, named = second.stdout.readline(), second.stdout.readline()
     assert got
     expect(got == named, "the second program has another file than its path names")
+
+
+@known_bug("a read-only connection that first reads after an update takes the new database's log for its own")
+def test_a_reader_from_before_an_update_sees_one_version(fleet):
+    site = Site(fleet)
+    with closing(sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)) as reader:
+        site.update()
+        site.peer.wait_for("complete", version=2)
+        site.peer.stop()
+        write = "c = sqlite3.connect(sys.argv[1]); c.executescript('insert into depot1 values(7)'); os._exit(0)"
+        subprocess.run([sys.executable, "-c", f"import os, sqlite3, sys; {write}", site.database], check=True)
+        notes = reader.execute("select * from note").fetchall()
+    expect(not notes, "it reads a row of another table of the new version")
 
 
 @known_bug("each retry of a held switch walks the staged tree")
