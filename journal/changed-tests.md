@@ -137,7 +137,7 @@ ran nothing for this. It did not compare each expected failure with the passing 
 | The fixture of 087e4df no longer has a hook's record dated anew; a search for leftovers also matches files that are being deleted | Stricter |
 | The store's harness does not count the end of a modification as one; shims, options and renamings | As strict |
 
-**Not checked by anybody but their author:**
+Another model, which wrote none of the next changes, read them and found each as strict or stricter. It did not see the added case of a rollback journal.
 
 | Change | Why |
 |---|---|
