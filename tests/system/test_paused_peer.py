@@ -1,0 +1,34 @@
+"""`publish` beside a peer that does not answer."""
+
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import kestrel, write_random
+from small_disk import SmallDisk
+
+CHURN = """import ctypes, itertools, sys
+libc, remount = ctypes.CDLL(None), 32
+for pages in itertools.count(1):
+    assert libc.mount(None, sys.argv[1].encode(), None, remount, b"nr_blocks=%d" % pages) == 0"""
+
+
+def test_mounts_that_change_do_not_pass_for_a_peer_with_other_mounts(fleet, tmp_path):
+    path, machines = write_random(tmp_path / "bundle", 1000), [fleet.machine() for _ in range(12)]
+    with SmallDisk(tmp_path / "disk") as disk:
+        for machine in machines:
+            machine.launch([*disk.enter, *machine.command()])
+            machine.wait_for("listening")
+            machine.process.send_signal(signal.SIGSTOP)
+
+        def publish(machine):
+            return kestrel("publish", path, "--name", "maps", "--key", fleet.key, *machine.places[:6], under=disk.enter)
+
+        with subprocess.Popen([*disk.enter, sys.executable, "-c", CHURN, tmp_path / "disk"]) as churn:
+            try:
+                with ThreadPoolExecutor(len(machines)) as pool:
+                    assert [done.returncode for done in pool.map(publish, machines)] == [0] * len(machines)
+                assert churn.poll() is None
+            finally:
+                churn.kill()
