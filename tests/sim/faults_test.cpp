@@ -157,6 +157,21 @@ TEST(NoHolderLeft, APeerThatCannotGetTheIndexSaysThatItIsStuck) {
   expect_settles(trial);
 }
 
+TEST(NoHolderLeft, APeerWhoseLiveNeighbourLacksTheIndexTooSaysThatNobodyHasIt) {
+  Trial trial(small_fleet(1, 2));
+  trial.begin();
+  expect_settles(trial);
+  trial.fleet.publish();
+  const auto bundles = [&] { return trial.fleet.host(1).status().bundles; };
+  for (int step = 0; step < 10'000 && bundles().at(0).head->number == 1; ++step) trial.fleet.run_for(1ms);
+  trial.fleet.apply({.action = Action::cut, .for_s = 20, .hosts = {0}});
+  trial.fleet.run_for(5s);
+  EXPECT_EQ(bundles().at(0).phase, node::Phase::indexing);
+  trial.fleet.run_for(10s);
+  EXPECT_EQ(bundles().at(0).phase, node::Phase::no_holder);
+  expect_settles(trial);
+}
+
 TEST(Versions, APeerThatReturnsWithAnOldHeadRollsNobodyBack) {
   Trial trial(small_fleet(1, 3));
   trial.begin();

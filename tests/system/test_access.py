@@ -314,7 +314,6 @@ def test_an_update_takes_away_the_readers_that_a_private_bundle_inherited_in_an_
     run("chgrp", "-R", GUESTS, site.top)  # as that release left it
     run("setfacl", "-R", "-m", "user:61003:rx,user:61004:rx,mask::rX", site.top)
     site.restart_without_access_records(groups=[GUESTS])
-    wait_until((site.peer.state / "access/maps").exists, "the peer's first look")
     site.publish(private=True)
     assert not site.can_read("about", groups=[GUESTS])
     assert not site.can_read("about", user=61003)

@@ -7,6 +7,7 @@ import struct
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
 from mounted import mounted, run
 from small_disk import SmallDisk
@@ -177,7 +178,8 @@ def test_a_mount_on_the_bundles_name_is_named_before_anything_is_fetched(fleet, 
         assert laptop.status()[0]["decoded_bytes"] == 0
 
 
-def test_a_peer_with_its_own_mount_of_the_folder_lets_an_unmounted_drive_go(fleet, tmp_path):
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_peer_with_its_own_mount_of_the_folder_lets_an_unmounted_drive_go(fleet, tmp_path, replaced):
     source, laptop, point = fleet.source(write_tree(tmp_path / "v1")), fleet.machine(), tmp_path / "disk/drive"
     laptop.out = point / "out"
     with SmallDisk(point.parent) as machine:
@@ -187,7 +189,8 @@ def test_a_peer_with_its_own_mount_of_the_folder_lets_an_unmounted_drive_go(flee
         laptop.launch([*machine.enter, *sandbox, laptop.out, *laptop.command(peers=[source])])
         laptop.wait_for("complete")
         wait_until(lambda: subprocess.run([*machine.enter, "umount", point], check=False).returncode == 0)
-        run(*machine.enter, "mount", "-t", "tmpfs", "none", point)
+        if replaced:
+            run(*machine.enter, "mount", "-t", "tmpfs", "none", point)
         source.publish(write_tree(tmp_path / "v2", seed=2), "maps", "--allow-shrink")
         wait_until(lambda: len(laptop.events("complete")) > 1 or "is not mounted" in laptop.log())
         assert len(laptop.events("complete")) == 1, "version 2 is called complete, on the drive that was unmounted"

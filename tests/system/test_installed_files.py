@@ -62,6 +62,13 @@ def test_a_database_that_is_open_across_two_updates_keeps_every_row(fleet, tmp_p
     assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["before 2", "before 3", "after"]]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
 
+    # The first tree is kept as the previous version until one more update.
+    source.publish(write_random(tmp_path / "tree/map", 1000, seed=4).parent)
+    peer.wait_for("complete", version=4)
+    wait_until(lambda: not list(peer.out.glob(".kestrel/*.0.old")))
+    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["before 2", "before 3", "after"]]
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
+
 
 def swap(first, second):
     between = first.rename(first.with_name("between"))

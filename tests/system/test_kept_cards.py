@@ -112,3 +112,37 @@ def test_a_keeper_that_stops_hands_on_the_loss_of_a_laptop_that_has_just_lost_po
     time.sleep(3)  # for the camp to learn that the office is an anchor. Without that, it tells any neighbour
     camp.stop()
     wait_until_kept(office)
+
+
+def test_a_loss_outlasts_a_keeper_that_is_killed_as_soon_as_the_laptop_has_stopped(fleet, office):
+    laptop = join(fleet, office, "laptop")
+    assert laptop_counts(office, "--expect", "2", "--wait", code=0)
+    laptop.stop()
+    (laptop.out / "maps").unlink()
+    start_unfinished(laptop, office)
+    laptop.stop()
+    office.kill()
+    assert not laptop_counts(office.start("--name", "office"), "--expect", "9", code=1)
+
+
+def test_a_laptop_that_nobody_has_watched_is_listed_though_its_keeper_leaves_at_once(fleet, office):
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    office.stop()
+    laptop = join(fleet, camp, "laptop")
+    laptop.wait_for("complete")
+    laptop.stop()
+    office.start("--name", "office", peers=[camp]).wait_for("complete")
+    camp.stop()
+    assert "laptop" in by_name(ask_json(fleet, office, "--expect", "9", code=1))
+
+
+def test_a_laptop_that_nobody_has_watched_counts_for_a_bundle_that_has_not_changed(fleet, cache, tmp_path):
+    names = [f"{i:02}".ljust(64, "x") for i in range(14)]
+    source = fleet.machine()
+    for name in names:
+        source.publish(write_random(tmp_path / "small", 100), name)
+    assert join(fleet, source.start("--name", "hq"), "laptop", "--exit-when-complete").wait_for_exit() == 0
+    source.publish(write_random(tmp_path / "other", 100, seed=2), names[0])
+    view = ask_json(fleet, source, "--expect", "9", "--bundle", names[-1], code=1)
+    assert by_name(view)["laptop"]["state"] == "verified"

@@ -89,6 +89,7 @@ FORMS = {
     "zip": [zipped],
     "utf-16 in a zip in a tar.gz in a zip": [recoded("utf-16"), zipped, tarred, gzip.compress, zipped],
     **{f"{name} in a disk image": [lambda data: data * 5, pack, in_image] for name, pack in PACKERS.items()},
+    "gz at the end of other data": [lambda data: data * 5, gzip.compress, lambda data: FILLER + data],
     "large tar.gz in a disk image": [lambda data: FILLER * 40 + data * 5, tarred, gzip.compress, in_image],
     "zip far into a compressed disk image": [zipped, lambda data: in_image(data, at=27), gzip.compress],
     "large gz in a compressed disk image": [

@@ -125,3 +125,4 @@ def test_status_lists_a_users_folder_that_a_withdrawal_set_aside(fleet, source):
     [mine] = wait_until(lambda: list(peer.out.glob("_aside/*/mine")))
     peer.stop()
     assert peer.status()[0]["aside"] == str(mine.parent)
+    assert peer.status()[0]["aside_folders"] == 1
