@@ -145,3 +145,35 @@ Another model, which wrote none of the next changes, read them and found each as
 | The audit does not take a `discarded` of another version for the end of a completion | A storm timed out on a peer that was complete. Such an event now follows `complete` |
 | The audit takes `withdrawn` from `import` as a claim | `import` no longer prints `complete` for it |
 | The test of labels has a no-break space, and the test of two programs has a rollback journal too | More cases |
+
+## A full check from 4388a89 to 1945f7d
+
+The verdicts are model-labelled, by a model that wrote none of the changes. It read the whole diff of `tests`, `sim/faults` and `sim/matrix` up to
+1945f7d. It also ran the 37 expected failures that were removed or rewritten, as they stood at 4388a89, on the program of fad74dd, and 35 passed.
+The other two are in the second table.
+
+These had become weaker, and are restored. The program passes each, so none is an open bug. Nobody else has checked the restored tests, and they
+were not run on the program from before the fixes.
+
+| Test | How it was weaker | What restores it |
+|---|---|---|
+| A reported loss outlasts a crash of its keeper | It waited until the keeper had saved the card | The old test, which kills the keeper as soon as the laptop has stopped |
+| A finished laptop counts after its only keeper has left | Somebody watched first, and the keeper stayed until the card was handed on | The old test, with neither |
+| A silent laptop counts for a bundle that has not changed | Somebody watched first, and the update waited until the list was saved | The old test, with neither |
+| A peer lets an unmounted drive go | Another drive was always mounted in its place | A case with the bare mount point |
+| An update takes away a private bundle's inherited group | The update waited for the peer's first look | The wait is gone |
+| `status` lists what a withdrawal set aside | It no longer checked `aside_folders` | It checks that too |
+| A compressed key inside a disk image | The packed data no longer ended the file, and the file began with zeros | The old form is a case again |
+| `NoHolderLeft.APeerThatCannotGetTheIndexSaysThatItIsStuck` | It no longer reached "no peer has the index" | A second test, with a live neighbour |
+| A database that is open across two updates, changed before 4388a89 | It no longer checked the rows once the `.0.old` tree was gone | One more update, and then that wait. The wait alone times out, since the tree is now the previous version |
+
+| Change | Verdict |
+|---|---|
+| Another user's open file is not set aside | Demanded by the fix that shows a copy in `_aside`. The old test fails, as it takes the copy for the file. The new one checks the inode and a late write |
+| The imitation of an earlier release also removes `OUT/.kestrel/access` | Demanded by the fix that keeps this copy, which no earlier release wrote. The old test of the inherited group fails only if the copy is left |
+| A hung output folder, a hung seed, and a repair during a slow update | The same triggers and more assertions. Limits of 15 and 25 s became the harness's 120 s, since tests may not assert times. Each fault outlasts that. The old limits were met in one run |
+| A saved loss outranks a keeper's earlier run; a machine that is set up anew; two programs at a switch; an unchanged publication against a date that is ahead | As strict. Each old case passes, and a harder one is an expected failure |
+| Rereading, dates, the staged tree, a closed file, the package, a repair without a source, an unreadable ledger, a narrow path, searches and labels, and the exit code on an old version | As strict or stricter |
+| The last look, saved packets, an outage during an update, the metrics, going offline, one channel, and a cut line of the log | Moved, with the same triggers and limits |
+| A hook's success in a restored state folder | As strict: `test_formats.py` now asserts it |
+| The changes in the two tables of the section above | The same verdicts |
