@@ -28,8 +28,7 @@ a thin uplink, went from 1.155 to about 1.2 times its bound.
 has missed reports helped, but not with runs of 4. Judging runs from all losses took a full queue's drops for them, and made thin
 fleets 37% slower. Judging from a steady share of loss did not keep a hidden queue out, so a link that was once nearly clean gets no help.
 
-**Still open.** The promise is missed on thin links, with runs of 16 at a round trip of 600 ms (1.52 in an earlier form of the fix),
-for very long runs, and on a link that was clean earlier in the peer's run.
+That left thin links, long round trips and very long runs. The last section has what is still open.
 
 ## Short runs on thin links
 
@@ -50,3 +49,36 @@ These were then tried for long runs, and none was kept. The figures are for runs
 | Full haste and the last three together | 1.52, 1.66 | 1.48, 1.64 | 1.50, 1.73 |
 
 So no single mechanism is to blame. The link stands idle for 7 to 20% of the time, against the 5% that the promise leaves.
+
+## Runs of 16 on thin and long links
+
+**Cause.** A trace of one seed showed a chain. A run's bytes were counted at its end, and the budget is not updated during silence, so it
+saw each surge and no pause. The capacity read 40% high, and the queue stayed full. Its drops took the loss over 42%, which drained the
+link, and with no empty queue the runs were never recognised. A parent that had heard no report for 1 s also stopped, and its child then
+rested it for up to 20 s, sending none of the reports that would have ended the run.
+
+**Fix.** The budget reads a throughput that spreads a run over its silence. Loss over 35% in runs counts only as far as chance cannot explain it, and
+overflow needs three deviations. One allowance for lost reports, of up to 2 s, serves the requests ahead, the parent's listening and the child's patience.
+
+Simulated medians of 61 seeds that were not used in tuning. The figures before are of 21 others.
+
+| Link | Runs of 16, before | After | Runs of 64, before | After |
+|---|---|---|---|---|
+| 0.5 Mbit/s, 100 ms | | **1.504** | | 1.56 |
+| 1 Mbit/s, 200 ms | 1.585 | 1.474 | 1.80 | 1.63 |
+| 2 Mbit/s, 100 ms | 1.506 | 1.464 | 1.79 | 1.54 |
+| 4 Mbit/s, 50 ms | 1.475 | 1.454 | 1.68 | 1.51 |
+| 4 Mbit/s, 600 ms | 1.535 | 1.472 | 1.79 | 1.65 |
+| 20 Mbit/s, 100 ms | 1.468 | 1.456 | 1.58 | 1.51 |
+
+Runs of 1 to 8 were at most 1.487. A last change, which leaves out links that lose over 55%, came after this table.
+
+**Test.** `test_loss_in_runs_of_16_costs_at_most_half_as_much_time_again_on_a_thin_link`, which was an expected failure. The expected failure for runs
+of 64 moved to the thin link, since the old one was within chance of the limit.
+
+**Cost.** On such a link, a parent that dies is noticed up to 2 s later. Every figure of the matrix holds.
+
+**What failed.** Reporting every 20 ms to a silent parent gained 0.01, and giving its share to the others nothing. Using the steady throughput on all
+links took `fleet/heavy_loss` from 29 to 43 times the bound.
+
+**Still open.** Runs of 64, and runs of 16 at 0.5 Mbit/s by a hair. A link that was clean earlier in the peer's run gets only part of the help.

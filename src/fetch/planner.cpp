@@ -6,10 +6,8 @@ namespace {
 constexpr std::size_t kRequestsMax = 96;  // of one parent
 static_assert(kRequestsMax <= wire::Report::kRequestsMax);
 // A parent's requests must outlast the round trip that the next one takes, and the wait for the report that carries
-// it. That wait is allowed 20 ms and the time of 100 packets, up to kReportWaitMax.
+// it. That wait is allowed 20 ms and the time of 100 packets, up to kReportWaitMax, and a run of lost reports.
 constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 4;
-// Where losses come in runs, they must also outlast a run of lost reports.
-constexpr double kLostReportsMax = 2;  // seconds
 // What an unfinished holder will deliver is unknown, so this many such requests count as enough, whatever their size.
 constexpr double kFollowedMax = 3;
 // Requests turn eager once what is missing would take fewer round trips than this. A longer endgame gained nothing.
@@ -154,7 +152,7 @@ bool Planner::needs_work(const Parent& parent, Work work) const {
   const double proven = (2 * parent.inflow.through() + intake.rate() / 4) / rate::kPacketBytes;
   const double rate = std::min(parent.goodput(intake.loss()), proven);
   const double report_wait = std::min(kReportWaitMax, 0.02 + 100 / rate);
-  const double lost_reports = std::min(kLostReportsMax, kReportWaitMax * intake.burstiness());
+  const double lost_reports = rate::lost_report_seconds(intake.burstiness());
   const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait + lost_reports;
   const double enough = std::max(rate * seconds_ahead, kPacketsAheadMin);
   // Inside a site, a few pieces that reach the gateway slowly must not hold up what it already has.

@@ -66,6 +66,24 @@ class Throughput {
   double pending_ = 0, value_ = 0;
 };
 
+// Bytes a second where losses come in runs. A run's bytes are counted only at its end, so they are spread over the
+// silence before them. Otherwise each run would read as a pause and then a surge.
+class SteadyThroughput {
+ public:
+  void add(double bytes) { pending_ += bytes; }
+  void update(double elapsed, double time_constant) {
+    silence_ = std::min(silence_ + elapsed, kSilenceMax);
+    if (pending_ <= 0) return;
+    smooth(value_, std::exchange(pending_, 0) / silence_, silence_, time_constant);
+    silence_ = 0;
+  }
+  [[nodiscard]] double value() const { return value_; }
+
+ private:
+  static constexpr double kSilenceMax = 3;
+  double pending_ = 0, silence_ = 0, value_ = 0;
+};
+
 // Credit that accrues at a rate, up to a depth. It may go into debt.
 class Bucket {
  public:

@@ -9,6 +9,7 @@ constexpr double kChanceOfNewFlow = 0.5;  // its parent may refuse
 constexpr double kTrendSeconds = 1, kFarBelowFloor = 0.2;
 constexpr double kForeignGrowthMax = 0.03;  // past its slow start, TCP fills a queue by less of the time passing
 constexpr double kRoomToSpeedUp = 1.25;
+constexpr double kSteadyPackets = 12, kSteadyPacketsMax = 80;  // the first where losses do not clump
 
 // A queue at this end delays every flow alike. Where a few flows disagree, even the least may be a sender's.
 double disagreement(std::vector<double>& queues, double noise) {
@@ -20,7 +21,9 @@ double disagreement(std::vector<double>& queues, double noise) {
 }  // namespace
 
 void Intake::on_data(Time now, Inflow& flow, const Inflow::Arrival& arrival) {
-  through_.add(flow.on_data(now, arrival, budget_.empty_below(), loss_));
+  const double bytes = flow.on_data(now, arrival, budget_.empty_below(), loss_);
+  through_.add(bytes);
+  steady_through_.add(bytes);
   queue_.add(now, arrival.queue);
 }
 
@@ -33,6 +36,8 @@ void Intake::update(Time now, std::span<const Flow> flows, double cap) {
 
 void Intake::measure(Time now, double elapsed, std::span<const Flow> flows) {
   through_.update(elapsed, rate_);
+  const double steady_packets = std::min(kSteadyPacketsMax, kSteadyPackets * loss().clumping());
+  steady_through_.update(elapsed, std::clamp(steady_packets * kPacketBytes / rate_, 0.03, 1.0));
   const Loss natural = loss_.natural({});
   const Inflow::Shared shared{natural, loss_.overflowing(natural), queue_.known(now) ? queue_.value() : 0};
   Sums sums = measure_flows(now, elapsed, flows, shared);
@@ -46,7 +51,7 @@ void Intake::measure(Time now, double elapsed, std::span<const Flow> flows) {
 
   if (sums.through <= 0 || !queue_.fresh(now, rate_)) return;
   const bool binding = saturated_ && sums.taken > 0.85 * rate_ && rate_ >= budget_.rate();
-  budget_.update(std::min(elapsed, kStepMax), {.through = through(),
+  budget_.update(std::min(elapsed, kStepMax), {.through = loss().burstiness() > 0 ? steady_through_.value() : through(),
                                                .queue = queue,
                                                .noise = noise,
                                                .lag = sums.lag_times_through / sums.through,

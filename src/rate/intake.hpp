@@ -50,6 +50,7 @@ class Intake {
 
   Budget budget_;
   Throughput through_;
+  SteadyThroughput steady_through_;
   RecentMinimum queue_;
   LossMeter loss_;
   Time updated_at_ = kLongAgo;

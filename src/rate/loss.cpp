@@ -27,6 +27,12 @@ double chance_spread(const Loss& loss, double samples) {
 // That of a two-state chain.
 double Loss::clumping() const { return std::max(1.0, 2 * run * (1 - share) - 1); }
 
+double Loss::burstiness() const {
+  constexpr double kByChance = 1.5;
+  // The link's share is never put higher, so runs may then be long only because more is lost.
+  return share > kTcpLossMax && share < kNaturalShareMax ? std::max(0.0, clumping() - kByChance) : 0;
+}
+
 double Loss::deviation(double sent) const {
   return std::sqrt(sent * share * (1 - share) * std::min(clumping(), std::max(1.0, sent)));
 }
@@ -110,6 +116,9 @@ Loss LossMeter::natural(const std::optional<Loss>& prior) const {
   const double samples = 2 * clean_.sent + kPriorPackets;
   const double doubt = loss.deviation(samples) / samples;
   loss.share = std::min(std::clamp(all.share, loss.share - doubt, loss.share + doubt), kNaturalShareMax);
+  // A few long runs in a row look like a full queue's share of loss, and are chance.
+  if (loss.share > kPresumedShareMax && loss.burstiness() > 0)
+    loss.share = std::max(kPresumedShareMax, loss.share - 2 * doubt);
   return loss;
 }
 
@@ -117,16 +126,17 @@ Loss LossMeter::natural(const std::optional<Loss>& prior) const {
 // nearly clean even those may be a hidden queue's.
 double LossMeter::burstiness() const {
   const Loss loss = clean_.estimate({});
-  if (std::min(loss.share, least_) < kBurstyShareMin || loss.share > kSuspectLoss) return 0;
+  if (std::min(loss.share, least_) < kBurstyShareMin || natural({}).share > kSuspectLoss) return 0;
   return std::max(0.0, loss.clumping() - 1 - kChanceClumping / std::sqrt(clean_.runs + 1));
 }
 
 bool LossMeter::overflowing(const Loss& natural) const {
-  constexpr double kDeviations = 2;  // on top of the one that natural() has allowed
+  // On top of the one that natural() has allowed. One long run is far likelier than its deviation suggests.
+  const double deviations = 2 + std::min(1.0, burstiness());
   const Loss usual{natural.share, std::max(natural.run, all_.estimate(natural).run)};
   const double samples = 1 / (1 / (2 * recent_.sent + 1) + 1 / (2 * clean_.sent + 4 * kPriorPackets));
   return all_.sent > kRecentPackets &&
-         recent_.lost > recent_.sent * (natural.share + 0.01 + kDeviations * chance_spread(usual, samples));
+         recent_.lost > recent_.sent * (natural.share + 0.01 + deviations * chance_spread(usual, samples));
 }
 
 Loss LossMeter::expected(const Loss& natural) const {

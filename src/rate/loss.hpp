@@ -19,9 +19,14 @@ struct Loss {
 
   // By how much runs multiply the variance of what arrives. It is 1 where each packet's fate is its own.
   [[nodiscard]] double clumping() const;
+  // By how much heavy loss clumps, whether it is the link's own or a full queue's. It is 0 unless it comes in runs.
+  [[nodiscard]] double burstiness() const;
   // The standard deviation of the number that arrive, out of `sent`.
   [[nodiscard]] double deviation(double sent) const;
 };
+
+// Where data is lost in runs, so are reports. This is how long a parent may then hear none, in seconds.
+inline double lost_report_seconds(double burstiness) { return std::min(2.0, burstiness / 2); }
 
 // Turns sequence numbers into runs of losses. Where packets overtake each other, a gap is left open for a while.
 class GapFinder {

@@ -13,7 +13,10 @@ constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;      // however little it
 constexpr std::uint32_t kSuggestWithinBytes = 256'000'000;  // inside a child's window, or it would pass it over
 constexpr int kRoundsMax = 4;                               // in one poll, so that input is read between them
 
-bool listening(const Child& child, Time now) { return now - child.requested_at < 1s + child.path().rtt(); }
+bool listening(const Child& child, Time now) {
+  const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback.loss.burstiness()));
+  return now - child.requested_at < 1s + child.path().rtt() + lost_reports;
+}
 
 // A request ends by being left out, unless the report had no room for it.
 bool still_requests(const wire::Report& report, wire::RequestId id) {

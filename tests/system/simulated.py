@@ -23,3 +23,9 @@ def simulate(scenario, *changes, seeds=3):
 
 def median_of(key, results):
     return median(result[key] for result in results)
+
+
+def cost_of_loss(scenario, *changes, seeds):
+    """The median time with the scenario's loss, over that with none."""
+    with_loss = simulate(scenario, *changes, seeds=seeds)
+    return median_of("p50_s", with_loss) / median_of("p50_s", simulate(scenario, "loss=0"))

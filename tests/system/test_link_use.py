@@ -2,7 +2,7 @@
 
 from statistics import median
 
-from simulated import SCENARIOS, median_of, simulate
+from simulated import SCENARIOS, cost_of_loss, median_of, simulate
 
 
 def test_a_very_small_up_holds_among_many_holders():
@@ -20,3 +20,7 @@ def test_thin_uplinks_that_pass_a_probe_at_full_speed_are_not_taken_for_a_channe
     site = ("camp.medium_mbit=0", "camp.down_mbit=100", "camp.delay_ms=25")
     laptops = ("laptop.count=4", "laptop.up_mbit=0.5", "laptop.down_mbit=5", "laptop.policer=true")
     assert median_of("last_over_bound", simulate(SCENARIOS / "camp_on_one_channel.toml", *site, *laptops)) < 1.5
+
+
+def test_loss_in_runs_of_16_costs_at_most_half_as_much_time_again_on_a_thin_link():
+    assert cost_of_loss(SCENARIOS / "thin_bursts.toml", seeds=75) <= 1.5

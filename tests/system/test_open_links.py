@@ -7,14 +7,12 @@ from statistics import mean, median
 
 import pytest
 from harness import expect, known_bug
-from simulated import MATRIX, SCENARIOS, median_of, simulate
+from simulated import MATRIX, SCENARIOS, cost_of_loss, median_of, simulate
 
 
-@known_bug("with 30% loss in long runs, or in runs on a thin link, a laptop takes over 1.5 times as long as with none")
-@pytest.mark.parametrize(("scenario", "seeds"), [("thin_bursts", 75), ("long_bursts", 15)])
-def test_loss_in_runs_costs_at_most_half_as_much_time_again(scenario, seeds):
-    path = SCENARIOS / f"{scenario}.toml"
-    ratio = median_of("p50_s", simulate(path, seeds=seeds)) / median_of("p50_s", simulate(path, "loss=0"))
+@known_bug("with 30% loss in runs of 64 packets, a laptop takes over 1.5 times as long as with none")
+def test_loss_in_very_long_runs_costs_at_most_half_as_much_time_again():
+    ratio = cost_of_loss(SCENARIOS / "thin_bursts.toml", "source.burst=64", "laptop.burst=64", seeds=25)
     expect(ratio <= 1.5, f"it took {ratio:.3f} times as long")
 
 
