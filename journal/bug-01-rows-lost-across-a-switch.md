@@ -31,7 +31,7 @@ for which the peer has neither a lease nor the whole process table needs a resta
 
 **Left.**
 
-- Two programs open a changed database just before and just after the exchange, and the first keeps it for over 8 s. Neither direction is then safe.
+- (Since fixed: see the last section.) Two programs open a changed database just before and just after the exchange, and the first keeps it for over 8 s. Neither direction is then safe.
   In a folder, the switch is now made with [stoppers](bug-new-relative-name.md) beside the new file, which stay until the old one is closed.
   `test_undone_switch.py` has the test, seen to fail without them. That leaves a bundle of one file, whose open log has the very name that a stopper
   would need, and drives with no links. `test_open_switch.py` shows the first by holding the peer in the exchange. With a rollback journal the trees stay
@@ -49,3 +49,21 @@ new version with a signed `-wal`, and a peer that is killed during its 8 s. So t
 keep them. The first two are fixed: the gate now asks what mode either file has at that moment, and the test of two programs has that case, which
 failed before. **The other two are open, and no fix was built.** Nor was one for a rollback journal that is in use at the end of the 8 s. A cure for all would be to switch with the new database
 unopenable and put it in place afterwards, so that only one side of the switch can have a program. Every reader would then get an error for 50 ms in each update.
+
+## Two programs, in every setting
+
+**Cause.** The gate moved back and let the first program work, while only a lease kept the second from the wrong log. A kill ends a lease. And once the first
+had begun its log, that could be in the stoppers' way.
+
+**Fix.** When both trees' leases are broken, the switch stays, and the stoppers are placed before either program is let through. No log exists yet, so the
+kind of journal no longer matters, and what protects the rows is on the disk. A stopper is a folder where it cannot be a link, and keeps a signed file of its name.
+
+**Tests.** `tests/system/test_two_programs.py`: a folder, one file, a signed log, a rollback journal and exFAT, each with and without a kill. All ten failed before. The finder's script
+loses no row in its five settings.
+
+**Cost.** In that race the first program always gets an error, where it once got 8 s to finish. One test had asked that both succeed: see [changed-tests.md](changed-tests.md).
+
+**Not built.** Switching with the new database unopenable, or with stoppers in every update, would also cover a kill between the exchange and the next look at
+the leases, about a millisecond. But every reader would then meet an error, or a tree with extra names, in each update. A lock on the old file dies with the peer, as a lease does.
+
+**Still open** is therefore a program that opens the database in that millisecond, together with a kill in it. `test_open_switch.py` shows it by holding the peer in the exchange.

@@ -177,3 +177,11 @@ were not run on the program from before the fixes.
 | The last look, saved packets, an outage during an update, the metrics, going offline, one channel, and a cut line of the log | Moved, with the same triggers and limits |
 | A hook's success in a restored state folder | As strict: `test_formats.py` now asserts it |
 | The changes in the two tables of the section above | The same verdicts |
+
+## Changed after that check
+
+| Test | Change | Checked |
+|---|---|---|
+| A program that opens the database at the moment of the switch, with a second program | The first may now be given an error. The second must still commit, and exactly the committed rows must be kept | Not yet |
+| Two programs that open a lone database, an expected failure | It is a case of `test_two_programs.py`, with real rows | Not yet |
+| Runs of 64 losses, an expected failure | It is on the thin link, since the other was within chance of passing | Not yet |

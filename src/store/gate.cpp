@@ -4,9 +4,7 @@
 #include <set>
 
 #include "bundle/names.hpp"
-#include "disk/database_log.hpp"
 #include "disk/files.hpp"
-#include "store/in_use.hpp"
 #include "store/proof.hpp"
 #include "store/stoppers.hpp"
 #include "store/super_journals.hpp"
@@ -19,7 +17,7 @@ constexpr Duration kLookEvery = 1ms;
 // An open that has found the old file shows only when it reaches the barrier, and its thread may be held up between.
 constexpr Duration kGrace = 50ms;
 constexpr Duration kQuiet = 500ms;
-// All the tries together must be over before the system lets a waiting program through.
+// It must be over before the system lets a waiting program through.
 constexpr Duration kPatience = 8s;
 constexpr int kTriesMax = 4;
 // An open is seldom held up. If they keep coming after the move, a program reaches the old tree by its working folder
@@ -72,6 +70,25 @@ class Gate::Guard {
     }
   }
 
+  [[nodiscard]] std::vector<Database> all_challenged() {
+    std::vector<Database> found;
+    for (std::size_t at = 0; at < barred_.size(); ++at) {
+      if (barrier_->challenged(at)) found.push_back(barred_[at]);
+    }
+    return found;
+  }
+
+  void keep_up(Duration time) {
+    if (barrier_) barrier_->keep_up(time);
+  }
+
+  // Lets the waiting programs through.
+  void drop() {
+    barrier_.reset();
+    barred_.clear();
+    files_.clear();
+  }
+
  private:
   std::vector<Database> barred_, unreadable_;
   std::vector<std::unique_ptr<disk::File>> files_;
@@ -91,6 +108,8 @@ std::span<const Database> Gate::batch_of(std::span<const Database> all, std::siz
 }
 
 std::string Gate::successor_of(const Database& database) const { return arriving_ + database.path.substr(top_.size()); }
+
+std::string Gate::predecessor_of(const Database& next) const { return top_ + next.path.substr(arriving_.size()); }
 
 Status Gate::hold(const Database& database) {
   holder_ = database;
@@ -122,8 +141,7 @@ Status Gate::approach() {
   }
   KESTREL_TRY(leaving_.search(top_));
   KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.has_closed_folders() ? "" : arriving_));
-  for (const Database& next : coming_.list())
-    leaving_.suppose({top_ + next.path.substr(arriving_.size()), next.write_ahead});
+  for (const Database& next : coming_.list()) leaving_.suppose({predecessor_of(next), next.write_ahead});
   const std::vector<Database> all = leaving_.list();
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
   // The same goes for those that get no barrier.
@@ -143,18 +161,24 @@ Status Gate::approach() {
   return {};
 }
 
-// One program keeps the old file open, and another is about to get the new one, by the same path. Neither may begin a
-// log there. A write-ahead log that is open goes along with its file, but a rollback journal is removed by its path.
-// Where both files have rollback journals, SQLite itself refuses to write the one that has moved.
-bool Gate::leave_behind(const Database& database) {
-  const auto logs_ahead = [&](const std::string& path) {
-    return disk::journal_of(disk_, path) == disk::Journal::write_ahead;
-  };
-  const std::string next = successor_of(database);
-  const bool fits = database.write_ahead || logs_ahead(database.path) ||
-                    (logs_ahead(next) && !disk_.stat(database.path + "-journal"));
-  return fits && database.path.starts_with(top_ + '/') && has_writer(disk_, database.path) &&
-         place_stoppers(disk_, next);
+// One program waits for an old file and another for a new one, so no meaning of the name suits both. Neither has begun
+// a log yet. The move stays, and no log can be begun until the first program has given up. The second waits for that.
+Status Gate::part_programs(const Move& move, std::span<const Database> old_ones, Guard behind, Guard& ahead) {
+  left_stoppers_ = true;
+  for (const Database& database : behind.all_challenged()) place_stoppers(disk_, database.path);
+  behind.keep_up(kGrace);
+  Status kept = move.keep();
+  if (kept && move.finish) move.finish();
+  for (const Database& database : behind.all_challenged()) std::ignore = force_stoppers(disk_, database.path);
+  behind.drop();
+  for (Duration left = kPatience; left_stoppers_ && left > 0s; left -= kGrace) {
+    ahead.keep_up(kGrace);
+    const auto stays = [&](const Database& database) {
+      return !lift_stoppers(disk_, top_, database.path).value_or(false);
+    };
+    left_stoppers_ = std::ranges::count_if(old_ones, stays) > 0;
+  }
+  return kept;
 }
 
 // A program that the barrier has stopped gets the file that it found, whatever the name means by then. So the name must
@@ -173,15 +197,8 @@ Status Gate::pass(const Move& move) {
 
   Guard ahead = KESTREL_TRY(Guard::raise(disk_, batch_of(new_ones)));
   if (const auto open = ahead.with(disk::Writers::some); !open.empty()) return hold(open.front());
-  Duration patience = 2 * kGrace;
   for (int tries = 1;; ++tries) {
-    Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), patience));
-    if (patience == kPatience && !behind.with(disk::Writers::some).empty() &&
-        std::erase_if(old_ones, [&](const Database& database) { return leave_behind(database); }) > 0) {
-      left_stoppers_ = true;
-      patience = kQuiet;
-      continue;
-    }
+    Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), tries == 1 ? 2 * kGrace : kQuiet));
     KESTREL_TRY(judge(behind));
     for (const Database& database : old_ones) KESTREL_TRY(remove_stoppers(disk_, successor_of(database)));
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
@@ -193,24 +210,27 @@ Status Gate::pass(const Move& move) {
       if (late != nullptr) ++stragglers_;
     };
     look_for_straggler(kGrace);
-    // The program that waits for a new database would surely lose its rows, and this one may not.
-    const bool forced = tries > kTriesMax;
-    if (forced) late = nullptr;
     Status kept = late != nullptr ? Status{} : move.keep();
-    if (!forced) look_for_straggler({});
-    if (late == nullptr && kept && move.finish) move.finish();
-    if (late == nullptr && (kept || forced)) return kept;
+    look_for_straggler({});
+    if (late == nullptr && kept) {
+      if (move.finish) move.finish();
+      return {};
+    }
+    if (kept && ahead.challenged() != nullptr) return part_programs(move, old_ones, std::move(behind), ahead);
     KESTREL_TRY(move.back());
     // SQLite makes a relative name absolute. So a program that stands in the old tree may be waiting with the path that
     // this tree had a moment ago, and which now leads into the other.
     for (const Database& database : old_ones) {
-      if (database.path.starts_with(top_ + '/')) std::ignore = place_stoppers(disk_, successor_of(database));
+      if (database.path.starts_with(top_ + '/')) place_stoppers(disk_, successor_of(database));
     }
-    // Programs have seen the new tree, so the move is made after all, once the others have finished their work. That
-    // is worth a long wait if one of them is opening a new database.
-    const bool awaited = ahead.challenged(kGrace) != nullptr;
-    if (!awaited && (late == nullptr || tries == kTriesMax)) return late != nullptr ? hold(*late) : kept;
-    patience = awaited ? kPatience : kQuiet;
+    if (ahead.challenged(kGrace) != nullptr) {
+      Status again = move.there();
+      if (again) return part_programs(move, old_ones, std::move(behind), ahead);
+      for (const Database& next : ahead.all_challenged()) std::ignore = force_stoppers(disk_, predecessor_of(next));
+      return again;
+    }
+    // Programs have seen the new tree, so the move is made after all, once the others have finished their work.
+    if (late == nullptr || tries == kTriesMax) return late != nullptr ? hold(*late) : kept;
   }
 }
 

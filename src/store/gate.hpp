@@ -34,11 +34,11 @@ class Gate {
   class Guard;
 
   [[nodiscard]] std::string successor_of(const Database& database) const;
+  [[nodiscard]] std::string predecessor_of(const Database& next) const;
   [[nodiscard]] std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) const;
   Status judge(const Guard& guard);
   Status hold(const Database& database);
-  // Whether the move may be made although a program keeps this database open.
-  bool leave_behind(const Database& database);
+  Status part_programs(const Move& move, std::span<const Database> old_ones, Guard behind, Guard& ahead);
 
   disk::FileSystem& disk_;
   std::string top_, arriving_;

@@ -7,6 +7,7 @@
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
 #include "store/sharing.hpp"
+#include "store/stoppers.hpp"
 #include "store/stray_logs.hpp"
 
 namespace kestrel::store {
@@ -136,7 +137,9 @@ Status Pruner::on_stranger(const std::string& relative) {
   return {};
 }
 
-Status Pruner::on_stopper(const std::string& relative) { return disk_.remove(disk::join(tree_.top, relative)); }
+Status Pruner::on_stopper(const std::string& relative) {
+  return remove_stopper(disk_, disk::join(tree_.top, relative));
+}
 
 Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
   note(tl::unexpected(error));

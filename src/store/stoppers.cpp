@@ -10,6 +10,8 @@ namespace kestrel::store {
 namespace {
 
 constexpr const char* kTarget = ".kestrel-stopper/log";
+// Of a stopper that is a folder: its mark, which is also added to its name while it is made or removed, and its load.
+constexpr const char *kMark = ".kestrel-stopper", *kDisplaced = "displaced";
 
 std::vector<std::string> stoppers_of(disk::FileSystem& disk, const std::string& database) {
   std::vector<std::string> found;
@@ -19,28 +21,57 @@ std::vector<std::string> stoppers_of(disk::FileSystem& disk, const std::string& 
   return found;
 }
 
+Status place_link(disk::FileSystem& disk, const std::string& path) {
+  if (is_stopper(disk, path)) return {};
+  // A reader leaves an empty log and its index.
+  const disk::Stat found = disk.stat(path).value_or(disk::Stat{});
+  if (found.kind == disk::Kind::file && !is_stamped(found) && (found.size == 0 || path.ends_with("-shm")))
+    KESTREL_TRY(disk.remove(path));
+  return disk.make_link(path, kTarget);
+}
+
+Status place_folder(disk::FileSystem& disk, const std::string& path) {
+  const std::string draft = path + kMark;
+  KESTREL_TRY(disk.make_folder(draft));
+  KESTREL_TRY(disk.open(disk::join(draft, kMark), disk::Access::create_new));
+  if (disk.stat(path)) KESTREL_TRY(disk.rename(path, disk::join(draft, kDisplaced)));
+  return disk.rename(draft, path);
+}
+
 }  // namespace
 
 bool is_stopper(disk::FileSystem& disk, const std::string& path) {
-  return principal_of(path) != path && disk.read_link(path).value_or("") == kTarget;
+  if (principal_of(path) == path) return false;
+  const disk::Kind kind = disk.stat(path).value_or(disk::Stat{}).kind;
+  if (kind == disk::Kind::folder) return disk.stat(disk::join(path, kMark)).has_value();
+  return kind == disk::Kind::link && disk.read_link(path).value_or("") == kTarget;
 }
 
-Status place_stoppers(disk::FileSystem& disk, const std::string& database) {
+void place_stoppers(disk::FileSystem& disk, const std::string& database) {
+  for (const std::string_view suffix : kCompanionSuffixes)
+    std::ignore = place_link(disk, database + std::string(suffix));
+}
+
+Status force_stoppers(disk::FileSystem& disk, const std::string& database) {
   for (const std::string_view suffix : kCompanionSuffixes) {
     const std::string path = database + std::string(suffix);
-    if (is_stopper(disk, path)) continue;
-    // A reader leaves an empty log and its index.
-    const disk::Stat found = disk.stat(path).value_or(disk::Stat{});
-    const bool is_scrap = found.kind == disk::Kind::file && !is_stamped(found) && (found.size == 0 || suffix == "-shm");
-    if (is_scrap) KESTREL_TRY(disk.remove(path));
-    KESTREL_TRY(disk.make_link(path, kTarget));
+    if (!place_link(disk, path)) KESTREL_TRY(place_folder(disk, path));
   }
   return {};
 }
 
+Status remove_stopper(disk::FileSystem& disk, const std::string& path) {
+  if (KESTREL_TRY(disk.stat(path)).kind != disk::Kind::folder) return disk.remove(path);
+  const std::string draft = path + kMark, displaced = disk::join(draft, kDisplaced);
+  KESTREL_TRY(disk.rename(path, draft));
+  if (disk.stat(displaced)) KESTREL_TRY(disk.rename(displaced, path));
+  KESTREL_TRY(disk.remove(disk::join(draft, kMark)));
+  return disk.remove(draft);
+}
+
 Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
   const std::vector<std::string> stoppers = stoppers_of(disk, database);
-  for (const std::string& path : stoppers) KESTREL_TRY(disk.remove(path));
+  for (const std::string& path : stoppers) KESTREL_TRY(remove_stopper(disk, path));
   return stoppers.empty() ? Status{} : disk.sync_folder(disk::parent_of(database));
 }
 

@@ -1,6 +1,6 @@
-// A stopper is a link that leads nowhere, and has the name of one of a database's companions. SQLite can then begin no
-// log there, and gives its program an error. The gate places them where a program has one file open, by a path that has
-// come to mean another.
+// A stopper has the name of one of a database's companions, and is a link that leads nowhere, or else a folder. SQLite
+// can then begin no log there, and gives its program an error. The gate places them where a program has one file open,
+// by a path that has come to mean another. They are on the disk, so they outlast the peer.
 #pragma once
 
 #include "disk/file_system.hpp"
@@ -9,13 +9,16 @@ namespace kestrel::store {
 
 bool is_stopper(disk::FileSystem& disk, const std::string& path);
 
-// No program may have the database open for writing. Fails where a log is in the way, or there are no links.
-Status place_stoppers(disk::FileSystem& disk, const std::string& database);
+// For both, no program may be writing the database. The first leaves out a name that is taken, and needs links.
+void place_stoppers(disk::FileSystem& disk, const std::string& database);
+// A file that is in the way is kept inside its stopper, and put back when that is removed.
+Status force_stoppers(disk::FileSystem& disk, const std::string& database);
+Status remove_stopper(disk::FileSystem& disk, const std::string& path);
 // Durably.
 Status remove_stoppers(disk::FileSystem& disk, const std::string& database);
 
-// For a database beneath OUT/NAME, which is `top`. Removes its stoppers, unless a program can still write a file that
-// had its path. Returns whether it is now free of them.
+// For a database at or beneath OUT/NAME, which is `top`. Removes its stoppers, unless a program can still write a file
+// that had its path. Returns whether it is now free of them.
 Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const std::string& database);
 
 }  // namespace kestrel::store

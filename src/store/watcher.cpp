@@ -70,7 +70,7 @@ Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   const bundle::Entry& wanted = tree_.entries()[entry];
   if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(top_), wanted, stat)) return fault(entry);
   if (entry != 0) return {};
-  return KESTREL_TRY(own_log(disk_, top_)) ? fault(entry) : Status{};
+  return !KESTREL_TRY(lift_stoppers(disk_, top_, top_)) || KESTREL_TRY(own_log(disk_, top_)) ? fault(entry) : Status{};
 }
 
 Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {

@@ -45,6 +45,36 @@ database.close()"""
         yield commit
 
 
+STAYER = """import os, sqlite3, sys
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+print(flush=True)
+for line in sys.stdin:
+    try:
+        database.execute("insert into note values(?)", [line.strip()])
+        print(line.strip(), flush=True)
+    except sqlite3.Error:
+        print(flush=True)
+database.close()"""
+
+
+class Stayer:
+    """A program that may have to wait for its database, keeps it open, and notes the rows that it has committed."""
+
+    def __init__(self, path, rows, folder=None):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.process, self.rows = subprocess.Popen([sys.executable, "-c", STAYER, path], cwd=folder, **pipes), rows
+
+    def wait_until_open(self):
+        assert self.process.stdout.readline()
+
+    def commit(self, text):
+        print(text, file=self.process.stdin, flush=True)
+        self.rows.update(self.process.stdout.readline().split())
+
+    def close(self):
+        self.process.communicate()
+
+
 def rows_under(folder):
     """Of every sound database, each read from a copy with the logs that lie beside it. The peer must have stopped."""
     rows = set()
@@ -62,10 +92,11 @@ def rows_under(folder):
 
 
 @contextmanager
-def tampered(peer, call, how):
+def tampered(peer, call, how, path=None):
     """Has strace delay or kill the peer at a system call. Gives a function that waits for the peer to enter it."""
     trace = peer.folder / "trace"
     command = ["strace", "-f", "-o", trace, "-e", f"trace={call}", "-e", f"inject={call}:{how}"]
+    command += ["-P", path] if path else []
     with subprocess.Popen([*command, "-p", str(peer.process.pid)], stderr=subprocess.PIPE) as strace:
         assert b"attached" in strace.stderr.readline()
         try:

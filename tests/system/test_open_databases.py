@@ -31,9 +31,11 @@ class Site:
         self.peer.launch([*self.under, *self.peer.command(peers=[self.source])])
         return self.peer
 
-    def update(self):
+    def update(self, companions=()):
         self.version += 1
         make_database(self.signed, self.version, self.journal)
+        for suffix in companions:
+            self.signed.with_name(self.signed.name + suffix).touch()
         self.source.publish(self.top, "maps", "--allow-shrink")
 
     def wait_until_held(self, path=None, why=HELD):
@@ -219,9 +221,11 @@ def test_a_program_that_opens_the_database_at_the_moment_of_the_switch_keeps_its
         if second_program:
             wait_until(lambda: site.database.stat().st_ino != old or programs["old"].poll() is not None)
             programs["new"] = commit_once(site.database, "new")
-        assert [process.wait() for process in programs.values()] == [0] * len(programs)
+        committed = {text for text, process in programs.items() if process.wait() == 0}
         entered("DELAYED")
-    assert site.settled_rows() == set(programs)
+    # Two that have different files cannot both be served, so the first of them may be given an error.
+    assert list(programs)[-1] in committed
+    assert site.settled_rows() == committed
 
 
 def test_a_lone_database_that_is_opened_just_after_the_switch_keeps_its_own_companions(fleet):

@@ -6,29 +6,29 @@ import subprocess
 import sys
 from contextlib import closing
 
-from databases import program, tampered
+from databases import Stayer, program, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
 from test_hidden_writers import another_users_old_file
 from test_open_databases import Site
 
 
-@known_bug("two programs that open a lone database on either side of a switch get different files, if the first stays")
-def test_two_programs_that_open_a_lone_database_at_the_moment_of_the_switch_get_the_same_file(fleet):
-    site = Site(fleet, lone=True)
+@known_bug("a kill just after the exchange lets through a program that has found the old database")
+def test_a_program_that_waits_at_the_switch_gets_the_named_file_though_the_peer_is_killed(fleet):
+    site, rows = Site(fleet), set()
     old = site.database.stat().st_ino
-    # It gives the file that it got, and the one that had the name by then.
-    report = ["sh", "-c", 'exec 3<>"$0"; stat -L -c %i /dev/fd/3 "$0"; read _', site.database]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=3s:when=1") as entered:
+    with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=100s:when=1") as entered:
         site.update()
         entered()
-        with subprocess.Popen(report, **pipes):
-            wait_until(lambda: site.database.stat().st_ino != old)
-            with subprocess.Popen(report, **pipes) as second:
-                got, named = second.stdout.readline(), second.stdout.readline()
-    assert got
-    expect(got == named, "the second program has another file than its path names")
+        first = Stayer(site.database, rows)
+        wait_until(lambda: site.database.stat().st_ino != old)
+        site.peer.process.kill()
+    site.peer.wait_for_exit()
+    first.wait_until_open()
+    first.commit("mine")
+    strays = [log for log in site.database.parent.glob("notes-*") if log.is_file()]
+    first.close()
+    expect(not strays, "the old file's log lies beside the new one")
 
 
 @known_bug("a read-only connection that first reads after an update takes the new database's log for its own")

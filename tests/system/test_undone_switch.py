@@ -6,7 +6,7 @@ import sys
 from contextlib import contextmanager
 
 import pytest
-from databases import tampered
+from databases import Stayer, tampered
 from harness import snapshot, wait_until, write_random
 from test_open_databases import Site
 
@@ -67,36 +67,6 @@ def test_it_is_set_aside_too_if_another_version_overtakes_that_one(fleet):
     wait_until(lambda: kept(site, b"mine"))
 
 
-STAYER = """import os, sqlite3, sys
-database = sqlite3.connect(sys.argv[1], isolation_level=None)
-print(flush=True)
-for line in sys.stdin:
-    try:
-        database.execute("insert into note values(?)", [line.strip()])
-        print(line.strip(), flush=True)
-    except sqlite3.Error:
-        print(flush=True)
-database.close()"""
-
-
-class Stayer:
-    """A program that may have to wait for its database, keeps it open, and notes the rows that it has committed."""
-
-    def __init__(self, path, rows, folder=None):
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        self.process, self.rows = subprocess.Popen([sys.executable, "-c", STAYER, path], cwd=folder, **pipes), rows
-
-    def wait_until_open(self):
-        assert self.process.stdout.readline()
-
-    def commit(self, text):
-        print(text, file=self.process.stdin, flush=True)
-        self.rows.update(self.process.stdout.readline().split())
-
-    def close(self):
-        self.process.communicate()
-
-
 @pytest.mark.parametrize("journal", ["wal", "delete"])
 def test_a_program_that_stands_in_the_old_tree_begins_no_log_in_the_new_one(fleet, journal):
     site, rows = Site(fleet, journal=journal), set()
@@ -115,39 +85,3 @@ def test_a_program_that_stands_in_the_old_tree_begins_no_log_in_the_new_one(flee
     program.close()
     assert site.settled_rows() == rows
     assert snapshot(site.peer.out / "maps") == snapshot(site.top)
-
-
-@pytest.mark.parametrize(("old_journal", "restart"), [("wal", False), ("wal", True), ("delete", False)])
-@pytest.mark.parametrize("early_row", [False, True])
-def test_two_programs_that_open_a_database_on_either_side_of_the_switch_lose_no_row(
-    fleet, early_row, old_journal, restart
-):
-    site, rows = Site(fleet, journal=old_journal), set()
-    site.journal = "wal"
-    old = site.database.stat().st_ino
-    with tampered(site.peer, "renameat2", "delay_enter=5s:delay_exit=5s:when=1") as entered:
-        site.update()
-        entered()
-        first = Stayer(site.database, rows)
-        wait_until(lambda: site.database.stat().st_ino != old)
-        new, second = site.database.stat().st_ino, Stayer(site.database, rows)
-        first.wait_until_open()
-        if early_row:
-            first.commit("early")
-        second.wait_until_open()
-    assert site.database.stat().st_ino == new, "the second program has another file than its path names"
-    if restart:
-        site.peer.stop()
-        site.start()
-    wait_until(lambda: not site.peer.status()[0]["complete"])
-    for turn in range(3):
-        first.commit(f"first{turn}")
-        second.commit(f"second{turn}")
-    assert site.version not in [event["version"] for event in site.peer.events("complete")]
-    first.close()
-    wait_until(lambda: not any(path.is_symlink() for path in site.database.parent.iterdir()))
-    second.commit("late")
-    second.close()
-    assert "late" in rows
-    site.update()
-    assert site.settled_rows() == rows

@@ -1,0 +1,89 @@
+"""Two programs that open a database on either side of a switch get different files by one path, and lose no row."""
+
+from contextlib import nullcontext, suppress
+
+import pytest
+from databases import Stayer, tampered
+from harness import wait_until
+from mounted import mounted
+from test_open_databases import Site
+
+
+def inode_of(path):
+    with suppress(FileNotFoundError):
+        return path.stat().st_ino
+    return None
+
+
+@pytest.mark.parametrize(("old_journal", "restart"), [("wal", False), ("wal", True), ("delete", False)])
+@pytest.mark.parametrize("early_row", [False, True])
+def test_two_programs_that_open_a_database_on_either_side_of_the_switch_lose_no_row(
+    fleet, early_row, old_journal, restart
+):
+    site, rows = Site(fleet, journal=old_journal), set()
+    site.journal = "wal"
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_enter=5s:delay_exit=5s:when=1") as entered:
+        site.update()
+        entered()
+        first = Stayer(site.database, rows)
+        wait_until(lambda: site.database.stat().st_ino != old)
+        new, second = site.database.stat().st_ino, Stayer(site.database, rows)
+        first.wait_until_open()
+        if early_row:
+            first.commit("early")
+        second.wait_until_open()
+    assert site.database.stat().st_ino == new, "the second program has another file than its path names"
+    if restart:
+        site.peer.stop()
+        site.start()
+    wait_until(lambda: not site.peer.status()[0]["complete"])
+    for turn in range(3):
+        first.commit(f"first{turn}")
+        second.commit(f"second{turn}")
+    assert site.version not in [event["version"] for event in site.peer.events("complete")]
+    first.close()
+    wait_until(lambda: not any(path.is_symlink() for path in site.database.parent.iterdir()))
+    second.commit("late")
+    second.close()
+    assert "late" in rows
+    site.update()
+    assert site.settled_rows() == rows
+
+
+@pytest.mark.parametrize("killed", [False, True])
+@pytest.mark.parametrize("setting", ["folder", "lone", "signed log", "rollback", "no links"])
+def test_the_program_that_has_the_old_file_begins_no_log_beside_the_new_one(fleet, setting, killed):
+    peer, rows = fleet.machine(), set()
+    with mounted("exfat", peer.out) if setting == "no links" else nullcontext():
+        site = Site(fleet, setting == "lone", "delete" if setting == "rollback" else "wal", peer=peer)
+        old = site.database.stat().st_ino
+        # Without an exchange, the move takes several calls.
+        calls, which = ("renameat2,renameat,rename", "") if setting == "no links" else ("renameat2", ":when=1")
+        with tampered(peer, calls, f"delay_enter=2s:delay_exit=2s{which}", peer.out / "maps") as entered:
+            site.update(["-wal", "-shm"] if setting == "signed log" else [])
+            entered("RENAME_EXCHANGE")
+            first = Stayer(site.database, rows)
+            wait_until(lambda: inode_of(site.database) not in (None, old))
+            new, second = inode_of(site.database), Stayer(site.database, rows)
+            first.wait_until_open()
+        first.commit("early")
+        if killed:
+            peer.process.kill()
+            peer.wait_for_exit()
+        second.wait_until_open()
+        assert inode_of(site.database) == new, "the second program has another file than its path names"
+        for turn in range(3):
+            first.commit(f"first{turn}")
+            second.commit(f"second{turn}")
+        if killed:
+            site.start()
+        wait_until(lambda: not peer.status()[0]["complete"])
+        assert site.version not in [event["version"] for event in peer.events("complete")]
+        first.close()
+        wait_until(lambda: second.commit("late") or "late" in rows)
+        second.close()
+        site.update()
+        assert site.settled_rows() == rows
+        assert site.database.read_bytes() == site.signed.read_bytes()
+        assert not list(peer.out.rglob("*.kestrel-stopper"))
