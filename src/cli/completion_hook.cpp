@@ -105,17 +105,13 @@ bool CompletionHook::is_current(const Job& job) const {
 void CompletionHook::await_stray_run() {
   if (const Status noted = records_.note_command(); !noted) screen_.warn("--on-complete: " + noted.error().message);
   for (const auto& [name, attempts] : records_.all_attempts()) {
-    const auto runs = [&last = attempts] {
-      return last.boot == host::boot_id() && host::start_of_process(last.child) == last.child_start;
-    };
-    if (!runs()) continue;
+    if (!attempts.still_runs()) continue;
     screen_.warn(fmt::format("--on-complete for {} still runs from before this start, as process {}. Waiting for it",
                              name, attempts.child));
-    hold_.take(name);
-    while (runs() && !stopping_) sleep_for(kStrayCheckEvery);
-    hold_.release();
-    stray_runs_ |= runs();
+    while (attempts.still_runs() && !stopping_) sleep_for(kStrayCheckEvery);
+    stray_runs_ |= attempts.still_runs();
   }
+  if (!stray_runs_) hold_.release();
 }
 
 void CompletionHook::take_turn(Job& job) {
@@ -125,7 +121,7 @@ void CompletionHook::take_turn(Job& job) {
   lock.unlock();
 
   const Result<Outcome> outcome = job.sync ? settle(job, 0s) : attempt(job);
-  if (outcome != Outcome::syncing) {
+  if (outcome != Outcome::syncing && outcome != Outcome::kept_out) {
     report_(job.head, outcome == Outcome::done ? census::Obstacle::none : census::Obstacle::hook_failed);
   }
   if (outcome == Outcome::done || outcome == Outcome::given_up) return;
@@ -158,9 +154,11 @@ Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job) {
   }
 
   std::optional<host::DiskSync> sync;
-  hold_.take(head->name);
-  const Result<int> code = run_on_whole_copy(job, sync);
-  hold_.release();
+  if (!hold_.take(head)) return Outcome::kept_out;
+  Result<int> code = run_on_whole_copy(job, sync);
+  if (!hold_.release() && code == 0) {
+    code = failure(Error::Kind::busy, "its run does not count: it took so long that its files were replaced meanwhile");
+  }
   if (code == 0) {
     job.sync = std::move(sync);
     job.sync->begin();  // or a power cut could keep the record and lose the work
@@ -188,7 +186,8 @@ Result<int> CompletionHook::run_on_whole_copy(Job& job, std::optional<host::Disk
 
   const bool resumes = job.attempts.process != process_ && job.attempts.boot == host::boot_id();
   host::DiskSync watching({disk_.resolve(state_).value_or(state_), path}, resumes);
-  hold_.take(job.head->name);  // afresh, since the reading took time
+  // Afresh, since the reading took time.
+  if (!hold_.take(job.head)) return failure(Error::Kind::busy, "its files were replaced while they were being read");
   const int code = KESTREL_TRY(run(job, path));
   sync = std::move(watching);
   const Status steady = code == 0 ? job.copy.check_unchanged(path) : Status{};

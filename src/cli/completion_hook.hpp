@@ -54,7 +54,7 @@ class CompletionHook {
     Time warn_at = kNever;               // that those are held up
   };
   // Of a turn that needs no repeat of the command. One that does is an Error.
-  enum class Outcome : std::uint8_t { done, given_up, syncing, unrecorded };
+  enum class Outcome : std::uint8_t { done, given_up, syncing, unrecorded, kept_out };
 
   // These two require the mutex.
   void add_job(const bundle::SignedHead& head, const std::string& path);

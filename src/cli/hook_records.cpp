@@ -1,5 +1,7 @@
 #include "cli/hook_records.hpp"
 
+#include "host/boot.hpp"
+#include "host/child.hpp"
 #include "host/system.hpp"
 #include "store/paths.hpp"
 #include "store/records.hpp"
@@ -31,6 +33,10 @@ std::optional<HookAttempts> HookAttempts::parse(ByteView record) {
     attempts.child_start = in.varint();
   }
   return in.done() ? std::optional(std::move(attempts)) : std::nullopt;
+}
+
+bool HookAttempts::still_runs() const {
+  return boot == host::boot_id() && host::start_of_process(child) == child_start;
 }
 
 HookRecords::HookRecords(disk::FileSystem& disk, const std::string& state)

@@ -21,6 +21,7 @@ struct HookAttempts {
   std::uint64_t child_start = 0;
 
   static std::optional<HookAttempts> parse(ByteView record);
+  [[nodiscard]] bool still_runs() const;
 };
 
 class HookRecords {

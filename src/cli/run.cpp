@@ -100,7 +100,12 @@ class Run final : public Command, private host::Observer {
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
     finish_.emplace(started_at);
     config_.node.has_hook = !hook_command_.empty();
-    config_.store.hook_holds = [hold = hold_](const std::string& bundle) { return hold->holds(bundle); };
+    if (config_.node.has_hook) {
+      config_.store.switch_lock = hold_;
+      for (const auto& [bundle, attempts] : HookRecords(disk_, config_.store.state).all_attempts()) {
+        if (attempts.still_runs()) hold_->take_over(bundle);
+      }
+    }
     config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty(), count_stored_bundles()};
     if (http_) KESTREL_TRY(check_http(*http_));
     HookRecords(disk_, config_.store.state).upgrade();

@@ -18,10 +18,24 @@ Gate gate_for(const Context& context, const bundle::SignedHead& head) {
           context.config.open_files_max};
 }
 
-Status check_no_hook(const Context& context, const bundle::SignedHead& head) {
-  if (!context.config.hook_holds || !context.config.hook_holds(head->name)) return {};
+Status held_by_hook(const Context& context, const bundle::SignedHead& head) {
   return failure(Error::Kind::busy, "the --on-complete command is still using {}",
                  bundle::shown(paths::installed(context.config.out, head)));
+}
+
+Status check_no_hook(const Context& context, const bundle::SignedHead& head) {
+  const auto& lock = context.config.switch_lock;
+  return !lock || lock->is_free(head->name) ? Status{} : held_by_hook(context, head);
+}
+
+// Every change of OUT/NAME passes through here. `location` is that of the version's own files, if it has any.
+Status pass_without_hook(const Context& context, const bundle::SignedHead& head, const Location* location, Gate& gate,
+                         const Gate::Move& move) {
+  const auto& lock = context.config.switch_lock;
+  if (lock && !lock->try_lock(head->name)) return held_by_hook(context, head);
+  Status passed = gate.pass(move);
+  if (lock) lock->unlock(head, location != nullptr && location->top == paths::installed(context.config.out, head));
+  return passed;
 }
 
 // `damaged` says that the tree at `from` is a damaged copy of `successor` itself.
@@ -119,7 +133,6 @@ Status Installer::install() {
   if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
   const bool lone_file = found && found->kind == disk::Kind::file;
   const auto there = [&]() -> Status {
-    KESTREL_TRY(check_no_hook(context_, ledger.head));
     if (lone_file) KESTREL_TRY(save_log(context_, ledger.head));
     return move_in();
   };
@@ -136,7 +149,8 @@ Status Installer::install() {
     const std::string to = KESTREL_TRY(next_replaced_path(context_, ledger.head, repairs(ledger)));
     return hand_over_logs(context_, ledger.head, to, true);
   };
-  Status switched = gate_.pass({there, [&] { return move_out(); }, keep, [&] { std::ignore = finish(); }});
+  Status switched = pass_without_hook(context_, ledger.head, &location_, gate_,
+                                      {there, [&] { return move_out(); }, keep, [&] { std::ignore = finish(); }});
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
   return switched;
 }
@@ -147,7 +161,8 @@ Status Installer::undo() {
   KESTREL_TRY(gate_.approach());
   account_.set_place(Place::staged, ledger.path);
   Status undone = account_.save();
-  if (undone) undone = gate_.pass({[&] { return move_out(); }, [&] { return move_in(); }, [] { return Status{}; }});
+  const Gate::Move out{[&] { return move_out(); }, [&] { return move_in(); }, [] { return Status{}; }};
+  if (undone) undone = pass_without_hook(context_, ledger.head, &location_, gate_, out);
   if (location_.top == ledger.path) account_.set_place(Place::installed, ledger.path);
   return undone;
 }
@@ -215,7 +230,8 @@ Status uninstall(const Context& context, const bundle::SignedHead& successor) {
     KESTREL_TRY(move_tree(context.disk, trees.back().top, top));
     return move_companions(context.disk, trees.back().top, top);
   };
-  KESTREL_TRY(gate.pass({[&] { return retire(context, top, successor, false); }, back, [] { return Status{}; }}));
+  const Gate::Move away{[&] { return retire(context, top, successor, false); }, back, [] { return Status{}; }};
+  KESTREL_TRY(pass_without_hook(context, successor, nullptr, gate, away));
   return context.disk.sync_folder(context.config.out);
 }
 

@@ -13,6 +13,7 @@
 #include "bundle/reuse.hpp"
 #include "disk/file_system.hpp"
 #include "store/messages.hpp"
+#include "store/switch_lock.hpp"
 
 namespace kestrel::store {
 
@@ -46,9 +47,8 @@ struct Config {
   std::vector<bundle::LocalCopy> sealed_seeds;
   bundle::Guard seed_guard;                     // without one, a seed that hangs while it is read holds up that bundle
   std::shared_ptr<disk::FileSystem> seed_disk;  // comes with the guard, for tasks that may outlast the store
-  // Whether that bundle's --on-complete command is running, so that its files must stay. Called on any thread.
-  std::function<bool(const std::string& name)> hook_holds;
-  std::size_t open_files_max = 1600;  // of the process
+  std::shared_ptr<SwitchLock> switch_lock;      // if there is an --on-complete command
+  std::size_t open_files_max = 1600;            // of the process
 };
 
 // Pruning reads all of the old version, so a peer that has been told to stop leaves it for its next start.

@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from databases import tampered
 from harness import kestrel, snapshot, wait_until, write_random
 from small_disk import SmallDisk
 
@@ -237,3 +238,19 @@ def test_a_command_gets_the_limit_on_open_files_that_the_peer_was_given(fleet, o
     laptop.launch(["prlimit", "--nofile=1000:2000", *laptop.command(*options, peers=[office])])
     assert laptop.wait_for_exit() == 0
     assert lines(tmp_path / "limit") == ["1000"]
+
+
+def test_a_command_runs_only_on_its_own_version(fleet, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "other", 1000), name="other"), fleet.machine()
+    began, runs = tmp_path / "began", tmp_path / "runs"
+    dawdle = f"touch {began}; until [ -e {laptop.out}/maps/added ] || ! kill -0 $PPID; do sleep 0.05; done; exit 1"
+    hook = f"if [ $KESTREL_NAME = other ]; then {dawdle}; fi; echo $KESTREL_VERSION $(ls $KESTREL_PATH) >> {runs}"
+    laptop.start("--on-complete", hook, peers=[office])
+    wait_until(began.exists)
+    office.publish(write_random(tmp_path / "tree/first", 1000).parent)
+    laptop.wait_for("complete", name="maps")
+    with tampered(laptop, "renameat2", "delay_exit=90s:when=1"):
+        office.publish(write_random(tmp_path / "tree/added", 1000).parent)
+        wait_until(lambda: len([event for event in laptop.events("hook") if event["name"] == "other"]) > 1)
+    laptop.wait_for("hook", name="maps", version=2)
+    assert lines(runs) == ["2 added first"]

@@ -2,7 +2,6 @@
 
 import subprocess
 
-from databases import tampered
 from harness import expect, known_bug, wait_until, write_random
 from small_disk import SmallDisk
 
@@ -38,19 +37,3 @@ def test_a_repeat_counts_beside_a_disk_that_was_made_read_only(fleet, tmp_path):
         wait_until(lambda: "does not count" in laptop.log() or laptop.events("hook"))
         laptop.stop()
     expect(laptop.events("hook"), "its success does not count")
-
-
-@known_bug("a command whose turn comes during a switch to a version that only adds files runs on that version")
-def test_a_command_runs_only_on_its_own_version(fleet, tmp_path):
-    office, laptop = fleet.source(write_random(tmp_path / "other", 1000), name="other"), fleet.machine()
-    began, runs = tmp_path / "began", tmp_path / "runs"
-    dawdle = f"touch {began}; until [ -e {laptop.out}/maps/added ] || ! kill -0 $PPID; do sleep 0.05; done; exit 1"
-    hook = f"if [ $KESTREL_NAME = other ]; then {dawdle}; fi; echo $KESTREL_VERSION $(ls $KESTREL_PATH) >> {runs}"
-    laptop.start("--on-complete", hook, peers=[office])
-    wait_until(began.exists)
-    office.publish(write_random(tmp_path / "tree/first", 1000).parent)
-    laptop.wait_for("complete", name="maps")
-    with tampered(laptop, "renameat2", "delay_exit=90s:when=1"):
-        office.publish(write_random(tmp_path / "tree/added", 1000).parent)
-        ran = wait_until(lambda: runs.exists() and runs.read_text())
-    expect("1 added" not in ran, "the command of version 1 has run on version 2")
