@@ -14,12 +14,16 @@ That fix caused a stall, which the audit's workday found. In a PID namespace wit
 `/proc`, the child's number named a stranger, and a peer that had been killed during a run waited for that process at every start.
 The number is now taken from a pidfd, as `/proc` has it. 
 
-Still open: a peer that is killed between the command's exit and the
-record runs it again. No fix was built. A note of the exit code alone would be unsafe, since the killed peer's sync may have used
-up the only report of a lost write.
+A peer that was killed between the command's exit and the record still ran it again. A note of the exit code alone would be unsafe, since the
+killed peer's sync may have used up the only report of a lost write. So each disk is now synced by a child process, which outlives the peer
+and notes its result in `hooks/syncs`. The next peer waits for those, and records the success. If the children are killed too, as when a whole
+service is, the report is gone with them and nobody can tell whether the work is on the disk. The command then runs again, as after a power cut.
+So it does if the peer is killed before it has seen the exit code and the unchanged copy.
 
 **Tests.** In `tests/system/test_hooks.py`, the tests of a newer version out of reach, a command that outlives its peer and a
 success that cannot be recorded fail on 087e4df. `test_a_stranger_is_not_taken_for_the_command_where_proc_is_an_outer_namespaces`
-fails without the pidfd. Five of six scripts pass. `test_open_hooks.py` shows the open case.
+fails without the pidfd. `test_a_success_outlives_a_peer_that_is_killed_before_it_is_recorded` and
+`test_the_sync_after_a_success_outlives_its_peer` fail without the children. All six scripts have passed.
 
-**Cost.** A command that hangs and outlives its peer holds up all others until it is ended. The log gives its number.
+**Cost.** A command that hangs and outlives its peer holds up all others until it is ended. The log gives its number. Each success
+forks the peer once for each disk, and memory that the peer changes during a long sync is held twice.

@@ -17,5 +17,8 @@ shut down against it.
 
 **Cost.** A failing disk that the command never used also holds up the go, until it is unmounted. The log names it.
 
-**Open.** The last fix cannot tell a disk that has shut down from one that was remounted read-only while it has a second, writable mount. A model testing
-the go showed that a hook which had failed before a restart then never counts. I kept the fix, since the false go was worse. `test_open_hooks.py` shows it.
+**A stall that the last fix caused.** It could not tell a disk that has shut down from one that was remounted read-only while it has a second,
+writable mount. A model testing the go showed that a hook which had failed before a restart then never counted. The peer no longer guesses:
+`hooks/syncs` records which disks have failed a sync since the machine started. A read-only disk is held against a run only if it is on that
+record, or if the kernel itself says that it has shut down. `test_a_repeat_counts_beside_a_disk_that_was_made_read_only` fails without this.
+`test_a_disk_that_failed_an_earlier_peer_is_remembered_though_it_only_shows_as_read_only` covers the record.

@@ -40,8 +40,12 @@ CompletionHook::CompletionHook(std::string command, const std::string& state, Ho
       screen_(screen),
       report_(std::move(report)),
       records_(disk_, state),
+      sync_log_(records_.syncs_path()),
       process_(host::random_seed()) {
-  worker_.post([this] { await_stray_run(); });
+  worker_.post([this] {
+    earlier_syncs_ = host::DiskSync::take_over(sync_log_);
+    await_stray_run();
+  });
 }
 
 CompletionHook::~CompletionHook() {
@@ -144,6 +148,7 @@ Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job) {
   if (restarted && (attempts.cut_short || attempts.boot != host::boot_id())) ++attempts.stops;
   // Failures that were long ago stopped nothing.
   if (job.failed_at != kNever && host::now() - job.failed_at > kOutlivedAfter) attempts.stops = 0;
+  if (auto earlier = earlier_syncs_.extract(attempts.run_name())) return await_sync(job, std::move(earlier.mapped()));
   if (attempts.stops >= kStopsMax) {
     warn(head, fmt::format(
                    "the machine or the peer stopped during or just after each of its last {} runs, so it is not run "
@@ -160,10 +165,8 @@ Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job) {
     code = failure(Error::Kind::busy, "its run does not count: it took so long that its files were replaced meanwhile");
   }
   if (code == 0) {
-    job.sync = std::move(sync);
-    job.sync->begin();  // or a power cut could keep the record and lose the work
-    job.warn_at = host::now() + kSyncHoldsStop;
-    return settle(job, kSyncHoldsTurn);
+    sync->begin(sync_log_, attempts.run_name());  // or a power cut could keep the record and lose the work
+    return await_sync(job, std::move(*sync));
   }
   if (!sync) return tl::unexpected(code.error());  // it never began
   attempts.cut_short = ended_by_a_stop(code.value_or(0)) || stopping_;
@@ -218,6 +221,12 @@ Result<int> CompletionHook::run(Job& job, const std::string& path) {
   return child.wait().code;
 }
 
+Result<CompletionHook::Outcome> CompletionHook::await_sync(Job& job, host::DiskSync sync) {
+  job.sync = std::move(sync);
+  job.warn_at = host::now() + kSyncHoldsStop;
+  return settle(job, kSyncHoldsTurn);
+}
+
 Result<CompletionHook::Outcome> CompletionHook::settle(Job& job, Duration patience) {
   const Status synced = job.sync->wait(patience);
   if (!synced && synced.error().kind != Error::Kind::busy) {
@@ -239,7 +248,7 @@ Result<CompletionHook::Outcome> CompletionHook::settle(Job& job, Duration patien
   return synced ? Outcome::unrecorded : Outcome::syncing;
 }
 
-// One that is still not recorded runs again at the next start.
+// One that is still not recorded is left to the next start.
 void CompletionHook::settle_all() {
   settle_by_ = std::min(settle_by_, host::now() + kSyncHoldsStop);
   std::unique_lock lock(mutex_);

@@ -66,6 +66,7 @@ class CompletionHook {
   // Returns the exit code.
   Result<int> run_on_whole_copy(Job& job, std::optional<host::DiskSync>& sync);
   Result<int> run(Job& job, const std::string& path);
+  Result<Outcome> await_sync(Job& job, host::DiskSync sync);
   Result<Outcome> settle(Job& job, Duration patience);
   void settle_all();
   void announce(const bundle::SignedHead& head, int code);
@@ -77,6 +78,8 @@ class CompletionHook {
   Report report_;
   host::PosixFileSystem disk_;
   HookRecords records_;
+  host::SyncLog sync_log_;                               // the worker's own
+  std::map<std::string, host::DiskSync> earlier_syncs_;  // the worker's own: of earlier peers' runs that exited with 0
   std::uint64_t process_;
   std::atomic<bool> stopping_ = false;
   bool stray_runs_ = false;  // the worker's own: an earlier peer's command has not ended

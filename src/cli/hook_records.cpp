@@ -39,6 +39,8 @@ bool HookAttempts::still_runs() const {
   return boot == host::boot_id() && host::start_of_process(child) == child_start;
 }
 
+std::string HookAttempts::run_name() const { return fmt::format("{} {} {}", to_hex(subject), process, count); }
+
 HookRecords::HookRecords(disk::FileSystem& disk, const std::string& state)
     : disk_(disk), state_(state), folder_(disk::join(state, "hooks")) {}
 
@@ -48,6 +50,7 @@ std::string HookRecords::attempts_path(const std::string& bundle) const {
   return disk::join(folder_, bundle + ".tried");
 }
 
+std::string HookRecords::syncs_path() const { return disk::join(folder_, "syncs"); }
 std::string HookRecords::command_path() const { return disk::join(folder_, "wanted"); }
 
 std::vector<std::string> HookRecords::bundles_with(std::string_view ending) const {

@@ -22,6 +22,8 @@ struct HookAttempts {
 
   static std::optional<HookAttempts> parse(ByteView record);
   [[nodiscard]] bool still_runs() const;
+  // Names the last run in the log of syncs.
+  [[nodiscard]] std::string run_name() const;
 };
 
 class HookRecords {
@@ -36,6 +38,7 @@ class HookRecords {
   // None, if the record is missing, damaged or about another subject.
   [[nodiscard]] HookAttempts attempts(const std::string& bundle, const crypto::Hash& subject) const;
   [[nodiscard]] std::string attempts_path(const std::string& bundle) const;
+  [[nodiscard]] std::string syncs_path() const;
 
   // Before the store opens: takes over the successes that earlier releases recorded, where they can be believed.
   void upgrade();

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.hpp"
-#include "host/fd.hpp"
+#include "host/sync_log.hpp"
 
 namespace kestrel::host {
 
@@ -20,15 +20,21 @@ namespace kestrel::host {
 class DiskSync {
  public:
   // Before the program starts. `own_paths` lie on the disks that this process is using. If it `resumes`
-  // the work of another process, any disk that has shut down may have lost that work.
+  // the work of another process, any disk that says that it has shut down may have lost that work.
   DiskSync(const std::vector<std::string>& own_paths, bool resumes);
 
-  // Begins to sync all that has been written so far. Each disk has a thread, which nobody joins.
-  void begin();
+  // Takes in which disks have failed earlier processes. Returns the syncs that those began, by run, or none if any has
+  // failed or was killed: it may have used up the report of another run's lost write.
+  static std::map<std::string, DiskSync> take_over(SyncLog& log);
+
+  // Begins to sync all that has been written so far. Each disk has a process and a thread, which nobody joins.
+  void begin(SyncLog& log, const std::string& run);
   // Fails, and names a disk: with `busy` if it has not finished within that time, and otherwise if it has lost a write.
   [[nodiscard]] Status wait(Duration patience) const;
 
  private:
+  DiskSync();
+
   std::set<std::string> closed_;                             // devices that took no writes even before
   std::map<std::string, Fd> opened_;                         // by device
   std::map<std::string, std::shared_future<Status>> syncs_;  // by mount point

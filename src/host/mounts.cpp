@@ -51,8 +51,9 @@ std::vector<Mount> parse_mounts(std::string_view text) {
     const std::string of_disk = fmt::format(",{},", words.back());
     const auto has = [&](std::string_view option) { return of_disk.find(option) != std::string::npos; };
     const auto names_master = [](const std::string& word) { return word.starts_with("master:"); };
+    const bool shut_down = has(",emergency_ro,") || has(",shutdown,");
     mounts.push_back({words[2], unescaped(words[3]), unescaped(words[4]), dash[1], dash[2], words[5].starts_with("ro"),
-                      has(",ro,") || has(",emergency_ro,") || has(",shutdown,"), words.back(),
+                      has(",ro,") || shut_down, words.back(), shut_down,
                       std::any_of(words.begin() + 6, dash, names_master)});
   }
   return mounts;

@@ -15,6 +15,7 @@ struct Mount {
   bool read_only = false;
   bool disk_read_only = false;  // under every mount, as after a fault
   std::string options;          // of the file system
+  bool shut_down = false;       // the disk says that a fault has made it read-only. Many do not
   bool follows = false;         // it is a slave of a mount elsewhere, as a service's are of the machine's
 
   // Of a disk of this machine's own, as opposed to a share, memory or the kernel's tables.

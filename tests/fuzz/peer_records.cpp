@@ -3,6 +3,7 @@
 
 #include "cli/hook_records.hpp"
 #include "cli/last_contact.hpp"
+#include "host/sync_log.hpp"
 #include "store/publications.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -13,6 +14,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     return record;
   };
   std::ignore = cli::HookAttempts::parse(after("kestrel hook attempts 1\n"));
+  const Bytes syncs = after("kestrel syncs 1\nboot\n");
+  const auto [entries, whole] = host::SyncLog::parse(syncs, "boot");
+  if (whole > syncs.size() || (!entries.empty() && entries.back().at >= whole)) std::abort();
   if (cli::LastContact::parse(after("kestrel last contact 1\n")).since_text().empty()) std::abort();
   for (const std::string_view first_line : {"kestrel publication 1\n", "kestrel publication 2\n"}) {
     const auto publication = store::Publication::parse(after(first_line));

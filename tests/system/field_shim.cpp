@@ -16,6 +16,8 @@
 
 namespace {
 
+const pid_t kPeer = ::getpid();  // a child of it may make the sync
+
 template <class Function>
 Function* real(const char* name) {
   return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
@@ -48,7 +50,9 @@ extern "C" int syncfs(int fd) noexcept {
     const char* const path = std::getenv(variable);
     return path != nullptr && ::access(path, F_OK) == 0;
   };
-  if (exists("SHIM_DIE_IN_SYNC")) ::kill(::getpid(), SIGKILL);
+  if (exists("SHIM_DIE_IN_SYNC")) {
+    for (const pid_t process : {kPeer, ::getpid()}) ::kill(process, SIGKILL);
+  }
   while (exists("SHIM_SLOW_SYNC")) ::usleep(20'000);
   return real<decltype(syncfs)>("syncfs")(fd);
 }

@@ -1,6 +1,9 @@
 """A hook runs alone, on one whole, verified version, and only that counts as its success."""
 
+import os
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from databases import tampered
@@ -254,3 +257,76 @@ def test_a_command_runs_only_on_its_own_version(fleet, tmp_path):
         wait_until(lambda: len([event for event in laptop.events("hook") if event["name"] == "other"]) > 1)
     laptop.wait_for("hook", name="maps", version=2)
     assert lines(runs) == ["2 added first"]
+
+
+def test_a_success_outlives_a_peer_that_is_killed_before_it_is_recorded(fleet, office, tmp_path):
+    laptop, runs = fleet.machine(), tmp_path / "runs"
+    record = laptop.state / "hooks/maps.done"
+    options = ["--on-complete", f"echo >> {runs}; [ $KESTREL_ATTEMPT != 1 ] || mkdir {record}"]
+    laptop.start(*options, peers=[office])
+    wait_until(lambda: "it has succeeded, but does not count yet" in laptop.log())
+    laptop.kill()
+    record.rmdir()
+    laptop.start(*options, peers=[office]).wait_for("hook", exit_code=0)
+    assert len(lines(runs)) == 1
+
+
+def test_a_repeat_counts_beside_a_disk_that_was_made_read_only(fleet, office, tmp_path):
+    laptop = fleet.machine()
+    with SmallDisk(tmp_path / "medium", "32M") as disk:
+        make = "truncate -s 16M image; mkfs.ext4 -q image; mkdir a b; mount -o loop image a; mount --bind a b"
+        script = f"cd {tmp_path / 'medium'}; {make}; mount -o remount,ro a"
+        subprocess.run([*disk.enter, "sh", "-ec", script], check=True)
+        command = [*disk.enter, *laptop.command("--on-complete", f"test -e {tmp_path / 'ready'}", peers=[office])]
+        laptop.launch(command)
+        laptop.wait_for("hook", exit_code=1)
+        laptop.stop()
+        (tmp_path / "ready").touch()
+        laptop.launch(command)
+        wait_until(lambda: "does not count" in laptop.log() or laptop.events("hook"))
+        laptop.stop()
+    assert [event["exit_code"] for event in laptop.events("hook")] == [0]
+
+
+def children(process):
+    tasks = Path(f"/proc/{process.pid}/task").iterdir()
+    return [int(child) for task in tasks for child in (task / "children").read_text().split()]
+
+
+@pytest.mark.parametrize(("ending", "runs"), [("synced", 1), ("failed", 2), ("killed", 2)])
+def test_the_sync_after_a_success_outlives_its_peer(fleet, office, tmp_path, gate, ending, runs):
+    laptop = fleet.machine()
+    options = ["--on-complete", f"echo >> {tmp_path}/runs; {until(gate)}"]
+    laptop.start(*options, peers=[office])
+    wait_until((tmp_path / "runs").exists)
+    with tampered(laptop, "syncfs", "signal=STOP" + ":error=EIO" * (ending == "failed")):
+        gate.touch()
+        laptop.wait_for_log("has not finished writing")
+    syncs = children(laptop.process)
+    laptop.kill()
+    try:
+        laptop.start(*options, peers=[office]).wait_for("complete")
+        assert laptop.events("hook") == []
+    finally:
+        for sync in syncs:
+            os.kill(sync, signal.SIGKILL if ending == "killed" else signal.SIGCONT)
+    laptop.wait_for("hook", exit_code=0)
+    assert len(lines(tmp_path / "runs")) == runs
+
+
+def test_a_disk_that_failed_an_earlier_peer_is_remembered_though_it_only_shows_as_read_only(fleet, office, tmp_path):
+    medium, laptop = tmp_path / "medium", fleet.machine()
+    with SmallDisk(medium) as disk:
+
+        def run(script):
+            subprocess.run([*disk.enter, "sh", "-ec", f"cd {medium}; {script}"], check=True)
+
+        run("truncate -s 2M image; mkfs.ext4 -q image; mkdir a b; mount -o loop image a; mount --bind a b")
+        command = laptop.command("--exit-when-complete", "--on-complete", "true", peers=[office])
+        fail = ["strace", "-f", "-o", "/dev/null", "-P", medium / "a", "-e", "inject=syncfs:error=EIO"]
+        laptop.launch([*disk.enter, *fail, *command])
+        assert laptop.wait_for_exit() == 1
+        run("mount -o remount,ro b")
+        laptop.launch([*disk.enter, *command])
+        assert laptop.wait_for_exit() == 1
+    assert f'"{medium}/a" has failed a write, and takes no more' in laptop.log()
