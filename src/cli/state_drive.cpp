@@ -4,10 +4,14 @@
 #include "crypto/hash.hpp"
 #include "disk/files.hpp"
 #include "host/mounts.hpp"
+#include "host/system.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
+
+// Every user may write there, and it outlasts a restart. A sign is a link to a cache folder that has notes.
+constexpr std::string_view kSignsFolder = "/var/tmp", kSignStart = "kestrel-cache-";
 
 std::string note_of(const std::string& cache, const std::string& mount_point) {
   return disk::join(disk::join(cache, "drives"), to_hex(crypto::sha256(as_bytes(mount_point))));
@@ -20,6 +24,33 @@ std::string resolved(disk::FileSystem& disk, const std::string& path) {
   return disk::join(resolved(disk, parent), disk::name_of(path));
 }
 
+void put_up_sign(disk::FileSystem& disk, const std::string& cache) {
+  const std::string sign = disk::join(kSignsFolder, std::string(kSignStart) + to_hex(crypto::sha256(as_bytes(cache))));
+  if (disk.make_link(sign, cache)) std::ignore = disk.sync_folder(std::string(kSignsFolder));
+}
+
+std::vector<std::string> caches_with_signs(disk::FileSystem& disk) {
+  std::vector<std::string> caches;
+  for (const disk::Entry& entry : disk.list(std::string(kSignsFolder)).value_or(std::vector<disk::Entry>{})) {
+    if (!entry.name.starts_with(kSignStart)) continue;
+    if (auto cache = disk.read_link(disk::join(kSignsFolder, entry.name))) caches.push_back(std::move(*cache));
+  }
+  return caches;
+}
+
+// Anybody can put up a sign, so one stops only root, who may act for any user, and only where a folder is bare.
+std::optional<std::string> find_note(disk::FileSystem& disk, const std::string& folder,
+                                     std::vector<std::string> caches) {
+  if (host::is_administrator() && disk.list(folder).value_or(std::vector<disk::Entry>{}).empty()) {
+    std::ranges::copy(caches_with_signs(disk), std::back_inserter(caches));
+  }
+  // A service sees its own home as a mount point, but a note that lies on a missing drive could not be read.
+  for (const std::string& cache : caches) {
+    if (!store::paths::within(cache, folder) && disk.stat(note_of(cache, folder))) return note_of(cache, folder);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::vector<std::string>& caches) {
@@ -30,21 +61,19 @@ Status check_state_drive(disk::FileSystem& disk, const std::string& state, const
   const host::Mount* holder = host::holder_of(mounts, path);
   if (holder == nullptr) return {};
   for (std::string folder = path; !exists && folder.size() > holder->point.size(); folder = disk::parent_of(folder)) {
-    // A service sees its own home as a mount point, but a note that lies on a missing drive could not be read.
-    const auto cache = std::ranges::find_if(caches, [&](const std::string& it) {
-      return !store::paths::within(it, folder) && disk.stat(note_of(it, folder));
-    });
-    if (cache == caches.end()) continue;
+    const std::optional<std::string> note = find_note(disk, folder, caches);
+    if (!note) continue;
     return failure(Error::Kind::not_found,
                    "the drive that holds {} is not mounted at {}. Mount it, and try again. If it is gone for good, "
                    "remove {}",
-                   bundle::shown(state), bundle::shown(folder), bundle::shown(note_of(*cache, folder)));
+                   bundle::shown(state), bundle::shown(folder), bundle::shown(*note));
   }
   const std::string note = note_of(caches.front(), holder->point);
-  if (holder->point == "/" || holder->type == "tmpfs" || disk.stat(note)) return {};
+  if (holder->point == "/" || holder->type == "tmpfs") return {};
   // A peer must run without a cache folder too.
-  if (disk::make_folders(disk, disk::parent_of(note)))
+  if (!disk.stat(note) && disk::make_folders(disk, disk::parent_of(note)))
     std::ignore = disk::replace_file(disk, note, as_bytes(holder->point));
+  if (disk.stat(note)) put_up_sign(disk, caches.front());
   return {};
 }
 

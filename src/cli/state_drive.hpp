@@ -7,7 +7,7 @@
 namespace kestrel::cli {
 
 // Notes the drive that has `state`, in the first of `caches`. Fails if the state would begin afresh in or beneath the
-// bare mount point of a drive that is noted in any of them.
+// bare mount point of a drive that is noted in any of them or, for root, in any other user's cache folder.
 Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::vector<std::string>& caches);
 
 }  // namespace kestrel::cli

@@ -1,7 +1,7 @@
 """A drive that holds the state folder as well as the bundles."""
 
 import pytest
-from harness import expect, kestrel, known_bug, write_tree
+from harness import kestrel, write_tree
 from mounted import run
 from small_disk import SmallDisk
 from test_field import skip_unless_able_to_mount
@@ -53,7 +53,6 @@ def test_root_knows_of_a_drive_that_only_the_service_has_seen(fleet, tmp_path):
     assert not list((tmp_path / "drive").iterdir())
 
 
-@known_bug("root looks for notes of drives only in the usual cache folders of the service and of sudo's caller")
 def test_root_knows_of_a_drive_that_is_noted_in_another_cache_folder(fleet, tmp_path):
-    said = import_as_root_without_the_drive(fleet, tmp_path, tmp_path / "elsewhere")
-    expect("is not mounted" in said, "it is installed into the bare mount point")
+    assert "is not mounted" in import_as_root_without_the_drive(fleet, tmp_path, tmp_path / "elsewhere")
+    assert not list((tmp_path / "drive").iterdir())
