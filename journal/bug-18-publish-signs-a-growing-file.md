@@ -13,9 +13,16 @@ is not waited for: every container with an unprivileged publisher would wait fiv
 
 **Cost.** On FUSE, and for another user's files, `publish` waits five minutes after any change, also one that kept the date.
 
-**Left.** A copy that stalls for five minutes, by a process that `publish` may not examine or on another machine. `test_open_switch.py` shows it.
+**A copy that stalls for five minutes** was still signed, if its process was hidden or on another machine. Linux shows such a handle in three
+ways. A lease is refused to a stranger before the writers are counted, `/proc` is closed, and `ETXTBSY` needs the right to execute the file.
+A share says nothing of its other clients. So no wait is long enough, and `publish` now refuses the file. There is one proof that needs
+no rights: a local file whose time of change lies before the machine's start has been written by no running program. That keeps the system's
+own files and earlier copies publishable. For the rest, the owner or root publishes, or the operator vouches with `--assume-whole`.
+The five minutes apply even then.
 
-**Why no fix can tell.** That test and `test_where_writers_are_hidden_publish_goes_by_the_time_of_change_and_not_by_the_date` give `publish` the same file, and
-differ only in a handle of another process. Linux shows that handle in three ways. A lease is refused to a stranger before the writers are counted,
-`/proc` is closed, and `ETXTBSY` needs the right to execute the file. Inotify has no past, and a share says nothing of its other clients. So `publish` could
-only refuse every such file for good, and nothing could then be published from a share. This is by reading: nothing was built.
+Counting only hidden processes of the file's owner was rejected: in the finder's case the copier is root, and has given the file away.
+
+**Cost of that.** A job that publishes from a share, or another user's new files without root, needs the option.
+
+**Left.** A hidden program that has opened such an old file and written nothing yet. What is signed is then what the file held before the
+machine started. `test_open_switch.py` shows it. Only refusing every file of another user would cover it.

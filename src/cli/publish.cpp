@@ -8,9 +8,11 @@
 #include "cli/commands.hpp"
 #include "cli/signing.hpp"
 #include "cli/text.hpp"
+#include "host/boot.hpp"
 #include "host/clock.hpp"
 #include "host/mounts.hpp"
 #include "host/system.hpp"
+#include "host/writers.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::cli {
@@ -31,6 +33,8 @@ class Publish final : public Command {
     options.list("exclude", "PATTERN", patterns_, parse_text,
                  "Leave out what matches, such as '*.tmp' or drafts/old. May be repeated");
     options.flag("allow-shrink", request_.allow_shrink, "Sign a version even if it drops most of the last one");
+    options.flag("assume-whole", assume_whole_,
+                 "Vouch that all copying has ended, for files on a share or of another user");
     options.flag("no-compress", no_compress_, "Send the bytes as they are, even where compression would shrink them");
     options.flag("skip-outside-links", request_.build.skip_outside_links,
                  "Leave out symbolic links that could lead outside PATH, and name them");
@@ -95,6 +99,9 @@ class Publish final : public Command {
       KESTREL_TRY(release::check_outside_output(signing_.disk, input.top, other));
     }
     KESTREL_TRY(release::check_unproven_are_quiet(input, host::calendar_seconds()));
+    if (!assume_whole_) {
+      KESTREL_TRY(release::check_unproven_are_settled(input, host::boot_date_s(), host::has_only_local_writers));
+    }
     // The build fails on any change since the scan. That finds a writer whose clock is wrong, given a little time.
     if (!input.unproven.empty()) std::this_thread::sleep_for(kWatchUnprovenFor);
     return input;
@@ -148,7 +155,7 @@ class Publish final : public Command {
   Signing signing_;
   release::PublishRequest& request_ = signing_.request;
   std::vector<std::string> patterns_;
-  bool no_compress_ = false;
+  bool no_compress_ = false, assume_whole_ = false;
 };
 
 }  // namespace

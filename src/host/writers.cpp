@@ -199,6 +199,11 @@ Writers find_writers(int fd) {
   return table->complete() ? Writers::none : Writers::no_handle;
 }
 
+bool has_only_local_writers(const std::string& path) {
+  const Fd file(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  return file && sight_of(file.get()) <= Sight::handles;
+}
+
 std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration patience) {
   return std::make_unique<Leases>(std::move(fds), patience);
 }

@@ -8,6 +8,9 @@ namespace kestrel::host {
 // As disk::File::writers. The descriptor must be for reading.
 disk::Writers find_writers(int fd);
 
+// Whether only programs on this machine can write the file, and this kernel dates their writes.
+bool has_only_local_writers(const std::string& path);
+
 // As disk::FileSystem::bar_writers. The descriptors must be for reading, and outlast the barrier.
 std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration patience);
 

@@ -183,8 +183,22 @@ Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s) {
     if (std::abs(age_s) >= kQuietTime / 1s) continue;  // a share's clock may be ahead
     return failure(Error::Kind::busy,
                    "{} was written within the last {} minutes, so it may still be on its way. Only a file's owner and "
-                   "root can tell, and only on a local disk: publish as one of them, or again in {} s",
+                   "root can tell, and only on a local disk: publish as one of them, or with --assume-whole in {} s",
                    shown(path_of(input, entry)), kQuietTime / 1min, kQuietTime / 1s - age_s);
+  }
+  return {};
+}
+
+Status check_unproven_are_settled(const Input& input, std::int64_t boot_unix_s,
+                                  const std::function<bool(const std::string&)>& has_only_local_writers) {
+  for (const std::uint32_t entry : input.unproven) {
+    const std::string path = path_of(input, entry);
+    if (input.scan.stats[entry].changed_ns / 1'000'000'000 < boot_unix_s && has_only_local_writers(path)) continue;
+    return failure(Error::Kind::busy,
+                   "nothing shows that {} is whole: a copy may have stalled. Only a file's owner and root can tell, "
+                   "and only on a local disk: publish as one of them, or check that all copying has ended and add "
+                   "--assume-whole",
+                   shown(path));
   }
   return {};
 }

@@ -23,6 +23,11 @@ Result<Input> inspect_input(disk::FileSystem& disk, const std::string& path, bun
 constexpr Duration kQuietTime = 5min;
 Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s);
 
+// It may also have stalled for longer. No local program outlasts the machine's start, so an unproven file is accepted
+// only if nothing but those can write it, and it has not changed since then.
+Status check_unproven_are_settled(const Input& input, std::int64_t boot_unix_s,
+                                  const std::function<bool(const std::string&)>& has_only_local_writers);
+
 // For another path of the input, or of a part of it, as a bind mount gives.
 Status check_outside_output(disk::FileSystem& disk, const std::string& top, const std::string& path);
 

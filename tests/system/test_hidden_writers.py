@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 import pytest
 from harness import PATIENCE_S, kestrel, wait_until, write_random
 from mounted import BLIND, WITHOUT_LEASES, mapped, mounted, run
+from test_field import on_a_worse_machine
 
 WORK = b"patient 17: insulin at 14:00"
 
@@ -22,9 +23,9 @@ def holders(folder):
     return found
 
 
-def publish(fleet, machine, tree, **options):
+def publish(fleet, machine, tree, *more, **options):
     places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", machine.state, "--key", fleet.key]
-    return kestrel("publish", tree, "--name", "maps", *places, **options)
+    return kestrel("publish", tree, "--name", "maps", *places, *more, **options)
 
 
 def update(source, peer, path, version):
@@ -98,6 +99,19 @@ def test_where_writers_are_hidden_publish_goes_by_the_time_of_change_and_not_by_
             copying.write(b"the first half")
             os.utime(tiles, (315_619_200,) * 2)  # as robocopy dates a file until it is whole
             assert "may still be on its way" in publish(fleet, machine, tiles, under=BLIND, code=2).stderr
+
+
+@pytest.mark.parametrize("kind", ["ext4", "bindfs"])
+def test_a_copy_that_has_stalled_out_of_sight_is_signed_only_if_the_operator_vouches_for_it(fleet, tmp_path, kind):
+    machine, tiles = fleet.machine(), tmp_path / "drive/tiles"
+    much_later = {"under": BLIND, "env": on_a_worse_machine("SHIM_DATE_AHEAD")}
+    with mounted(kind, tiles.parent) as server:
+        with (server / "tiles" if kind == "bindfs" else tiles).open("wb", buffering=0) as copying:
+            os.fchown(copying.fileno(), 12345, -1)
+            copying.write(b"the first half")
+            assert "may have stalled" in publish(fleet, machine, tiles, code=2, **much_later).stderr
+        assert "on its way" in publish(fleet, machine, tiles, "--assume-whole", under=BLIND, code=2).stderr
+        publish(fleet, machine, tiles, "--assume-whole", **much_later)
 
 
 def test_without_a_lease_publish_finds_a_stalled_writer_in_the_process_table(fleet, tmp_path):
