@@ -26,5 +26,4 @@ the same test file fail without this. It costs a second reading of each file. On
 noise took 2.2 s against 0.9 s, and of 232 MB of small gzipped tiles 3.6 s against 0.2 s.
 
 **Limits.** No search can find every form: an encrypted copy cannot be told from noise. This one does not find compressed data that has no
-signature, as in a PDF or a qcow2 image, nor an archive that an image holds in fragments. Of an archive that lies inside other data which is
-itself packed, it is sure to read only the first 4 MiB. It ends at eight layers, and at 1 GiB plus a hundred times a file's size.
+signature, nor an archive that an image holds in fragments. [A later fix](bug-new-search-for-secrets-gave-up.md) removed the other limits.

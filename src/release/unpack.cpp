@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "release/embedded.hpp"
+#include "release/zlib_stream.hpp"
 #include "release/zstd_stream.hpp"
 
 namespace kestrel::release {
@@ -18,7 +19,7 @@ constexpr std::uint64_t kAllowedGrowth = 100'000;  // zstd shrinks a blank disk 
 constexpr std::uint64_t kHeaderBytes = 512, kAttemptBytes = 4 << 10;  // what each counts as
 constexpr std::size_t kWindowBytes = 4 << 20;
 constexpr std::size_t kHeldBytesMax = 256 << 20;  // of a 7z archive inside another, whose reader must seek
-constexpr std::size_t kSignatureBytes = 6;
+constexpr std::size_t kSignatureBytes = 32;
 
 using Archive = std::unique_ptr<archive, decltype(&archive_read_free)>;
 
@@ -80,30 +81,55 @@ class FileStream final : public SeekableStream {
   Bytes block_;
 };
 
-// The rest of a window on a stream, and then that stream. Once it has passed the window, that holds its last block.
-class OnwardStream final : public Stream {
+// The part of a stream that is in memory. Places count from the start of the stream.
+class Window {
  public:
-  OnwardStream(Bytes& window, std::size_t at, Stream& rest) : window_(window), at_(at), rest_(rest) {}
+  Window(Bytes start, Stream& rest) : bytes_(std::move(start)), rest_(rest) {}
 
-  ByteView next() override {
-    if (at_ == window_.size()) {
+  // Reads on until it has `count` bytes from `at`, or the stream ends. It gives all that it has from there.
+  ByteView from(std::uint64_t at, std::size_t count) {
+    while (!ended_ && end() < at + count) {
       const ByteView block = rest_.next();
-      if (block.empty()) return {};
-      window_.assign(block.begin(), block.end());
-      at_ = 0;
-      passed_ = true;
+      bytes_.insert(bytes_.end(), block.begin(), block.end());
+      ended_ = block.empty();
     }
-    const std::size_t size = std::min(window_.size() - at_, kBlockBytes);
-    return ByteView(window_).subspan(std::exchange(at_, at_ + size), size);
+    return ByteView(bytes_).subspan(std::min(at, end()) - begin_);
   }
 
-  [[nodiscard]] bool passed() const { return passed_; }
+  // What lies well before `at` may go. A reader takes less than kWindowBytes beyond what it uses.
+  void pass(std::uint64_t at) {
+    if (at < begin_ + 4 * kWindowBytes) return;
+    const std::uint64_t begin = std::min(at - kWindowBytes, end());
+    bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<std::ptrdiff_t>(begin - begin_));
+    begin_ = begin;
+  }
+
+  [[nodiscard]] std::uint64_t begin() const { return begin_; }
 
  private:
-  Bytes& window_;
-  std::size_t at_;
+  [[nodiscard]] std::uint64_t end() const { return begin_ + bytes_.size(); }
+
+  Bytes bytes_;
   Stream& rest_;
-  bool passed_ = false;
+  std::uint64_t begin_ = 0;
+  bool ended_ = false;
+};
+
+// All of a window's stream from some place on.
+class OnwardStream final : public Stream {
+ public:
+  OnwardStream(Window& window, std::uint64_t at) : window_(window), at_(at) {}
+
+  ByteView next() override {
+    window_.pass(at_);
+    const ByteView rest = window_.from(at_, kBlockBytes), block = rest.first(std::min(rest.size(), kBlockBytes));
+    at_ += block.size();
+    return block;
+  }
+
+ private:
+  Window& window_;
+  std::uint64_t at_;
 };
 
 struct Walk {
@@ -111,7 +137,6 @@ struct Walk {
   std::uint64_t bytes_left;
   bool found = false;
   std::string obstacle{};  // why the search cannot be finished
-  int guesses = 0;         // how many of the open layers were taken for archives by a few bytes inside other data
   [[nodiscard]] bool over() const { return found || !obstacle.empty(); }
   void spend(std::uint64_t bytes) {
     bytes_left -= std::min(bytes_left, bytes);
@@ -120,18 +145,17 @@ struct Walk {
   // What is broken, no other program reads either. libarchive tells that from its own limits only in words.
   void note_failure(archive* reader) {
     const char* error = archive_error_string(reader);
-    if (error == nullptr || guesses > 0) return;
+    if (error == nullptr) return;
     for (const char* limit : {"ZIP compression method", "codec ID", "many filters", "memory"}) {
       if (std::string_view(error).find(limit) != std::string_view::npos) obstacle = error;
     }
   }
 };
 
-// An archive's present member. All that is read of it is searched, whether or not it is an archive itself.
+// An archive's present member.
 class MemberStream final : public Stream {
  public:
-  // Unless `is_new`, an outer stream is searching the same bytes.
-  MemberStream(archive* from, Walk& walk, bool is_new) : from_(from), walk_(walk), is_new_(is_new) {}
+  MemberStream(archive* from, Walk& walk) : from_(from), walk_(walk) {}
 
   ByteView next() override {
     const void* data = nullptr;
@@ -144,12 +168,27 @@ class MemberStream final : public Stream {
       ended_ = result != ARCHIVE_OK;
       if (ended_ && (result != ARCHIVE_WARN || data == nullptr)) return {};
     }
-    const ByteView block(static_cast<const std::uint8_t*>(data), size);
-    if (!is_new_) return block;
+    return {static_cast<const std::uint8_t*>(data), size};
+  }
+
+ private:
+  archive* from_;
+  Walk& walk_;
+  bool ended_ = false;
+};
+
+// What has been unpacked. All that is read of it is searched, whether or not it is an archive itself.
+class SearchedStream final : public Stream {
+ public:
+  SearchedStream(Stream& from, Walk& walk) : from_(from), walk_(walk) {}
+
+  ByteView next() override {
+    const ByteView block = walk_.over() ? ByteView() : from_.next();
+    if (block.empty()) return {};
     window_.erase(window_.begin(), window_.end() - std::min(std::ssize(window_), overlap()));
     window_.insert(window_.end(), block.begin(), block.end());
     walk_.found = walk_.found || walk_.search.finds(window_);
-    walk_.spend(size);
+    walk_.spend(block.size());
     if (keeps_start_ && start_.size() < kWindowBytes) start_.insert(start_.end(), block.begin(), block.end());
     return block;
   }
@@ -161,17 +200,17 @@ class MemberStream final : public Stream {
   }
 
   void drain() {
-    while (is_new_ && !next().empty()) {
+    while (!next().empty()) {
     }
   }
 
  private:
   [[nodiscard]] std::ptrdiff_t overlap() const { return static_cast<std::ptrdiff_t>(walk_.search.overlap_bytes); }
 
-  archive* from_;
+  Stream& from_;
   Walk& walk_;
   Bytes window_, start_;
-  bool is_new_, ended_ = false, keeps_start_ = true;
+  bool keeps_start_ = true;
 };
 
 // Each is named, since some of libarchive's others start programs. The two are used apart, so that all of a compressed
@@ -204,63 +243,64 @@ Archive open(Stream& stream, std::span<const Support> supports, bool seekable, W
 
 // Each returns how much of the stream it has read, which is 0 if that is not what it looks for.
 std::uint64_t search_content(Stream& stream, Walk& walk, int layer);
-std::uint64_t search_members(Stream& stream, Walk& walk, int layer, bool seekable);
+enum class Reading : std::uint8_t { seeking, in_order, first_member };
+std::uint64_t search_members(Stream& stream, Walk& walk, int layer, Reading reading);
+std::uint64_t search_zlib(Stream& stream, Walk& walk, int layer);
 
 std::uint64_t bytes_read(const Archive& reader) {
   return std::max<la_int64_t>(archive_filter_bytes(reader.get(), -1), 1);
 }
 
-// For data that is no archive itself, but may have some inside. `window` has what was taken from the stream already.
-// `file` is the stream, if that is a file. In any other, only the first kWindowBytes of a zip or 7z can be read,
-// since their readers go past what follows them.
-void search_embedded(Bytes window, Stream& stream, FileStream* file, Walk& walk, int layer) {
+// What lies at that place of the window. `file` is the window's stream, if that is a file.
+std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& window, FileStream* file, Walk& walk,
+                           int layer) {
   using Kind = Embedded::Kind;
-  const auto search_one = [&](Stream& one, Kind kind) {
-    walk.spend(kAttemptBytes);
-    ++walk.guesses;
-    const std::uint64_t read = kind == Kind::zip_member || kind == Kind::seven_zip
-                                   ? search_members(one, walk, layer + 1, kind == Kind::seven_zip)
-                                   : search_content(one, walk, layer + 1);
-    --walk.guesses;
+  walk.spend(kAttemptBytes);
+  if (found.kind == Kind::seven_zip && file != nullptr) {
+    FileStream whole = file->from(at);
+    const std::uint64_t read = search_members(whole, walk, layer, Reading::seeking);
+    if (!whole.status) file->status = whole.status;
     return read;
-  };
-  std::uint64_t offset = 0;  // of the window
-  std::uint64_t from = 0;    // within it
-  for (bool ended = layer + 1 >= kLayersMax; !ended && !walk.over();) {
-    while (!ended && window.size() < 2 * kWindowBytes) {
-      const ByteView block = stream.next();
-      window.insert(window.end(), block.begin(), block.end());
-      ended = block.empty();
-    }
-    std::size_t to = window.size() - (ended ? 0 : kWindowBytes);
-    for (std::optional<Embedded> found; !walk.over() && (found = find_embedded(window, from, to));) {
-      if (file == nullptr && !found->size && found->kind != Kind::zip_member && found->kind != Kind::seven_zip) {
-        OnwardStream onward(window, found->start, stream);
-        from = found->start + std::max<std::uint64_t>(search_one(onward, found->kind), 1);
-        if (onward.passed()) from = to = 0;
-        continue;
-      }
-      MemoryStream near(ByteView(window).subspan(found->start, found->size.value_or(std::dynamic_extent)));
-      std::optional<FileStream> whole;
-      if (file != nullptr && !found->size) whole.emplace(file->from(offset + found->start));
-      const std::uint64_t read = search_one(whole ? static_cast<Stream&>(*whole) : near, found->kind);
-      if (whole && !whole->status) file->status = whole->status;
-      from = found->start + std::max<std::uint64_t>(read, 1);
-    }
-    window.erase(window.begin(), window.begin() + static_cast<std::ptrdiff_t>(to));
-    offset += to;
-    from -= std::min<std::uint64_t>(from, to);
+  }
+  if (found.size) {
+    if (*found.size > kHeldBytesMax) walk.obstacle = "it has a 7z archive of over 256 MiB inside another archive";
+    if (walk.over()) return 0;
+    const ByteView held = window.from(at, *found.size);
+    MemoryStream whole(held.first(std::min(held.size(), *found.size)));
+    return found.kind == Kind::seven_zip ? search_members(whole, walk, layer, Reading::seeking)
+                                         : search_content(whole, walk, layer);
+  }
+  OnwardStream onward(window, at);
+  if (found.kind == Kind::zlib) return search_zlib(onward, walk, layer);
+  // The zip reader would look for the next member in all that follows. That is found by its own header instead.
+  return found.kind == Kind::zip_member ? search_members(onward, walk, layer, Reading::first_member)
+                                        : search_content(onward, walk, layer);
+}
+
+// For data that is no archive itself, but may have some inside. `start` has what was taken from the stream already.
+void search_embedded(Bytes start, Stream& stream, FileStream* file, Walk& walk, int layer) {
+  Window window(std::move(start), stream);
+  for (std::uint64_t at = 0; layer + 1 < kLayersMax && !walk.over();) {
+    window.pass(at);
+    const ByteView ahead = window.from(at, 2 * kWindowBytes);
+    if (ahead.empty()) return;
+    const std::size_t span = std::min(ahead.size(), kWindowBytes);
+    const std::optional<Embedded> found = find_embedded(ahead, 0, span);
+    at += found ? found->start : span;
+    if (found) at += std::max<std::uint64_t>(search_found(*found, at, window, file, walk, layer + 1), 1);
+    at = std::max(at, window.begin());
   }
 }
 
-void finish(MemberStream& member, bool was_unpacked, Walk& walk, int layer) {
+void finish(SearchedStream& member, bool was_unpacked, Walk& walk, int layer) {
   if (layer + 1 >= kLayersMax) walk.obstacle = "its archives lie too deep within each other";
   if (!was_unpacked) search_embedded(member.take_start(), member, nullptr, walk, layer);
   member.drain();
 }
 
-std::uint64_t search_members(Stream& stream, Walk& walk, int layer, bool seekable) {
-  const Archive reader = open(stream, kFormats, seekable, walk);
+std::uint64_t search_members(Stream& stream, Walk& walk, int layer, Reading reading) {
+  const bool seeks = reading == Reading::seeking;  // a 7z needs that, and is otherwise left to search_embedded
+  const Archive reader = open(stream, std::span(kFormats).first(kFormats.size() - (seeks ? 0 : 1)), seeks, walk);
   archive_entry* entry = nullptr;
   std::uint64_t read = 0;
   while (reader && !walk.over()) {
@@ -268,22 +308,24 @@ std::uint64_t search_members(Stream& stream, Walk& walk, int layer, bool seekabl
     if (result == ARCHIVE_FATAL) walk.note_failure(reader.get());
     if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) break;
     walk.spend(kHeaderBytes);
-    if (result != ARCHIVE_OK && result != ARCHIVE_WARN) continue;
-    MemberStream member(reader.get(), walk, true);
-    finish(member, layer + 1 < kLayersMax && search_content(member, walk, layer + 1) > 0, walk, layer);
-    read = bytes_read(reader);
+    if (result == ARCHIVE_OK || result == ARCHIVE_WARN) {
+      MemberStream unpacked(reader.get(), walk);
+      SearchedStream member(unpacked, walk);
+      finish(member, layer + 1 < kLayersMax && search_content(member, walk, layer + 1) > 0, walk, layer);
+      read = bytes_read(reader);
+    }
+    if (reading == Reading::first_member) break;
   }
   return read;
 }
 
-std::uint64_t search_held(Stream& stream, Walk& walk, int layer) {
-  Bytes held;
-  for (ByteView block; held.size() <= kHeldBytesMax && !(block = stream.next()).empty();) {
-    held.insert(held.end(), block.begin(), block.end());
-  }
-  if (held.size() > kHeldBytesMax) walk.obstacle = "it has a 7z archive of over 256 MiB inside another archive";
-  MemoryStream whole(held);
-  return search_members(whole, walk, layer, true);
+// Most are none, and fail within a few bytes.
+std::uint64_t search_zlib(Stream& stream, Walk& walk, int layer) {
+  ZlibStream unpacked(stream);
+  SearchedStream plain(unpacked, walk);
+  finish(plain, false, walk, layer);
+  if (unpacked.lacked_memory()) walk.obstacle = "there is too little memory to unpack it";
+  return unpacked.packed_bytes();
 }
 
 bool begins_as(const PeekedStream& stream, Embedded::Kind kind) {
@@ -300,13 +342,11 @@ std::uint64_t search_content(Stream& stream, Walk& walk, int layer) {
     archive_entry* entry = nullptr;
     if (!reader || archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) return 0;
     const bool compressed = zstd || archive_filter_count(reader.get()) > 1;
-    if (!compressed && stream.seek(0, SEEK_SET) == 0) return search_members(stream, walk, layer, true);
-    MemberStream member(reader.get(), walk, compressed);
-    PeekedStream plain(member, kSignatureBytes);
-    const std::uint64_t read = begins_as(plain, Embedded::Kind::seven_zip) ? search_held(plain, walk, layer)
-                                                                           : search_members(plain, walk, layer, false);
-    if (!compressed) return read;
-    finish(member, read > 0, walk, layer);
+    if (!compressed && stream.seek(0, SEEK_SET) == 0) return search_members(stream, walk, layer, Reading::seeking);
+    MemberStream unpacked(reader.get(), walk);
+    if (!compressed) return search_members(unpacked, walk, layer, Reading::in_order);  // an outer stream searches it
+    SearchedStream member(unpacked, walk);
+    finish(member, search_members(member, walk, layer, Reading::in_order) > 0, walk, layer);
     return zstd ? zstd->packed_bytes() : bytes_read(reader);
   };
   const std::uint64_t read = search();

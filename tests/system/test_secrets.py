@@ -13,12 +13,14 @@ import tarfile
 import tempfile
 import textwrap
 import zipfile
+import zlib
 from pathlib import Path
 
 import pytest
-from harness import expect, kestrel, known_bug
+from harness import kestrel
 
 FILLER = random.Random(1).randbytes(300_000)
+NOISE = random.Random(2).randbytes(9_000_000)
 
 
 def tarred(data):
@@ -103,6 +105,18 @@ FORMS = {
         in_image,
         tarred,
     ],
+    "large zip in a compressed disk image": [lambda data: FILLER * 70 + data * 50, zipped, in_image, gzip.compress],
+    "large 7z in a compressed disk image": [lambda data: NOISE + data * 50, seven_zipped, in_image, gzip.compress],
+    "gz between zips in a compressed disk image": [
+        lambda data: zipped(NOISE) + gzip.compress(data * 5) + zipped(FILLER),
+        in_image,
+        gzip.compress,
+    ],
+    "PDF": [
+        lambda data: b"%PDF-1.4\n1 0 obj <</Filter/FlateDecode>> stream\n" + zlib.compress(data * 5) + b"endstream"
+    ],
+    "git object in a tar.gz": [lambda data: zlib.compress(b"blob 99\0" + data * 5, 1), tarred, gzip.compress],
+    "zip in a zlib stream": [lambda data: data * 5, zipped, lambda data: bytes(999) + data, zlib.compress, in_image],
     "gz in a disk image in a tar": [lambda data: data * 5, gzip.compress, in_image, tarred],
 }
 
@@ -142,11 +156,11 @@ def test_a_search_that_gives_up_does_not_count_as_clean(fleet):
 
     with zipfile.ZipFile(made := io.BytesIO(), "w") as archive:
         archive.writestr(zipfile.ZipInfo("copy"), fleet.key.read_bytes(), zipfile.ZIP_DEFLATED)
-    assert "cannot be searched" in publish(fleet, made.getvalue(), [as_deflate64])
+    for around in ([], [in_image], [in_image, gzip.compress]):
+        assert "cannot be searched" in publish(fleet, made.getvalue(), [as_deflate64, *around])
     assert "cannot be searched" in publish(fleet, fleet.key.read_bytes(), [zipped] * 20)
 
 
-@known_bug("only the first 4 MiB are searched of a zip or 7z that lies in a disk image which is itself packed")
-def test_a_copy_far_into_a_zip_in_a_compressed_disk_image(fleet):
-    steps = [lambda data: FILLER * 40 + data * 50, zipped, in_image, gzip.compress]
-    expect("to the whole fleet" in publish(fleet, fleet.key.read_bytes(), steps), "the key is signed")
+def test_a_signature_alone_does_not_stop_a_publication(fleet):
+    for signature in (b"PK\3\4", b"PK\3\4\x15\0\0\0\x09\0" + bytes(40), b"7z\xbc\xaf\x27\x1c"):
+        assert publish(fleet, signature + FILLER, [in_image, gzip.compress]) == ""
