@@ -56,7 +56,7 @@ def test_the_staged_tree_is_not_surveyed_again_and_again_while_the_update_waits(
     expect(not re.search(r'/maps@[0-9a-f]+/readme"', trace.read_text()), "each retry looks at the staged files")
 
 
-@known_bug("publish signs another user's file whose copy has stalled for five minutes")
+@known_bug("publish signs another user's open file that has not been written since the machine started")
 def test_publish_refuses_a_stalled_copy_that_it_cannot_see(fleet, tmp_path):
     places = [*fleet.machine().places[:6], "--key", fleet.key]
     with another_users_old_file(tmp_path / "drive") as tiles, tiles.open("ab"):
