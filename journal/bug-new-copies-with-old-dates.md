@@ -1,11 +1,14 @@
-# The limit of ten copies goes by dates
-
-**Open. No fix has been tried.**
+# The limit of ten copies went by dates
 
 **Found by** a model that followed the leads of those testing the store and users' programs.
 
-**How it shows.** Another user's file changed 14 times, with dates before its tree's, and `_aside` got 14 copies.
+**How it showed.** Another user's file changed 14 times, with dates before its tree's, and `_aside` got 14 copies.
 
-**Likely cause**, from reading. `Aside::needs_copies` counts only copies that are dated after the tree's stamp.
+**Cause.** A copy counted as one from this tree only if it was dated after the tree's stamp. Any program can choose that date.
 
-**Test.** `test_a_changing_file_with_an_old_date_gets_only_ten_copies`, which is expected to fail.
+**Fix.** A memo beside the tree names the folders that have had copies from it, and only those count. To count every folder with a file of that name
+would need no memo, but ten earlier versions would then leave the next with no copy at all.
+
+**Test.** The last of `tests/system/test_aside.py`.
+
+**Cost.** One small synced file for each copy.

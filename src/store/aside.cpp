@@ -14,7 +14,9 @@ namespace {
 constexpr std::uint64_t kNamedMax = 1000;
 constexpr int kCopiesMax = 10;                         // of a file that keeps changing
 constexpr std::uint64_t kFreeBytesPerCopiedByte = 10;  // the original is safe, so a copy must not crowd out an update
-constexpr std::uint64_t kMemoBytesMax = 1 << 10;
+constexpr std::uint64_t kMemoBytesMax = 1 << 10, kCopiesMemoBytesMax = 1 << 20;
+
+std::string line_for(const std::string& batch) { return '\n' + disk::name_of(batch) + '\n'; }
 
 std::map<std::uint64_t, std::string> by_number(disk::FileSystem& disk, const std::string& out,
                                                const std::string& bundle_name) {
@@ -94,7 +96,10 @@ Status move_tree(disk::FileSystem& disk, const std::string& from, const std::str
 }
 
 Aside::Aside(const Context& context, std::string bundle_name, std::string top)
-    : context_(context), bundle_name_(std::move(bundle_name)), top_(std::move(top)) {}
+    : context_(context),
+      bundle_name_(std::move(bundle_name)),
+      top_(std::move(top)),
+      parting_(context, bundle_name_, top_) {}
 
 std::string Aside::name_for(const std::string& path) const {
   const std::string rest = path.substr(top_.size());
@@ -129,6 +134,7 @@ Status Aside::prepare(std::vector<std::string>& paths) {
 
 Status Aside::move(std::vector<std::string> paths) {
   disk::FileSystem& disk = context_.disk;
+  for (const std::string& path : paths) KESTREL_TRY(parting_.part(path));
   KESTREL_TRY(prepare(paths));
   for (const std::string& path : paths) {
     const std::string place = disk::join(batch_, name_for(path));
@@ -142,8 +148,13 @@ Status Aside::move(std::vector<std::string> paths) {
   return {};
 }
 
-bool Aside::needs_copies(const std::vector<std::string>& paths, std::int64_t since_ns) const {
+std::string Aside::batches_with_copies() const {
+  return std::string(as_text(disk::read_file(context_.disk, copies_memo(), kCopiesMemoBytesMax).value_or(Bytes{})));
+}
+
+bool Aside::needs_copies(const std::vector<std::string>& paths) const {
   disk::FileSystem& disk = context_.disk;
+  const std::string own = batches_with_copies();
   int copies = 0;
   for (const std::string& batch : list_aside(disk, context_.config.out, bundle_name_)) {
     const auto differs = [&](const std::string& path, const disk::Stat& stat) {
@@ -152,17 +163,17 @@ bool Aside::needs_copies(const std::vector<std::string>& paths, std::int64_t sin
     };
     if (std::ranges::none_of(paths, [&](const std::string& path) { return any_file(disk, path, differs); }))
       return false;
-    const auto is_recent = [&](const std::string& path) {
-      return disk.stat(disk::join(batch, name_for(path))).value_or(disk::Stat{}).modified_ns > since_ns;
+    const auto is_there = [&](const std::string& path) {
+      return disk.stat(disk::join(batch, name_for(path))).has_value();
     };
-    if (std::ranges::any_of(paths, is_recent)) ++copies;
+    if (own.find(line_for(batch)) != std::string::npos && std::ranges::any_of(paths, is_there)) ++copies;
   }
   return copies < kCopiesMax;
 }
 
-Status Aside::copy(std::vector<std::string> paths, std::int64_t since_ns) {
+Status Aside::copy(std::vector<std::string> paths) {
   disk::FileSystem& disk = context_.disk;
-  if (!needs_copies(paths, since_ns)) return {};
+  if (!needs_copies(paths)) return {};
   std::erase_if(paths, [&](const std::string& path) { return !exists(disk, path).value_or(true); });
   std::uint64_t room = KESTREL_TRY(disk.free_bytes(disk::parent_of(top_))) / kFreeBytesPerCopiedByte;
   const auto overflows = [&](const std::string& /*path*/, const disk::Stat& stat) {
@@ -178,6 +189,9 @@ Status Aside::copy(std::vector<std::string> paths, std::int64_t since_ns) {
     KESTREL_TRY(disk.make_private_folder(spare));
     for (const std::string& path : paths) KESTREL_TRY(copy_tree(disk, path, spare_for(path)));
     KESTREL_TRY(prepare(paths));
+    if (const std::string own = batches_with_copies(); own.find(line_for(batch_)) == std::string::npos) {
+      KESTREL_TRY(disk::replace_file(disk, copies_memo(), as_bytes(own + line_for(batch_))));
+    }
     for (const std::string& path : paths) {
       const std::string place = disk::join(batch_, name_for(path));
       KESTREL_TRY(move_tree(disk, spare_for(path), place));

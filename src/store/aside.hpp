@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/context.hpp"
+#include "store/parting.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -19,10 +20,11 @@ class Aside {
   // database stays beside its log.
   Aside(const Context& context, std::string bundle_name, std::string top);
 
-  // Durably moves those of `paths` that exist, into the same folder. Each starts with the top.
+  // Durably moves those of `paths` that exist, into the same folder. Each starts with the top. No file arrives
+  // there as a hard link to one that is installed or staged.
   Status move(std::vector<std::string> paths);
-  // The same with copies, unless a folder has such copies already, or there are ten that are dated after `since_ns`.
-  Status copy(std::vector<std::string> paths, std::int64_t since_ns);
+  // The same with copies, unless a folder has such copies already, or ten have copies of them from this tree.
+  Status copy(std::vector<std::string> paths);
   // No more is to be expected from that tree.
   Status finish();
   // Its path in the bundle. A lone file has the bundle's name.
@@ -32,7 +34,10 @@ class Aside {
   [[nodiscard]] std::string memo() const { return top_ + std::string(paths::kAsideMemoSuffix); }
   // Drops the paths that do not exist, and finds or starts a batch that has room for the rest.
   Status prepare(std::vector<std::string>& paths);
-  [[nodiscard]] bool needs_copies(const std::vector<std::string>& paths, std::int64_t since_ns) const;
+  [[nodiscard]] std::string copies_memo() const { return top_ + std::string(paths::kCopiesMemoSuffix); }
+  // The names of the batches that have had copies from this tree, each between two line ends.
+  [[nodiscard]] std::string batches_with_copies() const;
+  [[nodiscard]] bool needs_copies(const std::vector<std::string>& paths) const;
   // Whether the batch has the folders for all of these, and none of their names.
   Result<bool> make_way(const std::vector<std::string>& paths);
   Result<bool> make_way(const std::string& place);
@@ -44,6 +49,7 @@ class Aside {
   const Context& context_;
   std::string bundle_name_;
   std::string top_;
+  Parting parting_;
   std::string batch_;  // the folder under _aside
   std::uint64_t kept_ = 0;
 };

@@ -14,6 +14,8 @@ constexpr std::string_view kBootMemoSuffix = ".boot";
 constexpr std::string_view kClosedMemoSuffix = ".closed";
 constexpr std::string_view kAsideMemoSuffix = ".aside";
 constexpr std::string_view kCopySuffix = ".copy";
+constexpr std::string_view kCopiesMemoSuffix = ".copied";
+constexpr std::string_view kPartSuffix = ".part";
 constexpr std::string_view kGoingMark = ".going.";
 
 // Held by the peer, to keep out a second one.
@@ -42,6 +44,11 @@ inline std::string installed(const std::string& out, const bundle::SignedHead& h
 }
 inline std::string staged(const std::string& out, const bundle::SignedHead& head) {
   return disk::join(workshop(out), head->name + "@" + to_hex(ByteView(head.id()).first(8)));
+}
+// Whether this name in the workshop is that of some version's staged tree.
+inline bool is_staged_name(std::string_view name) {
+  const std::size_t mark = name.find(kLabelMark);
+  return mark != std::string::npos && name.find('.', mark) == std::string::npos;
 }
 // Where what was in the output folder lies while `head` takes its place, if the two cannot be exchanged.
 inline std::string leaving(const std::string& out, const bundle::SignedHead& head) {

@@ -6,7 +6,6 @@
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
-#include "store/sharing.hpp"
 #include "store/stoppers.hpp"
 #include "store/stray_logs.hpp"
 
@@ -203,7 +202,7 @@ Status Pruner::set_aside(const std::string& path) {
 
 // Whoever collects _aside removes its folders, and a program that had a file open there would write to nothing.
 Status Pruner::set_copies_aside(std::vector<std::string> paths) {
-  const Status copied = aside_.copy(std::move(paths), tree_.stamp_ns);
+  const Status copied = aside_.copy(std::move(paths));
   return failure(Error::Kind::denied,
                  "the peer cannot tell whether a program still has these files open, and another user has added or "
                  "changed some. They move to _aside once this machine has been restarted. {}",
@@ -214,14 +213,9 @@ Status Pruner::set_copies_aside(std::vector<std::string> paths) {
 Status Pruner::unshare(const std::string& path) {
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  const std::string relative = path == tree_.top ? "" : aside_.name_for(path),
-                    spare = tree_.top + std::string(paths::kCopySuffix);
+  const std::string relative = path == tree_.top ? "" : aside_.name_for(path);
   if (found->kind != disk::Kind::file || !has_newer_name(relative, *found)) return {};
-  KESTREL_TRY(disk::remove_tree(disk_, spare));
-  Status copied = copy_file(disk_, path, spare);
-  if (copied) copied = disk_.rename(spare, path);
-  if (!copied) std::ignore = disk_.remove(spare);
-  return copied ? disk_.sync_folder(disk::parent_of(path)) : copied;
+  return replace_with_copy(disk_, tree_.top, path);
 }
 
 Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
