@@ -21,10 +21,20 @@ The test is strict, and covers both kinds of count. Its set-up did not make sure
 
 **Tests.** `tests/system/test_counted_once.py`, and `NorDoBothFaultsTogether`.
 
-**Still open,** each with a test in `test_open_go.py`. No further fix was attempted.
+**A fresh system.** A machine that changed its state, name, folder and port had only its network card left, which a second peer on that machine has too.
+But peers that run side by side share a boot, and a fresh system takes a new one. So a built-in card is now a mark by itself, with a hash of the boot id.
+Rows of one card and different boots are lives of one machine. `test_a_machine_with_a_fresh_system_is_known_by_its_card_alone` failed before.
 
-- A machine that changes its state, name, folder and port. Only its network card is left, and a second peer on that machine, which must count, has the same.
-- The restored backup with both dates wrong. The count, the laptop's date and the saved roster's date then all give the wrong order, and the
-  four named runs do not reach. A laptop that restarted often, finished and was packed looks the same. Only a list of all runs would tell them apart.
+**A restored backup with both dates wrong.** The count, the laptop's date and the saved roster's date then all gave the wrong order. We had looked for the
+cure in the watcher, where there is none. The laptop can see the restore itself, since no program can set a file's time of change. It now notes that time in
+`starts-seal`, and begins a new series if it differs. The former expected failure passes, and another test shows that seven plain restarts cost no go.
 
-**Cost.** A card grows by about 40 bytes, in tags that older readers skip.
+**Still open,** each with a test in `test_open_go.py`.
+
+- A machine that changes its state, name, folder and port within one boot. It then sends just what a second peer on that machine sends, and that must count,
+  so no rule can tell them apart. Without a built-in card, a reboot does not help either: a plugged-in one may have passed to another laptop.
+- An image of the whole disk puts back the time of change too. With both dates wrong, a laptop that restarted often, finished and was packed looks the same.
+  Only a list of all runs would tell them apart, and a card has no room for one.
+
+**Cost.** A card grows by about 50 bytes, in tags that older readers skip. A start syncs one more small file. Of several peers on one machine, one that has been
+off since an earlier boot no longer counts. A `chown` of the state folder looks like a restore, which costs a go only as a restore does.

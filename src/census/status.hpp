@@ -46,6 +46,9 @@ struct Holding {
   bool operator==(const Holding&) const = default;
 };
 
+// A mark's low bits tell the machine. Any others tell its boot, for a mark that all of that machine's peers share.
+constexpr int kMachineMarkBits = 49;  // seven bytes on a card
+
 struct PeerStatus {
   std::string name, site;
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow

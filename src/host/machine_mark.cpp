@@ -7,7 +7,9 @@
 #include <filesystem>
 #include <set>
 
+#include "census/status.hpp"
 #include "crypto/hash.hpp"
+#include "host/boot.hpp"
 #include "host/fd.hpp"
 #include "host/mounts.hpp"
 #include "host/patience.hpp"
@@ -21,7 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kAttributeBytesMax = 4096;
 constexpr Duration kFolderPatience = 3s;
-constexpr int kMarkBits = 49;  // seven bytes on a card
 
 struct NetworkCard {
   enum class Kind : std::uint8_t { built_in, other_hardware, software, bridge };  // the best first
@@ -86,13 +87,19 @@ std::string port_at(const link::Address& listen) {
 
 std::vector<std::uint64_t> machine_marks(const std::string& out, const link::Address& listen, ByteView key) {
   const NetworkCard card = network_card();
+  const auto mark_of = [&](const std::string& fact) {
+    Bytes facts = to_bytes(key);
+    for (const std::string& each : {card.address, fact}) Writer(facts).sized(as_bytes(each));
+    return Reader(crypto::sha256(facts)).fixed<std::uint64_t>() >> (64 - census::kMachineMarkBits);
+  };
   std::vector<std::uint64_t> marks;
   for (const std::string& fact : {place_of(out), within(kFolderPatience, [out] { return folder_at(out); }).value_or(""),
                                   card.kind == NetworkCard::Kind::built_in ? port_at(listen) : ""}) {
-    if (fact.empty()) continue;
-    Bytes facts = to_bytes(key);
-    for (const std::string& each : {card.address, fact}) Writer(facts).sized(as_bytes(each));
-    marks.push_back(Reader(crypto::sha256(facts)).fixed<std::uint64_t>() >> (64 - kMarkBits));
+    if (!fact.empty()) marks.push_back(mark_of(fact));
+  }
+  if (card.kind == NetworkCard::Kind::built_in) {
+    const std::uint64_t boot = 1 + mark_of("boot " + boot_id()) % (UINT64_MAX >> census::kMachineMarkBits);
+    marks.push_back(boot << census::kMachineMarkBits | mark_of("card"));
   }
   return marks;
 }

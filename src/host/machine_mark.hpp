@@ -15,6 +15,9 @@ namespace kestrel::host {
 // - The disk and path of `out`, which outlast the folder.
 // - That folder itself, wherever it is moved. Left out if it is away or hangs.
 // - The port, if the peer takes it on all addresses of a machine that has a built-in card. No other peer can then.
+//
+// A built-in card also gives a mark by itself, with the machine's boot: a fresh system takes a restart, and peers that
+// run side by side do not.
 std::vector<std::uint64_t> machine_marks(const std::string& out, const link::Address& listen, ByteView key);
 
 }  // namespace kestrel::host

@@ -9,22 +9,39 @@
 #include "host/system.hpp"
 
 namespace kestrel::host {
+namespace {
+
+constexpr std::uint64_t kFileBytesMax = 256;
+
+std::string read_text(disk::FileSystem& disk, const std::string& path) {
+  return std::string(as_text(disk::read_file(disk, path, kFileBytesMax).value_or(Bytes{})));
+}
+
+// No program can choose a file's time of change, so one that was put back from a backup has another seal.
+std::string seal_of(disk::FileSystem& disk, const std::string& path) {
+  return fmt::format("kestrel seal 1\n{}\n", disk.stat(path).value_or(disk::Stat{}).changed_ns);
+}
+
+}  // namespace
 
 link::Starts count_start(disk::FileSystem& disk, const std::string& state) {
   constexpr std::string_view kFirstLine = "kestrel starts 1\n";
-  constexpr std::uint64_t kFileBytesMax = 256;
   constexpr std::size_t kTokensMax = 5;
-  const std::string path = disk::join(state, "starts");
-  const Bytes saved = disk::read_file(disk, path, kFileBytesMax).value_or(Bytes{});
-  const std::string_view text = as_text(saved);
-  std::istringstream numbers(std::string(text.starts_with(kFirstLine) ? text.substr(kFirstLine.size()) : ""));
+  const std::string path = disk::join(state, "starts"), seal_path = path + "-seal";
+  const std::string text = read_text(disk, path);
+  std::istringstream numbers(text.starts_with(kFirstLine) ? text.substr(kFirstLine.size()) : "");
   link::Starts starts{.tokens = {static_cast<std::uint32_t>(random_seed())}, .date_ms = calendar_ms()};
   numbers >> starts.count >> starts.series;
-  if (starts.count++ == 0) starts.series = starts.tokens[0] | 1;
   for (std::uint32_t token = 0; starts.tokens.size() < kTokensMax && numbers >> token;) starts.tokens.push_back(token);
+  const std::string seal = read_text(disk, seal_path);
+  const bool from_earlier_release = seal.empty() && starts.tokens.size() == 1;
+  const bool set_back = !from_earlier_release && seal != seal_of(disk, path);
+  if (starts.count++ == 0 || set_back) starts.series = starts.tokens[0] | 1;
   const std::string counted =
       fmt::format("{}{}\n{}\n{}\n", kFirstLine, starts.count, starts.series, fmt::join(starts.tokens, " "));
   if (!disk::replace_file(disk, path, as_bytes(counted), disk::Access::create_private)) starts.count = 0;
+  // If this fails, the next start begins a new series.
+  std::ignore = disk::replace_file(disk, seal_path, as_bytes(seal_of(disk, path)), disk::Access::create_private);
   return starts;
 }
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import events_in, kestrel, write_random
+from test_field import on_a_worse_machine
 from test_fleet import ask, ask_json, by_name, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
@@ -59,7 +60,13 @@ def test_boxes_of_one_image_count_each_though_they_have_a_tunnel_or_bridge(fleet
     assert ask_json(fleet, office, "--expect", "3")["verified"] == 3
 
 
-def count_after_a_new_set_up(fleet, lab, tmp_path, card, port):
+def after_a_reboot(file):
+    """The start of a command line that shows a program another boot of the machine."""
+    file.write_text("0b5e55ed-0000-4000-8000-000000000001\n")
+    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', file]
+
+
+def count_after_a_new_set_up(fleet, lab, tmp_path, card, port, rebooted=False):
     """The office, a laptop with card 01 on port 7400, and then one with a new name and folders."""
     network, office = lab.namespace(), fleet.machine()
     office.publish(write_random(tmp_path / "small", 100))
@@ -72,7 +79,8 @@ def count_after_a_new_set_up(fleet, lab, tmp_path, card, port):
         laptop = fleet.machine()
         cards = with_cards(tmp_path / name, ["eth0"], eth0=f"02:00:00:00:00:{its_card}")
         command = laptop.command("--name", name, "--no-lan", peers=["127.0.0.1:7500"], listen=f"0.0.0.0:{its_port}")
-        laptop.launch([*network.enter, *cards, *command])
+        boot = after_a_reboot(tmp_path / "boot") if rebooted and name == "new" else []
+        laptop.launch([*network.enter, *cards, *boot, *command])
         laptop.wait_for("complete")
         assert by_name(view())[name]["state"] == "verified"
         laptop.stop()
@@ -82,6 +90,11 @@ def count_after_a_new_set_up(fleet, lab, tmp_path, card, port):
 @pytest.mark.parametrize(("card", "port", "counted"), [("01", 7400, 2), ("02", 7400, 3), ("01", 7401, 3)])
 def test_a_machine_with_all_new_folders_is_known_by_its_card_and_port(fleet, lab, cache, tmp_path, card, port, counted):
     assert count_after_a_new_set_up(fleet, lab, tmp_path, card, port) == counted
+
+
+@pytest.mark.parametrize(("card", "counted"), [("01", 2), ("02", 3)])
+def test_a_machine_with_a_fresh_system_is_known_by_its_card_alone(fleet, lab, cache, tmp_path, card, counted):
+    assert count_after_a_new_set_up(fleet, lab, tmp_path, card, 7401, rebooted=True) == counted
 
 
 @pytest.mark.parametrize("starts_before", [1, 3])
@@ -122,8 +135,10 @@ def counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count
     office.process.send_signal(signal.SIGSTOP)  # so it goes on speaking for that run
     for lost in (laptop.out / "maps", laptop.state / "starts", laptop.state / "contacts", camp.state / "contacts"):
         lost.unlink(missing_ok=True)
-    if count == "restored":
+    if count != "lost":
         (laptop.state / "starts").write_bytes(backups[0])
+    if count == "imaged":  # an image of the whole disk puts back the file's time of change too
+        (laptop.state / "starts-seal").write_text(f"kestrel seal 1\n{(laptop.state / 'starts').stat().st_ctime_ns}\n")
     start_unfinished(laptop, camp.start("--name", "camp"))
     assert not laptop_counts(camp, "--expect", "9", code=1)
     laptop.stop()
@@ -134,9 +149,24 @@ def counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count
     return laptop_counts(office, "--expect", "9", code=1)
 
 
-@pytest.mark.parametrize("count", ["lost", "restored"])
+@pytest.mark.parametrize("count", ["lost", "restored", "imaged"])
 def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, office, cache, count):
     assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count)
+
+
+def test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_are_wrong(fleet, office, cache):
+    ahead = on_a_worse_machine("SHIM_DATE_AHEAD")
+    assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, "restored", env=ahead)
+
+
+def test_a_laptop_that_restarted_often_since_it_was_seen_unfinished_counts(fleet, office):
+    laptop = fleet.machine()
+    start_unfinished(laptop, office)
+    assert not laptop_counts(office, "--expect", "2", code=1)
+    laptop.stop()
+    for _ in range(7):
+        assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+    assert laptop_counts(office, "--expect", "2", code=0)
 
 
 def test_a_loss_that_was_reported_outlasts_a_restart_of_its_keeper(fleet, office):

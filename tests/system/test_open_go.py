@@ -31,15 +31,15 @@ def test_a_restored_publisher_that_has_signed_nothing_since_prevents_no_go(fleet
     expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
 
 
-@known_bug("a machine that gets a new state folder, name, output folder and port counts twice")
+@known_bug("a machine that gets a new state folder, name, output folder and port with no reboot counts twice")
 def test_a_machine_that_changes_its_port_with_all_else_counts_once(fleet, lab, cache, tmp_path):
     expect(count_after_a_new_set_up(fleet, lab, tmp_path, "01", 7401) == 2, "its earlier copy counts too")
 
 
-@known_bug("a laptop that is restored from a backup can be credited with a lost copy if two dates are wrong")
-def test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_are_wrong(fleet, office, cache):
+@known_bug("a laptop whose whole disk is restored can be credited with a lost copy if two dates are wrong")
+def test_a_laptop_with_a_restored_disk_gets_no_lost_copy_back_though_both_dates_are_wrong(fleet, office, cache):
     ahead = on_a_worse_machine("SHIM_DATE_AHEAD")
-    counts = counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, "restored", env=ahead)
+    counts = counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, "imaged", env=ahead)
     expect(not counts, "the run before the loss is taken for the later one")
 
 
