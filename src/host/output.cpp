@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -56,15 +57,38 @@ int reserve(int fd, std::size_t bytes) {
   if (::fstat(fd, &file) < 0 || !S_ISREG(file.st_mode) || file.st_blksize <= 0) return 0;
   const auto length = static_cast<off_t>(bytes);
   if (file.st_size % file.st_blksize + length <= file.st_blksize) return 0;
-  return ::fallocate(fd, FALLOC_FL_KEEP_SIZE, file.st_size, length) < 0 && is_lack_of_room(errno) ? errno : 0;
+  if (::fallocate(fd, FALLOC_FL_KEEP_SIZE, file.st_size, length) == 0) return 0;
+  if (is_lack_of_room(errno)) return errno;
+  struct statvfs disk {};
+  if (::fstatvfs(fd, &disk) < 0 || disk.f_blocks == 0) return 0;
+  return (is_administrator() ? disk.f_bfree : disk.f_bavail) * disk.f_frsize < bytes ? ENOSPC : 0;
 }
 
 // Of a line that stays unfinished, where no room could be reserved. What another writer has put after it stays.
-void take_back(int fd, std::size_t bytes) {
+bool take_back(int fd, std::size_t bytes) {
   struct stat file {};
-  if (bytes == 0 || ::fstat(fd, &file) < 0 || ::lseek(fd, 0, SEEK_CUR) != file.st_size) return;
+  if (bytes == 0 || ::fstat(fd, &file) < 0 || ::lseek(fd, 0, SEEK_CUR) != file.st_size) return false;
   const off_t whole = file.st_size - static_cast<off_t>(bytes);
-  if (::ftruncate(fd, whole) == 0) ::lseek(fd, whole, SEEK_SET);
+  return ::ftruncate(fd, whole) == 0 && ::lseek(fd, whole, SEEK_SET) == whole;
+}
+
+// A process that was killed, or a power cut, may have left the start of an event at the end of the file. That is taken
+// back. Returns whether the file still ends within a line.
+bool drop_cut_event(int fd) {
+  constexpr std::string_view kEventStart = R"({"event":)";
+  constexpr off_t kEventBytesMax = 64 << 10;
+  struct stat file {};
+  if (::fstat(fd, &file) < 0 || !S_ISREG(file.st_mode)) return false;
+  if ((::fcntl(fd, F_GETFL) & O_APPEND) == 0 && ::lseek(fd, 0, SEEK_CUR) != file.st_size) return false;
+  const Fd readable(::open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC));
+  std::string tail(static_cast<std::size_t>(std::min(file.st_size, kEventBytesMax)), '\0');
+  if (::pread(readable.get(), tail.data(), tail.size(), file.st_size - std::ssize(tail)) != std::ssize(tail))
+    return false;
+  tail.erase(0, tail.rfind('\n') + 1);
+  if (tail.empty()) return false;
+  if (tail.ends_with('}') || !kEventStart.starts_with(tail.substr(0, kEventStart.size()))) return true;
+  ::lseek(fd, file.st_size, SEEK_SET);
+  return !take_back(fd, tail.size());
 }
 
 int unread_bytes(int fd) {
@@ -145,6 +169,7 @@ struct BackgroundOutput::Shared {
 
 BackgroundOutput::BackgroundOutput(Stream stream) : shared_(std::make_shared<Shared>()) {
   shared_->fd = static_cast<int>(stream);
+  if (stream == Stream::out && drop_cut_event(shared_->fd)) write("\n");
   std::thread([shared = shared_] { shared->run(); }).detach();
 }
 

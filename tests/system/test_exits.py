@@ -218,7 +218,8 @@ def test_a_watcher_that_was_suspended_counts_again(fleet, office, laptop):
     assert watcher.stop() == 1
 
 
-def test_a_full_disk_without_fallocate_cuts_no_event(office, tmp_path):
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_full_disk_without_fallocate_cuts_no_event(office, tmp_path, end):
     office.stop()
     refuse = ["-e", "trace=fallocate", "-e", "inject=fallocate:error=EOPNOTSUPP"]
     with SmallDisk(tmp_path / "log") as disk, (path := disk.folder / "events").open("ab", buffering=0) as file:
@@ -227,8 +228,19 @@ def test_a_full_disk_without_fallocate_cuts_no_event(office, tmp_path):
         command = office.command("--on-complete", f"touch {tmp_path}/begun")
         office.launch(["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", *refuse, *command], stdout=file)
         wait_until((tmp_path / "begun").exists)
-        office.stop()
+        getattr(office, end)()
         assert path.read_text().endswith("\n"), "the last line is cut"
+
+
+@pytest.mark.parametrize(("left", "kept"), [('{"event":"prog', []), ('{"ev', []), ("a note", ["a note"])])
+def test_no_event_is_joined_to_a_line_that_was_cut(office, laptop, tmp_path, left, kept):
+    (path := tmp_path / "events").write_text("earlier\n" + left)
+    with path.open("ab") as file:
+        laptop.launch(laptop.command(EXIT, peers=[office]), stdout=file)
+    assert laptop.wait_for_exit() == 0
+    lines = path.read_text().splitlines()
+    assert lines[: 1 + len(kept)] == ["earlier", *kept]
+    assert json.loads(lines[1 + len(kept)])["event"] == "listening"
 
 
 def test_a_peer_whose_events_cannot_be_written_gives_1(office, laptop):
