@@ -1,6 +1,6 @@
 # Bug 48: a share or seed that hangs or goes stopped more than itself
 
-**Found by** models testing histories and the documents' caveats. Four of its forms are fixed, and one is open.
+**Found by** models testing histories and the documents' caveats.
 
 **A seed that is unplugged** was never fetched, since only a seed that had never been whole was given up. Now one that stays missing or empty
 for 20 s becomes a download, unless it lies at `OUT/NAME`. If it returns before anything has arrived, it is served in place again, so a
@@ -12,15 +12,23 @@ read of a seed runs on a thread that can be left behind. It is given up when a p
 merely slow is still used. That costs a thread for each read. Test: `test_a_seed_that_hangs_while_it_gives_its_bytes_is_done_without`.
 
 **An output folder that hangs at the start** kept the peer from starting, without a word. After 15 s it now names the folder, takes its place
-from the record of the last start, and claims it at the first use. So it joins the fleet and reports why its bundles are stuck. A first start
-has no such record, and waits after the warning. Test: `test_a_peer_starts_though_its_output_folder_does_not_answer`.
+from the record of the last start, and claims it at the first use. So it joins the fleet and reports why its bundles are stuck. Test: `test_a_peer_starts_though_its_output_folder_does_not_answer`.
 
 **A matching seed that hangs while it is checked** held up its bundle, since those reads change the store's own state and could not be
 left behind. We first thought that it needed a file system in between. It was enough to put all that a look changes into one shared
 object, `Source::Lookout`, which a look that hangs keeps. The comparison of names and the reads for neighbours are guarded too. The seed is
-then given up like one that differs. That costs a thread for each look, until the seed has once been complete. After that, programs may
-rely on it, and it is waited for like published files. Test: `test_a_matching_seed_that_hangs_while_it_is_checked_is_done_without`.
+then given up like one that differs. That costs a thread for each look. Tests:
+`test_a_matching_seed_that_hangs_while_it_is_checked_is_done_without`, and the two of names and of a read for a neighbour, which fail without their guards.
 
-**Open, and not attempted.** A start with no record of the drive waits while the output folder hangs, as `tests/system/test_open_places.py` shows.
-To take the path as it was typed would leave the mount point unknown. A hung share is often unmounted by force, and the peer would then install
-into the bare mount point. An export that is given as a seed is not guarded either.
+**A seed that hung after it was complete** was waited for, since programs may rely on it. That held the bundle's whole job, so no later version
+came in until the share answered, even after a restart. Now it is treated like one that is unplugged: the bundle is fetched, and the seed is served
+again if it answers before anything has arrived. A path that has hung fails at once until its probe returns, or each later look would cost
+another 14 s. Only a seed at `OUT/NAME` is still waited for, since no copy can take its place. That costs a thread for each read of a seed, for as long as
+it is served. Tests: `test_a_seed_that_hangs_once_complete_does_not_keep_the_next_version_out` and the two after it.
+
+**A start with no record of the drive** waited while the output folder hung. To take the path as it was typed would leave the mount point unknown. A hung
+share is often unmounted by force, and the peer would then install into the bare mount point. So the peer follows those links that it can read, and takes the
+mount point from the system's table. If the folder later turns out to lead elsewhere, through a link on the share itself, it installs nothing and asks
+for a restart. Tests: the last two in `tests/system/test_hung_share.py`.
+
+An export that is given as a seed is not guarded while it is opened at the start.

@@ -9,6 +9,7 @@
 #include "cli/places.hpp"
 #include "cli/publication_watch.hpp"
 #include "host/clock.hpp"
+#include "host/hung_path.hpp"
 #include "host/patience.hpp"
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
@@ -91,7 +92,7 @@ class Run final : public Command, private host::Observer {
     host::StopSignals signals;
     if (parent_ != 0) host::stop_with_parent(static_cast<int>(parent_));
     screen_.emplace(json_, Screen::Mode::daemon);
-    if (config_.store.out_hangs) {
+    if (config_.store.hung_out) {
       screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
                                 bundle::shown(config_.store.out)));
     }
@@ -150,7 +151,7 @@ class Run final : public Command, private host::Observer {
       if (store::Claim::out_is_away(own, folders)) return {};  // a bare mount point is root's, and the peer must wait
       return check_writable(own, folders.out, "--out");
     });
-    config_.store.out_hangs = !checked;
+    if (!checked) config_.store.hung_out = host::locate_hung_folder(folders.out);
     return checked.value_or(Status{});
   }
 

@@ -8,6 +8,7 @@
 namespace kestrel::host {
 
 // A bundle::Guard on the real disk. The task may take any time, for as long as `top` still answers beside it.
+// Once that has not answered, calls fail at once until it does.
 bool while_it_answers(const std::string& top, std::function<void(disk::FileSystem&)> task);
 
 }  // namespace kestrel::host

@@ -46,10 +46,10 @@ Result<std::string> resolve_new(disk::FileSystem& disk, std::string path) {
   return name == "." ? folder : disk::join(folder, name);
 }
 
-// What the last start found out, if the output folder cannot be asked.
+// If the output folder cannot be asked: what the last start found out, or else what is known without it.
 std::optional<DriveRecord> recall_hung_drive(disk::FileSystem& disk, const Config& config) {
-  auto record = config.out_hangs ? DriveRecord::read(disk, config.state) : std::nullopt;
-  return record && record->given_out == config.out ? record : std::nullopt;
+  auto record = config.hung_out ? DriveRecord::read(disk, config.state) : std::nullopt;
+  return record && record->given_out == config.out ? record : config.hung_out;
 }
 
 Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional<DriveRecord>& known) {
@@ -87,6 +87,14 @@ Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::
   const bool passes_group_on = (disk.stat(out).value_or(disk::Stat{}).mode & kSetGroupId) != 0;
   KESTREL_TRY(make_own_folder(disk, out, paths::workshop(out), passes_group_on));
   return lock(disk, paths::workshop(out), disk::Access::create, "output");
+}
+
+// Its path could not be resolved at the start. If it leads elsewhere, neither its drive nor its neighbours are known.
+Result<std::unique_ptr<disk::File>> take_unseen_out(disk::FileSystem& disk, const std::string& out) {
+  const std::string resolved = KESTREL_TRY(resolve_new(disk, out));
+  if (resolved == out) return take_out(disk, out);
+  return failure(Error::Kind::io, "{} answers again, and leads to {}. Start the peer again", bundle::shown(out),
+                 bundle::shown(resolved));
 }
 
 // Making or removing a version's folder is not one step. One without a ledger may also be a publication that is under
@@ -146,8 +154,10 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   const auto drive = missing ? missing : DriveRecord::find(disk, given_out, config.out);
   if (drive) config.out = drive->out;
   claim.drive_ = std::make_unique<Drive>(disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
-                                         [&disk, out = config.out] { return take_out(disk, out); });
-  if (!missing && !config.out_hangs) KESTREL_TRY(claim.drive_->attach());
+                                         [&disk, out = config.out, unseen = hung.has_value()] {
+                                           return unseen ? take_unseen_out(disk, out) : take_out(disk, out);
+                                         });
+  if (!missing) KESTREL_TRY(claim.drive_->attach());
   KESTREL_TRY(make_own_folder(disk, config.state, paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(open_sign_of_life(disk, config.state));
@@ -159,7 +169,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   // An import may have another output folder than the peer, whose drive must not be forgotten.
   if (!config.only_name.empty() && DriveRecord::read(disk, config.state)) return claim;
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
-  const bool apart = drive && !paths::within(config.state, drive->mount_point);
+  const bool apart = drive && !drive->mount_point.empty() && !paths::within(config.state, drive->mount_point);
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt);
   return claim;
 }

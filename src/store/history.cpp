@@ -1,6 +1,7 @@
 #include "store/history.hpp"
 
 #include "bundle/target.hpp"
+#include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
 #include "store/switch_check.hpp"
@@ -125,13 +126,18 @@ void History::keep(std::set<VersionId> ids) {
 std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::vector<std::string>& seeds) const {
   const std::string& out = context_.config.out;
   std::vector<bundle::LocalCopy> copies;
-  const auto is_new = [&](const std::string& top) {
-    return !top.empty() && std::ranges::count(copies, top, &bundle::LocalCopy::top) == 0 && context_.disk.stat(top);
+  const auto is_new = [&](const std::string& top, bool is_seed = false) {
+    const auto is_there = [top, is_seed](disk::FileSystem& disk) {
+      if (is_seed) probe(disk, top);
+      return disk.stat(top).has_value();
+    };
+    return !top.empty() && std::ranges::count(copies, top, &bundle::LocalCopy::top) == 0 &&
+           guarded(is_seed ? context_.config.seed_guard : nullptr, context_.disk, top, is_there).value_or(false);
   };
   for (const auto& version : versions_) {
     const Ledger& ledger = version->ledger();
     const std::string top = top_of(ledger.head.id(), newest).value_or("");
-    if (ledger.held.count() == 0 || !is_new(top)) continue;
+    if (ledger.held.count() == 0 || !is_new(top, ledger.place == Place::seed)) continue;
     // A publisher edits its files in place, and a seed may have been swapped for a newer one, so those are read afresh.
     const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
     auto index = own ? index_of(ledger) : nullptr;
@@ -150,7 +156,7 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
   }
   for (const MarkedTree& orphan : orphans(newest)) others.push_back(orphan.top);
   for (const std::string& top : others) {
-    if (is_new(top)) copies.push_back({.top = top});
+    if (is_new(top, newest.place == Place::seed && top == newest.path)) copies.push_back({.top = top});
   }
   return copies;
 }

@@ -268,9 +268,8 @@ std::optional<std::string> Keeper::find_difference(const std::string& top, Place
   };
   auto difference = guarded(place == Place::seed ? context_.config.seed_guard : nullptr, context_.disk, top, compare);
   if (difference) return difference;
-  context_.outputs.notify(hung_seed_remark(top));
-  std::erase(seeds_, top);
-  lapsed_seed_.clear();
+  if (std::erase(seeds_, top) > 0) context_.outputs.notify(hung_seed_remark(top));
+  lapsed_seed_ = top;
   return std::nullopt;
 }
 
@@ -391,7 +390,7 @@ Result<Time> Keeper::step_holding(Time now) {
     look_at_places_at_ = now + kLookAtPlacesEvery;
     if (source_) KESTREL_TRY(leave_place_if_out_exists());
   }
-  if (source_ && source_->hung()) std::erase(seeds_, location_->top);
+  if (source_ && source_->hung()) std::erase(seeds_, lapsed_seed_ = location_->top);
   if (source_ && source_->disappointed()) start_over();
   if (source_ && source_->lapsed(now) && check_way(false)) {
     if (version_->ledger().place == Place::seed) lapsed_seed_ = location_->top;

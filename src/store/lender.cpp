@@ -18,6 +18,10 @@ void Lender::lend(const SavedVersion& version, const Ledger& target) {
   loan->second.unreadable = !top;
   if (!top) return;
   loan->second.location = context_.server.offer(id, index, *top, version.folder());
+  if (ledger.place == Place::seed) {
+    const std::scoped_lock gate(loan->second.location->gate);
+    loan->second.location->guard = context_.config.seed_guard;
+  }
   context_.outputs.notify(only_served(id, *index, ledger.held));
 }
 

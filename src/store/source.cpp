@@ -4,6 +4,7 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/guarded.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -59,13 +60,14 @@ Source::Lookout::Lookout(const Context& context, const VersionId& version, std::
       slices(context.disk, context.config.state, version, *location->index) {}
 
 template <class Task>
-auto Source::look(Task task) -> std::optional<std::invoke_result_t<Task, Lookout&>> {
+auto Source::look(const Task& task) -> std::optional<std::invoke_result_t<Task, Lookout&>> {
   if (hung_) return std::nullopt;
   auto answer = guarded(location_->guard, context_.disk, location_->top,
                         [task, lookout = lookout_](disk::FileSystem&) { return task(*lookout); });
   if (answer) return answer;
   hung_ = true;
   complaint_ = hung_seed_remark(location_->top).message;
+  withdraw_completion();
   context_.outputs.notify(Remark{complaint_});
   return std::nullopt;
 }
@@ -124,7 +126,9 @@ bool Source::lapsed(Time now) const { return now - kPatience >= away_since_; }
 
 Result<Time> Source::step(Time now) {
   if (hung_) return now;
-  away_since_ = !complaint_.empty() && is_away(context_.disk, location_->top) ? std::min(away_since_, now) : kNever;
+  const auto away = [](Lookout& lookout) { return is_away(lookout.disk, lookout.location->top); };
+  away_since_ = !complaint_.empty() && look(away).value_or(false) ? std::min(away_since_, now) : kNever;
+  if (hung_) return now;
   if (proof_.written()) withdraw_completion();
   // The rest may take minutes to read.
   if (recorded_complete() && in_doubt_) KESTREL_TRY(commit());
@@ -170,7 +174,10 @@ Status Source::check(std::uint32_t segment) {
     return {};
   }
   context_.outputs.notify(Lost{account_.id(), {segment}, false});
-  complain(describe(context_.disk, location_->top, index_.tree, flaws));
+  const auto described = look([flaws](Lookout& lookout) {
+    return describe(lookout.disk, lookout.location->top, lookout.location->index->tree, flaws);
+  });
+  if (described) complain(*described);
   if (changed) account_.lose(segment, index_.segments[segment].plain.bytes, complaint_);
   return {};
 }
@@ -228,7 +235,8 @@ Status Source::finish() {
   unsaved_ = true;
   KESTREL_TRY(commit());
   if (!sound() || !obstacle_.empty()) return {};  // again, since the sync took time
-  if (location_->guard) set_guard({});            // programs may now rely on these files, so they are waited for
+  // No copy could take the place of a seed at OUT/NAME, so that is waited for.
+  if (location_->top == paths::installed(context_.config.out, account_.version().head())) set_guard({});
   completed_ = was_whole_ = true;
   context_.outputs.notify(Completed{account_.id(), location_->top});
   return {};

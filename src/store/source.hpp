@@ -27,8 +27,10 @@ class Source final : public Holding {
 
   // Why it cannot count as complete, however sound its files are. Empty if nothing is against that.
   void set_obstacle(const std::string& obstacle);
-  // A seed that has not been whole since this process began is only good for its parts.
-  [[nodiscard]] bool disappointed() const { return place_ == Place::seed && !was_whole_ && !complaint_.empty(); }
+  // A seed that hangs is given up. One that has not been whole since this process began is only good for its parts.
+  [[nodiscard]] bool disappointed() const {
+    return hung_ || (place_ == Place::seed && !was_whole_ && !complaint_.empty());
+  }
   // It is disappointed because the seed has stopped answering.
   [[nodiscard]] bool hung() const { return hung_; }
   // Whether the files have been away for more than a moment. Changed files do not lapse: a program may be reading
@@ -52,7 +54,7 @@ class Source final : public Holding {
 
   // Runs a task on the Lookout. Nothing if the seed has hung, now or before.
   template <class Task>
-  auto look(Task task) -> std::optional<std::invoke_result_t<Task, Lookout&>>;
+  auto look(const Task& task) -> std::optional<std::invoke_result_t<Task, Lookout&>>;
   void set_guard(bundle::Guard guard);
   Status check(std::uint32_t segment);
   Status finish();

@@ -12,6 +12,7 @@
 #include "base/time.hpp"
 #include "bundle/reuse.hpp"
 #include "disk/file_system.hpp"
+#include "store/drive.hpp"
 #include "store/messages.hpp"
 #include "store/switch_lock.hpp"
 
@@ -42,7 +43,8 @@ struct Config {
   crypto::Secret fresh_identity{};     // random bytes, which become the identity if the state folder has none
   Duration publish_poll = 50ms;        // between looks for a version published here. Longer before the first
   std::string only_name;               // if set, the records and files of all other bundles are left alone
-  bool out_hangs = false;              // it did not answer just now, so it is claimed only when it is first used
+  // Where `out` seems to be, if it did not answer just now. It is then claimed only when it is first used.
+  std::optional<DriveRecord> hung_out;
   // How to read those seeds whose files do not hold their plain bytes.
   std::vector<bundle::LocalCopy> sealed_seeds;
   bundle::Guard seed_guard;                     // without one, a seed that hangs while it is read holds up that bundle

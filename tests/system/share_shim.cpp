@@ -1,6 +1,7 @@
 // Preloaded into a peer to stand for a network share whose server goes away: while the file SHIM_SHARE.away exists,
 // sync(2) and calls that open something beneath the folder SHIM_SHARE do not return. Each that waits makes
 // SHIM_SHARE.waiting. While SHIM_SHARE.frail exists, the server goes away as soon as a file is to be read.
+// It also goes away as soon as something with the name "trap" is opened.
 // While SHIM_SHARE.cold exists, no name is cached, so resolving a path asks the server too.
 #include <dlfcn.h>
 #include <sys/stat.h>
@@ -20,7 +21,8 @@ bool is_cold() {
 void wait_for_answer(std::string_view name, const char* path) {
   const char* const share = std::getenv("SHIM_SHARE");
   if (share != nullptr && std::string_view(path).starts_with(share)) {
-    if (name == "open" && ::access((std::string(share) + ".frail").c_str(), F_OK) == 0) {
+    if (std::string_view(path).ends_with("/trap") ||
+        (name == "open" && ::access((std::string(share) + ".frail").c_str(), F_OK) == 0)) {
       ::mkdir((std::string(share) + ".away").c_str(), 0700);
     }
     while (::access((std::string(share) + ".away").c_str(), F_OK) == 0) {

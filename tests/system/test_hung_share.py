@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import KESTREL, PATIENCE_S, snapshot, wait_until, write_random, write_tree
+from small_disk import SmallDisk
 
 
 @pytest.fixture
@@ -96,6 +97,63 @@ def test_a_matching_seed_that_hangs_while_it_is_checked_is_done_without(fleet, t
     assert peer.stop() == 0
 
 
+def test_a_seed_that_hangs_while_its_names_are_compared_is_done_without(fleet, tmp_path, share):
+    for top in (share, tmp_path):
+        write_random(top / "maps/trap/atlas", 50_000)
+    peer = fleet.machine().start("--seed-from", share / "maps", env=with_share(share))
+    fleet.source(tmp_path / "maps", peers=[peer])
+    assert peer.wait_for("complete")["path"] == str(peer.out / "maps")
+    assert f'"{share}/maps" does not answer' in peer.log()
+
+
+@pytest.fixture
+def seeded(fleet, tmp_path, share):
+    """A publisher that has stopped, and a peer whose seed has hung since it was complete."""
+    source = fleet.source(write_tree(tmp_path / "maps"))
+    peer = fleet.machine().start("--seed-from", write_tree(share / "maps"), peers=[source], env=with_share(share))
+    peer.wait_for("complete", path=str(share / "maps"))
+    source.stop()
+    share.with_suffix(".away").touch()
+    return source, peer
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_seed_that_hangs_once_complete_does_not_keep_the_next_version_out(tmp_path, share, seeded, restart):
+    source, peer = seeded
+    if restart:
+        peer.stop()
+        peer.start("--seed-from", share / "maps", env=with_share(share))
+    wait_until(share.with_suffix(".waiting").exists)
+    source.publish(write_tree(tmp_path / "v2", seed=7))
+    source.start(peers=[peer])
+    peer.wait_for("complete", version=2)
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
+    assert peer.stop() == 0
+
+
+def test_a_seed_that_hangs_in_a_read_for_a_neighbour_is_fetched_and_served_again(fleet, tmp_path, share, seeded):
+    source, peer = seeded
+    child = fleet.machine().start(peers=[peer])
+    peer.wait_for_log(f'"{share}/maps" does not answer')
+    child.stop()
+    wait_until(lambda: not peer.status()[0]["complete"])
+    source.start(peers=[peer])
+    peer.wait_for("complete", path=str(peer.out / "maps"))
+    source.stop()
+    child.start(peers=[peer]).wait_for("complete")
+    assert snapshot(child.out / "maps") == snapshot(tmp_path / "maps")
+
+
+def test_a_hung_seed_that_nobody_can_replace_is_served_again_once_it_answers(fleet, tmp_path, share, seeded):
+    _, peer = seeded
+    child = fleet.machine().start(peers=[peer])
+    peer.wait_for_log(f'"{share}/maps" does not answer')
+    share.with_suffix(".away").unlink()
+    child.wait_for("complete")
+    assert snapshot(child.out / "maps") == snapshot(tmp_path / "maps")
+    wait_until(lambda: [event["path"] for event in peer.events("complete")][1:] == [str(share / "maps")])
+
+
 def test_status_names_an_output_folder_that_does_not_answer(fleet, tmp_path, share):
     laptop = fleet.machine()
     laptop.out = share / "out"
@@ -122,3 +180,32 @@ def test_a_peer_starts_though_its_output_folder_does_not_answer(fleet, tmp_path,
     office.wait_for_log("maps is stuck")
     share.with_suffix(".away").unlink()
     office.wait_for("complete")
+
+
+def test_a_first_start_joins_the_fleet_though_its_output_folder_does_not_answer(fleet, tmp_path, share):
+    source, laptop = fleet.source(write_tree(tmp_path / "maps")), fleet.machine()
+    laptop.out = share / "out"
+    laptop.out.mkdir(parents=True)
+    for sign in (".cold", ".away"):
+        share.with_suffix(sign).touch()
+    laptop.start(peers=[source], env=with_share(share))
+    assert f'"{laptop.out}" does not answer' in laptop.log()
+    laptop.wait_for_log("maps is stuck")
+    share.with_suffix(".away").unlink()
+    laptop.wait_for("complete")
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "maps")
+
+
+def test_a_share_that_hung_at_the_first_start_is_missed_once_it_is_unmounted(fleet, tmp_path, share):
+    source, laptop = fleet.source(write_tree(tmp_path / "maps")), fleet.machine()
+    laptop.out = tmp_path / "link/out"
+    (tmp_path / "link").symlink_to(share.name)
+    shim = with_share(laptop.out.parent)
+    with SmallDisk(share, "32M") as disk:
+        for sign in (".cold", ".away"):
+            laptop.out.parent.with_suffix(sign).touch()
+        laptop.launch([*disk.enter, *laptop.command()], env=shim)
+        laptop.wait_for("listening")
+        laptop.kill()
+    laptop.start(peers=[source]).wait_for_log(f'is not mounted at "{share}"')
+    assert list(share.iterdir()) == []
