@@ -15,7 +15,7 @@
 `kestrel fleet` also dropped a note if *any* head that it had heard satisfied it. Now only the newest counts.
 
 A command that changes nothing signs nothing that a later head could name. Never letting it yield would give NO-GO to two publishers
-who take turns, after one harmless repeat. So it yields only if its peer had neighbours, the head names the version, and the head's
+who take turns, after one harmless repeat. So at first it yielded only if its peer had neighbours, the head names the version, and the head's
 date is later. A wrong clock can defeat that last test, but only for a publisher that also worked apart.
 
 **Tests.** `tests/system/test_last_word.py`, which fails on 087e4df, and `tests/release/ancestry_test.cpp`.
@@ -24,9 +24,11 @@ date is later. A wrong clock can defeat that last test, but only for a publisher
 After a recovery with `--number` on a blank machine, the old publisher gives NO-GO until it publishes again or its note is deleted.
 The note has a new format; the old one is still read.
 
-**A clock that is ahead.** A head whose date is over a minute in this machine's future now orders nothing, and `NAME.doubted` keeps that
-finding after the date has come. A publisher whose clock is so far ahead therefore stops the go after another's repeat, even if it did sign later.
-If the head arrives only after its date, it is the same, byte for byte, as one that a right clock signed later. Only a repeat that signs
-a version, or never yields, could tell them apart, and each breaks a documented use.
+**A clock that is ahead** did defeat the dates. A first fix doubted any head with a date in the future, but one that arrived only after its
+date was the same, byte for byte, as one that a right clock had signed later. I had thought that only a repeat which signs a version, or never
+yields, could tell them apart. A third way works: the repeat gets a random id, peers pass that on, and the next head names the ids that its
+signer has heard of. A repeat yields only to such a head. The date in the head, the doubt and the test for neighbours are deleted.
 
-What is left is an expected failure in `tests/system/test_open_witnesses.py`.
+It costs a channel, one small message to each neighbour for each repeat, and a file `NAME.heard` on each peer. A colleague who was out of touch
+from the repeat until signing now leaves a NO-GO on the first publisher, even if the signing came later. Nothing can show that it did.
+The tests are the last two of `test_last_word.py`, and `tests/node/repeat_relay_test.cpp`.

@@ -19,8 +19,7 @@ enum class Tag : std::uint8_t {
   ancestors = 8,
   unseen = 10,
   handovers = 12,
-  salt = 14,
-  signed_at = 16
+  salt = 14
 };
 
 struct Decoded {
@@ -83,9 +82,6 @@ Decoded decode(ByteView bytes) {
         case Tag::salt:
           head.salt = value.varint();
           break;
-        case Tag::signed_at:
-          head.signed_at_ms = value.varint();
-          break;
         default:
           decoded.later |= static_cast<unsigned>(tag) % 2 == 1;
       }
@@ -135,12 +131,14 @@ bool BlobRef::matches(ByteView blob) const {
   return blob.size() == bytes && *this == (is_short ? short_of(blob) : of(blob));
 }
 
-Ancestry Ancestry::after(const VersionId& id, const std::optional<VersionId>& own) const {
+Ancestry Ancestry::after(const VersionId& id, std::span<const VersionId> own,
+                         std::span<const VersionId> repeats) const {
   Ancestry next = *this;
   next.marks.insert(next.marks.begin(), mark_of(id));
   next.marks.resize(std::min(next.marks.size(), kAncestorsMax));
   next.handovers.insert(next.handovers.begin(), mark_of(id));
-  if (own) std::erase(next.handovers, mark_of(*own));
+  for (const VersionId& repeat : repeats) next.handovers.insert(next.handovers.begin(), mark_of(repeat));
+  for (const VersionId& last : own) std::erase(next.handovers, mark_of(last));
   next.handovers.resize(std::min(next.handovers.size(), kHandoversMax));
   return next;
 }
@@ -183,7 +181,6 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   write_number_field(out, Tag::unseen, head.unseen_up_to);
   write_marks(out, Tag::handovers, head.ancestry.handovers);
   write_number_field(out, Tag::salt, head.salt);
-  write_number_field(out, Tag::signed_at, head.signed_at_ms);
   out.raw(crypto::sign(publisher_key, made.bytes_));
   made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);

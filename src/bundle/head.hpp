@@ -41,14 +41,15 @@ struct Ancestry {
   static Mark mark_of(const VersionId& id) { return Reader(id).array<sizeof(Mark)>(); }
 
   std::vector<Mark> marks;      // of the version before this one, of the one before that, and so on
-  std::vector<Mark> handovers;  // of the last that each other machine published, however long ago
+  std::vector<Mark> handovers;  // of the last that each other machine published or repeated, however long ago
 
   [[nodiscard]] bool has(const VersionId& id) const {
     return std::ranges::count(marks, mark_of(id)) + std::ranges::count(handovers, mark_of(id)) > 0;
   }
-  // That of a version which replaces the one that has this ancestry and this id. `own` is the last that the signing
-  // machine published.
-  [[nodiscard]] Ancestry after(const VersionId& id, const std::optional<VersionId>& own) const;
+  // That of a version which replaces the one that has this ancestry and this id. `own` has the last that the
+  // signing machine published or repeated, and `repeats` those of others that it has heard of.
+  [[nodiscard]] Ancestry after(const VersionId& id, std::span<const VersionId> own,
+                               std::span<const VersionId> repeats) const;
 };
 
 struct Head {
@@ -65,7 +66,6 @@ struct Head {
   Ancestry ancestry;
   std::uint64_t unseen_up_to = 0;  // the publisher passed numbers up to this unseen, and one may be a withdrawal
   std::uint64_t salt = 0;          // random, so that a version which is signed again is not its own ancestor
-  std::uint64_t signed_at_ms = 0;  // by the publisher's calendar. It plays no part in the order
 };
 
 // A bundle's name is also a file name on every peer: letters, digits, '.', '_' and '-', from a letter or digit.

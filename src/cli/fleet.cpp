@@ -185,7 +185,6 @@ class ShowFleet final : public Command {
     if (!report && report.error().kind == Error::Kind::not_found) return {};  // a machine that only watches
     if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here
     goal_.publications = store::read_publications(disk, state_, publisher_);
-    for (store::Publication& own : goal_.publications) own.today_ms = host::calendar_ms();
     goal_.known.clear();
     for (const store::BundleStatus& status : report->bundles) {
       const bundle::SignedHead& head = status.newest.head;

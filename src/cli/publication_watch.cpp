@@ -1,7 +1,6 @@
 #include "cli/publication_watch.hpp"
 
 #include "cli/text.hpp"
-#include "host/clock.hpp"
 
 namespace kestrel::cli {
 
@@ -20,30 +19,23 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
     if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.head);
   }
   std::ranges::sort(heads);
-  // A new record comes with a new head, and one that blocks a go may be deleted at any time.
-  const bool stale = heads != heads_ || !overriding.empty() || !peer.echoed.empty();
+  // A new record comes with a new head or repeat, and one that blocks a go may be deleted at any time.
+  const bool stale = heads != heads_ || !overriding.empty() || peer.repeats != repeats_;
   if (stale && queued_ < 2) {
     heads_ = std::move(heads);
     ++queued_;
-    worker_.post([this, overriding, successors, echoed = peer.echoed] {
-      for (const store::Publication& own : echoed)
-        std::ignore = store::note_heard(disk_, state_, own);  // or at the next tick
+    std::map<std::string, std::vector<bundle::Repeat>> heard;
+    for (const bundle::Repeat& repeat : peer.repeats) {
+      if (std::ranges::count(repeats_, repeat) == 0) heard[repeat.bundle].push_back(repeat);
+    }
+    repeats_ = peer.repeats;
+    worker_.post([this, overriding, successors, heard] {
+      for (const auto& [bundle, repeats] : heard) std::ignore = store::note_heard(disk_, state_, bundle, repeats);
       reread(overriding, successors);
       --queued_;
     });
   }
   return overriding.empty() || any_ignored_;
-}
-
-void PublicationWatch::judge(store::Publication& own, const bundle::Head& successor) {
-  store::Publication dated = own;  // the node keeps its copy for long, so that has no date
-  dated.today_ms = host::calendar_ms();
-  if (dated.doubts(successor)) {
-    own.doubted = true;
-    std::ignore = store::note_doubted(disk_, state_, own);
-  } else if (own.is_replaced_by(successor)) {
-    own.replaced = store::note_replaced(disk_, state_, own).has_value();
-  }
 }
 
 void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
@@ -52,7 +44,8 @@ void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
   for (const auto* heads : {&successors, &overriding}) {  // the latter in case the note could not be written
     for (const bundle::SignedHead& head : *heads) {
       const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
-      if (own != publications.end() && !own->replaced && !own->doubted) judge(*own, *head);
+      if (own == publications.end() || own->replaced || !own->is_replaced_by(*head)) continue;
+      own->replaced = store::note_replaced(disk_, state_, *own).has_value();
     }
   }
   std::vector<bundle::VersionId> confirmed;

@@ -21,7 +21,6 @@ class PublicationWatch {
   bool on_tick(const node::NodeStatus& peer);
 
  private:
-  void judge(store::Publication& own, const bundle::Head& successor);
   void reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
 
   std::string state_;
@@ -29,6 +28,7 @@ class PublicationWatch {
   Screen& screen_;
   Deliver deliver_;
   std::vector<bundle::VersionId> heads_;      // at the last tick, sorted
+  std::vector<bundle::Repeat> repeats_;       // at the last tick
   std::vector<bundle::VersionId> warned_of_;  // for the worker alone
   std::atomic<bool> any_ignored_ = false;     // by the records as last read
   host::PosixFileSystem disk_;

@@ -58,6 +58,10 @@ Bytes encode_request(const Request& request) {
                           out.sized(move.head);
                           out.sized(as_bytes(move.top));
                         },
+                        [&](const ExchangeRepeats& exchange) {
+                          out.sized(as_bytes(exchange.name));
+                          out.sized(bundle::encode_repeats(exchange.own));
+                        },
                         [&](const CheckReadable& check) {
                           out.sized(as_bytes(check.top));
                           out.varint(check.items.size());
@@ -84,6 +88,9 @@ Result<Request> parse_request(ByteView bytes) {
     case kPlace<ServeFrom, Request>:
       request = ServeFrom{to_bytes(in.sized()), read_text(in)};
       break;
+    case kPlace<ExchangeRepeats, Request>:
+      request = ExchangeRepeats{read_text(in), bundle::parse_repeats(in.sized())};
+      break;
     default:
       return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");
   }
@@ -97,6 +104,8 @@ Bytes encode_answer(const Result<Answer>& answer) {
   if (!answer) {
     out.varint(static_cast<std::uint64_t>(answer.error().kind));
     out.sized(as_bytes(answer.error().message));
+  } else if (const auto* known = std::get_if<KnownRepeats>(&*answer)) {
+    out.sized(bundle::encode_repeats(known->repeats));
   } else if (const auto* status = std::get_if<PeerStatus>(&*answer)) {
     out.varint(status->neighbours);
     out.varint(status->versions.size());
@@ -118,6 +127,9 @@ Result<Answer> parse_answer(ByteView bytes) {
       break;
     case kPlace<PeerStatus, Answer>:
       answer = Answer{read_status(in)};
+      break;
+    case kPlace<KnownRepeats, Answer>:
+      answer = Answer{KnownRepeats{bundle::parse_repeats(in.sized())}};
       break;
     case kRefusal:
       answer = tl::unexpected(Error{read_enum(in, Error::Kind::io), read_text(in)});

@@ -35,7 +35,13 @@ struct ServeFrom {
   std::string top;
   bool operator==(const ServeFrom&) const = default;
 };
-using Request = std::variant<AskStatus, CheckReadable, ServeFrom>;
+// The peer is to pass these on. Answered by KnownRepeats.
+struct ExchangeRepeats {
+  std::string name;
+  std::vector<bundle::Repeat> own;
+  bool operator==(const ExchangeRepeats&) const = default;
+};
+using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats>;
 
 // Any user may ask for the status. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) { return std::holds_alternative<AskStatus>(request); }
@@ -55,7 +61,11 @@ struct PeerStatus {
   std::vector<Version> versions;
   bool operator==(const PeerStatus&) const = default;
 };
-using Answer = std::variant<Done, PeerStatus>;
+struct KnownRepeats {
+  std::vector<bundle::Repeat> repeats;
+  bool operator==(const KnownRepeats&) const = default;
+};
+using Answer = std::variant<Done, PeerStatus, KnownRepeats>;
 
 Bytes encode_request(const Request& request);
 Result<Request> parse_request(ByteView bytes);

@@ -38,6 +38,13 @@ Answer serve_from(const ServeFrom& move, const std::function<void(store::Request
   return Done{};
 }
 
+Answer exchange_repeats(const ExchangeRepeats& exchange, node::Node& node, Time now) {
+  for (const bundle::Repeat& repeat : exchange.own) node.add_repeat(repeat);
+  KnownRepeats known{node.status(now).repeats};
+  std::erase_if(known.repeats, [&](const bundle::Repeat& repeat) { return repeat.bundle != exchange.name; });
+  return known;
+}
+
 Result<Answer> check_readable(const CheckReadable& check) {
   PosixFileSystem disk;
   for (const CheckReadable::Item& item : check.items) {
@@ -59,6 +66,7 @@ Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)
     return std::visit(
         Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
                    [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
+                   [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
                    [](const CheckReadable& check) { return check_readable(check); }},
         request);
   };

@@ -59,7 +59,7 @@ struct NodeStatus {
   std::uint64_t segments_failed = 0, peers_shunned = 0;
   std::uint64_t buffer_drops = 0;            // datagrams for which this machine's receive buffer had no room
   std::optional<link::Address> narrow_path;  // a peer whose path to this one drops full-size packets
-  std::vector<store::Publication> echoed;    // see Holdings::echoed. Each stays until its record has changed
+  std::vector<bundle::Repeat> repeats;       // of the newest versions, on any machine
 };
 
 // About once a second while a bundle is incomplete, and once more just before CompleteEvent.

@@ -26,19 +26,6 @@ census::Holding holding_of(const census::ListedHead& head, const BundleStatus& s
 void Holdings::set_publications(const std::vector<store::Publication>& publications) {
   publications_.clear();
   for (const store::Publication& publication : publications) publications_[publication.bundle] = publication;
-  std::erase_if(echoed_, [&](const store::Publication& it) { return std::ranges::count(publications, it) == 0; });
-  awaiting_.clear();
-  std::ranges::copy_if(publications, std::back_inserter(awaiting_), &store::Publication::awaits_the_fleet);
-}
-
-void Holdings::find_echoes(const catalogue::Catalogue& known, const fetch::Fetcher& fetcher) {
-  for (const store::Publication& own : awaiting_) {
-    const auto bundle = known.bundles().find(own.bundle);
-    if (bundle == known.bundles().end() || bundle->second.newest.id() != own.id) continue;
-    const auto names_it = [&](const fetch::Parent& parent) { return parent.offers.find(own.id) != nullptr; };
-    if (std::ranges::any_of(fetcher.parents(), names_it) && std::ranges::count(echoed_, own) == 0)
-      echoed_.push_back(own);
-  }
 }
 
 census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {

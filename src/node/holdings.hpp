@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "fetch/fetcher.hpp"
 #include "node/events.hpp"
 
 namespace kestrel::node {
@@ -15,10 +14,6 @@ class Holdings {
 
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
   void set_publications(const std::vector<store::Publication>& publications);
-  // Call after each message that may name versions.
-  void find_echoes(const catalogue::Catalogue& known, const fetch::Fetcher& fetcher);
-  // The publications that awaited the fleet, and that a neighbour has named before any later version was known.
-  [[nodiscard]] const std::vector<store::Publication>& echoed() const { return echoed_; }
 
   [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head) const;
   // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that is
@@ -34,7 +29,6 @@ class Holdings {
   bool has_hook_;
   std::map<std::string, Hook> hooks_;
   std::map<std::string, store::Publication> publications_;
-  std::vector<store::Publication> awaiting_, echoed_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
   std::shared_ptr<std::map<std::string, Bytes>> signed_heads_;

@@ -7,6 +7,7 @@
 #include "node/holdings.hpp"
 #include "node/news.hpp"
 #include "node/progress.hpp"
+#include "node/repeat_relay.hpp"
 
 namespace kestrel::node {
 namespace {
@@ -38,6 +39,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
         swarm_(settings_of(config), endpoint_, timers_, *this),
         progress_(swarm_, ports),
         holdings_(config.has_hook),
+        relay_(std::bind_front(&link::Endpoint::send, &endpoint_)),
         census_(
             endpoint_, config.link,
             [this, name = config.name, site = config.link.site](Time now) {
@@ -69,6 +71,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {
     const bool stays = membership_.on_connected(now, connection);
     swarm_.on_connected(now, connection, greeting, stays);
+    relay_.on_neighbour(connection, stays);
     if (stays) census_.on_connected(now, connection);
   }
 
@@ -77,8 +80,9 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       case link::Channel::data:
       case link::Channel::report:
       case link::Channel::site:
-        swarm_.on_message(now, connection, message);
-        return holdings_.find_echoes(swarm_.catalogue(), swarm_.fetcher());
+        return swarm_.on_message(now, connection, message);
+      case link::Channel::repeats:
+        return relay_.on_message(now, connection, message);
       case link::Channel::membership:
         return membership_.on_message(now, connection, message);
       case link::Channel::census:
@@ -92,6 +96,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     census_.on_closed(now, connection);
     swarm_.on_closed(connection);
     membership_.on_closed(now, connection);
+    relay_.on_neighbour(connection, false);
   }
 
   void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
@@ -111,6 +116,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   void on_neighbour(Time now, link::ConnectionId connection, bool is_neighbour) override {
     is_neighbour ? swarm_.on_connected(now, connection, {}, true) : swarm_.on_closed(connection);
+    relay_.on_neighbour(connection, is_neighbour);
   }
 
   void on_staying(Time now, link::ConnectionId connection) override { census_.on_connected(now, connection); }
@@ -170,6 +176,10 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     }
     for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
     membership_.set_news_end(news_.end());
+    relay_.erase_if([&known = swarm_.catalogue().bundles()](const bundle::Repeat& repeat) {
+      const auto bundle = known.find(repeat.bundle);
+      return bundle != known.end() && bundle->second.newest->number > repeat.number;
+    });
   }
 
   [[nodiscard]] membership::Upload upload() const {
@@ -196,6 +206,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   Swarm swarm_;
   Progress progress_;
   Holdings holdings_;
+  RepeatRelay relay_;
   News news_;
   census::Census census_;
   Time fed_at_ = kLongAgo;
@@ -226,8 +237,13 @@ void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
   parts_->census_.status_changed();
 }
 
+void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat); }
+
 void Node::set_publications(const std::vector<store::Publication>& publications) {
   parts_->holdings_.set_publications(publications);
+  for (const store::Publication& own : publications) {
+    if (const auto repeat = own.repeat()) add_repeat(*repeat);
+  }
   parts_->census_.status_changed();
 }
 
@@ -251,6 +267,7 @@ Time Node::poll(Time now) {
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));
   timers.set(Timer::membership, parts.membership_.poll(now));
   timers.set(Timer::census, parts.census_.poll(now));
+  timers.set(Timer::repeats, parts.relay_.poll(now));
   timers.set(Timer::progress, parts.progress_.poll(now));
   timers.set(Timer::link, parts.endpoint_.due());
   return timers.next_wake();
@@ -279,7 +296,7 @@ NodeStatus Node::status(Time now) const {
           .peers_shunned = swarm.reputation().convictions(),
           .buffer_drops = parts_->ports_.buffer_drops(),
           .narrow_path = parts_->progress_.narrow_path(now),
-          .echoed = parts_->holdings_.echoed()};
+          .repeats = parts_->relay_.repeats().of("")};
 }
 
 }  // namespace kestrel::node

@@ -46,6 +46,8 @@ class Node {
   void add_nearby(const link::Address& address);
   void set_own_addresses(std::vector<link::Address> addresses);  // on its LANs
 
+  // One that was just made on this machine.
+  void add_repeat(const bundle::Repeat& repeat);
   // The outcome of the latest run of the --on-complete command for this version.
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome);
   // All that were made on this machine.

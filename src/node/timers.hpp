@@ -15,6 +15,7 @@ enum class Timer : std::uint8_t {
   link,        // handshakes, pings, and giving up on silent connections
   membership,  // dialling, and reviewing whom to be connected to
   census,      // this peer's status, and passing on that of others
+  repeats,     // telling neighbours of repeated publications, until they confirm
   progress,    // the progress events, once a second while a bundle is incomplete
   upload,      // the next burst of data that pacing allows
   upkeep,      // the earliest of the next five, or just after any input but a data packet. At most every 2 ms
@@ -51,7 +52,8 @@ class Timers {
     return time;
   }
   [[nodiscard]] Time next_wake() const {
-    return earliest({Timer::link, Timer::membership, Timer::census, Timer::progress, Timer::upload, Timer::upkeep});
+    return earliest(
+        {Timer::link, Timer::membership, Timer::census, Timer::repeats, Timer::progress, Timer::upload, Timer::upkeep});
   }
 
  private:

@@ -39,6 +39,17 @@ std::optional<bundle::VersionId> Lineage::last_signed_here() const {
   return last && !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
 }
 
+bundle::Ancestry Lineage::next_ancestry() const {
+  std::vector<bundle::VersionId> own, repeats;
+  if (const auto id = last_signed_here()) own.push_back(*id);
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  if (const auto repeat = last ? last->repeat() : std::nullopt) own.push_back(repeat->id());
+  for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
+    if (repeat.version == bundle::Ancestry::mark_of(newest_->id())) repeats.push_back(repeat.id());
+  }
+  return (*newest_)->ancestry.after(newest_->id(), own, repeats);
+}
+
 // A version whose ledger is damaged or gone has left its number in a label, or in the note of its publication.
 std::uint64_t Lineage::highest_lost() const {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
@@ -62,7 +73,11 @@ Status Lineage::refresh() {
   if (const auto known = std::ranges::find(bundles, request_.name, name_of); known != bundles.end()) recorded_ = *known;
 
   std::vector<bundle::SignedHead> heads;
-  if (RunningPeer* running = peer()) heads = running->heads(request_.name);
+  repeats_ = store::read_heard(disk_, request_.state, request_.name);
+  if (RunningPeer* running = peer()) {
+    heads = running->heads(request_.name);
+    for (const bundle::Repeat& repeat : running->exchange(request_.name, {})) repeats_.add(repeat);
+  }
   if (recorded_) heads.push_back(recorded_->newest.head);
   for (const bundle::SignedHead& head : heads) {
     if (!newest_ || head.supersedes(*newest_)) newest_ = head;
@@ -109,10 +124,9 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
                    request_.name, *twin_);
   }
   head.salt = request_.salt;
-  head.signed_at_ms = request_.date_ms;
   if (newest_) {
     head.floor = (*newest_)->floor;
-    head.ancestry = (*newest_)->ancestry.after(newest_->id(), last_signed_here());
+    head.ancestry = next_ancestry();
   }
   head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
@@ -134,10 +148,15 @@ Status Lineage::reaffirm() {
   auto publication = store::Publication::of(crypto::public_key(request_.key), *newest_);
   publication.repeated = true;
   publication.signed_elsewhere = last_signed_here() != newest_->id();
-  publication.repeated_at_ms = request_.date_ms;
-  RunningPeer* running = peer();
-  publication.apart = running == nullptr || !running->has_neighbours();
-  return store::note_publication(disk_, request_.state, publication);
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  const std::optional<bundle::Repeat> before = last && last->id == publication.id ? last->repeat() : std::nullopt;
+  publication.series = before ? before->series : request_.salt;
+  // With the date, it rises after a restore from a backup too.
+  publication.serial = std::max(request_.date_ms, (before ? before->serial : 0) + 1);
+  publication.salt = request_.salt;
+  KESTREL_TRY(store::note_publication(disk_, request_.state, publication));
+  if (RunningPeer* running = peer()) running->exchange(request_.name, std::array{publication.repeat().value()});
+  return {};
 }
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {

@@ -43,6 +43,7 @@ class Lineage {
   Status lock();
   [[nodiscard]] RunningPeer* peer() const;
   [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
+  [[nodiscard]] bundle::Ancestry next_ancestry() const;
   [[nodiscard]] std::uint64_t highest_lost() const;
 
   disk::FileSystem& disk_;
@@ -50,6 +51,7 @@ class Lineage {
   std::unique_ptr<disk::File> lock_;
   std::optional<store::BundleStatus> recorded_;
   std::optional<bundle::SignedHead> newest_;
+  bundle::Repeats repeats_;
   std::uint64_t highest_ = 0;        // number that is known to be taken
   std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case
 };

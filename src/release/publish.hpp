@@ -1,6 +1,7 @@
 // Signs a file or folder as the next version of a bundle, or signs the bundle's end.
 #pragma once
 
+#include "bundle/repeats.hpp"
 #include "release/changes.hpp"
 #include "release/input.hpp"
 
@@ -12,7 +13,10 @@ class RunningPeer {
   virtual ~RunningPeer() = default;
   // The heads of a name that it knows, which a full disk may have kept out of its records.
   virtual std::vector<bundle::SignedHead> heads(const std::string& name) = 0;
-  [[nodiscard]] virtual bool has_neighbours() { return false; }
+  // Has it pass these on to the fleet, and gives all that it knows of that name.
+  virtual std::vector<bundle::Repeat> exchange(const std::string& /*name*/, std::span<const bundle::Repeat> /*own*/) {
+    return {};
+  }
   // Has it serve a version that it knows from these files. While it runs, that version's record is its alone.
   virtual Status serve_from(const bundle::SignedHead& head, const std::string& top) = 0;
 };
@@ -34,7 +38,7 @@ struct PublishRequest {
   bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
-  std::uint64_t salt = 0, date_ms = 0;      // for the head
+  std::uint64_t salt = 0, date_ms = 0;      // for the head, or the repeat
 };
 
 struct Published {

@@ -12,11 +12,8 @@ constexpr std::string_view kFirstLine = "kestrel publication 2\n", kFirstLineOfF
 constexpr std::string_view kLastEnding = ".last";
 constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
 constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
-constexpr std::string_view kHeardEnding = ".heard";        // likewise
-constexpr std::string_view kDoubtedEnding = ".doubted";    // likewise
-constexpr std::uint64_t kClockSlackMs = 60'000;
-constexpr unsigned kSignedElsewhere = 1, kApart = 2;
-constexpr std::uint64_t kRecordBytesMax = 512;
+constexpr std::string_view kHeardEnding = ".heard", kFirstLineOfHeard = "kestrel repeats 1\n";
+constexpr std::uint64_t kRecordBytesMax = 1024;
 
 std::string folder_in(const std::string& state) { return disk::join(state, "publications"); }
 std::string path_in(const std::string& state, const std::string& bundle, std::string_view ending) {
@@ -39,8 +36,8 @@ Bytes encode(const Publication& publication) {
   out.raw(publication.content_hash);
   out.u8(publication.repeated ? 1 : 0);
   out.u8(static_cast<std::uint8_t>(publication.kind));
-  out.varint(publication.repeated_at_ms);
-  out.u8((publication.signed_elsewhere ? kSignedElsewhere : 0) | (publication.apart ? kApart : 0));
+  for (const std::uint64_t field : {publication.series, publication.serial, publication.salt}) out.varint(field);
+  out.u8(publication.signed_elsewhere ? 1 : 0);
   out.raw(crypto::sha256(record));
   return record;
 }
@@ -73,10 +70,8 @@ std::optional<Publication> Publication::parse(ByteView record) {
                           .repeated = in.varint(1) == 1};
   if (first_line == kFirstLine) {
     publication.kind = static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::withdrawal)));
-    publication.repeated_at_ms = in.varint();
-    const std::uint64_t flags = in.varint(kSignedElsewhere | kApart);
-    publication.signed_elsewhere = (flags & kSignedElsewhere) != 0;
-    publication.apart = (flags & kApart) != 0;
+    for (std::uint64_t* field : {&publication.series, &publication.serial, &publication.salt}) *field = in.varint();
+    publication.signed_elsewhere = in.varint(1) == 1;
     const crypto::Hash sum = crypto::sha256(record.first(record.size() - in.left()));
     if (in.array<sizeof sum>() != sum) return std::nullopt;
   }
@@ -84,16 +79,15 @@ std::optional<Publication> Publication::parse(ByteView record) {
   return publication;
 }
 
-// A repeat signs nothing that a later head could name. So that head must have been unknown to a peer that was hearing
-// the fleet, at the repeat or since, and must have a later date too.
-bool Publication::is_replaced_by(const bundle::Head& head) const {
-  if (damaged || head.number <= number || !head.ancestry.has(id)) return false;
-  if (doubted || doubts(head)) return false;
-  return !repeated || (repeated_at_ms > 0 && !awaits_the_fleet() && head.signed_at_ms > repeated_at_ms);
+std::optional<bundle::Repeat> Publication::repeat() const {
+  if (!repeated || serial == 0) return std::nullopt;
+  return bundle::Repeat{bundle, number, bundle::Ancestry::mark_of(id), series, serial, salt};
 }
 
-bool Publication::doubts(const bundle::Head& head) const {
-  return repeated && head.number > number && today_ms > 0 && head.signed_at_ms > today_ms + kClockSlackMs;
+bool Publication::is_replaced_by(const bundle::Head& head) const {
+  if (damaged || head.number <= number) return false;
+  const std::optional<bundle::Repeat> own = repeat();
+  return repeated ? own && head.ancestry.has(own->id()) : head.ancestry.has(id);
 }
 
 bool Publication::ignored_for(const bundle::SignedHead& newest) const {
@@ -113,7 +107,6 @@ std::string publication_path(const std::string& state, const std::string& bundle
 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
   return note_publication(disk, state, publication, [&]() -> Status {  // it may be the same record once more
-    KESTREL_TRY(disk::remove_tree(disk, path_in(state, publication.bundle, kHeardEnding)));
     return disk::remove_tree(disk, path_in(state, publication.bundle, kReplacedEnding));
   });
 }
@@ -131,12 +124,25 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
   return disk.sync_folder(folder_in(state));
 }
 
-Status note_heard(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
-  return disk::replace_file(disk, path_in(state, publication.bundle, kHeardEnding), encode(publication));
+bundle::Repeats read_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle) {
+  const Bytes record = disk::read_file(disk, path_in(state, bundle, kHeardEnding), kRecordBytesMax).value_or(Bytes{});
+  bundle::Repeats heard;
+  if (!as_text(record).starts_with(kFirstLineOfHeard)) return heard;
+  for (const bundle::Repeat& repeat : bundle::parse_repeats(ByteView(record).subspan(kFirstLineOfHeard.size())))
+    heard.add(repeat);
+  return heard;
 }
 
-Status note_doubted(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
-  return disk::replace_file(disk, path_in(state, publication.bundle, kDoubtedEnding), encode(publication));
+Status note_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle,
+                  std::span<const bundle::Repeat> repeats) {
+  bundle::Repeats heard = read_heard(disk, state, bundle);
+  const std::vector<bundle::Repeat> before = heard.of(bundle);
+  for (const bundle::Repeat& repeat : repeats) heard.add(repeat);
+  if (heard.of(bundle) == before) return {};
+  Bytes record = to_bytes(as_bytes(kFirstLineOfHeard));
+  Writer(record).raw(bundle::encode_repeats(heard.of(bundle)));
+  KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));
+  return disk::replace_file(disk, path_in(state, bundle, kHeardEnding), record);
 }
 
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
@@ -150,11 +156,7 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
     publication = read_file(disk, state, bundle, kLastEnding);
   }
   if (!publication || publication->damaged) return publication;
-  const bool heard = publication->apart && read_file(disk, state, bundle, kHeardEnding) == publication;
-  const bool doubted = publication->repeated && read_file(disk, state, bundle, kDoubtedEnding) == publication;
   publication->replaced = read_file(disk, state, bundle, kReplacedEnding) == publication;
-  publication->heard = heard;
-  publication->doubted = doubted;
   return publication;
 }
 

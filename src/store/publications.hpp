@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "bundle/head.hpp"
+#include "bundle/repeats.hpp"
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
@@ -21,23 +22,17 @@ struct Publication {
   bundle::VersionId id{};
   crypto::Hash content_hash{};
   Kind kind = Kind::unknown;
-  bool repeated = false;             // the version was there already, so a head that names it may still be the earlier
-  std::uint64_t repeated_at_ms = 0;  // the date of that
-  bool signed_elsewhere = false;     // the version that was repeated
-  bool apart = false;                // no peer here had a neighbour at that time
+  bool repeated = false;  // the version was there already, so a head that names it may still be the earlier
+  std::uint64_t series = 0, serial = 0, salt = 0;  // of that repeat. The serial is 0 if an earlier release made it
+  bool signed_elsewhere = false;                   // the version that was repeated
   // Not in the record.
-  bool heard = false;          // since that repeat, a neighbour has named this version, and no later one was known
-  bool replaced = false;       // this peer has seen a head that replaces it
-  bool doubted = false;        // this peer has seen a head with a date in the future, so dates cannot order this repeat
-  std::uint64_t today_ms = 0;  // if the reader has a calendar
-  bool damaged = false;        // nothing is known of it but the name
+  bool replaced = false;  // this peer has seen a head that replaces it
+  bool damaged = false;   // nothing is known of it but the name
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static std::optional<Publication> parse(ByteView record);
 
-  [[nodiscard]] bool awaits_the_fleet() const { return apart && !heard; }
-  // Whether that head shows that its signer's clock is ahead, which matters only to a repeat.
-  [[nodiscard]] bool doubts(const bundle::Head& head) const;
+  [[nodiscard]] std::optional<bundle::Repeat> repeat() const;
   // Whether that head is known to have been signed after this was published, by a publisher who knew of it.
   [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const;
   // Given the newest head of its name.
@@ -53,11 +48,12 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
 // For a new one, which `record_version` writes. The note before stays in force unless that succeeds.
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication,
                         const std::function<Status()>& record_version);
-Status note_heard(disk::FileSystem& disk, const std::string& state, const Publication& publication);
-// That date will pass.
-Status note_doubted(disk::FileSystem& disk, const std::string& state, const Publication& publication);
 // A head names only so many ancestors.
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication);
+// Adds to the repeats of that bundle that are on record, for a `publish` while no peer runs.
+Status note_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle,
+                  std::span<const bundle::Repeat> repeats);
+bundle::Repeats read_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle);
 
 // Nothing if there is no record.
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,

@@ -22,5 +22,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const auto publication = store::Publication::parse(after(first_line));
     if (publication && publication->bundle.find('/') != std::string::npos) std::abort();  // it becomes a file's name
   }
+  for (const bundle::Repeat& repeat : bundle::parse_repeats({data, size})) {
+    if (repeat.bundle.find('/') != std::string::npos) std::abort();
+  }
   return 0;
 }

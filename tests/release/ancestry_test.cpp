@@ -16,33 +16,35 @@ class Publishers : public Office, private RunningPeer {
     next.state = state;
     next.number = number;
     next.peer = this;
-    next.date_ms = ++date_ms;
     return must(publish(disk, next)).signed_head.value();
   }
   store::Publication last(const std::string& state) { return store::read_publication(disk, state, "kit").value(); }
-  // Publishes the last content once more, beside a peer that has neighbours or has none.
-  void repeat(const std::string& state, bool with_neighbours) {
+  // Publishes the last content once more. With `passed_on`, the peers of all machines hear of that.
+  void repeat(const std::string& state, bool passed_on) {
     heard_.reset();
-    with_neighbours_ = with_neighbours;
+    passed_on_ = passed_on;
     PublishRequest same = request("/note");
     same.state = state;
     same.peer = this;
-    same.date_ms = ++date_ms;
+    same.salt = ++salt_;
     ASSERT_TRUE(must(publish(disk, same)).unchanged);
   }
-
-  std::uint64_t date_ms = 1000;
 
  private:
   std::vector<bundle::SignedHead> heads(const std::string& /*name*/) override {
     return heard_ ? std::vector{*heard_} : std::vector<bundle::SignedHead>{};
   }
-  bool has_neighbours() override { return with_neighbours_; }
+  std::vector<bundle::Repeat> exchange(const std::string& name, std::span<const bundle::Repeat> own) override {
+    if (passed_on_ && !own.empty()) repeats_.add(own.front());
+    return repeats_.of(name);
+  }
   Status serve_from(const bundle::SignedHead& /*head*/, const std::string& /*top*/) override { return {}; }
 
   std::optional<bundle::SignedHead> heard_;
   int notes_ = 0;
-  bool with_neighbours_ = false;
+  std::uint64_t salt_ = 0;
+  bundle::Repeats repeats_;
+  bool passed_on_ = false;
 };
 
 TEST_F(Publishers, OneFromARestoredDiskIsIgnoredHoweverFarTheFleetIsAhead) {
@@ -73,7 +75,7 @@ TEST_F(Publishers, TheLongestHeadFits) {
   head.total_bytes = bundle::kBundleBytesMax / 4;
   head.segment_count = bundle::kSegmentsMax;
   head.is_private = true;
-  head.salt = head.signed_at_ms = UINT64_MAX;
+  head.salt = UINT64_MAX;
   head.ancestry.marks.resize(bundle::kAncestorsMax);
   head.ancestry.handovers.resize(bundle::kHandoversMax);
   EXPECT_TRUE(bundle::SignedHead::parse(must(bundle::SignedHead::sign(head, key)).bytes(), publisher));
@@ -85,27 +87,29 @@ TEST_F(Publishers, OneThatABlankPublisherPassedIsIgnored) {
   EXPECT_TRUE(last("/office").ignored_for(sign("/spare")));
 }
 
-TEST_F(Publishers, ARepeatYieldsOnlyToALaterHeadAndOnlyIfTheFleetWasHeard) {
+TEST_F(Publishers, ARepeatYieldsOnlyToAHeadWhoseSignerHadHeardOfIt) {
   const bundle::SignedHead first = sign("/office");
   repeat("/office", false);
   const store::Publication unheard = last("/office");
   repeat("/office", true);
-  EXPECT_TRUE(unheard.ignored_for(sign("/north", first)));
-  EXPECT_FALSE(last("/office").ignored_for(sign("/south", first)));
-  date_ms = 0;
-  EXPECT_TRUE(last("/office").ignored_for(sign("/east", first)));
-}
-
-TEST_F(Publishers, TheFleetMayAlsoBeHeardAfterTheRepeatButNotBeforeIt) {
-  const bundle::SignedHead first = sign("/office");
-  repeat("/office", false);
-  const store::Publication earlier = last("/office");
-  ASSERT_TRUE(store::note_heard(disk, "/office", earlier));
   const store::Publication heard = last("/office");
   repeat("/office", false);
-  ASSERT_TRUE(store::note_heard(disk, "/office", earlier));
-  EXPECT_FALSE(heard.ignored_for(sign("/north", first)));
-  EXPECT_TRUE(last("/office").ignored_for(sign("/south", first)));
+  bundle::SignedHead next = sign("/north", first);
+  EXPECT_TRUE(unheard.ignored_for(next));
+  EXPECT_TRUE(last("/office").ignored_for(next));
+  for (std::size_t i = 0; i < 2 * bundle::kAncestorsMax; ++i, next = sign("/north")) {
+    EXPECT_FALSE(heard.ignored_for(next));
+  }
+}
+
+TEST_F(Publishers, ARepeatThatWasHeardEarlierCountsButNotForARivalOfItsVersion) {
+  const bundle::SignedHead rival = sign("/spare"), first = sign("/office");
+  repeat("/office", false);
+  for (const char* state : {"/north", "/south"}) {
+    must(store::note_heard(disk, state, "kit", std::array{last("/office").repeat().value()}));
+  }
+  EXPECT_FALSE(last("/office").ignored_for(sign("/north", first)));
+  EXPECT_TRUE(last("/office").ignored_for(sign("/south", rival)));
 }
 
 TEST_F(Publishers, AnyFlippedBitInTheRecordPreventsAGo) {

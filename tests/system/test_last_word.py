@@ -215,3 +215,31 @@ def test_an_unchanged_publication_does_not_yield_to_a_date_in_the_future(fleet, 
     office.stop()
     office.start(peers=[camp], env=on_a_worse_machine("SHIM_DATE_AHEAD"))  # that date has come
     office.wait_for_log("Nothing shows that")
+
+
+def test_an_unchanged_publication_is_not_replaced_by_an_earlier_one_with_a_later_date(fleet, edition):
+    office = fleet.source(edition(1))
+    camp, laptop = (join(fleet, office, name) for name in ("camp", "laptop"))
+    for machine in (camp, laptop):
+        machine.wait_for("complete")
+    camp.stop()
+    kestrel(*signing(camp, "publish", edition(2), "--name", "maps"), env=on_a_worse_machine("SHIM_DATE_AHEAD"))
+    assert office.publish(edition(1))["version"] == 1
+    office.stop()
+    office.start(env=on_a_worse_machine("SHIM_DATE_AHEAD"))  # they meet only after that date
+    camp.start(peers=[office])
+    office.wait_for("complete", version=2)
+    assert office.status()[0]["obstacle"] is not None
+
+
+def test_a_colleague_with_a_late_clock_who_heard_of_a_repeat_may_follow_with_no_peer_running(fleet, edition):
+    office = fleet.source(edition(1))
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    kestrel(*signing(office, "publish", edition(1), "--name", "maps"), env=on_a_worse_machine("SHIM_DATE_AHEAD"))
+    wait_until((camp.state / "publications/maps.heard").exists)
+    camp.stop()
+    camp.publish(edition(2))
+    camp.start(peers=[office])
+    office.wait_for("complete", version=2)
+    assert reasons(office, "--expect", "2", "--wait", code=0) == []

@@ -1,0 +1,64 @@
+#include "bundle/repeats.hpp"
+
+namespace kestrel::bundle {
+namespace {
+
+constexpr std::size_t kSeriesMax = 8, kRepeatsMax = 4096;  // of one bundle, and of all
+
+}  // namespace
+
+crypto::Hash Repeat::id() const { return crypto::sha256(encode_repeats({this, 1})); }
+
+void Repeat::append_to(Bytes& bytes) const {
+  Writer out(bytes);
+  out.sized(as_bytes(bundle));
+  out.varint(number);
+  out.raw(version);
+  for (const std::uint64_t field : {series, serial, salt}) out.varint(field);
+}
+
+Bytes encode_repeats(std::span<const Repeat> repeats) {
+  Bytes bytes;
+  for (const Repeat& repeat : repeats) repeat.append_to(bytes);
+  return bytes;
+}
+
+std::vector<Repeat> parse_repeats(ByteView bytes) {
+  std::vector<Repeat> repeats;
+  for (Reader in(bytes); in.left() > 0;) {
+    Repeat repeat{.bundle = std::string(as_text(in.sized(kBundleNameBytesMax))),
+                  .number = in.varint(),
+                  .version = in.array<sizeof(Ancestry::Mark)>(),
+                  .series = in.varint(),
+                  .serial = in.varint(),
+                  .salt = in.varint()};
+    if (!in.ok() || !check_bundle_name(repeat.bundle)) break;
+    repeats.push_back(std::move(repeat));
+  }
+  return repeats;
+}
+
+void Repeats::add(const Repeat& repeat) {
+  const auto outdates = [](const Repeat& one, const Repeat& other) {
+    if (one.bundle != other.bundle) return false;
+    if (one.number != other.number) return one.number > other.number;
+    return one.series == other.series && std::tie(one.serial, one.salt) >= std::tie(other.serial, other.salt);
+  };
+  if (std::ranges::any_of(log_, [&](const auto& known) { return outdates(known.second, repeat); })) return;
+  erase_if([&](const Repeat& known) { return outdates(repeat, known); });
+  if (log_.size() < kRepeatsMax && of(repeat.bundle).size() < kSeriesMax) log_.emplace(end_++, repeat);
+}
+
+void Repeats::erase_if(const std::function<bool(const Repeat&)>& is_stale) {
+  std::erase_if(log_, [&](const auto& known) { return is_stale(known.second); });
+}
+
+std::vector<Repeat> Repeats::of(const std::string& bundle) const {
+  std::vector<Repeat> found;
+  for (const auto& [place, repeat] : log_) {
+    if (bundle.empty() || repeat.bundle == bundle) found.push_back(repeat);
+  }
+  return found;
+}
+
+}  // namespace kestrel::bundle

@@ -1,0 +1,45 @@
+// A `publish` or `withdraw` that made no new version. It signs nothing that a later head could name, so it gets an id
+// of its own, which peers pass on. A head that names that id was signed after it, whatever the clocks say.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "bundle/head.hpp"
+
+namespace kestrel::bundle {
+
+struct Repeat {
+  std::string bundle;
+  std::uint64_t number = 0;
+  Ancestry::Mark version{};
+  std::uint64_t series = 0;  // random, and the same for one machine's repeats of one version
+  std::uint64_t serial = 0;  // rises within a series, of which only the last matters
+  std::uint64_t salt = 0;
+
+  [[nodiscard]] crypto::Hash id() const;
+  void append_to(Bytes& bytes) const;
+  bool operator==(const Repeat&) const = default;
+};
+
+Bytes encode_repeats(std::span<const Repeat> repeats);
+// Up to the first that is malformed.
+std::vector<Repeat> parse_repeats(ByteView bytes);
+
+// The last of each series, for the highest number of each name. To lack one can only prevent a go.
+class Repeats {
+ public:
+  void add(const Repeat& repeat);
+  void erase_if(const std::function<bool(const Repeat&)>& is_stale);
+
+  // Numbered in the order in which they came.
+  [[nodiscard]] const std::map<std::uint64_t, Repeat>& log() const { return log_; }
+  // Those of one bundle, or of all for an empty name.
+  [[nodiscard]] std::vector<Repeat> of(const std::string& bundle) const;
+
+ private:
+  std::map<std::uint64_t, Repeat> log_;
+  std::uint64_t end_ = 0;
+};
+
+}  // namespace kestrel::bundle
