@@ -58,9 +58,17 @@ bool Absentees::on_return(const link::PeerId& id) {
   return drop(id, [](const Card& card) { return !is_bad_news(card.status); });
 }
 
+void Absentees::on_handed_back(ByteView card) {
+  for (Absentee& absentee : all_) {
+    if (std::ranges::equal(*absentee.entry.card, card)) absentee.handed_on = false, owes_any_ = true;
+  }
+}
+
 void Absentees::on(const HandoverReceipt& receipt) {
   unanswered_ = 0;
-  for (Absentee& absentee : all_) absentee.handed_on |= HandoverReceipt::of(*absentee.entry.card) == receipt;
+  for (Absentee& absentee : all_) {
+    absentee.handed_on = absentee.handed_on || HandoverReceipt::of(*absentee.entry.card) == receipt;
+  }
 }
 
 Time Absentees::poll(Time now) {
@@ -85,10 +93,14 @@ std::vector<link::ConnectionId> Absentees::heirs() const {
   return pool;
 }
 
+bool Absentees::owes_any() const { return !std::ranges::all_of(all_, &Absentee::handed_on); }
+
+void Absentees::hand_latest_on(Time now, link::ConnectionId heir) { hand_on(now, heir, kCardsAtLeaving); }
+
 void Absentees::leave(Time now) {
   if (!owes_any_) return;
   for (const link::ConnectionId heir : heirs()) {
-    for (int i = 0; i < kTriesAtLeaving; ++i) hand_on(now, heir, kCardsAtLeaving);
+    for (int i = 0; i < kTriesAtLeaving; ++i) hand_latest_on(now, heir);
   }
 }
 

@@ -24,11 +24,16 @@ class Absentees {
   // The peer is back. Bad news stays until it has given a card. Returns whether any went.
   bool on_return(const link::PeerId& id);
 
+  // Another peer has left this card here, perhaps the very one that it was handed to. So it is handed on again.
+  void on_handed_back(ByteView card);
   void on(const HandoverReceipt& receipt);
   Time poll(Time now);
   // A few neighbours that are nearer to an anchor, or any if none is.
   [[nodiscard]] std::vector<link::ConnectionId> heirs() const;
-  // A last try, to those.
+  [[nodiscard]] bool owes_any() const;
+  // Sends the latest few cards that have no receipt.
+  void hand_latest_on(Time now, link::ConnectionId heir);
+  // A last try, to the heirs.
   void leave(Time now);
 
   // Each counts for a day. Bad news has no such end, since a watcher's own list has none: it counts for as long as it

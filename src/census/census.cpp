@@ -38,6 +38,7 @@ Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sam
       roster_(config.cryptography) {}
 
 void Census::on_connected(Time now, link::ConnectionId connection) {
+  if (neighbours_.contains(connection)) return;
   neighbours_.add(now, connection);
   keepers_.on_connected(connection);
   touch_.on_connected(connection);
@@ -55,7 +56,9 @@ void Census::on_closed(Time now, link::ConnectionId connection) {
 
 void Census::on_message(Time now, link::ConnectionId connection, ByteView message) {
   const auto decoded = decode(now, message);
-  if (!decoded || (!neighbours_.contains(connection) && !std::holds_alternative<Question>(*decoded))) return;
+  if (!decoded) return;
+  const bool open_to_callers = std::holds_alternative<Question>(*decoded) || std::holds_alternative<Handover>(*decoded);
+  if (!open_to_callers && !neighbours_.contains(connection)) return;
   std::visit(Overloaded{[&](const Deposit& deposit) { keepers_.on(now, connection, deposit); },
                         [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Handover& handover) {
@@ -115,6 +118,11 @@ void Census::sample(Time now) {
   own_ = std::move(entry);
   if (new_card) keepers_.set_own(own_.card);
   for (auto& [watch, tree] : trees_) tree.set_own(now, own_, new_card);
+}
+
+void Census::part(Time now) {
+  if (sampler_) sample(now);
+  keepers_.part(now);
 }
 
 void Census::leave(Time now) {

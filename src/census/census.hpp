@@ -38,6 +38,8 @@ class Census {
 
   // Makes the next poll sample the status and send it. Call when a copy becomes verified, or stops being so.
   void status_changed();
+  // Call first when stopping, and go on polling until keepers().has_parted().
+  void part(Time now);
   // Call before stopping, ahead of closing the connections, so that this peer stays on the list.
   void leave(Time now);
   // Whether a tree uses this connection. Closing it costs some resending, and nothing worse.

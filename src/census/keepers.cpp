@@ -31,6 +31,21 @@ void Keepers::set_own(SharedBytes card) {
   due_at_ = kLongAgo;
 }
 
+void Keepers::take_on_bad_news() {
+  for (const auto& [connection, kept] : kept_) {
+    if (kept.bad_news) absentees_.add({.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at});
+  }
+}
+
+void Keepers::part(Time now) {
+  take_on_bad_news();
+  parting_.emplace(now, neighbours_, touch_, absentees_);
+}
+
+std::vector<link::Address> Keepers::take_contacts_to_dial(Time now) {
+  return parting_ ? parting_->take_contacts_to_dial(now) : std::vector<link::Address>{};
+}
+
 // Its keepers may be stopping too, so neighbours that are nearer to an anchor also get the farewell.
 void Keepers::leave(Time now) {
   std::vector<link::ConnectionId> heirs = own_.card ? absentees_.heirs() : std::vector<link::ConnectionId>{};
@@ -43,9 +58,8 @@ void Keepers::leave(Time now) {
   }
   keepers_.clear();
   own_ = {};
-  for (const auto& [connection, kept] : kept_) {  // before the connections close
-    if (kept.bad_news) absentees_.add({.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at});
-  }
+  parting_.reset();
+  take_on_bad_news();  // before the connections close
   absentees_.leave(now);
 }
 
@@ -99,14 +113,25 @@ void Keepers::on(Time now, link::ConnectionId from, const Handover& handover) {
   const auto id_of = [](const SharedBytes& card) {
     return card ? Card::parse(*card).value_or(Card{}).id : link::PeerId{};
   };
-  if (id_of(handover.entry.card) != id_of(own_.card) && absentees_.add(handover.entry)) {
+  if (id_of(handover.entry.card) == id_of(own_.card)) {
+    if (parting_) parting_->on_own_card_returned();
+  } else if (absentees_.add(handover.entry)) {
     changed_();
     vouch_(now, handover.entry);
+  } else {
+    absentees_.on_handed_back(*handover.entry.card);
   }
   neighbours_.send(now, from, HandoverReceipt::of(*handover.entry.card));
 }
 
-Time Keepers::poll(Time now) { return std::min(deposit_own(now), absentees_.poll(now)); }
+void Keepers::on(const HandoverReceipt& receipt) {
+  absentees_.on(receipt);
+  if (parting_) parting_->on(receipt);
+}
+
+Time Keepers::poll(Time now) {
+  return parting_ ? parting_->poll(now, own_.card) : std::min(deposit_own(now), absentees_.poll(now));
+}
 
 Time Keepers::deposit_own(Time now) {
   if (!own_.card) return kNever;

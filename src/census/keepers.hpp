@@ -5,6 +5,7 @@
 #include <map>
 
 #include "census/absentees.hpp"
+#include "census/parting.hpp"
 
 namespace kestrel::census {
 
@@ -15,9 +16,13 @@ class Keepers {
 
   // An onlooker does not stay, so it keeps nothing for others.
   Keepers(Neighbours& neighbours, const Touch& touch, bool keeps, Vouch vouch)
-      : neighbours_(neighbours), keeps_(keeps), vouch_(std::move(vouch)), absentees_(neighbours, touch) {}
+      : neighbours_(neighbours), touch_(touch), keeps_(keeps), vouch_(std::move(vouch)), absentees_(neighbours, touch) {}
 
   void set_own(SharedBytes card);
+  // Begins to hand all cards over. See parting.hpp.
+  void part(Time now);
+  [[nodiscard]] bool has_parted(Time now) const { return parting_ && parting_->is_over(now, own_.card); }
+  std::vector<link::Address> take_contacts_to_dial(Time now);
   void leave(Time now);
 
   void on_connected(link::ConnectionId connection);
@@ -26,7 +31,7 @@ class Keepers {
   void on(Time now, link::ConnectionId from, const Receipt& receipt);
   // Requires that its card is authentic.
   void on(Time now, link::ConnectionId from, const Handover& handover);
-  void on(const HandoverReceipt& receipt) { absentees_.on(receipt); }
+  void on(const HandoverReceipt& receipt);
   Time poll(Time now);
 
   // The gone entry of a neighbour whose card is here, for a watcher that cannot hear it.
@@ -55,9 +60,11 @@ class Keepers {
 
   Time deposit_own(Time now);
   void recruit();
+  void take_on_bad_news();
   void note_absent(Time now, const Entry& entry);
 
   Neighbours& neighbours_;
+  const Touch& touch_;
   bool keeps_;
   Vouch vouch_;
   Kept own_;
@@ -65,6 +72,7 @@ class Keepers {
   std::vector<link::ConnectionId> unwilling_;
   std::map<link::ConnectionId, Kept> kept_;  // for neighbours
   Absentees absentees_;
+  std::optional<Parting> parting_;
   std::function<void()> changed_ = [] {};
   Time due_at_ = kNever;
 };

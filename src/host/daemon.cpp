@@ -72,19 +72,23 @@ void Daemon::run() {
   Waiter waiter;
   const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd());
   const auto lan = waiter.add(lan_ ? lan_->fd() : -1), spare = waiter.add(-1);
-  for (Cadence::Rest rest{reader_.now()}; !stopping_;) {
+  Cadence::Rest rest{reader_.now()};
+  const auto turn = [&] {
     waiter.set(datagrams, rest.listen ? socket_fd : -1);
     waiter.set(spare, rest.listen ? network_.spare_fd() : -1);
     waiter.wait(rest.until);
     rest = cadence_.after(take_turn({waiter.ready(mail), waiter.ready(lan)}));
-  }
+  };
+  while (!stopping_) turn();
+  control_.reset();
+  save_contacts();  // while it still has them
+  node_->part(reader_.advance(host::now()));
+  for (rest = {reader_.now()}; !node_->has_parted(reader_.now());) turn();
   shut_down();
 }
 
 void Daemon::shut_down() {
-  control_.reset();
   const Time now = reader_.advance(host::now());
-  save_contacts();  // while it still has them
   node_->census().leave(now);
   node_->leave(now);
   node_->poll(now);
@@ -157,7 +161,7 @@ void Daemon::report() {
     return bundle.phase == node::Phase::no_holder || bundle.phase == node::Phase::no_peers;
   };
   resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
-  if (status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
+  if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
   observer_.on_tick(now, {std::move(status), network_.take_refusal()});
 }
 

@@ -72,7 +72,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     const bool stays = membership_.on_connected(now, connection);
     swarm_.on_connected(now, connection, greeting, stays);
     relay_.on_neighbour(connection, stays);
-    if (stays) census_.on_connected(now, connection);
+    if (stays || parting_) census_.on_connected(now, connection);
   }
 
   void on_message(Time now, link::ConnectionId connection, ByteView message) override {
@@ -182,6 +182,14 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     });
   }
 
+  // It neither fetches, serves nor looks for neighbours any more.
+  Time poll_parting(Time now) {
+    for (const link::Address& contact : census_.keepers().take_contacts_to_dial(now)) {
+      endpoint_.dial(now, contact, {.gap_first = 100ms});
+    }
+    return std::min(census_.poll(now), endpoint_.due());
+  }
+
   [[nodiscard]] membership::Upload upload() const {
     const serve::Admission& admission = swarm_.uploader().admission();
     membership::Upload upload{.serving = admission.children() > 0,
@@ -210,6 +218,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   News news_;
   census::Census census_;
   Time fed_at_ = kLongAgo;
+  bool parting_ = false;
 };
 
 Node::Node(const Config& config, Ports& ports) : parts_(std::make_unique<Parts>(config, ports)) {}
@@ -262,6 +271,7 @@ Time Node::poll(Time now) {
   Parts& parts = *parts_;
   Timers& timers = parts.timers_;
   parts.endpoint_.poll(now);
+  if (parts.parting_) return parts.poll_parting(now);
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
   parts.swarm_.poll(now);
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));
@@ -273,7 +283,17 @@ Time Node::poll(Time now) {
   return timers.next_wake();
 }
 
-void Node::leave(Time now) { parts_->membership_.leave(now); }
+void Node::part(Time now) {
+  parts_->parting_ = true;
+  parts_->census_.part(now);
+}
+
+bool Node::has_parted(Time now) const { return parts_->census_.keepers().has_parted(now); }
+
+void Node::leave(Time now) {
+  parts_->parting_ = false;
+  parts_->membership_.leave(now);
+}
 
 NodeStatus Node::status(Time now) const {
   const Swarm& swarm = parts_->swarm_;

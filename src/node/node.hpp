@@ -59,6 +59,9 @@ class Node {
   // Call after each batch of inputs, and at the time that it last returned. Cheap when nothing is due.
   Time poll(Time now);
 
+  // The first step of stopping: it only hands its last status over. Go on receiving and polling until that is done.
+  void part(Time now);
+  [[nodiscard]] bool has_parted(Time now) const;
   // Tells the neighbours that this peer is stopping.
   void leave(Time now);
 
