@@ -18,6 +18,25 @@ signature, and simulated signatures are all alike, so one receipt stood for ever
 
 **Cost.** A stopping peer sends up to 384 datagrams more.
 
-**Still open.** Of 100 laptops that were stopped at once, 69 were listed, and of 150 that exited by themselves, 114 counted. A laptop with no connection to
-a machine that stays on has nobody to tell. A stopping peer would have to wait for receipts, which was not tried. `test_open_go.py` shows it. The same model saw
-14 of 20 simultaneous `kestrel fleet` commands time out, where the stated limit is 8 at a time.
+## Laptops that stop together
+
+**How it showed.** Of 100 laptops that were stopped at once, 69 were listed. Of 200 that exited by themselves on a busy machine, 4 counted. A model testing
+the network also got a false go: under `--up 64kbit`, the cap dropped the keeper's last burst, and the bad news with it.
+
+**Cause.** The last cards were sent once, with no receipt, to neighbours that were stopping too.
+
+**Fix.** A peer *parts* before it stops (`census/parting.hpp`): it repeats its cards until each has a receipt, and dials its first contacts if none comes. A keeper
+also hands a lost copy on at once, and no longer only when it stops.
+
+**Tests.** In `test_kept_cards.py`, 100 laptops that are stopped at once, which failed before. `tests/census/parting_test.cpp` has the fade and the lost copy.
+
+200 real peers at 35% loss, with 100 ms at each, on a busy machine. Nobody looked until all were off. The times are from their start to the answer, one run each:
+
+| The laptops | Before | After |
+|---|---|---|
+| Exit when complete | No go: 80 listed, 4 verified, 55 s | Go: 201 verified, 45 s |
+| Are stopped at once | No go, as above | Go: 201 verified, 35 s |
+
+**Cost.** A stop takes a round trip more. It takes 5 s more if the way to the publisher has just died, or if all neighbours are of release 0.1.0.
+
+**Still open.** A laptop that loses power together with all that keep its card is on no list: `test_open_go.py` shows it.

@@ -96,9 +96,9 @@ void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
   if (Kept& kept = kept_[from]; card->serial > kept.serial) {
     const Kept before = std::exchange(kept, {deposit.card, card->serial, is_bad_news(card->status)});
     if (before.bad_news || kept.bad_news) changed_();
-    // Its own way to a watcher may be down just now.
+    // Its own way to a watcher may be down just now, and this peer may go off with it.
     if (before.card && has_lost_a_copy(*before.card, card->status))
-      vouch_(now, {.card = deposit.card, .gone_since = now});
+      note_absent(now, {.card = deposit.card, .gone_since = now});
   }
   neighbours_.send(now, from, Receipt{card->serial});
 }
@@ -124,9 +124,9 @@ void Keepers::on(Time now, link::ConnectionId from, const Handover& handover) {
   neighbours_.send(now, from, HandoverReceipt::of(*handover.entry.card));
 }
 
-void Keepers::on(const HandoverReceipt& receipt) {
+void Keepers::on(Time now, const HandoverReceipt& receipt) {
   absentees_.on(receipt);
-  if (parting_) parting_->on(receipt);
+  if (parting_) parting_->on(now, receipt);
 }
 
 Time Keepers::poll(Time now) {

@@ -5,7 +5,9 @@
 namespace kestrel::census {
 namespace {
 
-constexpr Duration kPartingMax = 5s, kRoundEvery = 150ms, kDialAfter = 400ms;
+// It gives up if no card has been taken for the first of these. Under a small cap, many cards may take the second.
+constexpr Duration kPatience = 5s, kPartingMax = 30s;
+constexpr Duration kRoundEvery = 150ms, kDialAfter = 400ms;
 
 }  // namespace
 
@@ -15,7 +17,13 @@ Parting::Parting(Time now, Neighbours& neighbours, const Touch& touch, Absentees
       touch_(touch),
       absentees_(absentees),
       began_at_(now),
-      until_(touch.has_nearer() ? now + kPartingMax : now) {}
+      until_(touch.has_nearer() ? now + kPatience : now) {}
+
+void Parting::on(Time now, const HandoverReceipt& receipt) {
+  if (std::ranges::count(taken_, receipt) > 0) return;
+  taken_.push_back(receipt);
+  until_ = std::min(now + kPatience, began_at_ + kPartingMax);
+}
 
 bool Parting::is_taken(const SharedBytes& own_card) const {
   return !own_card || std::ranges::count(taken_, HandoverReceipt::of(*own_card)) > 0;
@@ -34,6 +42,8 @@ Time Parting::poll(Time now, const SharedBytes& own_card) {
     if (touch_.has_nearer()) std::ranges::copy(absentees_.heirs(), std::back_inserter(heirs));
     std::ranges::sort(heirs);
     heirs.erase(std::ranges::unique(heirs).begin(), heirs.end());
+    // A cap lets only the first of a round through, so the heirs take turns at being first.
+    if (!heirs.empty()) std::swap(heirs.front(), heirs[neighbours_.random().below(heirs.size())]);
     for (const link::ConnectionId heir : heirs) {
       if (!is_taken(own_card)) neighbours_.send(now, heir, Handover{{.card = own_card, .gone_since = now}});
       absentees_.hand_latest_on(now, heir);

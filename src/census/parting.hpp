@@ -10,7 +10,7 @@ class Parting {
  public:
   Parting(Time now, Neighbours& neighbours, const Touch& touch, Absentees& absentees);
 
-  void on(const HandoverReceipt& receipt) { taken_.push_back(receipt); }
+  void on(Time now, const HandoverReceipt& receipt);
   // The card has come back, so whoever took it is no longer answerable for it.
   void on_own_card_returned() { taken_.clear(); }
   Time poll(Time now, const SharedBytes& own_card);

@@ -71,6 +71,7 @@ def test_a_finished_laptop_counts_after_its_only_keeper_has_left_too(fleet, offi
     camp.stop()
     camp.start("--name", "camp", peers=[office.start("--name", "office")])
     wait_until_kept(office)
+    camp.wait_for("complete")  # or its own last word is that it is still checking
     camp.stop()
     assert by_name(ask_json(fleet, office, "--expect", "3"))["laptop"]["state"] == "verified"
 
@@ -146,3 +147,17 @@ def test_a_laptop_that_nobody_has_watched_counts_for_a_bundle_that_has_not_chang
     source.publish(write_random(tmp_path / "other", 100, seed=2), names[0])
     view = ask_json(fleet, source, "--expect", "9", "--bundle", names[-1], code=1)
     assert by_name(view)["laptop"]["state"] == "verified"
+
+
+def test_laptops_that_are_all_stopped_at_once_stay_on_the_list(fleet, office):
+    """The office has been restarted, and they are more than it has neighbours, so many are known only to each other."""
+    laptops = [fleet.machine().start("--name", f"laptop{n}", peers=[office]) for n in range(100)]
+    for laptop in laptops:
+        laptop.wait_for("complete")
+    office.stop()
+    office.start("--name", "office").wait_for_log("connected to the fleet")
+    for laptop in laptops:
+        laptop.process.terminate()
+    for laptop in laptops:
+        laptop.wait_for_exit()
+    assert ask_json(fleet, office, "--expect", "101", code=0)["verified"] == 101

@@ -1,0 +1,63 @@
+// What reaches the publisher of a peer that is not its neighbour, while nobody watches.
+#include <gtest/gtest.h>
+
+#include "tests/census/fleet.hpp"
+
+namespace kestrel::census::testing {
+namespace {
+
+class LastWord : public ::testing::Test {
+ protected:
+  LastWord() {
+    fleet_.publisher = 0;
+    fleet_.holdings = [this](std::uint32_t index, Time) {
+      Holding copy = Holding::ready_copy(list_of(1)->heads().front());
+      if (index == loser_) copy = {.bundle = copy.bundle, .number = copy.number, .total_bytes = copy.total_bytes};
+      return std::vector{copy};
+    };
+    fleet_.run_for(1min);
+    const auto knows_publisher = [&](std::uint32_t index) {
+      return std::ranges::any_of(fleet_[index].connections, [&](link::ConnectionId connection) {
+        return fleet_[index].endpoint.remote(connection).id == fleet_[0].endpoint.id();
+      });
+    };
+    while (knows_publisher(far_)) ++far_;
+  }
+
+  bool publisher_speaks_for_it() {
+    return std::ranges::any_of(fleet_[0].census.keepers().absent(fleet_.now()), [&](const Entry& entry) {
+      return Card::parse(*entry.card).value_or(Card{}).status.name == Fleet::name_of(far_);
+    });
+  }
+
+  Fleet fleet_{{.rtt_max = 200ms}};
+  std::uint32_t far_ = 1, loser_ = UINT32_MAX;
+};
+
+TEST_F(LastWord, ALostCopyGetsThereWhileItsKeepersStillRun) {
+  ASSERT_FALSE(publisher_speaks_for_it());
+  loser_ = far_;
+  fleet_[far_].census.status_changed();
+  fleet_.run_for(30s);
+  EXPECT_TRUE(publisher_speaks_for_it());
+}
+
+// As under a small cap.
+TEST_F(LastWord, APeerThatStopsWaitsUntilItsCardHasGotThrough) {
+  const Time fade_end = fleet_.now() + 2s;
+  fleet_.fades = [&](std::uint32_t from, std::uint32_t) { return from == far_ && fleet_.now() < fade_end; };
+  fleet_[far_].census.part(fleet_.now());
+  while (!fleet_[far_].census.keepers().has_parted(fleet_.now())) fleet_.run_for(50ms);
+  fleet_[far_].census.leave(fleet_.now());
+  fleet_.kill(far_);
+  fleet_.run_for(20s);
+  EXPECT_TRUE(publisher_speaks_for_it());
+}
+
+TEST_F(LastWord, ThePublisherWaitsForNobody) {
+  fleet_[0].census.part(fleet_.now());
+  EXPECT_TRUE(fleet_[0].census.keepers().has_parted(fleet_.now()));
+}
+
+}  // namespace
+}  // namespace kestrel::census::testing
