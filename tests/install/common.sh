@@ -19,7 +19,9 @@ clone_as_newcomer() {
 # check_installation PREFIX: the installed program does the main job for a plain user, and its trimmings are there.
 check_installation() {
   [[ $(command -v kestrel) == "$1/bin/kestrel" ]]
+  as_newcomer true
   cp -r /usr/share/doc /srv/sample
+  chown -R newcomer /srv/sample # only a file's owner can tell that nobody is still writing it
   find /srv/sample \( -lname '/*' -o -lname '*..*' \) -delete # these may lead outside, which publish refuses
   as_newcomer 'kestrel demo /srv/sample --peers 5 --loss 30'
   as_newcomer 'kestrel init keys --peer 127.0.0.1:7401
