@@ -16,7 +16,11 @@ class Keepers {
 
   // An onlooker does not stay, so it keeps nothing for others.
   Keepers(Neighbours& neighbours, const Touch& touch, bool keeps, Vouch vouch)
-      : neighbours_(neighbours), touch_(touch), keeps_(keeps), vouch_(std::move(vouch)), absentees_(neighbours, touch) {}
+      : neighbours_(neighbours),
+        touch_(touch),
+        keeps_(keeps),
+        vouch_(std::move(vouch)),
+        absentees_(neighbours, touch) {}
 
   void set_own(SharedBytes card);
   // Begins to hand all cards over. See parting.hpp.
