@@ -6,7 +6,6 @@
 - **Cause:** Zero is the inner value for no cap. Numbers were read as doubles and printed again. Only ASCII letters are
   folded.
 - **Fix:** A rate of zero is refused. A number is handed on as it is written.
-- **Still open:** The labels. Folding and normalising Unicode takes a library, in the static builds too, and was not
-  tried. `test_open_setup.py` shows it.
+- **Later:** The labels were [fixed](bug-new-case-of-accented-letters.md) with a library.
 - **Test:** The first two of `test_surroundings.py`.
 - **Cost:** Whoever wrote 0 for no cap must write `none`.

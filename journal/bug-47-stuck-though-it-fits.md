@@ -10,12 +10,21 @@
 - **Fix:** When room is short, `Footprint` counts what the files have taken. The survey starts again when a name has
   gone. The handle and the files are closed when the drive goes. A drive must be a mount point. The import lets the
   store try again.
-- **Still open:** The two bundles. It needs `fallocate`, or one bundle giving up its progress. Not tried.
-  Giving up progress is ruled out. A reservation that is only in memory is given up already when it no longer fits, and
-  frees no block. So only blocks that are taken ahead can cure it. `Room` would have to stop counting them twice, and
-  they would have to be given back for a version that is overtaken, and not be taken where blocks can be shared.
-  `test_open_setup.py` shows it.
 - **Wrong guess:** Closing the handle seemed enough, until the new test found the staged files open. Committing an
   installed copy as well erased the reason that `status` shows.
 - **Test:** Five tests in `test_claim.py`.
 - **Cost:** None measured.
+
+## The two bundles
+
+Neither may give up its progress, so once the room has gone nothing helps. It must be taken beforehand.
+
+- **Fix:** While several versions are being staged, the file `OUT/.kestrel/room` takes the blocks for the rest of the one that needs least.
+  `Room` counts them as free. They are given back as the writes come to need them, and all at once when only one reservation is left, as
+  happens when another program fills the disk. The file outlasts a stop, and the next start gives it back.
+- **Rejected:** `fallocate` of the staged files themselves costs a call for each file, takes blocks that a reflink would not need, and leaves
+  them with a version that is overtaken. To fetch one bundle at a time would make an urgent one wait.
+- **What cannot be fixed:** FAT, exFAT and other FUSE give no blocks ahead without writing them, so there both can still wait. And a program that
+  goes on filling the disk takes what is given back, just as it stops a single download.
+- **Tests:** `tests/system/test_room.py`, of which three were seen failing. The fourth guards against a ballast that crowds the downloads out.
+- **Cost:** Other programs see the room go earlier. A stopped peer keeps it until its next start.

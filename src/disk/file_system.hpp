@@ -112,6 +112,10 @@ class File {
   virtual Status punch_hole(std::uint64_t /*offset*/, std::uint64_t size) {
     return size == 0 ? Status{} : failure(Error::Kind::bad_input, "this file system cannot make holes");
   }
+  // Lengthens it to `size`, and takes all the blocks for that. Fails with bad_input where the file system cannot.
+  virtual Status allocate(std::uint64_t /*size*/) {
+    return failure(Error::Kind::bad_input, "this file system cannot take blocks ahead");
+  }
   // Whether it is known to take its whole size on the disk, as every file does where there are no holes.
   [[nodiscard]] virtual bool has_all_blocks() { return false; }
   virtual Status set_mode(std::uint32_t mode) = 0;

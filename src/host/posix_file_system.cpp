@@ -95,6 +95,9 @@ class PosixFile final : public disk::File {
     return check(::fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, as_offset(offset), as_offset(size)),
                  "make a hole in", path_);
   }
+  Status allocate(std::uint64_t size) override {
+    return check(::fallocate(fd_.get(), 0, 0, as_offset(size)), "take room for", path_);
+  }
   Status set_mode(std::uint32_t mode) override { return check(::fchmod(fd_.get(), mode), "set the mode of", path_); }
   Status sync() override { return check(::fsync(fd_.get()), "sync", path_); }
 

@@ -38,6 +38,7 @@ inline std::string label(const std::string& version_folder, const bundle::Head& 
 // No bundle's name starts with '.' or '_', or has an '@'.
 inline std::string workshop(const std::string& out) { return disk::join(out, ".kestrel"); }
 inline std::string bad_blocks(const std::string& out) { return disk::join(workshop(out), "bad"); }
+inline std::string ballast(const std::string& out) { return disk::join(workshop(out), "room"); }
 inline std::string aside(const std::string& out) { return disk::join(out, "_aside"); }
 inline std::string installed(const std::string& out, const bundle::SignedHead& head) {
   return disk::join(out, head->name);

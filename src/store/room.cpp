@@ -1,6 +1,7 @@
 #include "store/room.hpp"
 
 #include "bundle/names.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -28,6 +29,32 @@ Need& Need::operator+=(const Need& more) {
   return *this;
 }
 
+Room::Room(disk::FileSystem& disk, const Config& config)
+    : disk_(disk), config_(config), ballast_(disk, paths::ballast(config.out)) {}
+
+void Room::open() {
+  const std::scoped_lock lock(mutex_);
+  fit_ballast();
+}
+
+Need Room::reserved() const {
+  Need all;
+  for (const auto& [reservation, need] : reserved_) all += need;
+  return all;
+}
+
+// It shrinks only when it must, since some file systems take a while to count freed blocks as free.
+void Room::fit_ballast() {
+  if (closed_) return;
+  std::vector<std::uint64_t> needs;
+  for (const auto& [reservation, need] : reserved_) {
+    if (need.disk_bytes > 0) needs.push_back(need.disk_bytes);
+  }
+  if (needs.size() < 2) return ballast_.resize(0);
+  const std::uint64_t least = std::ranges::min(needs), wanted = least + bytes_for_records(least);
+  if (wanted > ballast_.bytes() || ballast_.bytes() > reserved().disk_bytes) ballast_.resize(wanted);
+}
+
 bool Room::holds_records() const {
   const auto state = disk_.stat(config_.state), out = disk_.stat(config_.out);
   return state && out && state->device == out->device;
@@ -35,18 +62,23 @@ bool Room::holds_records() const {
 
 Room::Reservation::~Reservation() {
   const std::scoped_lock lock(room_.mutex_);
-  room_.reserved_.erase(this);
+  if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
 }
 
 Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need, bool begun) {
-  const std::string& out = room_.config_.out;
-  const disk::Space free = KESTREL_TRY(room_.disk_.space(out));
   const bool for_records = !begun && room_.holds_records();
-
   const std::scoped_lock lock(room_.mutex_);
+  Status renewed = take(head, need, for_records);
+  room_.fit_ballast();
+  return renewed;
+}
+
+Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need, bool for_records) {
+  const std::string& out = room_.config_.out;
+  disk::Space free = KESTREL_TRY(room_.disk_.space(out));
+  free.bytes += std::min(room_.ballast_.measure(), UINT64_MAX - free.bytes);
   room_.reserved_.erase(this);
-  Need kept;
-  for (const auto& [reservation, reserved] : room_.reserved_) kept += reserved;
+  Need kept = room_.reserved();
   if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
 
   if (need.inodes > 0 && need.inodes + kept.inodes > free.inodes) {
@@ -74,6 +106,7 @@ void Room::Reservation::use(std::uint64_t disk_bytes) {
   if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
     own->second.disk_bytes -= std::min(own->second.disk_bytes, disk_bytes);
   }
+  if (room_.ballast_.bytes() > room_.reserved().disk_bytes) room_.fit_ballast();
 }
 
 }  // namespace kestrel::store

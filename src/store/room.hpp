@@ -2,12 +2,16 @@
 //
 // A version is fetched only while it has a reservation for all that it still needs. So of two that do not both fit, one
 // installs, and neither takes the last blocks from the peer's own records.
+//
+// A reservation binds no other program, which could leave several versions half done, each in the way of the others.
+// So while several are being staged, a ballast really takes the room for the rest of the one that needs least.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <mutex>
 
+#include "store/ballast.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::store {
@@ -24,10 +28,15 @@ struct Need {
 // Thread-safe.
 class Room {
  public:
-  Room(disk::FileSystem& disk, const Config& config) : disk_(disk), config_(config) {}
+  Room(disk::FileSystem& disk, const Config& config);
 
   // How often a version has not fitted. Every bundle then gives up its previous version.
   [[nodiscard]] std::uint64_t shortages() const { return shortages_; }
+
+  // At the start: the last process's ballast may be all the room that there is for the records.
+  void open();
+  // The peer is ending. The ballast stays for its next start.
+  void close() { closed_ = true; }
 
   // One version's share, which ends with this object.
   class Reservation {
@@ -40,21 +49,28 @@ class Room {
     // Takes the place of what was reserved. If it does not fit, this reserves nothing, fails with `no_space`, and says
     // how much to free. A version that has not `begun` must leave room for the records, which then grow into it.
     Status renew(const bundle::SignedHead& head, const Need& need, bool begun);
-    // That much of it has been written.
+    // That much of it is about to be written.
     void use(std::uint64_t disk_bytes);
 
    private:
+    Status take(const bundle::SignedHead& head, const Need& need, bool for_records);
+
     Room& room_;
   };
 
  private:
   [[nodiscard]] bool holds_records() const;
+  // These two need the mutex.
+  [[nodiscard]] Need reserved() const;
+  void fit_ballast();
 
   disk::FileSystem& disk_;
   const Config& config_;
   std::atomic<std::uint64_t> shortages_ = 0;
   std::mutex mutex_;
   std::map<const Reservation*, Need> reserved_;
+  Ballast ballast_;
+  std::atomic<bool> closed_ = false;
 };
 
 }  // namespace kestrel::store

@@ -109,9 +109,9 @@ void Stager::doubt(std::uint32_t segment) {
 
 Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
+  reservation_.use(footprint_.disk_bytes_of(segment));
   KESTREL_TRY(files_.write(segment, plain, origin));
   hold(segment);
-  reservation_.use(footprint_.disk_bytes_of(segment));
   unsynced_.push_back(segment);
   unsynced_bytes_ += plain.size();
   return {};

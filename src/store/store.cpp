@@ -39,7 +39,15 @@ class Store::Parts {
     for (const bundle::SignedHead& head : stuck_.heads()) heard_.push_back({head, Adopt{head}});
     lanes_.work.wake(look_job_);
     lanes_.work.wake(lanes_.work.add({[this](Time now) { return review_claim(now); }}));
+    lanes_.work.wake(lanes_.work.add({[this](Time /*now*/) {
+      room_.open();
+      return kNever;
+    }}));
   }
+
+  Parts(const Parts&) = delete;
+  Parts& operator=(const Parts&) = delete;
+  ~Parts() { room_.close(); }
 
   [[nodiscard]] const crypto::Secret& identity() const { return claim_.identity(); }
 

@@ -1,0 +1,78 @@
+"""Several downloads on one disk, which another program fills."""
+
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import expect, kestrel, known_bug, wait_until, write_random
+from mounted import mounted
+from small_disk import SmallDisk
+
+
+@pytest.fixture
+def source(fleet, tmp_path):
+    machine = fleet.machine()
+    for name, size in {"maps": 20_000_000, "books": 14_000_000}.items():
+        machine.publish(write_random(tmp_path / name / "data", size, name).parent, name)
+    return machine.start("--up", "20mbit")
+
+
+def begin_both(laptop, command):
+    laptop.launch(command)
+    laptop.wait_for("listening")
+    wait_until(lambda: sum(bundle["decoded_bytes"] > 0 for bundle in laptop.status()) == 2)
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_one_of_two_bundles_finishes_when_the_room_for_both_is_taken(fleet, source, stopped):
+    laptop = fleet.machine()
+    with SmallDisk(laptop.out, "60M") as disk:
+        command = [*disk.enter, *laptop.command(peers=[source])]
+        begin_both(laptop, command)
+        laptop.stop() if stopped else laptop.process.send_signal(signal.SIGSTOP)
+        assert not laptop.events("complete")
+        disk.fill()
+        assert shutil.disk_usage(disk.folder).free == 0
+        laptop.launch(command) if stopped else laptop.process.send_signal(signal.SIGCONT)
+        laptop.wait_for("complete")
+        disk.free()
+        wait_until(lambda: len(laptop.events("complete")) == 2)
+        assert not (disk.folder / ".kestrel/room").exists()
+        assert not any(event["bytes"] for event in laptop.events("discarded"))
+
+
+def test_two_bundles_that_just_fit_are_never_short_of_room(fleet, source):
+    laptop = fleet.machine()
+    with SmallDisk(laptop.out, "33M") as disk:
+        begin_both(laptop, [*disk.enter, *laptop.command(peers=[source])])
+        wait_until(lambda: len(laptop.events("complete")) == 2)
+        assert "full" not in laptop.log()
+
+
+def test_room_that_was_taken_is_given_back_when_both_are_withdrawn(fleet, source):
+    laptop = fleet.machine()
+    begin_both(laptop, laptop.command("--down", "8mbit", peers=[source]))
+    wait_until((laptop.out / ".kestrel/room").exists)
+    for name in ("maps", "books"):
+        kestrel("withdraw", name, "--key", fleet.key, *source.places[:6])
+    wait_until(lambda: len(laptop.events("withdrawn")) == 2)
+    wait_until(lambda: not (laptop.out / ".kestrel/room").exists())
+
+
+@known_bug("where no blocks can be taken ahead, two half-fetched bundles both wait when their room is taken")
+def test_one_of_two_bundles_finishes_on_exfat_when_the_room_for_both_is_taken(fleet, tmp_path):
+    source, laptop = fleet.machine(), fleet.machine()
+    for name in ("maps", "books"):
+        for number in range(30):
+            write_random(tmp_path / name / str(number), 200_000, f"{name} {number}")
+        source.publish(tmp_path / name, name)
+    source.start("--up", "5mbit")
+    with mounted("exfat", laptop.out):
+        begin_both(laptop, laptop.command(peers=[source]))
+        laptop.stop()
+        subprocess.run(["sh", "-c", 'cat /dev/zero > "$0"', laptop.out / "film"], capture_output=True, check=False)
+        laptop.start(peers=[source])
+        wait_until(lambda: laptop.events("complete") or laptop.log().count("is too full") >= 2)
+        laptop.stop()
+    expect(laptop.events("complete"), "neither has room to finish")
