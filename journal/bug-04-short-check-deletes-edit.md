@@ -19,8 +19,7 @@ now made against bytes that have just passed the newest version's signed hash.
 
 **Cost.** Small files are hashed twice, once for each version, and the state folder grows by about 32 bytes a file. Older
 releases ignore the new record. In a tree that an older release replaced, the neighbours of an edited file may go to `_aside`
-too. A machine that has no record of a version, such as the publisher of one from before this fix, still names files by the
-short check, and misses one in 65,536. It deletes nothing on that.
+too.
 
 **Wrong guess.** I first deleted the comparison with the installed file altogether. Two tests showed that this sets aside sound
 files after a bad sector or the loss of the state folder.
@@ -28,7 +27,8 @@ files after a bad sector or the loss of the state folder.
 **Later.** A peer that serves a version in place now makes the record too, so a publisher gains it at its first start after the upgrade.
 The test is `test_a_publishers_peer_makes_the_record_that_an_earlier_release_did_not_keep`.
 
-**What cannot be fixed.** If two files of one segment are changed before that, their signed bytes are gone. All that is left is a hash of the whole
-segment, which fails on account of either, and 16 bits for each file. A changed file that passes those looks just like an unchanged one.
-To list every neighbour would name up to hundreds of unchanged files at each such change. The verdict of `verify`, and whether `publish` makes a
-version, never depend on it. It is an expected failure in `tests/system/test_open_trees.py`.
+**Where the record is missing.** If two files of one segment are changed before that, their signed bytes are gone. All that is left is a hash of the whole
+segment, which fails on account of either, and 16 bits for each file. A changed file that passes those looks just like an unchanged one, and was left off
+the lists without a word. Both commands now say what they cannot tell: `publish` lists the other files of a failed segment as `maybe_changed`, and
+`verify` gives them as a problem. They are not put among the changed ones, since there can be hundreds, and nearly all are unchanged.
+The test is `test_files_that_nothing_can_clear_are_named_as_such`. The cost is a longer list, at the first `publish` after the upgrade.

@@ -55,6 +55,13 @@ std::vector<std::uint32_t> damaged_entries(const Index& index, std::uint32_t seg
   return failed.empty() ? all : failed;
 }
 
+std::vector<std::uint32_t> doubtful_entries(const Index& index, std::uint32_t segment) {
+  std::vector<std::uint32_t> entries;
+  if (index.slice_hashes.contains(segment)) return entries;
+  for (const Slice& slice : index.slices(segment)) entries.push_back(slice.entry);
+  return entries;
+}
+
 Result<SharedBytes> read_segment(disk::FileSystem& disk, const std::string& top, const Index& index,
                                  std::uint32_t segment) {
   const Segment& wanted = index.segments[segment];

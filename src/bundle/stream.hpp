@@ -24,6 +24,9 @@ std::vector<crypto::Hash> hash_slices(const std::vector<Slice>& slices, ByteView
 // The entries to blame for bytes that failed their segment's hash: at least one, and exactly the right ones if the
 // index has that segment's slice_hashes. Without them it misses one in 65,536.
 std::vector<std::uint32_t> damaged_entries(const Index& index, std::uint32_t segment, ByteView plain);
+// The entries of a failed segment that nothing can clear: all of them, unless the index has its slice_hashes.
+// Whoever lists the damaged ones must say that the rest may be so too.
+std::vector<std::uint32_t> doubtful_entries(const Index& index, std::uint32_t segment);
 
 // A segment's plain bytes, which have passed their hash. Otherwise fails with `damaged` and names its files.
 Result<SharedBytes> read_segment(disk::FileSystem& disk, const std::string& top, const Index& index,

@@ -27,14 +27,18 @@ void say_changes(Screen& screen, const release::Published& published, bool all) 
       "{}: {} added, {} changed, {} removed. New content: {}.",
       published.compared_number ? fmt::format("Files since v{}", *published.compared_number) : "Files",
       changes.added.size(), changes.changed.size(), changes.removed.size(), size_text(published.new_bytes)));
-  for (const auto& [verb, paths] : {std::pair{"added", &changes.added}, std::pair{"changed", &changes.changed},
-                                    std::pair{"removed", &changes.removed}}) {
+  for (const auto& [verb, paths] :
+       {std::pair{"added", &changes.added}, std::pair{"changed", &changes.changed},
+        std::pair{"removed", &changes.removed}, std::pair{"unsure", &changes.maybe_changed}}) {
     const std::size_t shown = all ? paths->size() : std::min(paths->size(), kPathsShownMax);
     for (const std::string& path : std::span(*paths).first(shown)) {
       screen.say(fmt::format("  {:7} {}", verb, path == "." ? published.head.name : path));
     }
     if (shown < paths->size()) screen.say(fmt::format("  {:7} and {} more", verb, paths->size() - shown));
   }
+  if (changes.maybe_changed.empty()) return;
+  screen.say(fmt::format("The unsure files may have changed too, since this machine has no hash of each file of v{}.",
+                         published.compared_number.value_or(0)));
 }
 
 }  // namespace
@@ -89,6 +93,7 @@ Exit Signing::report(Screen& screen, const std::string& event, const release::Pu
                  {"compared_with", published.compared_number ? JsonValue(*published.compared_number) : JsonValue()},
                  {"added", published.changes.added},
                  {"changed", published.changes.changed},
+                 {"maybe_changed", published.changes.maybe_changed},
                  {"removed", published.changes.removed}});
   screen.result(fields, "");
 

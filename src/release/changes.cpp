@@ -25,7 +25,12 @@ std::string listed_path(const bundle::Tree& tree, std::uint32_t i) { return i ==
 class Comparison {
  public:
   Comparison(disk::FileSystem& disk, const std::string& top, const bundle::Index& index, const bundle::Index& old)
-      : disk_(disk), top_(top), index_(index), old_(old), changed_(old.tree.entries().size()) {
+      : disk_(disk),
+        top_(top),
+        index_(index),
+        old_(old),
+        changed_(old.tree.entries().size()),
+        doubtful_(changed_.size()) {
     const std::vector<Entry>& entries = index.tree.entries();
     std::map<std::pair<std::uint32_t, std::string_view>, std::uint32_t> by_place;
     for (std::uint32_t i = 0; i < entries.size(); ++i) by_place[{entries[i].parent, entries[i].name}] = i;
@@ -54,6 +59,7 @@ class Comparison {
     }
     if (was.matches(plain)) return {};
     for (const std::uint32_t entry : bundle::damaged_entries(old_, segment, plain)) changed_[entry] = true;
+    for (const std::uint32_t entry : bundle::doubtful_entries(old_, segment)) doubtful_[entry] = true;
     return {};
   }
 
@@ -72,6 +78,7 @@ class Comparison {
       ++changes.old_items;
       if (now == nullptr) changes.removed.push_back(listed_path(old_.tree, i));
       if (now != nullptr && changed_[i]) changes.changed.push_back(listed_path(old_.tree, i));
+      if (now != nullptr && !changed_[i] && doubtful_[i]) changes.maybe_changed.push_back(listed_path(old_.tree, i));
     }
     if (cut_bytes <= kEditBytesMax) changes.kept_bytes += cut_bytes;
     for (std::uint32_t i = 0; i < inherited.size(); ++i) {
@@ -106,7 +113,7 @@ class Comparison {
   const bundle::Index &index_, &old_;
   // For each old entry.
   std::vector<const Entry*> successors_;  // what has its path now, if that is a folder where it was one
-  std::vector<std::atomic<bool>> changed_;
+  std::vector<std::atomic<bool>> changed_, doubtful_;
 };
 
 }  // namespace

@@ -10,6 +10,8 @@ namespace kestrel::release {
 struct Changes {
   // Files, links and empty folders, in order. Paths are relative to the top, which is itself ".".
   std::vector<std::string> added, changed, removed;
+  // Small files beside a changed one, if the old version has no slice_hashes to clear them.
+  std::vector<std::string> maybe_changed;
   std::uint64_t old_items = 0;   // of those three kinds
   std::uint64_t kept_bytes = 0;  // the part of the old version's size that is still there under the same paths
 

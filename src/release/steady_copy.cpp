@@ -11,7 +11,7 @@ constexpr int kReadsMax = 3;
 
 Status as_status(const std::vector<Difference>& differences) {
   for (const auto& [kind, path, detail] : differences) {
-    if (kind == Difference::Kind::extra) continue;
+    if (kind == Difference::Kind::extra || kind == Difference::Kind::doubtful) continue;
     return failure(Error::Kind::damaged, "{}: {}", bundle::shown(path), detail.empty() ? "it is missing" : detail);
   }
   return {};

@@ -1,10 +1,12 @@
 #include "release/verify.hpp"
 
 #include <mutex>
+#include <set>
 
 #include "base/bitmap.hpp"
 #include "bundle/names.hpp"
 #include "bundle/scan.hpp"
+#include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "release/select.hpp"
@@ -20,6 +22,7 @@ using bundle::Entry;
 using Place = store::VersionStatus::Place;
 
 constexpr std::uint32_t kRunsPerBatch = 64;
+constexpr std::size_t kDoubtfulNamedMax = 8;
 constexpr Duration kPause = 100ms;
 constexpr Duration kLeasePatience = 60s;  // the kernel takes a lease away after 45 s
 constexpr int kAttemptsMax = 20;          // for a bundle that is replaced while it is read
@@ -70,17 +73,21 @@ class Comparison {
     }
     const std::scoped_lock lock(mutex_);
     if (!checks) unchecked_.try_emplace(index_.slices(first).front().entry, checks.error().message);
-    for (const store::SegmentCheck& check : checks.value_or(std::vector<store::SegmentCheck>{})) note(check);
+    for (std::uint32_t segment = first; checks && segment < end; ++segment) note(segment, (*checks)[segment - first]);
   }
 
   std::vector<Difference> take() {
     for (auto& [entry, reason] : unchecked_) note(entry, Difference::Kind::unchecked, std::move(reason));
+    for (const std::uint32_t entry : doubtful_) note(entry, Difference::Kind::doubtful, "it may differ");
     std::ranges::sort(differences_, {}, &Difference::path);
     return std::move(differences_);
   }
 
  private:
-  void note(const store::SegmentCheck& check) {
+  void note(std::uint32_t segment, const store::SegmentCheck& check) {
+    if (!check.flaws.empty()) {
+      for (const std::uint32_t entry : bundle::doubtful_entries(index_, segment)) doubtful_.insert(entry);
+    }
     for (const store::Flaw& flaw : check.flaws) {
       note(flaw.entry, Difference::Kind::differs,
            flaw.detail.empty() ? "its content is not what was signed" : flaw.detail);
@@ -141,6 +148,7 @@ class Comparison {
   Bitmap named_;  // entries that a difference names, and all beneath them
   std::vector<Difference> differences_;
   std::map<std::uint32_t, std::string> unchecked_;  // by entry
+  std::set<std::uint32_t> doubtful_;
 };
 
 // Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come
@@ -177,6 +185,15 @@ void add_problem(Verdict& verdict, const std::string& problem) {
   verdict.problem += (verdict.problem.empty() || problem.empty() ? "" : "; ") + problem;
 }
 
+std::string describe_doubtful(const std::vector<std::string>& paths) {
+  std::string named;
+  for (const std::string& path : std::span(paths).first(std::min(paths.size(), kDoubtfulNamedMax))) {
+    named += (named.empty() ? "" : ", ") + bundle::shown(path);
+  }
+  if (paths.size() > kDoubtfulNamedMax) named += fmt::format(" and {} more", paths.size() - kDoubtfulNamedMax);
+  return fmt::format("{} may differ too, since this machine has no hash of each file of this version", named);
+}
+
 Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subject& subject) {
   const store::VersionStatus& newest = subject.newest;
   const bundle::SignedHead& head = subject.path.empty() ? newest.head : subject.version->head;
@@ -204,13 +221,17 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
     return verdict;
   }
   bool unchecked = false;
+  std::vector<std::string> doubtful;
   for (Difference& found : compare(disk, verdict.path, *index, request.parallel, request.progress, request.pause)) {
     if (found.kind == Difference::Kind::unchecked) {
       if (!std::exchange(unchecked, true)) add_problem(verdict, "not every byte could be checked: " + found.detail);
+    } else if (found.kind == Difference::Kind::doubtful) {
+      doubtful.push_back(std::move(found.path));
     } else if (found.kind != Difference::Kind::extra || subject.version->place != Place::published) {
       verdict.differences.push_back(std::move(found));  // a publisher's folder may hold what publish left out
     }
   }
+  if (!doubtful.empty()) add_problem(verdict, describe_doubtful(doubtful));
   return verdict;
 }
 
@@ -243,7 +264,7 @@ Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subj
 }  // namespace
 
 std::string_view to_string(Difference::Kind kind) {
-  constexpr std::array<std::string_view, 4> kNames{"missing", "extra", "differs", "unchecked"};
+  constexpr std::array<std::string_view, 5> kNames{"missing", "extra", "differs", "unchecked", "doubtful"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 

@@ -14,6 +14,7 @@ struct Difference {
     extra,
     differs,
     unchecked,  // nothing is known against the file, but some of it could not be read from the medium
+    doubtful,   // it shares a failed segment with a file that differs, and the index has no hash to clear it
   };
   Kind kind;
   std::string path;    // raw bytes, starting with the bundle's own path: print it with bundle::shown
@@ -49,7 +50,7 @@ struct Verdict {
   std::optional<bundle::Head> head;
   std::string path;
   std::string problem;                  // what else is wrong, such as that the newest version is not all here
-  std::vector<Difference> differences;  // none is `unchecked`: that is a problem
+  std::vector<Difference> differences;  // none is `unchecked` or `doubtful`: those are problems
 
   // An extra file is no fault: programs leave caches beside what they read.
   [[nodiscard]] std::size_t faults() const {

@@ -45,6 +45,20 @@ Status copy_tree(disk::FileSystem& disk, const std::string& from, const std::str
   return disk.sync_folder(to);
 }
 
+// An overlay copies a file of its lower layer when that is renamed, which takes time and room. So it does when the file
+// gets a second name, and that takes nothing out of the folder.
+Status copy_up(disk::FileSystem& disk, const std::string& folder, const std::string& spare) {
+  Status copied = disk::remove_tree(disk, spare);
+  any_file(disk, folder, [&](const std::string& path, const disk::Stat& /*stat*/) {
+    const Status linked = copied ? disk.make_hard_link(spare, path) : copied;
+    if (linked) copied = disk.remove(spare);
+    if (!linked && (linked.error().kind == Error::Kind::no_space || linked.error().kind == Error::Kind::io))
+      copied = linked;
+    return !copied;
+  });
+  return copied;
+}
+
 // A folder that cannot be listed was moved whole.
 // NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path
 Status sync_folders(disk::FileSystem& disk, const std::string& folder) {
@@ -56,18 +70,8 @@ Status sync_folders(disk::FileSystem& disk, const std::string& folder) {
   return disk.sync_folder(folder);
 }
 
-}  // namespace
-
-std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
-  auto numbered = by_number(disk, out, bundle_name);
-  std::vector<std::string> folders;
-  folders.reserve(numbered.size());
-  for (auto& [number, folder] : numbered) folders.push_back(std::move(folder));
-  return folders;
-}
-
 // NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path
-Status move_tree(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+Status move_pieces(disk::FileSystem& disk, const std::string& from, const std::string& to, bool is_top) {
   const disk::Stat moved = KESTREL_TRY(disk.stat(from));
   if (moved.kind == disk::Kind::folder) KESTREL_TRY(disk::check_not_mounted(disk, from));
   if (KESTREL_TRY(exists(disk, to))) {
@@ -80,19 +84,34 @@ Status move_tree(disk::FileSystem& disk, const std::string& from, const std::str
         moved.device != KESTREL_TRY(disk.stat(disk::parent_of(to))).device) {
       return renamed;
     }
+    if (is_top) KESTREL_TRY(copy_up(disk, from, to + std::string(paths::kPartSuffix)));
     KESTREL_TRY(disk.make_private_folder(to));
     std::ignore = disk.set_group(to, moved.group);
     std::ignore = disk.set_folder_mode(to, moved.mode | 0700);
     KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
   }
   for (const disk::Entry& entry : KESTREL_TRY(disk.list(from))) {
-    Status piece = move_tree(disk, disk::join(from, entry.name), disk::join(to, entry.name));
+    Status piece = move_pieces(disk, disk::join(from, entry.name), disk::join(to, entry.name), false);
     if (piece) continue;
     std::ignore = disk.remove(to);  // if it is empty, or each attempt would find the name taken
     return piece;
   }
   KESTREL_TRY(disk.sync_folder(to));
   return disk.remove(from);
+}
+
+}  // namespace
+
+std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name) {
+  auto numbered = by_number(disk, out, bundle_name);
+  std::vector<std::string> folders;
+  folders.reserve(numbered.size());
+  for (auto& [number, folder] : numbered) folders.push_back(std::move(folder));
+  return folders;
+}
+
+Status move_tree(disk::FileSystem& disk, const std::string& from, const std::string& to) {
+  return move_pieces(disk, from, to, true);
 }
 
 Aside::Aside(const Context& context, std::string bundle_name, std::string top)

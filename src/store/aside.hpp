@@ -10,8 +10,8 @@ namespace kestrel::store {
 // The folders that hold what was set aside from one bundle, oldest first. None if they cannot be listed.
 std::vector<std::string> list_aside(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
 
-// Moves a file, link or folder. A folder that cannot be renamed, as in an overlay's lower layer, goes piece by piece.
-// Fails with `exists` rather than replace anything. The caller syncs.
+// Moves a file, link or folder. A folder that cannot be renamed, as in an overlay's lower layer, goes piece by piece,
+// once all its files are in the upper layer. Fails with `exists` rather than replace anything. The caller syncs.
 Status move_tree(disk::FileSystem& disk, const std::string& from, const std::string& to);
 
 class Aside {

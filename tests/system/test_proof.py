@@ -114,3 +114,24 @@ def test_a_publishers_peer_makes_the_record_that_an_earlier_release_did_not_keep
     first.write_bytes(with_same_short_check(first.read_bytes()))
     second.write_bytes(b"b" * 30)
     assert office.publish(tmp_path / "files")["changed"] == ["a", "b"]
+
+
+@pytest.mark.parametrize("has_hashes", [False, True])
+def test_files_that_nothing_can_clear_are_named_as_such(fleet, tmp_path, has_hashes):
+    """Earlier releases kept no record `slices`."""
+    first, second, _ = (write_random(tmp_path / "files" / name, 30, seed=name) for name in "abc")
+    office = fleet.machine()
+    office.publish(tmp_path / "files")
+    if not has_hashes:
+        [record] = office.state.glob("versions/*/slices")
+        record.unlink()
+    first.write_bytes(with_same_short_check(first.read_bytes()))
+    second.write_bytes(b"b" * 30)
+    certain, unsure = (["a", "b"], []) if has_hashes else (["b"], ["a", "c"])
+
+    output = office.verify("--json", code=1).stdout
+    assert [os.path.basename(event["path"]) for event in events_in(output, "mismatch")] == certain
+    [verdict] = events_in(output, "verdict")
+    assert re.findall(r'/files/(\w)"', verdict["problem"]) == unsure
+    published = office.publish(tmp_path / "files")
+    assert (published["changed"], published["maybe_changed"]) == (certain, unsure)
