@@ -1,4 +1,4 @@
-// Finds where archives and compressed files seem to lie inside other data, such as a disk image.
+// Finds where packed data seems to start, at any place of any file.
 #pragma once
 
 #include <optional>
@@ -8,14 +8,14 @@
 namespace kestrel::release {
 
 struct Embedded {
-  enum class Kind : std::uint8_t { gzip, bzip2, xz, zstd, lz4, zip_member, seven_zip, zlib };
+  enum class Kind : std::uint8_t { deflate, bzip2, xz, zstd, lz4, zip_member, seven_zip, base64 };
   Kind kind;
   std::size_t start;
-  std::optional<std::size_t> size;  // only where its decoder would take what follows for damage, or must seek
+  std::size_t size = 0;  // of a 7z, whose reader must seek. It may pass the end of the bytes
 };
 
-// The first that starts in [from, to). It goes by a few bytes, so some are none. A zip or 7z header is checked further,
-// since one that cannot be read stops a publication. The size of a 7z may pass the end of `bytes`.
-std::optional<Embedded> find_embedded(ByteView bytes, std::size_t from, std::size_t to);
+// The first that starts in [0, to). It goes by a few bytes, so some are none. A zip or 7z header is checked further,
+// since one that cannot be read stops a publication.
+std::optional<Embedded> find_embedded(ByteView bytes, std::size_t to);
 
 }  // namespace kestrel::release

@@ -16,6 +16,7 @@ constexpr std::array<char, 256> kMeanings = [] {
   for (const char letter : std::string_view("0123456789+/")) meanings[letter] = letter;
   for (char letter = 'a'; letter <= 'z'; ++letter) meanings[letter] = meanings[letter - 'a' + 'A'] = letter;
   meanings[0] = meanings['\r'] = meanings['\n'] = meanings[' '] = meanings['\t'] = meanings['\\'] = kFiller;
+  meanings['#'] = meanings['>'] = kFiller;  // they begin the lines of a comment or a quotation
   return meanings;
 }();
 
@@ -41,11 +42,13 @@ std::string base64_letters(ByteView bytes) {
 
 void SecretFinder::add(ByteView secret) {
   const std::string hex = to_hex(secret);
-  std::string wide;
-  for (const char digit : hex) wide += {'\0', digit};
-  wide.erase(0, 1);  // what is left is common to both byte orders
+  const auto widened = [&](std::size_t nuls) {
+    std::string wide;
+    for (const char digit : hex) wide += std::string(nuls, '\0') + digit;
+    return wide.substr(nuls);  // what is left is common to both byte orders
+  };
   forms_.push_back(hex);
-  for (const std::string& text : {hex, wide}) {
+  for (const std::string& text : {hex, widened(1), widened(3)}) {
     for (std::size_t skip = 0; skip < 3; ++skip) forms_.push_back(base64_letters(as_bytes(text).subspan(skip)));
   }
   shortest_ = std::min(shortest_, hex.size());

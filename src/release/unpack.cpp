@@ -5,9 +5,7 @@
 #include <cstdio>
 #include <utility>
 
-#include "release/embedded.hpp"
-#include "release/zlib_stream.hpp"
-#include "release/zstd_stream.hpp"
+#include "release/decoders.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -17,9 +15,8 @@ constexpr int kLayersMax = 16;
 constexpr std::uint64_t kAllowedBytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t kAllowedGrowth = 100'000;  // zstd shrinks a blank disk image some 30,000 times
 constexpr std::uint64_t kHeaderBytes = 512, kAttemptBytes = 4 << 10;  // what each counts as
-constexpr std::size_t kWindowBytes = 4 << 20;
-constexpr std::size_t kHeldBytesMax = 256 << 20;  // of a 7z archive inside another, whose reader must seek
-constexpr std::size_t kSignatureBytes = 32;
+constexpr std::size_t kWindowBytes = 1 << 20, kHeaderBytesMax = 128 << 10;
+constexpr std::size_t kHeldBytesMax = 256 << 20;  // of a 7z archive inside packed data, since its reader must seek
 
 using Archive = std::unique_ptr<archive, decltype(&archive_read_free)>;
 
@@ -84,7 +81,7 @@ class FileStream final : public SeekableStream {
 // The part of a stream that is in memory. Places count from the start of the stream.
 class Window {
  public:
-  Window(Bytes start, Stream& rest) : bytes_(std::move(start)), rest_(rest) {}
+  explicit Window(Stream& rest) : rest_(rest) {}
 
   // Reads on until it has `count` bytes from `at`, or the stream ends. It gives all that it has from there.
   ByteView from(std::uint64_t at, std::size_t count) {
@@ -146,7 +143,7 @@ struct Walk {
   void note_failure(archive* reader) {
     const char* error = archive_error_string(reader);
     if (error == nullptr) return;
-    for (const char* limit : {"ZIP compression method", "codec ID", "many filters", "memory"}) {
+    for (const char* limit : {"ZIP compression method", "codec ID", "many filters", "memory", "Truncated lzma"}) {
       if (std::string_view(error).find(limit) != std::string_view::npos) obstacle = error;
     }
   }
@@ -166,18 +163,21 @@ class MemberStream final : public Stream {
       if (result < ARCHIVE_OK) walk_.note_failure(from_);
       // A warning, as of a wrong checksum, may come with bytes.
       ended_ = result != ARCHIVE_OK;
+      is_whole_ = result == ARCHIVE_EOF;
       if (ended_ && (result != ARCHIVE_WARN || data == nullptr)) return {};
     }
     return {static_cast<const std::uint8_t*>(data), size};
   }
 
+  [[nodiscard]] bool is_whole() const { return is_whole_; }
+
  private:
   archive* from_;
   Walk& walk_;
-  bool ended_ = false;
+  bool ended_ = false, is_whole_ = false;
 };
 
-// What has been unpacked. All that is read of it is searched, whether or not it is an archive itself.
+// What has been unpacked. All that is read of it is searched.
 class SearchedStream final : public Stream {
  public:
   SearchedStream(Stream& from, Walk& walk) : from_(from), walk_(walk) {}
@@ -189,19 +189,7 @@ class SearchedStream final : public Stream {
     window_.insert(window_.end(), block.begin(), block.end());
     walk_.found = walk_.found || walk_.search.finds(window_);
     walk_.spend(block.size());
-    if (keeps_start_ && start_.size() < kWindowBytes) start_.insert(start_.end(), block.begin(), block.end());
     return block;
-  }
-
-  // What has been read so far. To find that it is no archive takes far less than is kept.
-  Bytes take_start() {
-    keeps_start_ = false;
-    return std::move(start_);
-  }
-
-  void drain() {
-    while (!next().empty()) {
-    }
   }
 
  private:
@@ -209,20 +197,12 @@ class SearchedStream final : public Stream {
 
   Stream& from_;
   Walk& walk_;
-  Bytes window_, start_;
-  bool keeps_start_ = true;
+  Bytes window_;
 };
 
-// Each is named, since some of libarchive's others start programs. The two are used apart, so that all of a compressed
-// file is searched even if a format misreads it, as tar does one that starts with zeros.
 using Support = int (*)(archive*);
-constexpr std::array<Support, 6> kCompressions{archive_read_support_filter_gzip, archive_read_support_filter_bzip2,
-                                               archive_read_support_filter_xz,   archive_read_support_filter_zstd,
-                                               archive_read_support_filter_lz4,  archive_read_support_format_raw};
-constexpr std::array<Support, 4> kFormats{archive_read_support_format_tar, archive_read_support_format_cpio,
-                                          archive_read_support_format_zip, archive_read_support_format_7zip};
 
-Archive open(Stream& stream, std::span<const Support> supports, bool seekable, Walk& walk) {
+Archive open(Stream& stream, std::initializer_list<Support> supports, bool seekable, Walk& walk) {
   Archive reader(archive_read_new(), archive_read_free);
   for (const Support support : supports) support(reader.get());
   archive_read_set_callback_data(reader.get(), &stream);
@@ -241,117 +221,81 @@ Archive open(Stream& stream, std::span<const Support> supports, bool seekable, W
   return {nullptr, archive_read_free};
 }
 
-// Each returns how much of the stream it has read, which is 0 if that is not what it looks for.
-std::uint64_t search_content(Stream& stream, Walk& walk, int layer);
-enum class Reading : std::uint8_t { seeking, in_order, first_member };
-std::uint64_t search_members(Stream& stream, Walk& walk, int layer, Reading reading);
-std::uint64_t search_zlib(Stream& stream, Walk& walk, int layer);
+void search_within(Stream& stream, FileStream* file, Walk& walk, int layer);
 
-std::uint64_t bytes_read(const Archive& reader) {
-  return std::max<la_int64_t>(archive_filter_bytes(reader.get(), -1), 1);
+void search_output(Stream& unpacked, Walk& walk, int layer) {
+  SearchedStream searched(unpacked, walk);
+  if (layer < kLayersMax) return search_within(searched, nullptr, walk, layer);
+  if (!searched.next().empty()) walk.obstacle = "its archives lie too deep within each other";
 }
 
-// What lies at that place of the window. `file` is the window's stream, if that is a file.
+void search_7z(Stream& whole, Walk& walk, int layer) {
+  const Archive reader = open(whole, {archive_read_support_format_7zip}, true, walk);
+  for (archive_entry* entry = nullptr; reader && !walk.over(); walk.spend(kHeaderBytes)) {
+    const int result = archive_read_next_header(reader.get(), &entry);
+    if (result == ARCHIVE_FATAL) walk.note_failure(reader.get());
+    if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) break;
+    MemberStream member(reader.get(), walk);
+    if (result == ARCHIVE_OK || result == ARCHIVE_WARN) search_output(member, walk, layer);
+  }
+}
+
+// This and the next return how many bytes need no other look. A zip's next member is found by its own header.
+std::uint64_t search_one_member(Stream& packed, Embedded::Kind kind, Walk& walk, int layer) {
+  const bool is_zip = kind == Embedded::Kind::zip_member;
+  const Support filter =
+      kind == Embedded::Kind::lz4 ? archive_read_support_filter_lz4 : archive_read_support_filter_bzip2;
+  const Archive reader = is_zip ? open(packed, {archive_read_support_format_zip_streamable}, false, walk)
+                                : open(packed, {filter, archive_read_support_format_raw}, false, walk);
+  if (!reader || (!is_zip && archive_filter_count(reader.get()) == 1)) return 0;
+  archive_entry* entry = nullptr;
+  if (archive_read_next_header(reader.get(), &entry) < ARCHIVE_WARN) {
+    walk.note_failure(reader.get());
+    return 0;
+  }
+  MemberStream member(reader.get(), walk);
+  search_output(member, walk, layer);
+  return member.is_whole() ? std::max<la_int64_t>(archive_filter_bytes(reader.get(), -1), 0) : 0;
+}
+
+// `file` is the window's stream, if that is a file.
 std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& window, FileStream* file, Walk& walk,
                            int layer) {
-  using Kind = Embedded::Kind;
   walk.spend(kAttemptBytes);
-  if (found.kind == Kind::seven_zip && file != nullptr) {
+  if (found.kind != Embedded::Kind::seven_zip) {
+    OnwardStream onward(window, at);
+    const std::unique_ptr<Decoder> decoder = Decoder::of(found.kind, onward);
+    if (!decoder) return search_one_member(onward, found.kind, walk, layer);
+    search_output(*decoder, walk, layer);
+    if (decoder->lacked_memory()) walk.obstacle = "there is too little memory to unpack it";
+    return decoder->packed_bytes();
+  }
+  if (file != nullptr) {
     FileStream whole = file->from(at);
-    const std::uint64_t read = search_members(whole, walk, layer, Reading::seeking);
+    search_7z(whole, walk, layer);
     if (!whole.status) file->status = whole.status;
-    return read;
+  } else if (found.size > kHeldBytesMax) {
+    walk.obstacle = "it has a 7z archive of over 256 MiB inside another archive";
+  } else {
+    MemoryStream whole(window.from(at, found.size));
+    search_7z(whole, walk, layer);
   }
-  if (found.size) {
-    if (*found.size > kHeldBytesMax) walk.obstacle = "it has a 7z archive of over 256 MiB inside another archive";
-    if (walk.over()) return 0;
-    const ByteView held = window.from(at, *found.size);
-    MemoryStream whole(held.first(std::min(held.size(), *found.size)));
-    return found.kind == Kind::seven_zip ? search_members(whole, walk, layer, Reading::seeking)
-                                         : search_content(whole, walk, layer);
-  }
-  OnwardStream onward(window, at);
-  if (found.kind == Kind::zlib) return search_zlib(onward, walk, layer);
-  // The zip reader would look for the next member in all that follows. That is found by its own header instead.
-  return found.kind == Kind::zip_member ? search_members(onward, walk, layer, Reading::first_member)
-                                        : search_content(onward, walk, layer);
+  return 0;
 }
 
-// For data that is no archive itself, but may have some inside. `start` has what was taken from the stream already.
-void search_embedded(Bytes start, Stream& stream, FileStream* file, Walk& walk, int layer) {
-  Window window(std::move(start), stream);
-  for (std::uint64_t at = 0; layer + 1 < kLayersMax && !walk.over();) {
+// Reads all of the stream. What only holds files, as a tar or a disk image does, needs no reader of its own.
+void search_within(Stream& stream, FileStream* file, Walk& walk, int layer) {
+  Window window(stream);
+  for (std::uint64_t at = 0; !walk.over();) {
     window.pass(at);
-    const ByteView ahead = window.from(at, 2 * kWindowBytes);
+    const ByteView ahead = window.from(at, 2 * kHeaderBytesMax);
     if (ahead.empty()) return;
-    const std::size_t span = std::min(ahead.size(), kWindowBytes);
-    const std::optional<Embedded> found = find_embedded(ahead, 0, span);
+    const std::size_t span = std::min(ahead.size(), kHeaderBytesMax);
+    const std::optional<Embedded> found = find_embedded(ahead, span);
     at += found ? found->start : span;
     if (found) at += std::max<std::uint64_t>(search_found(*found, at, window, file, walk, layer + 1), 1);
     at = std::max(at, window.begin());
   }
-}
-
-void finish(SearchedStream& member, bool was_unpacked, Walk& walk, int layer) {
-  if (layer + 1 >= kLayersMax) walk.obstacle = "its archives lie too deep within each other";
-  if (!was_unpacked) search_embedded(member.take_start(), member, nullptr, walk, layer);
-  member.drain();
-}
-
-std::uint64_t search_members(Stream& stream, Walk& walk, int layer, Reading reading) {
-  const bool seeks = reading == Reading::seeking;  // a 7z needs that, and is otherwise left to search_embedded
-  const Archive reader = open(stream, std::span(kFormats).first(kFormats.size() - (seeks ? 0 : 1)), seeks, walk);
-  archive_entry* entry = nullptr;
-  std::uint64_t read = 0;
-  while (reader && !walk.over()) {
-    const int result = archive_read_next_header(reader.get(), &entry);
-    if (result == ARCHIVE_FATAL) walk.note_failure(reader.get());
-    if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) break;
-    walk.spend(kHeaderBytes);
-    if (result == ARCHIVE_OK || result == ARCHIVE_WARN) {
-      MemberStream unpacked(reader.get(), walk);
-      SearchedStream member(unpacked, walk);
-      finish(member, layer + 1 < kLayersMax && search_content(member, walk, layer + 1) > 0, walk, layer);
-      read = bytes_read(reader);
-    }
-    if (reading == Reading::first_member) break;
-  }
-  return read;
-}
-
-// Most are none, and fail within a few bytes.
-std::uint64_t search_zlib(Stream& stream, Walk& walk, int layer) {
-  ZlibStream unpacked(stream);
-  SearchedStream plain(unpacked, walk);
-  finish(plain, false, walk, layer);
-  if (unpacked.lacked_memory()) walk.obstacle = "there is too little memory to unpack it";
-  return unpacked.packed_bytes();
-}
-
-bool begins_as(const PeekedStream& stream, Embedded::Kind kind) {
-  const auto found = find_embedded(stream.start(), 0, 1);
-  return found && found->kind == kind;
-}
-
-std::uint64_t search_content(Stream& stream, Walk& walk, int layer) {
-  PeekedStream packed(stream, kSignatureBytes);
-  std::optional<ZstdStream> zstd;
-  if (begins_as(packed, Embedded::Kind::zstd)) zstd.emplace(packed);
-  const auto search = [&]() -> std::uint64_t {
-    const Archive reader = open(zstd ? static_cast<Stream&>(*zstd) : packed, kCompressions, false, walk);
-    archive_entry* entry = nullptr;
-    if (!reader || archive_read_next_header(reader.get(), &entry) != ARCHIVE_OK) return 0;
-    const bool compressed = zstd || archive_filter_count(reader.get()) > 1;
-    if (!compressed && stream.seek(0, SEEK_SET) == 0) return search_members(stream, walk, layer, Reading::seeking);
-    MemberStream unpacked(reader.get(), walk);
-    if (!compressed) return search_members(unpacked, walk, layer, Reading::in_order);  // an outer stream searches it
-    SearchedStream member(unpacked, walk);
-    finish(member, search_members(member, walk, layer, Reading::in_order) > 0, walk, layer);
-    return zstd ? zstd->packed_bytes() : bytes_read(reader);
-  };
-  const std::uint64_t read = search();
-  if (zstd && zstd->lacked_memory()) walk.obstacle = "there is too little memory to unpack it";
-  return read;
 }
 
 }  // namespace
@@ -359,8 +303,7 @@ std::uint64_t search_content(Stream& stream, Walk& walk, int layer) {
 Result<Finding> search_unpacked(disk::File& file, std::uint64_t size, const Search& search) {
   FileStream stream(file, 0, size);
   Walk walk{search, kAllowedBytes + kAllowedGrowth * size};
-  if (search_content(stream, walk, 0) == 0 && stream.seek(0, SEEK_SET) == 0)
-    search_embedded({}, stream, &stream, walk, 0);
+  search_within(stream, &stream, walk, 0);
   KESTREL_TRY(stream.status);
   return Finding{walk.found, walk.obstacle};
 }

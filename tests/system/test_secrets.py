@@ -17,7 +17,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from harness import kestrel
+from harness import expect, kestrel, known_bug
 
 FILLER = random.Random(1).randbytes(300_000)
 NOISE = random.Random(2).randbytes(9_000_000)
@@ -32,8 +32,8 @@ def tarred(data):
     return made.getvalue()
 
 
-def zipped(data):
-    with zipfile.ZipFile(made := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
+def zipped(data, method=zipfile.ZIP_DEFLATED):
+    with zipfile.ZipFile(made := io.BytesIO(), "w", method) as archive:
         archive.writestr("logo", FILLER)
         archive.writestr("Schlüssel", data)
     return made.getvalue()
@@ -117,6 +117,20 @@ FORMS = {
     ],
     "git object in a tar.gz": [lambda data: zlib.compress(b"blob 99\0" + data * 5, 1), tarred, gzip.compress],
     "zip in a zlib stream": [lambda data: data * 5, zipped, lambda data: bytes(999) + data, zlib.compress, in_image],
+    "gz behind a tar": [lambda data: data * 5, gzip.compress, lambda data: tarred(b"") + data],
+    "zst behind a gz": [lambda data: data * 5, zstd_packed, lambda data: gzip.compress(FILLER) + data],
+    "gz before a zip": [lambda data: data * 5, gzip.compress, lambda data: b"!<arch>\n" + data + zipped(b"")],
+    "xz before other data": [lambda data: FILLER + data * 5, lzma.compress, tarred, lambda data: data + FILLER],
+    "base64 of a tar.gz in JSON": [
+        tarred,
+        gzip.compress,
+        base64.encodebytes,
+        lambda data: json.dumps(data.decode()).encode(),
+    ],
+    "base64 of utf-32": [recoded("utf-32"), base64.encodebytes],
+    "base64 in a comment": [base64.encodebytes, lambda data: textwrap.indent(data.decode(), "# ").encode()],
+    **{f"zip method {n}": [lambda data, n=n: zipped(data * 5, n)] for n in (zipfile.ZIP_BZIP2, zipfile.ZIP_LZMA)},
+    "gz in a stored zip": [lambda data: data * 5, gzip.compress, lambda data: zipped(data, zipfile.ZIP_STORED)],
     "gz in a disk image in a tar": [lambda data: data * 5, gzip.compress, in_image, tarred],
 }
 
@@ -164,3 +178,9 @@ def test_a_search_that_gives_up_does_not_count_as_clean(fleet):
 def test_a_signature_alone_does_not_stop_a_publication(fleet):
     for signature in (b"PK\3\4", b"PK\3\4\x15\0\0\0\x09\0" + bytes(40), b"7z\xbc\xaf\x27\x1c"):
         assert publish(fleet, signature + FILLER, [in_image, gzip.compress]) == ""
+
+
+@known_bug("a key is not found in an archive that a disk image holds in fragments")
+def test_a_copy_in_the_second_fragment_of_an_archive(fleet):
+    steps = [lambda data: FILLER + data * 50, gzip.compress, lambda data: data[:8192] + bytes(8192) + data[8192:]]
+    expect("to the whole fleet" in publish(fleet, fleet.key.read_bytes(), [*steps, in_image]), "the key is signed")
