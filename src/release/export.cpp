@@ -1,3 +1,5 @@
+#include <mutex>
+
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "bundle/pages.hpp"
@@ -61,13 +63,15 @@ class PartWriter {
   std::uint64_t written_ = 0;
 };
 
-Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const std::string& top,
-                   const bundle::Index& index, const crypto::Secret& key, PartWriter& writer) {
+using ReadSegment = std::function<Result<SharedBytes>(std::uint32_t)>;  // thread-safe
+
+Status copy_stream(const ExportRequest& request, const ReadSegment& read_segment, const bundle::Index& index,
+                   const crypto::Secret& key, PartWriter& writer) {
   for (std::uint32_t first = 0; first < index.segments.size(); first += kSegmentsPerBatch) {
     std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
       const auto segment = static_cast<std::uint32_t>(first + i);
-      batch[i] = seal(key, segment, *KESTREL_TRY(bundle::read_segment(disk, top, index, segment)));
+      batch[i] = seal(key, segment, *KESTREL_TRY(read_segment(segment)));
       return {};
     };
     KESTREL_TRY(bundle::for_each(request.parallel, batch.size(), read));
@@ -92,14 +96,11 @@ Result<store::VersionStatus> choose_version(disk::FileSystem& disk, const store:
 
 // All but the label.
 Result<std::unique_ptr<Berth>> write_contents(disk::FileSystem& disk, const ExportRequest& request,
-                                              const store::BundleStatus& status) {
-  const store::VersionStatus version = KESTREL_TRY(choose_version(disk, status));
-  const bundle::SignedHead& head = version.head;
+                                              const bundle::SignedHead& head, const bundle::Index& index,
+                                              const ReadSegment& read_segment) {
   std::unique_ptr<Berth> berth = KESTREL_TRY(Berth::take(disk, request, head));
   const std::string& folder = berth->workplace();
   const Label& label = berth->label();
-  const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
-                                              : KESTREL_TRY(store::read_index(disk, request.state, head));
   const Bytes pages = seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
 
   PartWriter writer(disk, folder, stored_bytes(label));
@@ -109,9 +110,20 @@ Result<std::unique_ptr<Berth>> write_contents(disk::FileSystem& disk, const Expo
                    head->name, needed, shown(request.to), free, needed - free);
   }
   KESTREL_TRY(disk::make_folders(disk, folder));
-  KESTREL_TRY(copy_stream(disk, request, version.path, index, *label.key, writer));
+  KESTREL_TRY(copy_stream(request, read_segment, index, *label.key, writer));
   KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
   return berth;
+}
+
+Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const ExportRequest& request,
+                                            const store::BundleStatus& status) {
+  const store::VersionStatus version = KESTREL_TRY(choose_version(disk, status));
+  const bundle::Index index = version.head->withdrawn
+                                  ? KESTREL_TRY(bundle::build_empty()).index
+                                  : KESTREL_TRY(store::read_index(disk, request.state, version.head));
+  return write_contents(disk, request, version.head, index, [&](std::uint32_t segment) {
+    return bundle::read_segment(disk, version.path, index, segment);
+  });
 }
 
 // Reads it as an import would, but from the medium, and then writes the label that vouches for it.
@@ -132,6 +144,36 @@ Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request,
   return failure(Error::Kind::damaged, "{} is damaged", shown(path));
 }
 
+Status seal_again(disk::FileSystem& disk, const ExportRequest& request, const std::string& folder, const Label& clear) {
+  std::optional<Parcel> parcel(std::in_place, disk, folder, clear);
+  const bundle::Index index = KESTREL_TRY(parcel->read_index());
+  std::mutex mutex;
+  const auto read = [&](std::uint32_t segment) {
+    const std::scoped_lock lock(mutex);
+    return parcel->read_segment(index, segment);
+  };
+  const std::unique_ptr<Berth> berth = KESTREL_TRY(write_contents(disk, request, clear.head, index, read));
+  parcel.reset();
+  KESTREL_TRY(read_back_and_label(disk, request, *berth));
+  KESTREL_TRY(berth->finish());
+  return berth->folder() == folder ? Status{}
+                                   : failure(Error::Kind::exists, "{} is its sealed copy", shown(berth->folder()));
+}
+
+// An earlier release wrote them, and they may be the only copies of their versions.
+void seal_exports_in_the_clear(disk::FileSystem& disk, const ExportRequest& request, Outcome& outcome) {
+  for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
+    if (!entry.name.ends_with(kParcelSuffix)) continue;
+    const std::string folder = disk::join(request.to, entry.name);
+    const Result<Label> label = read_label(disk, folder, request.fleet);
+    if (!label || label->key) continue;
+    if (const Status sealed = seal_again(disk, request, folder, *label); !sealed) {
+      outcome.failed.push_back({sealed.error().kind, fmt::format("anyone can still read {}, so erase it: {}",
+                                                                 shown(folder), sealed.error().message)});
+    }
+  }
+}
+
 }  // namespace
 
 Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request) {
@@ -145,7 +187,7 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
   }
   std::vector<std::unique_ptr<Berth>> all;
   for (const store::BundleStatus& status : report.bundles) {
-    auto written = write_contents(disk, request, status);
+    auto written = write_newest(disk, request, status);
     if (!written) {
       outcome.failed.push_back(written.error());
       continue;
@@ -171,6 +213,8 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
       outcome.failed.push_back(checked.error());
     }
   }
+  all.clear();
+  if (outcome.failed.empty()) seal_exports_in_the_clear(disk, request, outcome);
   return outcome;
 }
 

@@ -32,6 +32,15 @@ class Export : public Office {
   const std::string label = "/stick/kit-v1.kestrel/head";
 };
 
+TEST_F(Export, AnOlderVersionInTheClearIsSealedAndKept) {
+  put_one_in_the_clear();
+  publish_changed(1);
+  EXPECT_TRUE(all_of(export_bundles(disk, {.state = "/office", .fleet = fleet(), .to = "/stick"})));
+  EXPECT_TRUE(must(Label::parse(*disk.get(label), fleet())).key);
+  must(disk::remove_tree(disk, "/stick/kit-v2.kestrel"));
+  EXPECT_TRUE(from_stick());
+}
+
 TEST_F(Export, OneThatFailsLeavesAnExportInTheClearWhole) {
   put_one_in_the_clear();
   const std::vector<std::string> before = disk.files("/stick");
