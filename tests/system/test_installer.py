@@ -112,3 +112,10 @@ def test_an_installation_after_a_removal_enables_the_service_again(system, from_
         system.install()
     assert "enable kestrel.service" in system.run("cat /run/systemctl").stdout
     assert not system.run("find /usr/share/kestrel /usr/local -name 'first-*' || true").stdout
+
+
+def test_a_purge_of_the_package_leaves_the_sticks_service_alone(system):
+    system.install()
+    system.stub("deb-systemd-invoke", "touch /run/stopped")
+    system.run(f"mkdir -p /run/systemd/system; sh {PACKAGING}/debian/prerm remove; sh {PACKAGING}/debian/postrm purge")
+    system.run("test -e /etc/kestrel/kestrel.toml; test ! -e /run/stopped")
