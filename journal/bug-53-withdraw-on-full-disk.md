@@ -12,3 +12,7 @@ moved with `rsync -aS`.
 **Tests.** `tests/system/test_spare_room.py`; all three fail without the fix. Both scripts pass.
 
 **Cost.** 256 KiB for each bundle published here. A bundle that an earlier release published gets its own at the next `publish`.
+
+**A disk that was full before this release first ran** has no spare. The memos of chunks, which may be lost, now give their room too. That is
+enough for a bundle of 30 MB, as the test shows. **Still open** for a small bundle, or where no release has left a memo: a withdrawal must be
+durable before anything that it replaces may go, and it needs a few new blocks for that. The last test is expected to fail.

@@ -8,7 +8,8 @@ namespace {
 
 constexpr std::size_t kSpareBytes = 256 << 10;  // eight clusters of a large FAT32 volume
 constexpr std::string_view kEnding = ".spare", kSharedSpare = "_spare";
-constexpr int kSpareFiles = 16;  // for a disk that has run out of inodes
+constexpr std::string_view kMemo = ".chunks";  // which may be lost, and which a withdrawal removes
+constexpr int kSpareFiles = 16;                // for a disk that has run out of inodes
 
 std::string spare_path(const std::string& folder, const std::string& name) {
   return disk::join(folder, name + std::string(kEnding));
@@ -35,7 +36,6 @@ void set_room_aside(disk::FileSystem& disk, const std::string& folder, const std
 }
 
 void set_room_aside_for_all(disk::FileSystem& disk, const std::string& folder) {
-  constexpr std::string_view kMemo = ".chunks";  // which a withdrawal removes
   for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
     if (entry.name.ends_with(kMemo))
       set_room_aside(disk, folder, entry.name.substr(0, entry.name.size() - kMemo.size()));
@@ -52,7 +52,7 @@ bool give_room_up(disk::FileSystem& disk, const std::string& folder, const std::
   const auto remove = [&](const std::string& path) { return disk.stat(path) && disk.remove(path); };
   if (give_own_room_up(disk, folder, name) || remove(disk::join(folder, kSharedSpare))) return true;
   return std::ranges::any_of(disk.list(folder).value_or(std::vector<disk::Entry>{}), [&](const disk::Entry& entry) {
-    return entry.name.ends_with(kEnding) && remove(disk::join(folder, entry.name));
+    return (entry.name.ends_with(kEnding) || entry.name.ends_with(kMemo)) && remove(disk::join(folder, entry.name));
   });
 }
 

@@ -11,7 +11,7 @@ void set_room_aside(disk::FileSystem& disk, const std::string& folder, const std
 void set_room_aside_for_all(disk::FileSystem& disk, const std::string& folder);
 // False if that bundle had none.
 bool give_own_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name);
-// That bundle's own room, or else another's. False if none is left.
+// That bundle's own room, or else another's, or a memo's. False if none is left.
 bool give_room_up(disk::FileSystem& disk, const std::string& folder, const std::string& name);
 
 }  // namespace kestrel::release

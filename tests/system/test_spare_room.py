@@ -6,7 +6,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import kestrel, write_random
+from harness import expect, kestrel, known_bug, write_random
 from small_disk import SmallDisk
 
 
@@ -72,3 +72,23 @@ def test_a_bundle_can_be_withdrawn_with_no_inode_free(office, disk, publish):
         for number in itertools.count():
             (disk.folder / f"ballast{number}").touch()
     kestrel("withdraw", "maps", *office.places[:6], under=disk.enter)
+
+
+def withdraws_with_no_room_set_aside(office, disk):
+    (disk.folder / "publisher/maps.spare").unlink()
+    disk.fill()
+    words = [*disk.enter, "sh", "-c", '"$@"; :', "-"]
+    return "Withdrew" in kestrel("withdraw", "maps", *office.places[:6], under=words).stdout
+
+
+def test_a_memo_gives_its_room_if_none_was_set_aside(office, disk, tmp_path):
+    kestrel(
+        "publish", write_random(tmp_path / "v1", 30_000_000), "--name", "maps", *office.places[:6], under=disk.enter
+    )
+    assert withdraws_with_no_room_set_aside(office, disk)
+
+
+@known_bug("withdraw fails on a disk that was already full when this release first ran")
+def test_a_small_bundle_can_be_withdrawn_though_no_room_was_set_aside(office, disk, publish):
+    publish("maps")
+    expect(withdraws_with_no_room_set_aside(office, disk), "it found no room")
