@@ -31,3 +31,7 @@ With today's heads no safe rule exists. Take a version 1 that the fleet built on
 folder. The record of each has the same form, and a head of version 35 from the same machine names neither. To excuse the first is to excuse the second,
 whose files never went out. A cure is possible with a new format: each version would carry the ids of all its ancestors in a page that a peer fetches
 and keeps. That was not attempted.
+
+Two cheaper cures were thought through and dropped. A head could name each machine's run of versions by a random id and its highest number, but
+a restored disk image continues its run, so its rival would pass for an ancestor. And a note that a neighbour once took the version is also
+true of a publisher that worked apart with a few laptops. Each trades this false NO-GO for a false GO.

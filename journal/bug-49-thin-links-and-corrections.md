@@ -7,8 +7,14 @@ copied from the installed version counted as effort. The assembler now counts th
 not saved, so what was copied before a restart still counts. Test:
 `test_a_correction_takes_over_from_a_mistake_that_shares_most_of_its_bytes`, which fails on 087e4df.
 
-**The thin link** is open. If the publisher rewrites its folder in place faster than the link carries a version, no version is ever
-whole. No choice of target can help: once a segment is overwritten, the bytes that the laptop lacks are on no machine, and
-nothing can rebuild them from a hash. The edit comes from another program, with no warning, so only a copy taken when the version is
-published could keep them. That is a snapshot of every version at the publisher, which doubles the room there and ends serving in place.
-It was not built. Publishing from a new folder gives the same. `tests/system/test_open_places.py` shows it.
+**The thin link.** If the publisher rewrote its folder in place faster than the link carried a version, no version was ever whole. No choice
+of target can help: once a segment is overwritten, its bytes are on no machine. The edit comes with no warning, so only a copy taken at the
+publication can keep them. `publish` now writes that snapshot into the version's folder, and the `Lender` offers all of a replaced version that has
+one. The newest version is never served from it, so a damaged folder is still named and not offered. The finder's script, which got nothing in
+80 s, had a whole version after 25 s. The last two tests of `test_versions.py` show it.
+
+**Cost.** One more reading and writing of the files, and their room. So a version of over 256 MiB gets a snapshot only once the operator has
+published from the same path again, and none does unless 1 GiB and ten times its size are free. A first draft let snapshots pile up on a
+machine that runs no peer.
+
+**Left.** A version with no snapshot, as `test_open_places.py` shows: the first large one that is edited, or any on a tight disk.

@@ -51,6 +51,7 @@ class Publish final : public Command {
     warn_about(screen, input);
     std::vector<std::string> sentences = remarks_on(input);
     JsonFields fields{{"links_left_out", input.scan.left_out.size()}, {"excluded", input.scan.excluded.size()}};
+    request_.snapshot = true;
     request_.build.compress = !no_compress_;
     request_.build.progress = screen.progress_bar("Reading");
     const release::Published published = KESTREL_TRY(release::publish(signing_.disk, request_, std::move(input)));
@@ -72,7 +73,8 @@ class Publish final : public Command {
   Status take_patterns() {
     const std::string top = KESTREL_TRY(signing_.disk.resolve(request_.path));
     const std::string normal = std::filesystem::path(request_.path).lexically_normal();
-    const std::set<std::string> leads{top, request_.path, normal, "./" + normal};
+    const std::string near = std::filesystem::path(top).lexically_relative(signing_.disk.resolve(".").value_or("/"));
+    const std::set<std::string> leads{top, request_.path, normal, "./" + normal, near, "./" + near};
     for (const std::string& pattern : patterns_) {
       request_.build.exclusions.add(pattern);
       for (const std::string& lead : leads) {

@@ -181,10 +181,11 @@ Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s) {
     const std::int64_t age_s =
         std::ranges::min({age_of(stat.changed_ns), age_of(stat.modified_ns)}, {}, [](auto s) { return std::abs(s); });
     if (std::abs(age_s) >= kQuietTime / 1s) continue;  // a share's clock may be ahead
-    return failure(Error::Kind::busy,
-                   "{} was written within the last {} minutes, so it may still be on its way. Only a file's owner and "
-                   "root can tell, and only on a local disk: publish as one of them, or with --assume-whole in {} s",
-                   shown(path_of(input, entry)), kQuietTime / 1min, kQuietTime / 1s - age_s);
+    return failure(
+        Error::Kind::busy,
+        "{} was written within the last {} minutes, so it may still be on its way. Only a file's owner and "
+        "root can tell, and only on a local disk: publish as one of them, or again in {} s with --assume-whole",
+        shown(path_of(input, entry)), kQuietTime / 1min, kQuietTime / 1s - age_s);
   }
   return {};
 }

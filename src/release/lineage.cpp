@@ -5,6 +5,7 @@
 #include "disk/files.hpp"
 #include "store/publications.hpp"
 #include "store/report.hpp"
+#include "store/snapshot.hpp"
 #include "store/versions.hpp"
 
 namespace kestrel::release {
@@ -161,9 +162,12 @@ Status Lineage::reaffirm() {
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
-  return store::note_publication(disk_, request_.state, store::Publication::of(publisher, head), [&] {
+  KESTREL_TRY(store::note_publication(disk_, request_.state, store::Publication::of(publisher, head), [&] {
     return store::record_publication(disk_, request_.state, publisher, head, index, top);
-  });
+  }));
+  // A running peer removes it with that version, once nobody fetches that.
+  if (recorded_ && peer() == nullptr) store::drop_snapshot(disk_, request_.state, recorded_->newest.head);
+  return {};
 }
 
 }  // namespace kestrel::release

@@ -6,9 +6,12 @@
 #include "release/novelty.hpp"
 #include "release/secrets.hpp"
 #include "release/spare_room.hpp"
+#include "store/snapshot.hpp"
 
 namespace kestrel::release {
 namespace {
+
+constexpr std::uint64_t kCheapSnapshotBytes = 256 << 20;
 
 std::string memo_path(const Lineage& lineage, const std::string& name) { return lineage.own_file(name + ".chunks"); }
 
@@ -137,10 +140,14 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   }
   if (request.dry_run) return published;
 
+  const bool edited_in_place = lineage.record() != nullptr && lineage.record()->path == top;
   KESTREL_TRY(sign_and_record(lineage, request, built.index, top, published));
   const bundle::VersionId id = published.signed_head->id();
   std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
   set_room_aside(disk, lineage.own_file(""), request.name);
+  if (request.snapshot && (edited_in_place || published.head.total_bytes <= kCheapSnapshotBytes)) {
+    store::take_snapshot(disk, request.state, *published.signed_head, built.index.tree, top);
+  }
   return published;
 }
 

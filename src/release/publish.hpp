@@ -35,6 +35,7 @@ struct PublishRequest {
   std::optional<crypto::Secret> fleet_secret;
   bundle::BuildOptions build;  // `previous_target`, `on_segment` and `inspect` are set by publish()
   bool allow_shrink = false;   // signs even a version that drops most of the one before
+  bool snapshot = false;       // keeps one, if that is cheap or the files are edited in place. See store/snapshot.hpp
   bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since

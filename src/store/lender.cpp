@@ -1,5 +1,9 @@
 #include "store/lender.hpp"
 
+#include <numeric>
+
+#include "store/snapshot.hpp"
+
 namespace kestrel::store {
 namespace {
 
@@ -23,11 +27,24 @@ void Lender::lend(const SavedVersion& version, const Ledger& target) {
     loan->second.location->guard = context_.config.seed_guard;
   }
   context_.outputs.notify(only_served(id, *index, ledger.held));
+  use_snapshot(ledger.head, *loan->second.location);
 }
 
 void Lender::inherit(const SavedVersion& version, std::shared_ptr<Location> location) {
-  loans_[version.head().id()] = {std::move(location)};
+  loans_[version.head().id()] = {location};
   context_.outputs.notify(Lent{version.head().id(), version.ledger().whole()});
+  if (location) use_snapshot(version.head(), *location);
+}
+
+void Lender::use_snapshot(const bundle::SignedHead& head, Location& location) const {
+  std::string snapshot = find_snapshot(context_.disk, context_.config.state, head);
+  if (snapshot.empty()) return;
+  std::unique_lock gate(location.gate);
+  location.snapshot = std::move(snapshot);
+  gate.unlock();
+  Held all{head.id(), std::vector<std::uint32_t>(head->segment_count)};
+  std::iota(all.segments.begin(), all.segments.end(), 0);
+  context_.outputs.notify(std::move(all));
 }
 
 void Lender::hand_over(const VersionId& version) {

@@ -31,6 +31,8 @@ class Lender {
     std::vector<std::uint32_t> to_retry;
   };
 
+  // Offers all of a published version again, if it has one.
+  void use_snapshot(const bundle::SignedHead& head, Location& location) const;
   // An install moves the files that it replaces.
   void follow(const VersionId& version, Location& location, const Ledger& target) const;
 

@@ -79,7 +79,10 @@ SharedBytes Server::read(Location& location, std::uint32_t segment) {
     gate.unlock();
     if (filled && wanted.plain.matches(*plain)) return plain;
   }
-  return nullptr;
+  const std::shared_lock gate(location.gate);
+  if (location.snapshot.empty()) return nullptr;
+  const auto file = disk_.open(location.snapshot, disk::Access::read);
+  return file && disk::read_exactly(**file, wanted.offset, *plain) && wanted.plain.matches(*plain) ? plain : nullptr;
 }
 
 SharedBytes Server::read(const VersionId& version, Location& location, std::uint32_t segment) {

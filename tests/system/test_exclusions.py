@@ -62,3 +62,9 @@ def test_a_pattern_may_spell_the_folder_another_way(fleet, tmp_path, monkeypatch
     make_files(tmp_path / "maps", ["ok", "private/names"])
     monkeypatch.chdir(tmp_path)
     assert fleet.machine().publish(path, "maps", "--exclude", pattern)["added"] == ["ok"]
+
+
+def test_a_pattern_may_start_from_the_current_folder_though_the_path_does_not(fleet, tmp_path, monkeypatch):
+    make_files(tmp_path / "maps", ["ok", "private/names"])
+    monkeypatch.chdir(tmp_path)
+    assert fleet.machine().publish(tmp_path / "maps", "maps", "--exclude", "maps/private")["added"] == ["ok"]

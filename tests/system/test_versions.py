@@ -1,5 +1,6 @@
 """Which version a machine works on, and what its programs read meanwhile."""
 
+import os
 import shutil
 
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
@@ -114,3 +115,32 @@ def test_saved_packets_outlast_the_news_of_a_version_that_nobody_holds(fleet, tm
     peer.start(peers=[source.start()]).wait_for("progress", version=2)
     peer.stop()
     assert not peer.events("discarded"), "the packets have been deleted"
+
+
+def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edited(fleet, tmp_path):
+    records = write_random(tmp_path / "maps/records", 4_000_000)
+    source = fleet.source(records.parent)
+    peer = fleet.machine().start("--down", "2mbit", peers=[source])
+    peer.wait_for("progress", lambda event: event["saved_bytes"] > 2_200_000)
+    peer.stop()
+    write_random(records, 4_000_000, seed=2)
+    source.publish(records.parent)
+    first = peer.start(peers=[source]).wait_for("complete")
+    assert first["version"] == 1
+    peer.wait_for("complete", version=2)
+
+
+def test_snapshots_do_not_pile_up_or_outlast_a_withdrawal(fleet, tmp_path):
+    office = fleet.machine()
+
+    def snapshots():
+        return [name for _, _, names in os.walk(office.state) for name in names].count("snapshot")
+
+    for seed in range(3):
+        office.publish(write_random(tmp_path / "maps/records", 1000, seed=seed).parent)
+    assert snapshots() == 1
+    office.start().wait_for("complete")
+    office.publish(write_random(tmp_path / "maps/records", 1000, seed=3).parent)
+    wait_until(lambda: snapshots() == 1)
+    withdraw(office)
+    wait_until(lambda: snapshots() == 0)
