@@ -18,3 +18,7 @@ published from the same path again, and none does unless 1 GiB and ten times its
 machine that runs no peer.
 
 **Left.** A version with no snapshot, as `test_open_places.py` shows: the first large one that is edited, or any on a tight disk.
+
+**A race at a restart** showed when that test failed 7 times in 18 under load, also with a new folder. A newer head that came before the store's first
+report of progress found nothing worth finishing. `Opened` now carries what is saved, and 54 runs passed. A head that comes even before `Opened` still
+takes over, which costs the time to a first whole version. The test is `Versions.ThatHoldsFromTheMomentThatItIsOpenedAfterARestart`.

@@ -184,6 +184,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   fetcher_.open(slot, head);
   uploader_.open(slot, head);
   opened.target ? targets_.on_target_opened(now, head) : assembler_.stop_fetching(slot);
+  if (opened.target) targets_.on_progress(catalogue_.versions().at(slot), opened.saved_bytes);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }

@@ -118,7 +118,7 @@ Holding* Keeper::holding() {
 Time Keeper::step(Time now) {
   if (!version_) return kNever;
   if (stage_ == Stage::found) {
-    context_.outputs.notify(Opened{head(), version_->ledger().whole()});
+    context_.outputs.notify(Opened{head(), version_->ledger().whole(), true, version_->ledger().saved_bytes});
     stage_ = Stage::opened;
     opened_at_ = now;
   }

@@ -104,8 +104,9 @@ using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, Pin, PutPage,
 // that version starts over from here. A new target closes the last one, unless that has been Lent.
 struct Opened {
   bundle::SignedHead head;
-  bool whole = false;  // this machine has installed or published it
-  bool target = true;  // otherwise it is only named and served
+  bool whole = false;             // this machine has installed or published it
+  bool target = true;             // otherwise it is only named and served
+  std::uint64_t saved_bytes = 0;  // on record, for choosing a target before the first Progress
 };
 // This version is not the target any more. What is held of it can still be served.
 struct Lent {

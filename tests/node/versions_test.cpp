@@ -40,6 +40,14 @@ TEST(Versions, OneThatIsNearlyHereIsFinishedBeforeANewerOne) {
   EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
 }
 
+TEST(Versions, ThatHoldsFromTheMomentThatItIsOpenedAfterARestart) {
+  Rig rig;
+  rig.subject.notify(store::Opened{.head = kOld.head, .saved_bytes = 6 * kSegmentBytes});
+  rig.a.tell({head_of(kNew, 1)});
+  EXPECT_THAT(rig.subject.take<store::Adopt>(), IsEmpty());
+  EXPECT_THAT(rig.subject.take<store::Remember>(), SizeIs(1));
+}
+
 TEST(Versions, APeerFallsBackOnAnOlderOneOnlyOnceTheNewestHasRunDry) {
   Rig rig;
   rig.subject.notify(store::Opened{kNew.head});

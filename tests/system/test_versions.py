@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
 
@@ -125,8 +126,10 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     peer.stop()
     write_random(records, 4_000_000, seed=2)
     source.publish(records.parent)
-    first = peer.start(peers=[source]).wait_for("complete")
-    assert first["version"] == 1
+    source.process.send_signal(signal.SIGSTOP)  # until the peer has found its own version again
+    peer.start(peers=[source]).wait_for("progress", version=1)
+    source.process.send_signal(signal.SIGCONT)
+    assert peer.wait_for("complete")["version"] == 1
     peer.wait_for("complete", version=2)
 
 
