@@ -7,9 +7,9 @@ namespace kestrel::census {
 namespace {
 
 constexpr Duration kSampleEvery = 1s;
-constexpr Duration kEvictableAfter = 5s;  // without a beat
-constexpr Duration kAgesDifferBy = 3s;    // between peers, for one watch, since beats are whole seconds and take time
-constexpr Duration kRefusalLasts = 3s, kYieldAfterMin = 8s, kYieldAfterMax = 24s;
+constexpr Duration kEvictableAfter = 5s;             // without a beat
+constexpr int kRefusalsAtEviction = 4;               // its watcher must soon know that its view is no longer kept up
+constexpr std::uint32_t kWatchChoicesMin = 1 << 20;  // so that no two watchers draw the same
 constexpr std::size_t kFelledMax = 4 * kWatchersMax, kHeadsHeardMax = 4096;
 constexpr Duration kEchoesFor = 30s;  // every peer's tree has withered by then
 // The first wave has passed when the list has not grown for this long plus some round trips.
@@ -86,7 +86,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
 Time Census::poll(Time now) {
   if (sampler_ && now - sampled_at_ >= kSampleEvery) sample(now);
   if (watching_ && now >= watching_->until) fell(now, watching_->watch);
-  if (was_paused(now) || must_yield(now)) count_afresh(now, watching_->until);
+  if (was_paused(now)) count_afresh(now, watching_->until);
   if (watching_) watching_->polled_at = now;
   if (watching_ && now - list_asked_at_ >= kHeartbeat) {
     list_asked_at_ = now;
@@ -153,30 +153,41 @@ void Census::on(Time now, link::ConnectionId from, const Offer& offer) {
       return felled.watch == offer.watch && offer.route.beat <= felled.beat && now - felled.at < kEchoesFor;
     };
     if (std::ranges::any_of(felled_, is_echo)) return;
-    const Time began_at = now - offer.route.beat * kHeartbeat;
-    if (!make_room(now, began_at)) {
+    if (!make_room(now, offer.watch)) {
       if (sampler_) neighbours_.send(now, from, Refusal{offer.watch});  // no count needs an onlooker
       return;
     }
-    plant(now, offer.watch, began_at, nullptr);
+    plant(now, offer.watch, now - offer.route.beat * kHeartbeat, nullptr);
   }
   trees_.at(offer.watch).on(now, from, offer);
 }
 
-// A count needs every peer, so all must come to serve the same watches: the oldest. One that is refused takes no place.
-bool Census::make_room(Time now, Time began_at) {
-  if (trees_.size() < kWatchersMax + (is_refused(now) ? 1 : 0)) return true;
-  const auto claim = [&](const auto& pair) {
-    if (watching_ && pair.first == watching_->watch) return kLongAgo;
-    return pair.second.beatless_for(now) < kEvictableAfter ? pair.second.began_at() : kNever;
-  };
-  const auto weakest = std::ranges::max_element(trees_, {}, claim);
-  if (claim(*weakest) <= began_at + kAgesDifferBy) return false;
-  for (const link::ConnectionId each : neighbours_.all()) {
-    if (sampler_ && weakest->second.uses(each)) neighbours_.send(now, each, Refusal{weakest->first});
+// A count needs every peer, so all must come to serve the same watches: the lowest. They would not agree on ages.
+bool Census::make_room(Time now, WatchId watch) {
+  const auto is_own = [&](WatchId other) { return watching_ && other == watching_->watch; };
+  WatchId loser = watch;
+  std::optional<WatchId> abandoned;
+  for (const auto& [other, tree] : trees_) {
+    if (!is_own(other)) loser = std::max(loser, other);
+    if (tree.beatless_for(now) >= kEvictableAfter) abandoned = other;
   }
-  fell(now, weakest->first);
+  const bool own_is_last = watching_ && watching_->watch > loser;  // and so takes no place
+  if (trees_.size() < kWatchersMax + (own_is_last ? 1 : 0)) return true;
+  loser = abandoned.value_or(loser);
+  if (loser == watch) return false;
+  for (const link::ConnectionId each : neighbours_.all()) {
+    if (!sampler_ || !trees_.at(loser).uses(each)) continue;
+    for (int i = 0; i < kRefusalsAtEviction; ++i) neighbours_.send(now, each, Refusal{loser});
+  }
+  fell(now, loser);
   return true;
+}
+
+// One that knows the fleet to be full takes its place behind the others.
+WatchId Census::draw_watch() {
+  std::uint32_t above = trees_.size() < kWatchersMax ? 0 : static_cast<std::uint32_t>(trees_.rbegin()->first);
+  if (UINT32_MAX - above < kWatchChoicesMin) above = 0;
+  return WatchId{static_cast<std::uint32_t>(above + 1 + neighbours_.random().below(UINT32_MAX - above))};
 }
 
 void Census::on(Time now, link::ConnectionId from, const Refusal& refusal) {
@@ -184,20 +195,8 @@ void Census::on(Time now, link::ConnectionId from, const Refusal& refusal) {
   if (tree == trees_.end()) return;
   tree->second.on(now, from, refusal);
   if (!watching_ || watching_->watch != refusal.watch) return;
-  if (!is_refused(now)) {
-    watching_->yields_at =
-        now + kYieldAfterMin + Duration(neighbours_.random().below((kYieldAfterMax - kYieldAfterMin).count()));
-  }
-  watching_->refused_at = now;
   watching_->settled = false;
   watching_->reached_at.reset();
-}
-
-bool Census::is_refused(Time now) const { return watching_ && now - watching_->refused_at < kRefusalLasts; }
-
-// Watches of one age may each have a part of the fleet. The first to begin again is then the youngest everywhere.
-bool Census::must_yield(Time now) const {
-  return is_refused(now) && now >= watching_->yields_at && trees_.at(watching_->watch).has_children();
 }
 
 Tree& Census::plant(Time now, WatchId watch, Time began_at, Roster* roster) {
@@ -224,7 +223,7 @@ void Census::count_afresh(Time now, Time until) {
   if (watching_) fell(now, watching_->watch);
   lists_.forget_fetches();
   while (!watching_) {
-    const WatchId watch{static_cast<std::uint32_t>(neighbours_.random().next())};
+    const WatchId watch = draw_watch();
     if (trees_.contains(watch)) continue;
     plant(now, watch, now, &roster_);
     watching_ = {.watch = watch, .since = now, .until = until, .polled_at = now};
@@ -246,7 +245,7 @@ void Census::settle(Time now) {
   if (!reached_at && tree.has_children()) reached_at = now;
   // A peer that is alone is a witness itself. An onlooker knows nothing until it has reached one, and nor does a peer
   // whose neighbours will not take part.
-  if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || !tree.caught_up()) return;
+  if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || !tree.caught_up(now)) return;
   Duration rtt{};
   for (const link::ConnectionId connection : neighbours_.all()) rtt = std::max(rtt, neighbours_.remote(connection).rtt);
   const Time began_at = reached_at.value_or(watching_->since);

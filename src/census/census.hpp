@@ -69,11 +69,10 @@ class Census {
 
  private:
   void sample(Time now);
-  bool make_room(Time now, Time began_at);
+  bool make_room(Time now, WatchId watch);
+  WatchId draw_watch();
   void on(Time now, link::ConnectionId from, const Offer& offer);
   void on(Time now, link::ConnectionId from, const Refusal& refusal);
-  [[nodiscard]] bool is_refused(Time now) const;
-  [[nodiscard]] bool must_yield(Time now) const;
   Tree& plant(Time now, WatchId watch, Time began_at, Roster* roster);
   void fell(Time now, WatchId watch);
   void count_afresh(Time now, Time until);
@@ -108,8 +107,6 @@ class Census {
     WatchId watch;
     Time since, until, polled_at;
     std::optional<Time> reached_at;
-    Time refused_at = kLongAgo;
-    Time yields_at = kNever;  // if it is still refused then, while others serve it
     bool settled = false;
   };
   std::optional<Watching> watching_;

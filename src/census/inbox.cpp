@@ -23,6 +23,7 @@ void Inbox::on_report(Time now, const Report& report, const Put& put) {
     put(place.slot, entry);
     held_ += place.slot ? 1 : 0;
   }
+  if (outstanding() == 0) complete_at_ = now;
 }
 
 void Inbox::close(const Put& put) {

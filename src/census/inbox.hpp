@@ -28,6 +28,8 @@ class Inbox {
   [[nodiscard]] std::uint32_t entries() const { return entries_; }
   // How many of those have yet to come.
   [[nodiscard]] std::uint32_t outstanding() const { return entries_ - std::min(entries_, held_); }
+  // When none last had.
+  [[nodiscard]] Time complete_at() const { return complete_at_; }
   [[nodiscard]] Time heard_at() const { return heard_at_; }
 
  private:
@@ -40,7 +42,7 @@ class Inbox {
   std::uint32_t held_ = 0;                  // places that have a slot
   std::uint64_t seen_ = ~std::uint64_t{0};  // bit i: highest_ - i has come
   std::vector<Place> places_;               // by the child's slot, so 1.5 MB at most
-  Time heard_at_{}, answered_at_ = kLongAgo;
+  Time heard_at_{}, answered_at_ = kLongAgo, complete_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::census

@@ -29,6 +29,10 @@ constexpr unsigned kOffersPerNeighbour = 4, kTicksPerLateOffer = 8, kSeeksPerTic
 constexpr Duration kCallFor = 20s;
 // A large fleet always has newcomers, so a count awaits only the connections made by so long after it began.
 constexpr Duration kFirstWave = 20s;
+// While peers keep restarting, some branch is always being sent again. So once the first wave has been called and given
+// up on, the branches need not be whole at one instant: a small gap in one that was lately whole is not waited for.
+constexpr Duration kFirstWaveEnds = kFirstWave + kCallFor, kLately = 15s;
+constexpr std::uint32_t kSmallGap = 32;
 
 }  // namespace
 
@@ -139,7 +143,7 @@ void Tree::tick(Time now) {
   for (auto next = children_.begin(); next != children_.end();) {
     auto& [child, inbox] = *next++;
     if (now - inbox.heard_at() > kEdgeTimeout) {
-      if (inbox.outstanding() > 0) awaited_[child] = now;
+      if (outstanding(now, inbox) > 0) awaited_[child] = now;
       drop_child(now, child);
     } else if (inbox.owes_heartbeat(now)) {
       answer(now, child, inbox);
@@ -163,7 +167,7 @@ void Tree::tick(Time now) {
 }
 
 void Tree::send_up(Time now) {
-  uplink_->announce(static_cast<std::uint32_t>(std::min<std::uint64_t>(table_.size() + outstanding(), kSlotsMax)));
+  uplink_->announce(static_cast<std::uint32_t>(std::min<std::uint64_t>(table_.size() + outstanding(now), kSlotsMax)));
   uplink_->send(now, table_, neighbours_, std::exchange(send_at_once_, false));
 }
 
@@ -266,14 +270,19 @@ bool Tree::uses(link::ConnectionId connection) const {
   return children_.contains(connection) || (uplink_ && uplink_->parent() == connection);
 }
 
-std::uint64_t Tree::outstanding() const {
+std::uint64_t Tree::outstanding(Time now, const Inbox& inbox) const {
+  const bool lately_whole = now - began_at_ > kFirstWaveEnds && inbox.complete_at() > now - kLately;
+  return lately_whole && inbox.outstanding() <= kSmallGap ? 0 : inbox.outstanding();
+}
+
+std::uint64_t Tree::outstanding(Time now) const {
   std::uint64_t count = awaited_.empty() ? 0 : 1;
-  for (const auto& [connection, inbox] : children_) count += inbox.outstanding();
+  for (const auto& [connection, inbox] : children_) count += outstanding(now, inbox);
   return count;
 }
 
-bool Tree::caught_up() const {
-  return outstanding() <= table_.size() / 1000;  // a large fleet always has a few on the move
+bool Tree::caught_up(Time now) const {
+  return outstanding(now) <= table_.size() / 1000;  // a large fleet always has a few on the move
 }
 
 bool Tree::withered(Time now) const { return beatless_for(now) > kWitherAfter; }

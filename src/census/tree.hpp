@@ -42,8 +42,7 @@ class Tree {
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
   // Whether nearly all the entries that are to come are here.
-  [[nodiscard]] bool caught_up() const;
-  [[nodiscard]] Time began_at() const { return began_at_; }
+  [[nodiscard]] bool caught_up(Time now) const;
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }
   [[nodiscard]] Duration beatless_for(Time now) const { return roster_ != nullptr ? 0s : now - beat_at_; }
   [[nodiscard]] bool withered(Time now) const;
@@ -67,7 +66,8 @@ class Tree {
   Inbox::Put put(Time now);
   [[nodiscard]] Route through(link::ConnectionId connection, Route theirs) const;
   // Entries that are still on their way from below, and neighbours that are awaited.
-  [[nodiscard]] std::uint64_t outstanding() const;
+  [[nodiscard]] std::uint64_t outstanding(Time now) const;
+  [[nodiscard]] std::uint64_t outstanding(Time now, const Inbox& inbox) const;
   [[nodiscard]] bool improves(const Route& route) const;
   [[nodiscard]] bool rooted() const { return roster_ != nullptr || (uplink_ && joined_); }
 

@@ -115,6 +115,42 @@ TEST_P(FreshCount, WatchersThatCompeteForTheLastPlacesCountEveryPeerOrNone) {
   EXPECT_EQ(served.size(), kWatchers);
 }
 
+TEST_P(FreshCount, OfManyWatchersThatBeginTogetherAFullSetIsSoonServed) {
+  constexpr std::uint32_t kPeers = 50, kWatchers = 20;
+  for (const Duration gap : {0ms, 1000ms}) {
+    Fleet crowd({.peers = kPeers, .sites = 1, .dials = 6, .loss = 0.35, .seed = GetParam()});
+    crowd.run_for(30s);
+    const Time began_at = crowd.now();
+    std::set<std::uint32_t> served;
+    while (served.size() < kWatchersMax && crowd.now() < began_at + 60s) {
+      for (std::uint32_t i = 0; i < kWatchers && began_at + i * gap <= crowd.now(); ++i) {
+        crowd[i].census.watch(crowd.now());
+        if (crowd[i].census.view(crowd.now()).settled) served.insert(i);
+      }
+      crowd.run_for(200ms);
+    }
+    EXPECT_GE(served.size(), kWatchersMax) << to_seconds(gap);
+  }
+}
+
+TEST_P(FreshCount, ACountEndsWithEveryPeerThoughTheyKeepRestarting) {
+  constexpr std::uint32_t kPeers = 150;
+  Fleet crowd({.peers = kPeers, .sites = 2, .loss = 0.35, .rtt_max = 300ms, .seed = GetParam()});
+  Random random(GetParam());
+  crowd.run_for(30s);
+  const Time begins_at = crowd.now() + 60s;
+  while (!crowd[0].census.view(crowd.now()).settled && crowd.now() < begins_at + 70s) {
+    if (crowd.now() >= begins_at) crowd[0].census.watch(crowd.now());
+    const auto victim = static_cast<std::uint32_t>(1 + random.below(kPeers - 1));
+    crowd.restart(victim);
+    crowd[victim].endpoint.dial(crowd.now(), crowd.address_of(0));
+    crowd.run_for(2s);
+  }
+  const View seen = crowd[0].census.view(crowd.now());
+  EXPECT_TRUE(seen.settled);
+  EXPECT_EQ(seen.rows.size(), kPeers);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FreshCount, ::testing::Range<std::uint64_t>(1, 21));
 
 TEST(Keeper, SpeaksForAWholeFleetThatWasPreparedInTurns) {
