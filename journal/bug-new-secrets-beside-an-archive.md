@@ -12,5 +12,8 @@ and zstd are decoded with their own libraries, which say where a stream ends. Ba
 **Tests.** `tests/system/test_secrets.py`. The finder's cases `initrd` and `ziplast` pass.
 
 **Left.** An archive that a disk image holds in fragments, which the last test shows. It cannot be told from a broken one, and to refuse those would refuse
-any image with a deleted or fragmented archive. A qcow2 image holds deflate streams with no header. A try at every byte would be far too slow, and
-reading its tables was not attempted.
+any image with a deleted or fragmented archive.
+
+**A qcow2 image** holds deflate streams with no header, and a try at every byte would be far too slow. So its tables are read, and its disk is
+searched in order. Inside packed data it is held in memory, and refused if over 256 MiB follow its start. Compressed clusters that only
+an internal snapshot uses are not read.

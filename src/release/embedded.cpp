@@ -20,21 +20,14 @@ struct Signature {
 constexpr auto kSignatures = std::to_array<Signature>({
     {Kind::deflate, "\x1f\x8b\x08"},  // gzip
     {Kind::deflate, "\x78\x01"},      // zlib, at each level of compression
-    {Kind::deflate, "\x78\x5e"},
-    {Kind::deflate, "\x78\x9c"},
-    {Kind::deflate, "\x78\xda"},
-    {Kind::bzip2, "BZh"},
-    {Kind::xz, "\xfd\x37zXZ\0"sv},
-    {Kind::zstd, "\x28\xb5\x2f\xfd"},
-    {Kind::lz4, "\x04\x22\x4d\x18"},
-    {Kind::lz4, "\x02\x21\x4c\x18"},  // its first format, as in an initrd
-    {Kind::zip_member, "PK\x03\x04"},
-    {Kind::seven_zip, "7z\xbc\xaf\x27\x1c"},
-    {Kind::base64, "H4sI"},  // of gzip, bzip2, xz, zstd, zip and 7z
-    {Kind::base64, "Qlpo"},
-    {Kind::base64, "/Td6WFoA"},
-    {Kind::base64, "KLUv/"},
-    {Kind::base64, "UEsDB"},
+    {Kind::deflate, "\x78\x5e"},      {Kind::deflate, "\x78\x9c"},
+    {Kind::deflate, "\x78\xda"},      {Kind::bzip2, "BZh"},
+    {Kind::xz, "\xfd\x37zXZ\0"sv},    {Kind::zstd, "\x28\xb5\x2f\xfd"},
+    {Kind::lz4, "\x04\x22\x4d\x18"},  {Kind::lz4, "\x02\x21\x4c\x18"},  // its first format, as in an initrd
+    {Kind::zip_member, "PK\x03\x04"}, {Kind::seven_zip, "7z\xbc\xaf\x27\x1c"},
+    {Kind::qcow2, "QFI\xfb"},         {Kind::base64, "H4sI"},  // of gzip, bzip2, xz, zstd, zip and 7z
+    {Kind::base64, "Qlpo"},           {Kind::base64, "/Td6WFoA"},
+    {Kind::base64, "KLUv/"},          {Kind::base64, "UEsDB"},
     {Kind::base64, "N3q8rycc"},
 });
 

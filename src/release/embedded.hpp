@@ -8,7 +8,7 @@
 namespace kestrel::release {
 
 struct Embedded {
-  enum class Kind : std::uint8_t { deflate, bzip2, xz, zstd, lz4, zip_member, seven_zip, base64 };
+  enum class Kind : std::uint8_t { deflate, bzip2, xz, zstd, lz4, zip_member, seven_zip, qcow2, base64 };
   Kind kind;
   std::size_t start;
   std::size_t size = 0;  // of a 7z, whose reader must seek. It may pass the end of the bytes

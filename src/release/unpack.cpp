@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "release/decoders.hpp"
+#include "release/qcow2.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -16,7 +17,7 @@ constexpr std::uint64_t kAllowedBytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t kAllowedGrowth = 100'000;  // zstd shrinks a blank disk image some 30,000 times
 constexpr std::uint64_t kHeaderBytes = 512, kAttemptBytes = 4 << 10;  // what each counts as
 constexpr std::size_t kWindowBytes = 1 << 20, kHeaderBytesMax = 128 << 10;
-constexpr std::size_t kHeldBytesMax = 256 << 20;  // of a 7z archive inside packed data, since its reader must seek
+constexpr std::size_t kHeldBytesMax = 256 << 20;  // of a 7z or qcow2 inside packed data, since its reader must seek
 
 using Archive = std::unique_ptr<archive, decltype(&archive_read_free)>;
 
@@ -40,9 +41,10 @@ class SeekableStream : public Stream {
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
 
- private:
+  // It is valid until the next call.
   virtual ByteView read(std::uint64_t at, std::size_t count) = 0;
 
+ private:
   std::uint64_t size_, at_ = 0;
 };
 
@@ -240,6 +242,15 @@ void search_7z(Stream& whole, Walk& walk, int layer) {
   }
 }
 
+void search_qcow2(SeekableStream& whole, const Qcow2Stream::Header& header, Walk& walk, int layer) {
+  Qcow2Stream disk(header, [&](std::uint64_t at, std::size_t count) {
+    walk.spend(count);
+    if (walk.over() || at >= whole.size()) return Bytes{};
+    return to_bytes(whole.read(at, std::min<std::uint64_t>(count, whole.size() - at)));
+  });
+  search_output(disk, walk, layer);
+}
+
 // This and the next return how many bytes need no other look. A zip's next member is found by its own header.
 std::uint64_t search_one_member(Stream& packed, Embedded::Kind kind, Walk& walk, int layer) {
   const bool is_zip = kind == Embedded::Kind::zip_member;
@@ -262,7 +273,8 @@ std::uint64_t search_one_member(Stream& packed, Embedded::Kind kind, Walk& walk,
 std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& window, FileStream* file, Walk& walk,
                            int layer) {
   walk.spend(kAttemptBytes);
-  if (found.kind != Embedded::Kind::seven_zip) {
+  const bool is_7z = found.kind == Embedded::Kind::seven_zip;
+  if (!is_7z && found.kind != Embedded::Kind::qcow2) {
     OnwardStream onward(window, at);
     const std::unique_ptr<Decoder> decoder = Decoder::of(found.kind, onward);
     if (!decoder) return search_one_member(onward, found.kind, walk, layer);
@@ -270,16 +282,23 @@ std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& wind
     if (decoder->lacked_memory()) walk.obstacle = "there is too little memory to unpack it";
     return decoder->packed_bytes();
   }
+  const auto image = is_7z ? std::nullopt : Qcow2Stream::Header::parse(window.from(at, 0));
+  if (!is_7z && !image) return 0;
+  const auto search = [&](SeekableStream& whole) {
+    image ? search_qcow2(whole, *image, walk, layer) : search_7z(whole, walk, layer);
+  };
   if (file != nullptr) {
     FileStream whole = file->from(at);
-    search_7z(whole, walk, layer);
+    search(whole);
     if (!whole.status) file->status = whole.status;
-  } else if (found.size > kHeldBytesMax) {
-    walk.obstacle = "it has a 7z archive of over 256 MiB inside another archive";
-  } else {
-    MemoryStream whole(window.from(at, found.size));
-    search_7z(whole, walk, layer);
+    return 0;
   }
+  const std::size_t wanted = is_7z ? std::min(found.size, kHeldBytesMax + 1) : kHeldBytesMax + 1;
+  MemoryStream whole(window.from(at, wanted));
+  if (std::min(wanted, whole.size()) > kHeldBytesMax) {
+    walk.obstacle = "it has a 7z archive or a qcow2 image of over 256 MiB inside packed data";
+  }
+  search(whole);
   return 0;
 }
 

@@ -18,9 +18,9 @@ struct Finding {
 };
 
 // Whether the search finds anything in what is packed anywhere in `file`, or in that. It knows zip, 7z, gzip, bzip2,
-// xz, zstd, lz4 and zlib, and base64 of the first six. It passes over what is encrypted or broken, and gives up at 16
-// layers, or at 1 GiB plus 100,000 times the file's size, so that no file can keep it busy for ever. Fails only if the
-// file cannot be read.
+// xz, zstd, lz4, zlib and qcow2, and base64 of the first six. It passes over what is encrypted or broken, and gives up
+// at 16 layers, or at 1 GiB plus 100,000 times the file's size, so that no file can keep it busy for ever. Fails only
+// if the file cannot be read.
 Result<Finding> search_unpacked(disk::File& file, std::uint64_t size, const Search& search);
 
 }  // namespace kestrel::release

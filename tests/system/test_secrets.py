@@ -8,6 +8,7 @@ import io
 import json
 import lzma
 import random
+import struct
 import subprocess
 import tarfile
 import tempfile
@@ -53,11 +54,22 @@ def with_long_window(data):
     )
 
 
-def seven_zipped(data):
+def seven_zipped(data, before=FILLER):
     with tempfile.TemporaryDirectory() as folder:
-        Path(folder, "copy").write_bytes(FILLER + data * 5)
+        Path(folder, "copy").write_bytes(before + data * 5)
         subprocess.run(["cmake", "-E", "tar", "cf", "made", "--format=7zip", "copy"], cwd=folder, check=True)
         return Path(folder, "made").read_bytes()
+
+
+def in_qcow2(data):
+    """As `qemu-img convert -c` lays it out. The data lies across two clusters."""
+    size, disk = 65536, (bytes(65536 - 40) + data).ljust(2 * 65536, b"\0")
+    header = struct.pack(">4sIQIIQIIQ", b"QFI\xfb", 2, 0, 0, 16, len(disk), 0, 1, size)
+    table, clusters = b"", b""
+    for at in range(0, len(disk), size):
+        table += struct.pack(">Q", 1 << 62 | 127 << 54 | 3 * size + len(clusters))
+        clusters += zlib.compress(disk[at : at + size], wbits=-12)
+    return b"".join(it.ljust(size, b"\0") for it in (header, struct.pack(">Q", 2 * size), table)) + clusters
 
 
 def in_image(data, at=1):
@@ -106,7 +118,7 @@ FORMS = {
         tarred,
     ],
     "large zip in a compressed disk image": [lambda data: FILLER * 70 + data * 50, zipped, in_image, gzip.compress],
-    "large 7z in a compressed disk image": [lambda data: NOISE + data * 50, seven_zipped, in_image, gzip.compress],
+    "large 7z in a compressed disk image": [lambda data: seven_zipped(data * 10, NOISE), in_image, gzip.compress],
     "gz between zips in a compressed disk image": [
         lambda data: zipped(NOISE) + gzip.compress(data * 5) + zipped(FILLER),
         in_image,
@@ -117,6 +129,8 @@ FORMS = {
     ],
     "git object in a tar.gz": [lambda data: zlib.compress(b"blob 99\0" + data * 5, 1), tarred, gzip.compress],
     "zip in a zlib stream": [lambda data: data * 5, zipped, lambda data: bytes(999) + data, zlib.compress, in_image],
+    "qcow2": [lambda data: data * 5, in_qcow2],
+    "qcow2 in a tar.xz": [lambda data: data * 5, in_qcow2, tarred, lzma.compress],
     "gz behind a tar": [lambda data: data * 5, gzip.compress, lambda data: tarred(b"") + data],
     "zst behind a gz": [lambda data: data * 5, zstd_packed, lambda data: gzip.compress(FILLER) + data],
     "gz before a zip": [lambda data: data * 5, gzip.compress, lambda data: b"!<arch>\n" + data + zipped(b"")],
