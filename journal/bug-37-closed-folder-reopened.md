@@ -14,12 +14,15 @@ withdrawals and may have a million paths. Access lists are carried from version 
 
 **Tests.** `tests/system/test_access.py`.
 
-**Cost.** The installed tree is walked before each switch. A private version that an older release installed has no record, so it
-stays closed to others when a public one follows.
+**Cost.** The installed tree is walked before each switch.
 
 **A lost state folder** took the record along, so a closed file that was missing just then came back open. A copy of the record now lies in
 `OUT/.kestrel/access`. The test is `test_a_closed_file_comes_back_closed_after_the_state_folder_is_lost`.
 
-**Why the earlier release's private bundle stays closed.** Take two laptops with a public version, of which one's owner runs `chmod -R o-rwx`.
+**An earlier release's private tree** has no record. An entry now opens with the next public version if the tree that the private one replaced shows it
+open, or if the private one is version 1 and replaced none. An entry that the replaced tree lacks stays closed, since that tree may be half deleted.
+The tests are `test_an_earlier_releases_private_first_version_opens_with_a_public_one` and the one after it.
+
+**Why the rest stays closed.** Take two laptops with a public version, of which one's owner runs `chmod -R o-rwx`.
 After two private versions under that release, their trees and records are the same. Whatever opens the one lets into the other those whom its
 owner shut out. It is an expected failure in `tests/system/test_open_trees.py`.

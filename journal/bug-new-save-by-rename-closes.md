@@ -9,4 +9,7 @@ program that saves through `mkstemp`. The old inode is gone, and its mode with i
 in, in the first, those whom the owner has shut out. The same holds between two looks of a running peer. A second name for every installed
 file would keep the old mode, but a database must never have one. So the file stays closed, and one `chmod` opens it for good.
 
+A second look, with `bug-new-wish-or-heritage.md`, found no way either. Even a peer that saw every event could not tell a program's 0600 from
+that of `install -m 600`, with which an owner closes a file on purpose. Release 087e4df kept the file closed too.
+
 **Test.** An expected failure in `tests/system/test_open_replacing.py`.

@@ -49,7 +49,7 @@ struct Stat {
 
 // What a POSIX access list says beyond the mode. While there is one, the mode's bits for the group limit every rule.
 struct AccessRule {
-  enum class Kind : std::uint8_t { user, own_group, group };
+  enum class Kind : std::uint8_t { user, own_group, group, others };
   Kind kind;
   std::uint32_t id, bits;
   bool operator==(const AccessRule&) const = default;
@@ -223,7 +223,7 @@ class FileSystem {
   virtual Status set_group(const std::string& /*path*/, std::uint32_t /*group*/) { return {}; }
   // Empty if it has none, or the file system has none. To set one leaves the mode as it is, and is kept likewise.
   virtual Result<AccessList> access_list(const std::string& /*path*/) { return AccessList{}; }
-  // The one that a folder passes on to new entries.
+  // The one that a folder passes on to new entries. It has a rule for others too, and its mask has been applied.
   virtual Result<AccessList> default_access_list(const std::string& /*folder*/) { return AccessList{}; }
   virtual Status set_access_list(const std::string& /*path*/, const AccessList& /*list*/) { return {}; }
   // Removes a file, a link or an empty folder.

@@ -20,7 +20,7 @@ namespace {
 constexpr const char* kListAttribute = "system.posix_acl_access";
 constexpr const char* kDefaultListAttribute = "system.posix_acl_default";
 // By disk::AccessRule::Kind.
-constexpr std::array<std::uint16_t, 3> kTags{ACL_USER, ACL_GROUP_OBJ, ACL_GROUP};
+constexpr std::array<std::uint16_t, 4> kTags{ACL_USER, ACL_GROUP_OBJ, ACL_GROUP, ACL_OTHER};
 
 // It can be read only by setting it, so that happens before there is a second thread.
 std::atomic<std::uint32_t> process_mask = []() noexcept {  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
@@ -60,10 +60,15 @@ Result<disk::AccessList> read_access_list(const std::string& path, bool passed_o
   disk::AccessList list;
   Reader in(ByteView(bytes).first(std::max<ssize_t>(size, 0)));
   for (in.fixed<std::uint32_t>(); in.left() >= sizeof(posix_acl_xattr_entry);) {
-    const auto kind = std::ranges::find(kTags, in.fixed<std::uint16_t>()) - kTags.begin();
+    const auto tag = in.fixed<std::uint16_t>();
+    const auto kind = std::ranges::find(kTags, tag) - kTags.begin();
     const auto bits = in.fixed<std::uint16_t>();
     const auto id = in.fixed<std::uint32_t>();
-    if (kind < std::ssize(kTags)) list.push_back({static_cast<disk::AccessRule::Kind>(kind), id, bits});
+    if (tag == ACL_MASK && passed_on) {  // it follows the rules that it limits
+      for (disk::AccessRule& rule : list) rule.bits &= bits;
+    }
+    if (kind == std::ssize(kTags) || (tag == ACL_OTHER && !passed_on)) continue;
+    list.push_back({static_cast<disk::AccessRule::Kind>(kind), id, bits});
   }
   return list;
 }

@@ -7,15 +7,12 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint32_t kAccessBits = 0777, kOwner = 0700, kOthers = 0007, kReadByOthers = 0044;
+constexpr std::uint32_t kAccessBits = 0777, kSetGroupId = 02000, kReadByOthers = 0044;
 constexpr std::uint32_t kRunByOwner = 0100;
 
 bool is_fault(const Status& status) {
   return !status && (status.error().kind == Error::Kind::io || status.error().kind == Error::Kind::no_space);
 }
-
-// The bits that group and others both have, for each of the two.
-std::uint32_t levelled(std::uint32_t mode) { return (mode & kOwner) | (mode & mode >> 3 & kOthers) * 011; }
 
 }  // namespace
 
@@ -42,12 +39,20 @@ void close_workshop(const Context& context) {
 }
 
 Modes::Modes(const Context& context, const bundle::SignedHead& head, const bundle::Tree& tree)
-    : context_(context), disk_(context.disk), head_(head), tree_(tree), wishes_(context, head->name) {}
+    : context_(context),
+      disk_(context.disk),
+      head_(head),
+      tree_(tree),
+      staged_(paths::staged(context.config.out, head)),
+      wishes_(context, head->name) {}
 
 void Modes::follow(const Earlier* installed) {
   was_private_ = installed != nullptr && installed->is_private;
+  begun_with_group_ = (disk_.stat(staged_).value_or(disk::Stat{}).mode & kSetGroupId) != 0;
   wishes_.forget();
 }
+
+Heritage::Kind Modes::kind() const { return head_->is_private ? Heritage::Kind::reserved : Heritage::Kind::open; }
 
 Result<std::optional<std::uint32_t>> Modes::group_above(std::uint32_t entry) {
   while (entry != 0) {
@@ -58,51 +63,65 @@ Result<std::optional<std::uint32_t>> Modes::group_above(std::uint32_t entry) {
   return std::nullopt;
 }
 
+void Modes::tell_of_heritage(const Wish& wish) {
+  const Heritage& then = wishes_.then();
+  if (then.kind != Heritage::Kind::unrecorded || told_of_heritage_) return;
+  if ((wish.group || then.usual_group() == then.peer_group) && !has_grant(wish.inherits.value_or(then.rules))) return;
+  told_of_heritage_ = true;
+  context_.outputs.notify(Remark{fmt::format(
+      "{} is private, and an earlier release let it take the output folder's group or access list. The new files do "
+      "not get them. If those users are to read it, give them access again once the files are installed",
+      head_->name)});
+}
+
 Result<Modes::Wanted> Modes::wanted(std::uint32_t entry) {
   const bundle::Entry& signed_as = tree_.entries()[entry];
-  auto [wish, in_tree, private_grants] = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
-  if (wish.inherited && !std::exchange(told_of_heritage_, true)) {
-    context_.outputs.notify(Remark{fmt::format(
-        "{} is private, and an earlier release let it take the output folder's group or access list. The new files do "
-        "not get them. If those users are to read it, give them access again once the files are installed",
-        head_->name)});
-  }
+  const bool is_folder = signed_as.kind == bundle::Entry::Kind::folder;
+  auto [wish, in_tree] = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
+  if (head_->is_private && in_tree) tell_of_heritage(wish);
+  if (head_->is_private && !in_tree && !wish.group) wish.group = KESTREL_TRY(group_above(entry));
+  const Heritage now = wishes_.now(kind());
+  begun_with_group_ = begun_with_group_ || now.group;
   const std::uint32_t file_mode = signed_as.executable ? 0555 : 0444;
-  const std::uint32_t closed = wish.closed | disk_.creation_mask() | (head_->is_private ? kOthers : 0);
-  Wanted wanted{(signed_as.kind == bundle::Entry::Kind::folder ? 0755 : file_mode) & (~closed | kOwner), wish.group};
-  if (head_->is_private) {
-    if (!in_tree && !wanted.group) wanted.group = KESTREL_TRY(group_above(entry));
-    wanted.group = wanted.group.value_or(disk_.user().group);
-    // What let somebody read a public version, as the output folder's default list does, is no leave to read this one.
-    std::erase_if(wish.list, is_grant);
-  }
-  wish.list.insert(wish.list.end(), private_grants.begin(), private_grants.end());
-  put_in_order(wish.list);
-  if (in_tree || head_->is_private || wish.list != wishes_.usual_list()) wanted.list = std::move(wish.list);
-  return without_refused_group(std::move(wanted));
+  // Some file systems choose the group themselves.
+  const bool chosen = wish.group || head_->is_private || begun_with_group_ || wishes_.then().group;
+  return without_refused_group({Permit::given(now, wish, is_folder), is_folder ? 0755 : file_mode, chosen});
 }
 
 Modes::Wanted Modes::without_refused_group(Wanted wanted) const {
-  if (!wanted.group || !refused_groups_.contains(*wanted.group)) return wanted;
-  return {levelled(wanted.mode), std::nullopt, std::move(wanted.list)};
+  if (!wanted.needs_group || !refused_groups_.contains(wanted.permit.group)) return wanted;
+  wanted.permit.level();
+  wanted.needs_group = false;
+  return wanted;
+}
+
+Permit::Written Modes::Wanted::written() const {
+  Permit::Written result = permit.written();
+  result.mode &= signed_mode;
+  return result;
 }
 
 bool Modes::satisfied(const Wanted& wanted, const disk::Stat& stat, const std::string& path) const {
-  const std::uint32_t wrong = (stat.mode ^ wanted.mode) & (modes_work_ ? kAccessBits : wanted.mode & kRunByOwner);
-  return wrong == 0 && stat.group == wanted.group.value_or(stat.group) &&
-         (!wanted.list || disk_.access_list(path) == *wanted.list);
+  const auto [mode, list] = wanted.written();
+  const std::uint32_t wrong = (stat.mode ^ mode) & (modes_work_ ? kAccessBits : mode & kRunByOwner);
+  if (wrong != 0 || (wanted.needs_group && stat.group != wanted.permit.group)) return false;
+  const Result<disk::AccessList> found = disk_.access_list(path);
+  return found && same_lists(*found, list, mode);
 }
+
+bool Modes::inherits_group(const Wanted& wanted) const { return wanted.permit.group == wishes_.now(kind()).group; }
 
 bool Modes::closed(const Wanted& wanted) const {
-  return (kReadByOthers & ~disk_.creation_mask() & ~wanted.mode) != 0 || wanted.group ||
-         (wanted.list && !wanted.list->empty());
+  return (kReadByOthers & ~disk_.creation_mask() & ~wanted.written().mode) != 0 || !wanted.permit.rules.empty() ||
+         (wanted.needs_group && !inherits_group(wanted));
 }
 
-Result<std::string> Modes::birthplace(const std::string& path) {
-  const std::string &out = context_.config.out, workshop = paths::workshop(out);
-  if (disk::parent_of(path) != workshop) return path;
-  const Heritage wanted = KESTREL_TRY(Heritage::of(disk_, out));
-  if (wanted == KESTREL_TRY(Heritage::of(disk_, workshop))) return path;
+Result<std::string> Modes::birthplace(const Wanted& wanted, const std::string& path) {
+  const std::string &out = context_.config.out, workshop = paths::workshop(out), parent = disk::parent_of(path);
+  if (parent != workshop && !inherits_group(wanted)) return path;
+  const Heritage passed_on = KESTREL_TRY(Heritage::of(disk_, parent, kind())), now = wishes_.now(kind());
+  if (parent == workshop ? passed_on == now : passed_on.group == now.group) return path;
+  if (disk_.stat(path)) return path;  // where making it fails, and a rename would replace what is there
   std::string born = fmt::format("{}{}{}", workshop, paths::kLabelMark, head_->name);
   std::ignore = disk_.remove(born);  // after a crash
   return born;
@@ -117,7 +136,7 @@ Status Modes::finish(const Wanted& access, const std::string& born, const std::s
 
 Status Modes::make_folder(std::uint32_t entry, const std::string& path) {
   const Wanted access = KESTREL_TRY(wanted(entry));
-  const std::string born = KESTREL_TRY(birthplace(path));
+  const std::string born = KESTREL_TRY(birthplace(access, path));
   KESTREL_TRY(closed(access) ? disk_.make_private_folder(born) : disk_.make_folder(born));
   return finish(access, born, path, nullptr);
 }
@@ -125,7 +144,7 @@ Status Modes::make_folder(std::uint32_t entry, const std::string& path) {
 Result<std::unique_ptr<disk::File>> Modes::make_file(std::uint32_t entry, const std::string& folder,
                                                      const std::string& relative) {
   const Wanted access = KESTREL_TRY(wanted(entry));
-  const std::string path = disk::join(folder, relative), born = KESTREL_TRY(birthplace(path));
+  const std::string path = disk::join(folder, relative), born = KESTREL_TRY(birthplace(access, path));
   const disk::Access how = closed(access) ? disk::Access::create_private : disk::Access::create_new;
   auto file = KESTREL_TRY(born == path ? disk_.open_beneath(folder, relative, how) : disk_.open(born, how));
   KESTREL_TRY(finish(access, born, path, file.get()));
@@ -149,16 +168,17 @@ Status Modes::refuse_group(std::uint32_t group, const std::string& path) {
   return {};
 }
 
-Status Modes::apply(Wanted wanted, const std::string& path, disk::File* file) {
+Status Modes::apply(Wanted access, const std::string& path, disk::File* file) {
   const auto look = [&] { return file != nullptr ? file->stat() : disk_.stat(path); };
-  if (wanted.group && KESTREL_TRY(look()).group != *wanted.group) {
-    Status set = disk_.set_group(path, *wanted.group);
+  if (const std::uint32_t group = access.permit.group; access.needs_group && KESTREL_TRY(look()).group != group) {
+    Status set = disk_.set_group(path, group);
     if (is_fault(set)) return set;
-    if (KESTREL_TRY(look()).group != *wanted.group) KESTREL_TRY(refuse_group(*wanted.group, path));
-    wanted = without_refused_group(std::move(wanted));
+    if (KESTREL_TRY(look()).group != group) KESTREL_TRY(refuse_group(group, path));
+    access = without_refused_group(std::move(access));
   }
-  if (wanted.list && KESTREL_TRY(disk_.access_list(path)) != *wanted.list) {
-    KESTREL_TRY(disk_.set_access_list(path, *wanted.list));
+  const Permit::Written wanted = access.written();
+  if (!same_lists(KESTREL_TRY(disk_.access_list(path)), wanted.list, wanted.mode)) {
+    KESTREL_TRY(disk_.set_access_list(path, wanted.list));
   }
   const std::uint32_t before = KESTREL_TRY(look()).mode;
   if ((before & kAccessBits) == wanted.mode) return {};

@@ -1,5 +1,5 @@
-// Who may read the entries of a staged tree. There is one rule: access is what was signed, less what this machine's
-// owner has closed. Files are read-only, and a private bundle is closed to all but one group.
+// Gives the entries of a staged tree their modes, groups and access lists, by the rule of permit.hpp. Files are
+// read-only.
 #pragma once
 
 #include <set>
@@ -27,12 +27,13 @@ class Modes {
   // Before a tree is staged: what has the name OUT/NAME, if anything does.
   void follow(const Earlier* installed);
   // Before the switch, which ends what that tree can tell.
-  Status remember_wishes() { return wishes_.note(was_private_, head_->is_private && !was_private_); }
+  Status remember_wishes() { return wishes_.note_switch(was_private_, staged_, kind()); }
 
   struct Wanted {
-    std::uint32_t mode;
-    std::optional<std::uint32_t> group;    // nothing if it may have what it inherits
-    std::optional<disk::AccessList> list;  // likewise
+    Permit permit;
+    std::uint32_t signed_mode;
+    bool needs_group;  // or else it may have the one that it gets
+    [[nodiscard]] Permit::Written written() const;
   };
   Result<Wanted> wanted(std::uint32_t entry);
   // `stat` is of `path`. Where the file system has turned out to have no modes, only a program's must be right.
@@ -44,13 +45,16 @@ class Modes {
   Result<std::unique_ptr<disk::File>> make_file(std::uint32_t entry, const std::string& folder,
                                                 const std::string& relative);
   // `file` is null for a folder.
-  Status apply(Wanted wanted, const std::string& path, disk::File* file);
+  Status apply(Wanted access, const std::string& path, disk::File* file);
 
  private:
+  [[nodiscard]] Heritage::Kind kind() const;
+  void tell_of_heritage(const Wish& wish);
+  [[nodiscard]] bool inherits_group(const Wanted& wanted) const;
   [[nodiscard]] bool closed(const Wanted& wanted) const;
   // Where to make what is to lie at `path`, so that it inherits what the output folder passes on today. The workshop
-  // may be older than that, and closing it can stop it from passing a group on.
-  Result<std::string> birthplace(const std::string& path);
+  // may be older than that, and a folder stops passing a group on when one who is no member sets its mode or list.
+  Result<std::string> birthplace(const Wanted& wanted, const std::string& path);
   // Applies `access` to the new entry at `born`, and gives it the name `path`. Removes it if that fails.
   Status finish(const Wanted& access, const std::string& born, const std::string& path, disk::File* file);
   // The group of the nearest folder above the entry that the owner may have given one.
@@ -63,8 +67,10 @@ class Modes {
   disk::FileSystem& disk_;
   const bundle::SignedHead& head_;
   const bundle::Tree& tree_;
+  std::string staged_;
   Wishes wishes_;
   bool was_private_ = false;
+  bool begun_with_group_ = false;  // the output folder has passed one on while the tree was staged
   std::set<std::uint32_t> refused_groups_;
   bool modes_work_ = true;
   bool told_of_heritage_ = false;

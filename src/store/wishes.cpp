@@ -1,178 +1,297 @@
 #include "store/wishes.hpp"
 
 #include "store/dates.hpp"
+#include "store/ledger.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/records.hpp"
+#include "store/replaced.hpp"
 
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint32_t kSetGroupId = 02000, kGroup = 0050, kOthers = 0005, kRead = 04;
-constexpr std::uint32_t kInheritedMark = 0100;  // among the closed bits
+enum class Body : std::uint8_t { wish, heritage, outgoing };
 
-Bytes encode(const std::string& relative, const Wish& wish) {
-  Bytes body;
-  Writer out(body);
-  out.sized(as_bytes(relative));
-  out.varint(wish.closed | (wish.inherited ? kInheritedMark : 0));
-  out.varint(wish.group ? std::uint64_t{*wish.group} + 1 : 0);
-  for (const disk::AccessRule& rule : wish.list) {
-    out.varint(static_cast<std::uint8_t>(rule.kind));
+// A bundle's name may end in ".new", which replace_file uses, so the record has an ending of its own.
+std::string path_in(const std::string& folder, const std::string& bundle_name) {
+  return disk::join(disk::join(folder, "access"), bundle_name + ".record");
+}
+
+void write(Writer& out, std::optional<std::uint32_t> group) { out.varint(group ? std::uint64_t{*group} + 1 : 0); }
+
+void write(Writer& out, const disk::AccessList& rules) {
+  out.varint(rules.size());
+  for (const disk::AccessRule& rule : rules) {
+    out.varint(rule.kind == disk::AccessRule::Kind::group ? 1 : 0);
     out.varint(rule.id);
     out.varint(rule.bits);
   }
-  return body;
+}
+
+void write(Writer& out, const Heritage& heritage) {
+  out.varint(static_cast<std::uint8_t>(heritage.kind));
+  out.varint(heritage.peer_group);
+  write(out, heritage.group);
+  out.varint(heritage.closed);
+  write(out, heritage.rules);
+  out.varint(heritage.undated_until_ns);
+}
+
+void write(Writer& out, const Wish& wish) {
+  out.varint(wish.closed);
+  write(out, wish.group);
+  write(out, wish.public_rules);
+  write(out, wish.private_rules);
+  if (wish.inherits) write(out, *wish.inherits);
+}
+
+std::optional<std::uint32_t> read_group(Reader& in) {
+  const std::uint32_t group = in.varint32();
+  return group == 0 ? std::nullopt : std::optional(group - 1);
+}
+
+disk::AccessList read_rules(Reader& in) {
+  using Kind = disk::AccessRule::Kind;
+  disk::AccessList rules(in.varint(in.left()));
+  for (disk::AccessRule& rule : rules)
+    rule = {in.varint(1) == 1 ? Kind::group : Kind::user, in.varint32(), in.varint32(7)};
+  return rules;
+}
+
+Heritage read_heritage(Reader& in) {
+  return {static_cast<Heritage::Kind>(in.varint(static_cast<std::uint8_t>(Heritage::Kind::unrecorded))),
+          in.varint32(),
+          read_group(in),
+          in.varint32(Permit::kGroup | Permit::kOthers),
+          read_rules(in),
+          static_cast<std::int64_t>(in.varint(INT64_MAX))};
+}
+
+Wish read_wish(Reader& in) {
+  Wish wish{in.varint32(Permit::kAll), read_group(in), read_rules(in), read_rules(in)};
+  if (in.left() > 0) wish.inherits = read_rules(in);
+  return wish;
 }
 
 }  // namespace
 
-Result<Heritage> Heritage::of(disk::FileSystem& disk, const std::string& folder) {
-  const disk::Stat stat = KESTREL_TRY(disk.stat(folder));
-  Heritage heritage{.list = KESTREL_TRY(disk.default_access_list(folder))};
-  if (heritage.list.size() == 1) heritage.list.clear();  // it names nobody, and so sets only the mode
-  if ((stat.mode & kSetGroupId) != 0) heritage.group = stat.group;
-  return heritage;
+bool AccessRecord::is_plain() const {
+  const auto plain = [](const Heritage& it) {
+    return it.kind == Heritage::Kind::open && !it.group && it.rules.empty();
+  };
+  return wishes.empty() && heritage && plain(*heritage) && (!outgoing || plain(outgoing->second));
 }
 
-bool is_grant(const disk::AccessRule& rule) {
-  return rule.kind != disk::AccessRule::Kind::own_group && (rule.bits & kRead) != 0;
-}
-
-void put_in_order(disk::AccessList& list) {
-  std::ranges::sort(list, {}, [](const disk::AccessRule& rule) { return std::pair(rule.kind, rule.id); });
-}
-
-void parse_wish(ByteView body, std::map<std::string, Wish>& record) {
-  Reader in(body);
-  const std::string relative(as_text(in.sized()));
-  const std::uint32_t bits = in.varint32(kInheritedMark | kGroup | kOthers);
-  Wish wish{.closed = bits & ~kInheritedMark, .inherited = (bits & kInheritedMark) != 0};
-  if (const std::uint64_t group = in.varint(UINT32_MAX); group != 0) wish.group = group - 1;
-  while (in.left() > 0) {
-    using Kind = disk::AccessRule::Kind;
-    wish.list.push_back(
-        {static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::group))), in.varint32(), in.varint32(7)});
+Bytes AccessRecord::framed() const {
+  const Records records(Records::Kind::access);
+  Bytes result;
+  const auto add = [&](Body kind, const auto& fill) {
+    Bytes body;
+    Writer out(body);
+    out.varint(static_cast<std::uint8_t>(kind));
+    fill(out);
+    records.append(result, body);
+  };
+  for (const auto& wish : wishes) {
+    add(Body::wish, [&](Writer& out) {
+      out.sized(as_bytes(wish.first));
+      write(out, wish.second);
+    });
   }
-  if (in.done()) record[relative] = std::move(wish);
+  if (outgoing) {
+    add(Body::outgoing, [&](Writer& out) {
+      out.varint(outgoing->first);
+      write(out, outgoing->second);
+    });
+  }
+  if (heritage) add(Body::heritage, [&](Writer& out) { write(out, *heritage); });  // last, so a cut file lacks it
+  return result;
 }
 
-Wishes::Wishes(const Shared& shared, const std::string& bundle_name)
-    : disk_(shared.disk),
-      top_(disk::join(shared.config.out, bundle_name)),
-      path_(disk::join(disk::join(shared.config.state, "access"), bundle_name)),
-      spare_path_(disk::join(disk::join(paths::workshop(shared.config.out), "access"), bundle_name)) {}
+void AccessRecord::parse(ByteView body) {
+  Reader in(body);
+  const auto kind = static_cast<Body>(in.varint(static_cast<std::uint8_t>(Body::outgoing)));
+  if (kind == Body::wish) {
+    const std::string relative(as_text(in.sized()));
+    if (Wish wish = read_wish(in); in.done()) wishes[relative] = std::move(wish);
+  } else if (kind == Body::heritage) {
+    if (Heritage given = read_heritage(in); in.done()) heritage = std::move(given);
+  } else {
+    const std::uint64_t inode = in.varint();
+    if (Heritage given = read_heritage(in); in.done()) outgoing = {inode, std::move(given)};
+  }
+}
 
-Status Wishes::load() {
-  heritage_ = KESTREL_TRY(Heritage::of(disk_, disk::parent_of(top_)));
-  record_.clear();
-  begun_ = false;
-  auto file = disk_.open(path_, disk::Access::read);
-  lacks_copy_ = file.has_value() != disk_.stat(spare_path_).has_value();
-  if (!file && means_absent(file.error())) file = disk_.open(spare_path_, disk::Access::read);
-  if (!file && !means_absent(file.error())) return tl::unexpected(file.error());
-  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { parse_wish(body, record_); };
-  // A damaged record may have lost a wish, so it opens nothing.
-  if (file) begun_ = KESTREL_TRY(Records(Records::Kind::access).scan(**file, Unreadable::skip, visit));
+Wishes::Wishes(const Context& context, const std::string& bundle_name)
+    : context_(context),
+      disk_(context.disk),
+      top_(disk::join(context.config.out, bundle_name)),
+      path_(path_in(paths::workshop(context.config.out), bundle_name)),
+      spare_path_(path_in(context.config.state, bundle_name)) {}
+
+// Adds a file to the record, and returns whether it is whole.
+Result<bool> Wishes::read(const std::string& path) {
+  const auto file = disk_.open(path, disk::Access::read);
+  if (!file) return means_absent(file.error()) ? Result<bool>(false) : tl::unexpected(file.error());
+  AccessRecord found;
+  const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { found.parse(body); };
+  const bool sound = KESTREL_TRY(Records(Records::Kind::access).scan(**file, Unreadable::skip, visit));
+  if (!sound || !found.heritage) {  // it may have lost a wish, so it opens nothing
+    record_.wishes.merge(found.wishes);
+    return false;
+  }
+  record_ = std::move(found);
+  return true;
+}
+
+Wishes::Copies Wishes::copies() const {
+  return {disk_.stat(path_).value_or(disk::Stat{}), disk_.stat(spare_path_).value_or(disk::Stat{})};
+}
+
+Status Wishes::load(bool is_private) {
+  now_ = KESTREL_TRY(Heritage::of(disk_, disk::parent_of(top_), Heritage::Kind::open));
+  if (const Copies found = copies(); unsaved_ || found != saved_) {
+    unsaved_ = true;
+    record_ = {};
+    const bool whole = KESTREL_TRY(read(path_));
+    if (!whole) KESTREL_TRY(read(spare_path_));
+    unsaved_ = (!whole && !record_.is_plain()) || found.back() == disk::Stat{};
+    saved_ = found;
+  }
+
+  const auto top = disk_.stat(top_);
+  if (!top && top.error().kind == Error::Kind::io) return tl::unexpected(top.error());
+  top_inode_ = top ? std::optional(top->inode) : std::nullopt;
+  if (record_.outgoing && top && top->inode != record_.outgoing->first) {  // the number may be used again
+    record_.outgoing.reset();
+    unsaved_ = true;
+  }
+  const std::optional<Heritage> known = record_.outgoing ? record_.outgoing->second : record_.heritage;
+  guessed_ = !known || (top && is_private && known->kind == Heritage::Kind::open);
+  then_ = known && !guessed_ ? *known : now(is_private ? Heritage::Kind::unrecorded : Heritage::Kind::open);
+  if (guessed_) {
+    if (top) then_.undated_until_ns = std::max<std::int64_t>(top->changed_ns, 0);
+    if (is_private) KESTREL_TRY(find_past());
+    (record_.outgoing ? record_.outgoing->second : record_.heritage.emplace()) = then_;
+    unsaved_ = true;
+    if (!top) std::ignore = save();  // now, so that the first switch need not wait for it
+  }
   loaded_ = true;
   return {};
 }
 
+Status Wishes::find_past() {
+  const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context_, disk::name_of(top_)));
+  replaced_top_.reset();
+  for (const Replaced& tree : trees) {
+    if (!tree.damaged) replaced_top_ = tree.top;
+  }
+  const std::string& state = context_.config.state;
+  const auto folders = disk_.list(paths::versions(state)).value_or(std::vector<disk::Entry>{});
+  is_first_version_ = std::ranges::any_of(folders, [&](const disk::Entry& folder) {
+    const auto ledger = read_ledger(disk_, state, folder.name);
+    return ledger && ledger->place == Place::installed && ledger->path == top_ && ledger->head->number == 1 &&
+           ledger->head->is_private;
+  });
+  return {};
+}
+
+bool Wishes::was_open_to_others(const std::string& relative, const disk::Stat& stat) const {
+  if (!replaced_top_) return is_first_version_;
+  const auto old = disk_.stat(disk::join(*replaced_top_, relative));
+  return old && old->kind == stat.kind && (Permit::shown(*old, {}).open & Permit::kOthers) == Permit::kOthers;
+}
+
+Heritage Wishes::now(Heritage::Kind kind) const {
+  Heritage heritage = now_;
+  heritage.kind = kind;
+  return heritage;
+}
+
 Status Wishes::save() {
-  const Records records(Records::Kind::access);
-  Bytes framed;
-  for (const auto& [relative, wish] : record_) records.append(framed, encode(relative, wish));
+  if (!unsaved_) return {};
+  const Bytes framed = record_.framed();
   const auto write = [&](const std::string& path) -> Status {
     KESTREL_TRY(disk::make_private_folder(disk_, disk::parent_of(path)));
     return disk::replace_file(disk_, path, framed);
   };
   // A full output folder must not hold up a switch. The next note finds that the copy is missing.
-  if (!write(spare_path_)) std::ignore = disk_.remove(spare_path_);
-  KESTREL_TRY(write(path_));
-  begun_ = true;
+  if ((record_.is_plain() || !write(path_)) && disk_.stat(path_)) {
+    KESTREL_TRY(disk_.remove(path_));
+    KESTREL_TRY(disk_.sync_folder(disk::parent_of(path_)));
+  }
+  KESTREL_TRY(write(spare_path_));
+  unsaved_ = false;
+  saved_ = copies();
   return {};
 }
 
 Wish Wishes::recorded(const std::string& relative) const {
-  const auto found = record_.find(relative);
-  return found == record_.end() ? Wish{.list = heritage_.list} : found->second;
+  const auto found = record_.wishes.find(relative);
+  return found == record_.wishes.end() ? Wish{} : found->second;
 }
 
-Result<Wishes::Found> Wishes::see(const std::string& relative, const disk::Stat& stat, bool is_private) {
+Result<Wishes::Found> Wishes::see(const std::string& relative, const disk::Stat& stat) {
   const bool is_file = stat.kind == disk::Kind::file;
-  const Wish before = recorded(relative);
-  if (!is_file && stat.kind != disk::Kind::folder) return Found{before};
-  // Whoever may read a file may run it, if it becomes a program.
-  const std::uint32_t open = stat.mode | (is_file && (stat.mode & 0100) == 0 ? (stat.mode & 0044) >> 2 : 0);
-  Wish wish{.closed = (kGroup | kOthers) & ~open};
-  if (is_private && begun_) {  // the publisher has closed it to others, which hides what the owner wants
-    wish.closed = (wish.closed & kGroup) | (wish.closed & kGroup) >> 3 | (before.closed & kOthers);
-  }
-  wish.closed &= ~disk_.creation_mask();
-  // A file that somebody has put in the place of the peer's came with that user's group and umask. It opens nothing.
-  if (is_file && stat.owner != disk_.user().id && !is_stamped(stat)) {
-    return Found{{wish.closed | before.closed, before.group, before.list, before.inherited}};
-  }
-  const std::uint32_t usual_group = is_private ? disk_.user().group : heritage_.group.value_or(disk_.user().group);
-  if (wish.closed != 0 || stat.group != usual_group) wish.group = stat.group;
+  if (!is_file && stat.kind != disk::Kind::folder) return Found{recorded(relative)};
   const Result<disk::AccessList> list = disk_.access_list(disk::join(top_, relative));
-  if (!list && !means_absent(list.error())) return tl::unexpected(list.error());
-  wish.list = list.value_or(before.list);
-  if (!is_private) return Found{std::move(wish), true};
-  Found found = see_private_list(std::move(wish), before);
-  if (!begun_ || before.inherited) disown_heritage(found);
-  return found;
-}
-
-void Wishes::disown_heritage(Found& found) const {
-  const auto passed_on = [&](const disk::AccessRule& rule) { return std::ranges::count(heritage_.list, rule) > 0; };
-  found.wish.inherited = std::erase_if(found.private_grants, passed_on) > 0;
-  if (!heritage_.group || found.wish.group != heritage_.group || heritage_.group == disk_.user().group) return;
-  found.wish.group = disk_.user().group;
-  found.wish.inherited = true;
-}
-
-Wishes::Found Wishes::see_private_list(Wish wish, const Wish& before) {
-  Found found{std::move(wish), true};
-  if (found.wish.list.empty()) return found;
-  // The peer has left out the grants that it remembers. A rule that the owner has made since takes the place of one.
-  const disk::AccessList shown = found.wish.list;
-  std::ranges::copy_if(shown, std::back_inserter(found.private_grants), is_grant);
-  std::erase_if(found.wish.list, is_grant);
-  std::ranges::copy_if(before.list, std::back_inserter(found.wish.list), [&](const disk::AccessRule& rule) {
-    return is_grant(rule) &&
-           std::ranges::none_of(shown, [&](auto& it) { return it.kind == rule.kind && it.id == rule.id; });
-  });
-  put_in_order(found.wish.list);
-  return found;
+  if (!list)
+    return means_absent(list.error()) ? Result<Found>(Found{recorded(relative)}) : tl::unexpected(list.error());
+  Author author = Author::peer;
+  if (is_file && !is_stamped(stat) && stat.modified_ns > then_.undated_until_ns) author = Author::program;
+  if (is_file && !is_stamped(stat) && stat.owner != disk_.user().id) author = Author::other_user;
+  Wish wish = recorded(relative);
+  if (guessed_ && then_.kind == Heritage::Kind::unrecorded && !was_open_to_others(relative, stat)) {
+    wish.closed |= Permit::kOthers & ~then_.closed;
+  }
+  return Found{learn(std::move(wish), Permit::shown(stat, *list), author, then_, now_), author != Author::other_user};
 }
 
 Result<Wishes::Found> Wishes::of(const std::string& relative, bool is_private) {
-  if (!loaded_) KESTREL_TRY(load());
+  if (!loaded_) KESTREL_TRY(load(is_private));
   const auto found = disk_.stat(disk::join(top_, relative));
   if (!found && found.error().kind == Error::Kind::io) return tl::unexpected(found.error());
-  return see(relative, found.value_or(disk::Stat{}), is_private);
+  return see(relative, found.value_or(disk::Stat{}));
 }
 
-Status Wishes::note(bool is_private, bool begin) {
-  KESTREL_TRY(load());
-  bool changed = (begin && !begun_) || lacks_copy_;
+Status Wishes::walk() {
   for (std::vector<std::string> todo{""}; !todo.empty();) {
     const std::string relative = std::move(todo.back()), path = disk::join(top_, relative);
     todo.pop_back();
     const auto found = disk_.stat(path);
     if (!found) continue;
-    if (Wish wish = KESTREL_TRY(see(relative, *found, is_private)).wish; wish != recorded(relative)) {
-      changed = true;
-      record_.erase(relative);
-      if (wish != recorded(relative)) record_.emplace(relative, std::move(wish));
+    if (Wish wish = KESTREL_TRY(see(relative, *found)).wish; wish != recorded(relative)) {
+      unsaved_ = true;
+      record_.wishes.erase(relative);
+      if (wish != Wish{}) record_.wishes.emplace(relative, std::move(wish));
     }
     if (found->kind != disk::Kind::folder || disk_.is_mount_point(path)) continue;
     for (const disk::Entry& entry : disk_.list(path).value_or(std::vector<disk::Entry>{})) {
       todo.push_back(disk::join(relative, entry.name));
     }
   }
-  return changed ? save() : Status{};
+  return {};
+}
+
+Status Wishes::note(bool is_private) {
+  KESTREL_TRY(load(is_private));
+  KESTREL_TRY(walk());
+  return save();
+}
+
+Status Wishes::note_switch(bool is_private, const std::string& staged, Heritage::Kind kind) {
+  KESTREL_TRY(load(is_private));
+  KESTREL_TRY(walk());
+  const Heritage next = now(kind);
+  decltype(record_.outgoing) outgoing;
+  // A bundle of one file may keep its inode.
+  if (top_inode_ && next != then_ && top_inode_ != disk_.stat(staged).value_or(disk::Stat{}).inode) {
+    outgoing = {*top_inode_, then_};
+  }
+  unsaved_ = unsaved_ || record_.heritage != next || record_.outgoing != outgoing;
+  record_.heritage = next;
+  record_.outgoing = std::move(outgoing);
+  return save();
 }
 
 }  // namespace kestrel::store

@@ -1,76 +1,73 @@
 // What this machine's owner wants of a bundle's access: what was closed, or given to a group or by an access list.
 //
-// The installed tree shows that, and the owner changes it there. A record remembers it for the times when the tree
-// cannot show it: while the version is private, or the entry is missing or withdrawn. See docs/formats/state.md.
+// The owner changes that in the installed tree. A record says what the tree was given, so that the changes can be
+// told, and remembers them for the times when the tree cannot show them. See docs/formats/state.md.
 #pragma once
 
 #include <map>
 
 #include "store/context.hpp"
+#include "store/permit.hpp"
 
 namespace kestrel::store {
 
-struct Wish {
-  std::uint32_t closed = 0;            // permission bits, beyond those of the peer's umask
-  std::optional<std::uint32_t> group;  // nothing for the one that it would get anyway
-  disk::AccessList list;
-  bool inherited =
-      false;  // an earlier release let this private entry take readers from the output folder, which is no wish
-  bool operator==(const Wish&) const = default;
+struct AccessRecord {
+  std::optional<Heritage> heritage;                            // of the newest tree
+  std::optional<std::pair<std::uint64_t, Heritage>> outgoing;  // of the tree that it replaces, by its top's inode
+  std::map<std::string, Wish> wishes;                          // only those that ask for something
+
+  // Whether losing it could neither let anybody in nor shut a reader out.
+  [[nodiscard]] bool is_plain() const;
+  [[nodiscard]] Bytes framed() const;
+  // Takes in one record's body, unless it is malformed.
+  void parse(ByteView body);
 };
-
-// What a folder gives to the entries that are made in it.
-struct Heritage {
-  std::optional<std::uint32_t> group;
-  disk::AccessList list;
-  bool operator==(const Heritage&) const = default;
-
-  static Result<Heritage> of(disk::FileSystem& disk, const std::string& folder);
-};
-
-// Whether the rule lets somebody read whom the mode does not name.
-bool is_grant(const disk::AccessRule& rule);
-// The system keeps rules by kind and ID.
-void put_in_order(disk::AccessList& list);
-
-// Adds a record's body to `record`, under its path, unless it is malformed.
-void parse_wish(ByteView body, std::map<std::string, Wish>& record);
 
 class Wishes {
  public:
-  Wishes(const Shared& shared, const std::string& bundle_name);
+  Wishes(const Context& context, const std::string& bundle_name);
 
   struct Found {
     Wish wish;
-    bool in_tree = false;  // the installed entry is there, and is the peer's own
-    // The entry's own grants, if its version is private. Those of the wish are then for public versions only.
-    disk::AccessList private_grants;
+    bool in_tree = false;  // the installed entry is there, and no other user has put it there
   };
-  // For an entry of the bundle. `is_private` is about the version that OUT/NAME holds.
+  // For an entry of the bundle. `is_private` says that OUT/NAME is known to hold a private version.
   Result<Found> of(const std::string& relative, bool is_private);
-  // Durably remembers all that OUT/NAME shows. Only a record that was `begun` before a private version can tell later
-  // that others may be let in again.
-  Status note(bool is_private, bool begin = false);
-  // The access list of an entry about which nothing is wished. Valid after `of`.
-  [[nodiscard]] const disk::AccessList& usual_list() const { return heritage_.list; }
+  // Durably remembers all that OUT/NAME shows.
+  Status note(bool is_private);
+  // Likewise, and that the tree at `staged`, which is about to take its place, has been given `now(kind)`.
+  Status note_switch(bool is_private, const std::string& staged, Heritage::Kind kind);
+  // What the installed tree was given, and what a new one gets. Valid after `of`.
+  [[nodiscard]] const Heritage& then() const { return then_; }
+  [[nodiscard]] Heritage now(Heritage::Kind kind) const;
   // Another may have changed the record.
   void forget() { loaded_ = false; }
 
  private:
-  Status load();
+  using Copies = std::array<disk::Stat, 2>;
+  [[nodiscard]] Copies copies() const;
+  Status load(bool is_private);
+  Result<bool> read(const std::string& path);
+  // A private tree with no record does not show whether the owner had closed it to others too. These look for a sign.
+  Status find_past();
+  [[nodiscard]] bool was_open_to_others(const std::string& relative, const disk::Stat& stat) const;
+  Status walk();
   Status save();
-  Result<Found> see(const std::string& relative, const disk::Stat& stat, bool is_private);
-  static Found see_private_list(Wish wish, const Wish& before);
-  void disown_heritage(Found& found) const;
+  Result<Found> see(const std::string& relative, const disk::Stat& stat);
   [[nodiscard]] Wish recorded(const std::string& relative) const;
 
+  const Context& context_;
   disk::FileSystem& disk_;
-  std::string top_, path_;
-  std::string spare_path_;  // a copy beside the tree, for when the state folder is lost
-  Heritage heritage_;       // of the output folder
-  bool loaded_ = false, begun_ = false;
-  bool lacks_copy_ = false;             // only one of the two exists
-  std::map<std::string, Wish> record_;  // only those that ask for something
+  std::string top_;
+  std::string path_, spare_path_;  // beside the tree, unless it is plain, and in the state folder
+  std::optional<std::uint64_t> top_inode_;
+  Heritage then_, now_;
+  bool loaded_ = false, unsaved_ = true;
+  bool guessed_ = false;  // no record says what the tree was given
+  std::optional<std::string> replaced_top_;
+  bool is_first_version_ = false;
+  AccessRecord record_;
+  Copies saved_;  // when they last said the same as `record_`
 };
 
 }  // namespace kestrel::store

@@ -12,8 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ByteView input(data, size);
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = store::StuckList::Content::parse(input);
-  std::map<std::string, store::Wish> wishes;
-  store::parse_wish(input, wishes);
+  store::AccessRecord{}.parse(input);
   bundle::SliceHashes hashes;
   store::parse_slice_hashes(input, {.segments = {{}, {.slice_checks = {1, 2}}}}, hashes);
   if (hashes.contains(0) || (hashes.contains(1) && hashes[1].size() != 2)) std::abort();

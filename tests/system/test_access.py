@@ -30,8 +30,9 @@ class Site:
         self.folder, self.files, self.version = folder, folder / "files", 0
         self.fleet = Fleet(folder / "fleet")
         self.program = shutil.copy(KESTREL, folder)
-        self.source, self.peer = self.fleet.machine().start(), self.fleet.machine()
-        run("chmod", "-R", "a+rX", self.fleet.folder)
+        self.source, self.peer = self.fleet.machine(), self.fleet.machine()
+        run("chmod", "-R", "a+rX", self.fleet.folder)  # before a peer makes temporary files there
+        self.source.start()
         self.peer.state.mkdir()
         self.peer.out.mkdir()
         run("chown", "-R", f"{PEER}:{PEER}", self.peer.folder)
@@ -59,8 +60,19 @@ class Site:
     def restart_without_access_records(self, **options):
         """Earlier releases kept none."""
         self.peer.stop()
-        for folder in (self.peer.state, self.peer.out / ".kestrel"):
-            shutil.rmtree(folder / "access")
+        shutil.rmtree(self.peer.state / "access")
+        run("rm", "-rf", self.peer.out / ".kestrel/access")
+        return self.start(**options)
+
+    def change_and_be_seen(self, *command, bundle="maps"):
+        record = self.peer.state / f"access/{bundle}.record"
+        before = record.read_bytes()
+        run(*command)
+        wait_until(lambda: record.read_bytes() != before, "the peer's next look")
+
+    def lose_state(self, **options):
+        self.peer.stop()
+        run("find", self.peer.state, "-mindepth", "1", "-delete")
         return self.start(**options)
 
     def access(self, name=""):
@@ -107,8 +119,7 @@ def test_a_closed_folder_stays_closed_after_a_withdrawal(site):
 
 def test_a_closed_file_that_was_removed_comes_back_closed(site):
     site.start().publish()
-    (site.top / "about").chmod(0o440)
-    wait_until((site.peer.state / "access/maps").exists, "the peer's next look")
+    site.change_and_be_seen("chmod", "440", site.top / "about")
     (site.top / "about").unlink()
     wait_until((site.top / "about").exists, "the repair")
     assert site.access("about")[0] == 0o440
@@ -276,8 +287,7 @@ def test_an_open_workshop_goes_on_passing_the_output_folders_group_on(site):
 
 def test_a_closed_file_comes_back_closed_after_the_state_folder_is_lost(site):
     site.start().publish()
-    (site.top / "about").chmod(0o440)
-    wait_until((site.peer.state / "access/maps").exists, "the peer's next look")
+    site.change_and_be_seen("chmod", "440", site.top / "about")
     site.peer.stop()
     (site.top / "about").unlink()
     run("find", site.peer.state, "-mindepth", "1", "-delete")
@@ -335,3 +345,117 @@ def test_closing_a_bundle_closes_the_update_that_is_being_fetched(site):
     [staged] = wait_until(lambda: list(site.peer.out.glob(".kestrel/maps@*/about")))
     site.top.chmod(0o700)
     assert not site.can_read(staged)
+
+
+@pytest.mark.parametrize("umask", [0o022, 0o077])
+def test_a_default_list_lets_in_only_those_whom_it_names(site, umask):
+    run("setfacl", "-m", f"group:{MEDICS}:rx", site.peer.out)
+    run("setfacl", "-d", "-m", f"group:{MEDICS}:rx,other::-", site.peer.out)
+    site.start(umask=umask)
+    for _ in range(2):
+        site.publish()
+        assert site.can_read("patients/list", groups=[MEDICS])
+        assert not site.can_read("patients/list")
+
+
+def test_a_later_change_to_the_output_folder_reaches_the_next_version_but_opens_nothing_that_is_closed(site):
+    site.start(umask=0o027).publish()
+    (site.top / "patients").chmod(0o700)
+    os.chown(site.peer.out, PEER, GUESTS)
+    site.peer.out.chmod(0o2755)
+    run("setfacl", "-d", "-m", "user:61003:rx,user:61004:-", site.peer.out)
+    site.publish()
+    assert site.can_read("about", user=61003)
+    assert site.can_read("about", groups=[GUESTS])
+    assert not site.can_read("about", user=61004, groups=[GUESTS, PEER])
+    assert not site.can_read("patients/list", user=61003, groups=[GUESTS])
+
+
+def test_a_private_version_does_not_get_the_group_that_the_output_folder_used_to_pass_on(site):
+    os.chown(site.peer.out, PEER, GUESTS)
+    site.peer.out.chmod(0o2755)
+    site.start(groups=[GUESTS]).publish()
+    run("chmod", "g-s", site.peer.out)
+    site.publish(private=True)
+    assert [site.access(name) for name in ("", "about")] == [(0o750, PEER), (0o440, PEER)]
+
+
+def test_the_output_folders_group_and_list_both_count_although_the_peer_is_no_member(site):
+    os.chown(site.peer.out, PEER, GUESTS)
+    site.peer.out.chmod(0o2755)
+    run("setfacl", "-d", "-m", "user:61003:rx", site.peer.out)
+    site.start(umask=0o027)
+    for _ in range(2):
+        site.publish()
+        assert site.can_read("patients/list", groups=[GUESTS])
+        assert site.can_read("patients/list", user=61003)
+        assert not site.can_read("patients/list")
+
+
+def test_a_denial_outlasts_a_save_by_the_peers_own_user(site):
+    site.start().publish()
+    site.change_and_be_seen("setfacl", "-m", "user:61002:-", site.top / "about")
+    os.chown(saved := write_random(site.folder / "saved", 10), PEER, PEER)
+    saved.replace(site.top / "about")
+    site.peer.wait_for_log("is now kept as")
+    assert not site.can_read("about")
+    site.publish()
+    assert not site.can_read("about")
+    assert site.can_read("about", user=61003)
+
+
+def test_a_bundle_whose_name_ends_in_new_has_a_record_of_its_own(site):
+    site.start().publish()
+    other = site.peer.out / "maps.new"
+    site.source.publish(site.folder / "v1", "maps.new")
+    site.peer.wait_for("complete", name="maps.new")
+    other.chmod(0o700)
+    kestrel("withdraw", "maps.new", "--key", site.fleet.key, *site.source.places[:6])
+    site.peer.wait_for("withdrawn")
+    site.publish(private=True)
+    site.source.publish(site.folder / "v1", "maps.new", "--allow-shrink")
+    site.peer.wait_for("complete", name="maps.new", version=3)
+    assert not site.can_read(other / "about")
+
+
+def test_a_private_bundle_keeps_its_readers_and_can_open_after_the_state_folder_is_lost(site):
+    site.start().publish(private=True)
+    run("setfacl", "-R", "-m", "user:61003:rX", site.top)
+    site.lose_state().publish(private=True)
+    assert site.can_read("about", user=61003)
+    assert not site.can_read("about")
+    site.peer.stop()
+    site.publish(wait=False)
+    site.lose_state().peer.wait_for("complete", version=3)
+    assert site.can_read("about")
+
+
+def test_an_earlier_releases_private_first_version_opens_with_a_public_one(site):
+    site.start().publish(private=True)
+    (site.top / "patients").chmod(0o700)
+    site.restart_without_access_records().publish()
+    assert site.can_read("about")
+    assert not site.can_read("patients/list")
+
+
+@pytest.mark.parametrize("private_versions", [1, 2])
+def test_only_what_was_closed_before_an_earlier_releases_private_version_stays_closed(site, private_versions):
+    site.start().publish()
+    (site.top / "patients").chmod(0o750)
+    for _ in range(private_versions):
+        site.publish(private=True)
+    site.restart_without_access_records()
+    wait_until((site.peer.state / "access/maps.record").exists, "the peer's first look")
+    site.publish()
+    assert not site.can_read("patients/list")
+    assert site.can_read("about") or private_versions == 2
+
+
+def test_a_grant_on_the_undated_files_of_the_first_release_lasts(site):
+    site.start(umask=0o027).publish()
+    run("touch", "--date=@1700000000.5", site.top / "about")
+    site.restart_without_access_records(umask=0o027)
+    wait_until((site.peer.state / "access/maps.record").exists, "the peer's first look")
+    run("setfacl", "-R", "-m", "user:61002:rX", site.top)
+    site.publish()
+    assert site.can_read("about")
