@@ -42,7 +42,7 @@ for which the peer has neither a lease nor the whole process table needs a resta
 
 **What a model testing the store then found in the stoppers.** The peer said `complete`, ran the hook and gave 0 while they made the new database
 unopenable. It now waits until the watcher has lifted them, which the test of two programs asserts and was seen to fail on. They also moved to
-`_aside` with a changed staged database. They are now removed first, which has no test of its own.
+`_aside` with a changed staged database. They are now removed first, which `test_undone_switch.py` checks.
 
 The same model lost rows in four more cases of two programs: an old version with a rollback journal whose programs or successor use WAL (two cases), a
 new version with a signed `-wal`, and a peer that is killed during its 8 s. So the sentence above about rollback journals holds only if both versions
@@ -63,7 +63,26 @@ loses no row in its five settings.
 
 **Cost.** In that race the first program always gets an error, where it once got 8 s to finish. One test had asked that both succeed: see [changed-tests.md](changed-tests.md).
 
-**Not built.** Switching with the new database unopenable, or with stoppers in every update, would also cover a kill between the exchange and the next look at
-the leases, about a millisecond. But every reader would then meet an error, or a tree with extra names, in each update. A lock on the old file dies with the peer, as a lease does.
+## A kill in the exchange, and databases with no lease
 
-**Still open** is therefore a program that opens the database in that millisecond, together with a kill in it. `test_open_switch.py` shows it by holding the peer in the exchange.
+**Cause.** The stoppers came after the exchange, once the peer had seen a broken lease. A kill came between, and a database with no lease never got any.
+
+**Fix.** Every move is made with the stoppers already in the tree that arrives. Where the old file's lease is unbroken as the move returns, they are
+dropped at once. Any others are lifted when the old file has no writer. A write lease on the new file makes readers wait through that moment, which had
+been the objection to this cure. Moving back is kept, since it spares a single program an error.
+
+**Tests.** Two more in `test_two_programs.py`: a kill in the exchange in four settings, and a database with no lease in two. All failed before, except the
+rollback journal, where SQLite protects itself. The stress of many switches now also runs with a kill in each update.
+It lost none of 109,249 rows in 1,000 such updates. The code before lost none of 92,502 in 750, so chance kills do not reach that moment.
+
+**What failed.** A fault while a stopper was made as a folder left its draft in a complete copy, as the fault suite showed. Drafts now count as stoppers.
+The syncs for that showed an older race: a connection that found its `-wal` free and a folder for its `-shm` stayed read-only. The `-shm` is now freed first.
+
+**Cost.** `OUT/NAME` has three more names for each database until the peer's next few calls, and a signed `-wal` is out of sight for as long. After a kill
+in that moment the database cannot be written, nor read in WAL mode, until the peer runs again. A reader in WAL mode can get an error in that moment if no
+write lease can be had: in a bundle of one file, or while the peer is serving the file. Without a lease on the old file the moment lasts 50 ms and a sync.
+
+**Still open.** A bundle of one file has one place for the logs of both versions. If an earlier program has left a `-wal` and a `-shm` there, no stopper can
+have their names. Removing them would lose the rows of a writer that has no lease, and hiding them in a stopper would keep them from leaving with the old file.
+So such a bundle can still lose rows to an open and a kill in the same millisecond. `test_open_switch.py` shows it. By reading, so can an open that is held up in the kernel
+across the exchange, if the peer is killed before it has seen that open.

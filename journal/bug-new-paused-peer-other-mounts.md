@@ -9,4 +9,4 @@ record of which comparison differed. `/proc/locks` can also skip a line while ot
 
 **Fix.** Two processes with one mount namespace and one root have the same mounts, with no table read. A list of locks that lacks the peer is read again.
 
-**Test.** `test_mounts_that_change_do_not_pass_for_a_peer_with_other_mounts`, which failed before. The second reading has no test.
+**Test.** `test_mounts_that_change_do_not_pass_for_a_peer_with_other_mounts`, which failed before. `test_a_list_of_locks_that_has_skipped_the_peer_is_read_again` makes the first readings come back empty.

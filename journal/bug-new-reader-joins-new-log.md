@@ -1,14 +1,21 @@
-# A read-only connection can read a mix of two versions
-
-**Open. No fix has been tried.**
+# A read-only connection could read a mix of two versions
 
 **Found by** a model that followed a lead of one testing users' programs. Release 087e4df has it too.
 
-**How it shows.** A `mode=ro` connection to a database in WAL mode is opened, and first reads after an update. Once a program writes to the new
-version, one query gives rows of both, and `integrity_check` says `ok`. No row is lost.
+**How it showed.** A `mode=ro` connection to a database in WAL mode was opened, and first read after an update. Once a program wrote to the new
+version, one query gave rows of both, and `integrity_check` said `ok`. No row was lost.
 
-**Cause.** The connection has the old file, but finds its `-wal` and `-shm` by the path. The gate waits only for writers, since a read lease does not show a reader.
+**Cause.** The connection had the old file, but found its `-wal` and `-shm` by the path. The gate waited only for writers, since a read lease does not show a reader.
 
-**What might cure it.** A write lease shows readers too, so the gate could wait for those of a WAL database. Any viewer would then hold up updates.
+**Fix.** A connection that has its log keeps a lock on the database, and is in no danger. The gate waits for any other reader, if either version has a
+write-ahead log. A write lease shows whether anybody has the file open. If somebody also holds a lock, the process table tells the readers apart. The gate
+asks again after the move, and moves back for a reader that has come meanwhile.
 
-**Test.** `test_a_reader_from_before_an_update_sees_one_version`, which is expected to fail.
+**Tests.** `tests/system/test_database_readers.py`. All that hold an update failed before.
+
+**Cost.** A connection with `immutable=1` takes no lock, so it holds up the update of a database in WAL mode until it is closed. So does any other program that keeps the file open.
+
+**What would not do.** Waiting for every reader would let any viewer stop updates. Emptying the old file makes SQLite delete the new one's log.
+
+**Left.** The gate misses a reader whose process it may not examine, if another reader holds a lock or there is no lease. `test_open_switch.py` shows that. By reading, it also misses one
+that connects in the moment of the switch, if a writer comes for the new file in the next half second, and the reader of a rollback database whose successor a program later turns to WAL mode.

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/places.hpp"
@@ -36,6 +38,7 @@ class Import final : public Command {
     };
     Screen screen(json_);
     request_.fresh_identity = host::random_secret();
+    request_.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
     request_.progress = screen.progress_bar("Installing");
     request_.discarded = [&](const bundle::Head& head, std::uint64_t bytes, const std::string& reason) {
       screen.result(discarded_event(head, bytes, reason), "");

@@ -114,7 +114,8 @@ class Activity {
 
 class Leases final : public disk::Barrier {
  public:
-  Leases(std::vector<int> fds, Duration patience) : fds_(std::move(fds)), found_(fds_.size()), held_(fds_.size()) {
+  Leases(std::vector<int> fds, Duration patience)
+      : fds_(std::move(fds)), found_(fds_.size()), held_(fds_.size()), locked_(fds_.size()) {
     // The files that have no lease go first, since that takes time in which a lease would keep programs waiting.
     std::vector<std::size_t> unleased;
     for (std::size_t file = 0; file < fds_.size(); ++file) {
@@ -139,11 +140,38 @@ class Leases final : public disk::Barrier {
   }
 
   [[nodiscard]] Writers found(std::size_t file) const override { return found_[file]; }
-  bool challenged(std::size_t file) override { return held_[file] && ::fcntl(fds_[file], F_GETLEASE) != F_RDLCK; }
+  [[nodiscard]] bool stops(std::size_t file) const override { return held_[file]; }
+  bool challenged(std::size_t file) override { return held_[file] && ::fcntl(fds_[file], F_GETLEASE) == F_UNLCK; }
+
+  void stop_readers(bool too) override {
+    for (std::size_t file = 0; file < fds_.size(); ++file) {
+      if (held_[file] && !challenged(file)) ::fcntl(fds_[file], F_SETLEASE, too ? F_WRLCK : F_RDLCK);
+    }
+  }
+
+  std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) override {
+    std::shared_ptr<const OpenFiles> table;
+    std::erase_if(files, [&](std::size_t file) {
+      if (held_[file] && !has_other_handle(file)) return true;
+      if (held_[file] && !locked_[file]) return false;
+      if (!table) table = OpenFiles::read();
+      return !table->has_reader_without_lock(fds_[file]);
+    });
+    return files;
+  }
+
   void keep_up(Duration time) override { std::this_thread::sleep_for(time); }
 
  private:
   static constexpr Duration kQuietMax = 1s;
+
+  // Only a file's sole handle gets a write lease. A program that waits to write does not count.
+  bool has_other_handle(std::size_t file) {
+    if (challenged(file)) return false;
+    if (::fcntl(fds_[file], F_SETLEASE, F_WRLCK) < 0) return errno == EAGAIN && !challenged(file);
+    ::fcntl(fds_[file], F_SETLEASE, F_RDLCK);
+    return false;
+  }
 
   // Stops at the first file that has a writer, and returns it.
   std::optional<std::size_t> take_leases(const std::vector<std::size_t>& skipped) {
@@ -152,6 +180,7 @@ class Leases final : public disk::Barrier {
       const Sight sight = sight_of(fds_[file]);
       held_[file] = take_read_lease(fds_[file], sight) == Lease::granted;
       if (!held_[file] || (sight != Sight::all && meets_lock(fds_[file], F_RDLCK))) return file;
+      locked_[file] = meets_lock(fds_[file], F_WRLCK);
     }
     return std::nullopt;
   }
@@ -182,6 +211,7 @@ class Leases final : public disk::Barrier {
   std::vector<int> fds_;
   std::vector<Writers> found_;
   std::vector<bool> held_;
+  std::vector<bool> locked_;  // by another program, as the lease was taken
   Activity activity_;
 };
 

@@ -103,6 +103,7 @@ class Importer {
                          .seed_from = seeds_in_use(disk_, parcel_, known_),
                          .fresh_identity = request_.fresh_identity,
                          .only_name = parcel_.head()->name};
+    config.open_files_max = request_.open_files_max;
     std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_), std::back_inserter(config.seed_from));
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
     if (known_ && known_->head.supersedes(parcel_.head())) {

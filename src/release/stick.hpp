@@ -27,8 +27,9 @@ struct ImportRequest {
   std::string state;
   std::string out;
   FleetKeys fleet;
-  crypto::Secret fresh_identity{};  // random bytes, as for store::Config
-  bundle::OnProgress progress;      // starts again for each bundle
+  crypto::Secret fresh_identity{};    // random bytes, as for store::Config
+  std::size_t open_files_max = 1024;  // likewise
+  bundle::OnProgress progress;        // starts again for each bundle
   // Told before the saved progress of a version falls, even if the import then fails.
   std::function<void(const bundle::Head& head, std::uint64_t bytes, const std::string& reason)> discarded;
   // Told what the peer would have logged, such as the names of a user's files that are set aside. May be empty.

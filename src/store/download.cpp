@@ -160,6 +160,10 @@ Status Download::recover() {
     return watcher_.faults() == faults && !scrubber_.proof().has_suspects() ? relink_step() : abandon_repair();
   }
   Status ready = commit();
+  // A program may hold the switch for days, and what follows looks at every file.
+  if (ready && !installed() && stager_.whole()) {
+    if (Status free = installer_.recheck(); !free) return give_way(std::move(free));
+  }
   if (ready) ready = prepare();
   // A repair that has no room needs none, once what was missing has been put back.
   if (!ready && ready.error().kind == Error::Kind::no_space && !installed() && ledger_.in_out() && !ledger_.switching &&
@@ -171,9 +175,12 @@ Status Download::recover() {
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
   KESTREL_TRY(scrubber_.retry_cached());
   stager_.files().review_dates();
-  ready = stager_.whole() ? installer_.approach() : Status{};
-  // Nor need it then wait for a program. It gives way only once, since a copy may be faulty in ways that do not show
-  // here.
+  return stager_.whole() ? give_way(installer_.approach()) : Status{};
+}
+
+// A repair need not wait for a program once the copy is whole again. It gives way only once, since a copy may be faulty
+// in ways that do not show here.
+Status Download::give_way(Status ready) {
   const bool waits = !ready && ready.error().kind == Error::Kind::busy && ledger_.in_out() && !ledger_.switching;
   if (!waits || gave_way_ || !installed_seems_whole()) return ready;
   gave_way_ = true;

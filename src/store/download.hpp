@@ -88,6 +88,7 @@ class Download final : public Holding {
   Status begin_repair(Damage damage);
   Status relink_step();
   Status abandon_repair();
+  Status give_way(Status ready);
   bool installed_seems_whole();
   // Gives up a repair that is being staged.
   Status go_back_to_installed();

@@ -5,6 +5,7 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "store/in_use.hpp"
 #include "store/proof.hpp"
 #include "store/stoppers.hpp"
 #include "store/super_journals.hpp"
@@ -78,6 +79,34 @@ class Gate::Guard {
     return found;
   }
 
+  // The paths of those that no program has opened for writing, or can.
+  [[nodiscard]] std::set<std::string> untouched() {
+    std::set<std::string> found;
+    for (std::size_t at = 0; at < barred_.size(); ++at) {
+      if (barrier_->stops(at) && !barrier_->challenged(at)) found.insert(barred_[at].path);
+    }
+    return found;
+  }
+
+  // One of these that a program has open, and has not begun to read even after this time. Null if there is none.
+  const Database* reader_to_come(const std::set<std::string>& paths, Duration time) {
+    std::vector<std::size_t> files;
+    for (std::size_t at = 0; at < barred_.size(); ++at) {
+      if (paths.contains(barred_[at].path)) files.push_back(at);
+    }
+    for (Duration pause = kLookEvery; !files.empty(); time -= pause, pause *= 2) {
+      files = barrier_->with_new_readers(files);
+      if (files.empty()) break;
+      if (time <= 0s) return &barred_[files.front()];
+      barrier_->keep_up(pause);
+    }
+    return nullptr;
+  }
+
+  void stop_readers(bool too) {
+    if (barrier_) barrier_->stop_readers(too);
+  }
+
   void keep_up(Duration time) {
     if (barrier_) barrier_->keep_up(time);
   }
@@ -119,6 +148,14 @@ Status Gate::hold(const Database& database) {
                  bundle::shown(database.path));
 }
 
+Status Gate::hold_for_reader(const Database& database) {
+  holder_ = database;
+  return failure(Error::Kind::busy,
+                 "a program has the database {} open without its log, and could read a mix of two versions if it were "
+                 "moved now. The peer carries on by itself once that program has closed it",
+                 bundle::shown(database.path));
+}
+
 Status Gate::judge(const Guard& guard) {
   if (const auto open = guard.with(disk::Writers::some); !open.empty()) return hold(open.front());
   // An idle connection takes no lock. With a rollback journal, SQLite refuses its writes once the file has moved.
@@ -134,15 +171,27 @@ Status Gate::judge(const Guard& guard) {
   return {};
 }
 
+Status Gate::recheck() {
+  const std::optional<Database> last = std::exchange(holder_, {});
+  if (!last) return {};
+  Guard guard = KESTREL_TRY(Guard::raise(disk_, {&*last, 1}, kGrace));
+  KESTREL_TRY(judge(guard));
+  return guard.reader_to_come(logged_, kGrace) != nullptr ? hold_for_reader(*last) : Status{};
+}
+
 Status Gate::approach() {
-  if (const std::optional<Database> last = std::exchange(holder_, {})) {
-    const Guard guard = KESTREL_TRY(Guard::raise(disk_, {&*last, 1}, kGrace));
-    KESTREL_TRY(judge(guard));
-  }
+  KESTREL_TRY(recheck());
   KESTREL_TRY(leaving_.search(top_));
   KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.has_closed_folders() ? "" : arriving_));
   for (const Database& next : coming_.list()) leaving_.suppose({predecessor_of(next), next.write_ahead});
   const std::vector<Database> all = leaving_.list();
+  logged_.clear();
+  for (const Database& database : all) {
+    if (database.write_ahead) logged_.insert(database.path);
+  }
+  for (const Database& next : coming_.list()) {
+    if (next.write_ahead) logged_.insert(predecessor_of(next));
+  }
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
   // The same goes for those that get no barrier.
   const bool open_ended = all.size() > guarded_max_ || std::ranges::any_of(all, [&](const Database& database) {
@@ -152,6 +201,7 @@ Status Gate::approach() {
   for (std::size_t first = 0; first < all.size(); first += guarded_max_) {
     Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(all, first), kQuiet));
     KESTREL_TRY(judge(guard));
+    if (const Database* read = guard.reader_to_come(logged_, kQuiet)) return hold_for_reader(*read);
     for (const Database& database : batch_of(all, first)) {
       if (!KESTREL_TRY(lift_stoppers(disk_, top_, database.path))) return hold(database);
       KESTREL_TRY(free_from_super_journal(disk_, top_, database.path));
@@ -159,6 +209,38 @@ Status Gate::approach() {
     if (const Database* used = open_ended ? guard.challenged(kQuiet) : nullptr) return hold(*used);
   }
   return {};
+}
+
+void Gate::lift_all(std::span<const Database> databases) {
+  const auto stays = [&](const Database& database) {
+    return !lift_stoppers(disk_, top_, database.path).value_or(false);
+  };
+  left_stoppers_ = std::ranges::count_if(databases, stays) > 0;
+}
+
+// Makes a move with stoppers already where the names of the logs will lead. So nothing depends on what the peer does
+// next, or on its staying alive. They are dropped at once where `going` shows that nobody has the file that has gone.
+Status Gate::shielded(const std::function<Status()>& move, std::span<const Database> databases, Guard& going,
+                      Guard& coming, bool forth) {
+  if (!disk_.stat(arriving_)) return move();
+  const auto place_of = [&](const Database& database) { return database.path == top_ ? top_ : successor_of(database); };
+  for (const Database& database : databases) {
+    // Only in the staged tree is a file of such a name known to be nobody's log.
+    if (forth && database.path != top_) {
+      std::ignore = force_stoppers(disk_, place_of(database));
+    } else {
+      add_stoppers(disk_, place_of(database));
+    }
+  }
+  coming.stop_readers(true);  // they would meet the stoppers
+  Status moved = move();
+  const std::set<std::string> untouched = going.untouched();
+  for (const Database& database : databases) {
+    if (moved && !untouched.contains(forth ? database.path : successor_of(database))) continue;
+    std::ignore = drop_stoppers(disk_, moved ? database.path : place_of(database));
+  }
+  coming.stop_readers(false);
+  return moved;
 }
 
 // One program waits for an old file and another for a new one, so no meaning of the name suits both. Neither has begun
@@ -173,10 +255,7 @@ Status Gate::part_programs(const Move& move, std::span<const Database> old_ones,
   behind.drop();
   for (Duration left = kPatience; left_stoppers_ && left > 0s; left -= kGrace) {
     ahead.keep_up(kGrace);
-    const auto stays = [&](const Database& database) {
-      return !lift_stoppers(disk_, top_, database.path).value_or(false);
-    };
-    left_stoppers_ = std::ranges::count_if(old_ones, stays) > 0;
+    lift_all(old_ones);
   }
   return kept;
 }
@@ -194,15 +273,24 @@ Status Gate::pass(const Move& move) {
     if (same_file(disk_, disk_.stat(database.path).value_or(disk::Stat{}), next)) shared.insert({database.path, next});
   }
   std::erase_if(new_ones, [&](const Database& database) { return shared.contains(database.path); });
+  std::vector<Database> replaced = old_ones;
+  std::erase_if(replaced, [&](const Database& database) {
+    return shared.contains(database.path) || principal_of(database.path) != database.path;
+  });
 
+  if (!logged_.empty()) {  // apart, since it may take too long for a barrier that must go unchallenged
+    Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones)));
+    if (const Database* read = guard.reader_to_come(logged_, kQuiet)) return hold_for_reader(*read);
+  }
   Guard ahead = KESTREL_TRY(Guard::raise(disk_, batch_of(new_ones)));
   if (const auto open = ahead.with(disk::Writers::some); !open.empty()) return hold(open.front());
   for (int tries = 1;; ++tries) {
     Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), tries == 1 ? 2 * kGrace : kQuiet));
     KESTREL_TRY(judge(behind));
     for (const Database& database : old_ones) KESTREL_TRY(remove_stoppers(disk_, successor_of(database)));
+    if (move.prepare) KESTREL_TRY(move.prepare());
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
-    KESTREL_TRY(move.there());
+    KESTREL_TRY(shielded(move.there, replaced, behind, ahead, true));
     const Database* late = behind.challenged({}, shared);
     const auto look_for_straggler = [&](Duration time) {
       if (late != nullptr || stragglers_ == kStragglersMax) return;
@@ -210,25 +298,36 @@ Status Gate::pass(const Move& move) {
       if (late != nullptr) ++stragglers_;
     };
     look_for_straggler(kGrace);
+    const Database* reader = late == nullptr ? behind.reader_to_come(logged_, kQuiet) : nullptr;
+    if (reader != nullptr) late = reader;
     Status kept = late != nullptr ? Status{} : move.keep();
     look_for_straggler({});
     if (late == nullptr && kept) {
       if (move.finish) move.finish();
+      behind.drop();
+      lift_all(replaced);
       return {};
     }
     if (kept && ahead.challenged() != nullptr) return part_programs(move, old_ones, std::move(behind), ahead);
-    KESTREL_TRY(move.back());
+    KESTREL_TRY(shielded(move.back, replaced, ahead, behind, false));
     // SQLite makes a relative name absolute. So a program that stands in the old tree may be waiting with the path that
     // this tree had a moment ago, and which now leads into the other.
     for (const Database& database : old_ones) {
-      if (database.path.starts_with(top_ + '/')) place_stoppers(disk_, successor_of(database));
+      if (!database.path.starts_with(top_ + '/')) continue;
+      std::ignore = drop_stoppers(disk_, successor_of(database));  // a signed file may be inside
+      place_stoppers(disk_, successor_of(database));
     }
     if (ahead.challenged(kGrace) != nullptr) {
-      Status again = move.there();
+      for (const Database& database : replaced) {
+        if (database.path != top_) std::ignore = drop_stoppers(disk_, database.path);
+      }
+      Status again = shielded(move.there, replaced, behind, ahead, true);
       if (again) return part_programs(move, old_ones, std::move(behind), ahead);
       for (const Database& next : ahead.all_challenged()) std::ignore = force_stoppers(disk_, predecessor_of(next));
       return again;
     }
+    for (const Database& database : replaced) KESTREL_TRY(remove_stoppers(disk_, database.path));
+    if (reader != nullptr) return hold_for_reader(*reader);
     // Programs have seen the new tree, so the move is made after all, once the others have finished their work.
     if (late == nullptr || tries == kTriesMax) return late != nullptr ? hold(*late) : kept;
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "store/databases.hpp"
 
@@ -15,13 +16,16 @@ class Gate {
  public:
   struct Move {
     std::function<Status()> there, back;
-    std::function<Status()> keep;  // makes `there` durable
-    std::function<void()> finish;  // optional: what must follow before a program opens the new databases
+    std::function<Status()> keep;     // makes `there` durable
+    std::function<void()> finish;     // optional: what must follow before a program opens the new databases
+    std::function<Status()> prepare;  // optional: what comes before each `there`, and need not be undone
   };
 
   // `arriving` is a free name in the workshop, or that of the tree which is to take the name `top`.
   Gate(disk::FileSystem& disk, std::string top, std::string arriving, std::size_t open_files_max);
 
+  // Fails as approach() did, if the same file still holds the tree. This is quick.
+  Status recheck();
   // Finds the databases, which takes time. Fails with `busy`, and names the file, if the tree must stay for now.
   Status approach();
   // Follows a successful approach. It makes the move, or fails as that does, or with the move's own error. After a
@@ -38,12 +42,17 @@ class Gate {
   [[nodiscard]] std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) const;
   Status judge(const Guard& guard);
   Status hold(const Database& database);
+  Status hold_for_reader(const Database& database);
+  Status shielded(const std::function<Status()>& move, std::span<const Database> databases, Guard& going, Guard& coming,
+                  bool forth);
+  void lift_all(std::span<const Database> databases);
   Status part_programs(const Move& move, std::span<const Database> old_ones, Guard behind, Guard& ahead);
 
   disk::FileSystem& disk_;
   std::string top_, arriving_;
   Databases leaving_, coming_;
-  std::size_t guarded_max_;  // open files for each tree. Any more databases are only watched on the approach
+  std::size_t guarded_max_;       // open files for each tree. Any more databases have only stoppers
+  std::set<std::string> logged_;  // the paths beneath `top` at which either tree has a database with a write-ahead log
   bool left_stoppers_ = false;
   int stragglers_ = 0;              // opens of an old database that showed only some time after a move
   std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does

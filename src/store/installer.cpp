@@ -132,10 +132,7 @@ Status Installer::install() {
   const auto found = context_.disk.stat(ledger.path);
   if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
   const bool lone_file = found && found->kind == disk::Kind::file;
-  const auto there = [&]() -> Status {
-    if (lone_file) KESTREL_TRY(save_log(context_, ledger.head));
-    return move_in();
-  };
+  const auto prepare = [&] { return lone_file ? save_log(context_, ledger.head) : Status{}; };
   // A sync that has failed cannot just be repeated: the names must change again. So the gate then undoes the move.
   const auto keep = [&] {
     Status synced = context_.disk.sync_folder(context_.config.out);
@@ -149,8 +146,9 @@ Status Installer::install() {
     const std::string to = KESTREL_TRY(next_replaced_path(context_, ledger.head, repairs(ledger)));
     return hand_over_logs(context_, ledger.head, to, true);
   };
-  Status switched = pass_without_hook(context_, ledger.head, &location_, gate_,
-                                      {there, [&] { return move_out(); }, keep, [&] { std::ignore = finish(); }});
+  const Gate::Move in{[&] { return move_in(); }, [&] { return move_out(); }, keep, [&] { std::ignore = finish(); },
+                      prepare};
+  Status switched = pass_without_hook(context_, ledger.head, &location_, gate_, in);
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
   return switched;
 }

@@ -14,6 +14,8 @@ class Installer {
 
   // Comes first. Fails with `busy` while OUT/NAME must stay as it is, and so may install() and undo().
   Status approach();
+  // Fails as that did, if the same file still holds OUT/NAME. This is quick.
+  Status recheck() { return gate_.recheck(); }
   // An exchange gives the installed tree the staged one's name. This says so beforehand, beside the trees themselves,
   // since the records may not outlast them. The ledger must foretell the switch for as long as the mark is there.
   Status mark_switch();

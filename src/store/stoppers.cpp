@@ -16,9 +16,17 @@ constexpr const char *kMark = ".kestrel-stopper", *kDisplaced = "displaced";
 std::vector<std::string> stoppers_of(disk::FileSystem& disk, const std::string& database) {
   std::vector<std::string> found;
   for (const std::string_view suffix : kCompanionSuffixes) {
-    if (std::string path = database + std::string(suffix); is_stopper(disk, path)) found.push_back(std::move(path));
+    const std::string name = database + std::string(suffix);
+    for (const std::string& path : {name + kMark, name}) {
+      if (is_stopper(disk, path)) found.push_back(path);
+    }
   }
   return found;
+}
+
+// The name that a stopper has, or that a draft is to have or has had.
+std::string name_for(const std::string& path) {
+  return path.ends_with(kMark) ? path.substr(0, path.rfind(kMark)) : path;
 }
 
 Status place_link(disk::FileSystem& disk, const std::string& path) {
@@ -34,22 +42,32 @@ Status place_folder(disk::FileSystem& disk, const std::string& path) {
   const std::string draft = path + kMark;
   KESTREL_TRY(disk.make_folder(draft));
   KESTREL_TRY(disk.open(disk::join(draft, kMark), disk::Access::create_new));
+  KESTREL_TRY(disk.sync_folder(draft));
   if (disk.stat(path)) KESTREL_TRY(disk.rename(path, disk::join(draft, kDisplaced)));
   return disk.rename(draft, path);
 }
 
 }  // namespace
 
+std::string stopped_by(const std::string& stopper) { return std::string(principal_of(name_for(stopper))); }
+
 bool is_stopper(disk::FileSystem& disk, const std::string& path) {
-  if (principal_of(path) == path) return false;
+  if (stopped_by(path) == name_for(path)) return false;
   const disk::Kind kind = disk.stat(path).value_or(disk::Stat{}).kind;
-  if (kind == disk::Kind::folder) return disk.stat(disk::join(path, kMark)).has_value();
+  if (kind == disk::Kind::folder) return path.ends_with(kMark) || disk.stat(disk::join(path, kMark)).has_value();
   return kind == disk::Kind::link && disk.read_link(path).value_or("") == kTarget;
 }
 
 void place_stoppers(disk::FileSystem& disk, const std::string& database) {
   for (const std::string_view suffix : kCompanionSuffixes)
     std::ignore = place_link(disk, database + std::string(suffix));
+}
+
+void add_stoppers(disk::FileSystem& disk, const std::string& database) {
+  for (const std::string_view suffix : kCompanionSuffixes) {
+    const std::string path = database + std::string(suffix);
+    if (!disk.make_link(path, kTarget) && !disk.stat(path)) std::ignore = place_folder(disk, path);
+  }
 }
 
 Status force_stoppers(disk::FileSystem& disk, const std::string& database) {
@@ -62,17 +80,34 @@ Status force_stoppers(disk::FileSystem& disk, const std::string& database) {
 
 Status remove_stopper(disk::FileSystem& disk, const std::string& path) {
   if (KESTREL_TRY(disk.stat(path)).kind != disk::Kind::folder) return disk.remove(path);
-  const std::string draft = path + kMark, displaced = disk::join(draft, kDisplaced);
-  KESTREL_TRY(disk.rename(path, draft));
-  if (disk.stat(displaced)) KESTREL_TRY(disk.rename(displaced, path));
-  KESTREL_TRY(disk.remove(disk::join(draft, kMark)));
+  const std::string name = name_for(path), draft = name + kMark, displaced = disk::join(draft, kDisplaced);
+  if (path != draft) {
+    KESTREL_TRY(disk.rename(path, draft));
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(draft)));
+  }
+  if (const auto load = disk.stat(displaced)) {
+    if (!disk.stat(name)) {
+      KESTREL_TRY(disk.rename(displaced, name));
+    } else if (is_stamped(*load)) {
+      KESTREL_TRY(disk.remove(displaced));  // a signed file, which has been replaced since
+    }
+  }
+  if (disk.stat(disk::join(draft, kMark))) KESTREL_TRY(disk.remove(disk::join(draft, kMark)));
   return disk.remove(draft);
 }
 
-Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
-  const std::vector<std::string> stoppers = stoppers_of(disk, database);
+Status drop_stoppers(disk::FileSystem& disk, const std::string& database) {
+  std::vector<std::string> stoppers = stoppers_of(disk, database);
+  // A connection that got its log, and then found a folder for the index, would stay read-only.
+  std::ranges::stable_partition(stoppers, [](const std::string& path) { return name_for(path).ends_with("-shm"); });
   for (const std::string& path : stoppers) KESTREL_TRY(remove_stopper(disk, path));
-  return stoppers.empty() ? Status{} : disk.sync_folder(disk::parent_of(database));
+  return {};
+}
+
+Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
+  if (stoppers_of(disk, database).empty()) return {};
+  KESTREL_TRY(drop_stoppers(disk, database));
+  return disk.sync_folder(disk::parent_of(database));
 }
 
 Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const std::string& database) {

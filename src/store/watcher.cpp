@@ -91,7 +91,7 @@ Status Watcher::on_wrong(std::uint32_t entry) {
 }
 
 Status Watcher::on_stopper(const std::string& relative) {
-  const std::string database(principal_of(relative));
+  const std::string database = stopped_by(relative);
   if (KESTREL_TRY(lift_stoppers(disk_, top_, disk::join(top_, database)))) return {};
   const std::optional<std::uint32_t> entry = tree_.find(database);
   return entry ? fault(*entry) : Status{};

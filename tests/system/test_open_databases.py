@@ -1,9 +1,12 @@
 """OUT/NAME stays in its place while a program can write one of its databases, so no committed row is lost."""
 
 import os
+import random
+import re
 import sqlite3
 import subprocess
 import sys
+import time
 from contextlib import closing, nullcontext, suppress
 
 import pytest
@@ -72,6 +75,17 @@ def test_the_fleets_view_says_that_the_files_are_in_use_and_gives_no_go(fleet):
         command = ["fleet", *site.source.places[:6], "--expect", "2", "--json"]
         wait_until(lambda: '"in_use"' in kestrel(*command, code=1).stdout)
         assert events_in(kestrel(*command, code=1).stdout)[-1]["verdict"] == "no_go"
+
+
+def test_the_staged_tree_is_not_surveyed_again_and_again_while_the_update_waits(fleet):
+    site = Site(fleet)
+    with program(site.database):
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "%%stat,openat", "delay_exit=1us"):
+            trace = site.peer.folder / "trace"
+            wait_until(lambda: trace.read_text().count('/out/maps/notes", O_RDONLY') > 3)
+    assert not re.search(r'/maps@[0-9a-f]+/readme"', trace.read_text())
 
 
 def test_a_repair_of_another_file_waits_too(fleet):
@@ -327,6 +341,12 @@ def test_such_a_commit_holds_the_tree_while_a_database_outside_depends_on_it(fle
     assert site.settled_rows() == rows_under(outside.parent) == set()
 
 
+def version_of(database):
+    with suppress(FileNotFoundError), database.open("rb") as file:
+        return int.from_bytes(file.read(64)[60:], "big")
+    return None
+
+
 CLERK = """import itertools, os, random, sqlite3, sys, time
 path, name, stop, pause = sys.argv[1:]
 for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count()):
@@ -345,7 +365,9 @@ for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count
 
 
 @pytest.mark.parametrize("setting", ["wal", "rollback", "lone", "overlay", "bindfs", "no leases"])
-def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fleet, request, tmp_path, setting):
+@pytest.mark.parametrize("kills", [False, True])
+def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fleet, request, tmp_path, setting, kills):
+    chance = random.Random(1)
     peer, leaseless = fleet.machine(), setting == "no leases"
     if leaseless and ran_apart(request, tmp_path):
         return
@@ -361,7 +383,15 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
                 if leaseless:
                     os.chown(site.database, 12345, -1)
                 site.update()
-                peer.wait_for("complete", version=site.version)
+                if kills:
+                    time.sleep(chance.random() * 0.5)
+                    peer.process.kill()
+                    peer.wait_for_exit()
+                    site.start()
+                    # A version that was installed before the kill has been changed since, and is not complete.
+                    wait_until(lambda: version_of(site.database) == site.version)
+                else:
+                    peer.wait_for("complete", version=site.version)
             wait_until((tmp_path / "committed").read_text)
         finally:
             (tmp_path / "stop").touch()
@@ -369,4 +399,6 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
                 clerk.wait()
         rows = set((tmp_path / "committed").read_text().split())
         print(f"{len(rows)} rows")
+        if kills:
+            site.update()
         assert rows - site.settled_rows() == set()

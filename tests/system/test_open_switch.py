@@ -1,59 +1,23 @@
 """Open bugs of the switch, and of finding a file's writers."""
 
-import re
-import sqlite3
 import subprocess
-import sys
-from contextlib import closing
 
-from databases import Stayer, program, tampered
+from databases import tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
+from test_database_readers import WITHOUT_LOG, reader_of
 from test_hidden_writers import another_users_old_file
 from test_open_databases import Site
+from test_two_programs import killed_in_the_exchange
 
 
-@known_bug("a kill just after the exchange lets through a program that has found the old database")
-def test_a_program_that_waits_at_the_switch_gets_the_named_file_though_the_peer_is_killed(fleet):
-    site, rows = Site(fleet), set()
-    old = site.database.stat().st_ino
-    with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=100s:when=1") as entered:
-        site.update()
-        entered()
-        first = Stayer(site.database, rows)
-        wait_until(lambda: site.database.stat().st_ino != old)
-        site.peer.process.kill()
-    site.peer.wait_for_exit()
-    first.wait_until_open()
-    first.commit("mine")
-    strays = [log for log in site.database.parent.glob("notes-*") if log.is_file()]
-    first.close()
-    expect(not strays, "the old file's log lies beside the new one")
-
-
-@known_bug("a read-only connection that first reads after an update takes the new database's log for its own")
-def test_a_reader_from_before_an_update_sees_one_version(fleet):
-    site = Site(fleet)
-    with closing(sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)) as reader:
-        site.update()
-        site.peer.wait_for("complete", version=2)
-        site.peer.stop()
-        write = "c = sqlite3.connect(sys.argv[1]); c.executescript('insert into depot1 values(7)'); os._exit(0)"
-        subprocess.run([sys.executable, "-c", f"import os, sqlite3, sys; {write}", site.database], check=True)
-        notes = reader.execute("select * from note").fetchall()
-    expect(not notes, "it reads a row of another table of the new version")
-
-
-@known_bug("each retry of a held switch walks the staged tree")
-def test_the_staged_tree_is_not_surveyed_again_and_again_while_the_update_waits(fleet):
-    site = Site(fleet)
-    with program(site.database):
-        site.update()
-        site.wait_until_held()
-        with tampered(site.peer, "%%stat", "delay_exit=1us"):
-            trace = site.peer.folder / "trace"
-            wait_until(lambda: trace.read_text().count('/out/maps/readme"') > 3)
-    expect(not re.search(r'/maps@[0-9a-f]+/readme"', trace.read_text()), "each retry looks at the staged files")
+@known_bug("a kill just after the exchange lets a program use the log that a reader left beside a lone database")
+def test_a_program_that_waits_at_the_switch_of_a_lone_database_uses_no_leftover_log_though_the_peer_is_killed(fleet):
+    site, rows = Site(fleet, lone=True), set()
+    subprocess.run(["sqlite3", "-readonly", site.database, "select * from note"], check=True)
+    with killed_in_the_exchange(site, rows) as first:
+        first.commit("mine")
+    expect(not rows, "the old file's log lies beside the new one")
 
 
 @known_bug("publish signs another user's open file that has not been written since the machine started")
@@ -62,6 +26,18 @@ def test_publish_refuses_a_stalled_copy_that_it_cannot_see(fleet, tmp_path):
     with another_users_old_file(tmp_path / "drive") as tiles, tiles.open("ab"):
         done = subprocess.run([*BLIND, KESTREL, "publish", tiles, "--name", "maps", *places], check=False)
     expect(done.returncode != 0, "it signed a file that is open for writing")
+
+
+@known_bug("a reader whose process is hidden from the peer passes for another one, which has its log")
+def test_a_hidden_reader_beside_another_sees_one_version(fleet):
+    site = Site(fleet, under=BLIND)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(["sqlite3", "-readonly", site.database], **pipes) as other, reader_of(site.database):
+        other.stdin.write(b"pragma user_version;\n")
+        assert other.stdout.readline() == b"1\n"
+        site.update()
+        wait_until(lambda: WITHOUT_LOG in site.peer.log() or len(site.peer.events("complete")) > 1)
+        expect(WITHOUT_LOG in site.peer.log(), "the switch was made under a reader that has no log yet")
 
 
 @known_bug("other users cannot read an installed database that is in WAL mode")

@@ -32,3 +32,13 @@ def test_mounts_that_change_do_not_pass_for_a_peer_with_other_mounts(fleet, tmp_
                 assert churn.poll() is None
             finally:
                 churn.kill()
+
+
+def test_a_list_of_locks_that_has_skipped_the_peer_is_read_again(fleet, tmp_path):
+    path, machine, trace = write_random(tmp_path / "bundle", 1000), fleet.machine(), tmp_path / "trace"
+    machine.start().wait_for("listening")
+    machine.process.send_signal(signal.SIGSTOP)
+    # The first readings come back empty.
+    skipping = ["strace", "-f", "-o", trace, "-P", "/proc/locks", "-e", "inject=read,pread64:retval=0:when=1..5"]
+    kestrel("publish", path, "--name", "maps", "--key", fleet.key, *machine.places[:6], under=skipping)
+    assert trace.read_text().count("INJECTED") == 5

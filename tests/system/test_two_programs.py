@@ -1,12 +1,14 @@
 """Two programs that open a database on either side of a switch get different files by one path, and lose no row."""
 
-from contextlib import nullcontext, suppress
+import os
+import subprocess
+from contextlib import contextmanager, nullcontext, suppress
 
 import pytest
-from databases import Stayer, tampered
-from harness import wait_until
-from mounted import mounted
-from test_open_databases import Site
+from databases import Stayer, make_database, rows_under, tampered
+from harness import KESTREL, kestrel, wait_until
+from mounted import WITHOUT_LEASES, mounted
+from test_open_databases import Site, ran_apart
 
 
 def inode_of(path):
@@ -87,3 +89,84 @@ def test_the_program_that_has_the_old_file_begins_no_log_beside_the_new_one(flee
         assert site.settled_rows() == rows
         assert site.database.read_bytes() == site.signed.read_bytes()
         assert not list(peer.out.rglob("*.kestrel-stopper"))
+
+
+@contextmanager
+def killed_in_the_exchange(site, rows, companions=()):
+    """Gives a program that found the old database just before. The peer has made no further call."""
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=100s:when=1", site.peer.out / "maps") as entered:
+        site.update(companions)
+        entered()
+        first = Stayer(site.database, rows)
+        wait_until(lambda: site.database.stat().st_ino != old)
+        site.peer.process.kill()
+    site.peer.wait_for_exit()
+    first.wait_until_open()
+    try:
+        yield first
+    finally:
+        first.close()
+
+
+@pytest.mark.parametrize("setting", ["folder", "lone", "signed log", "rollback"])
+def test_a_kill_in_the_exchange_loses_no_row(fleet, setting):
+    site, rows = Site(fleet, setting == "lone", "delete" if setting == "rollback" else "wal"), set()
+    with killed_in_the_exchange(site, rows, ["-wal", "-shm"] if setting == "signed log" else []) as first:
+        second = Stayer(site.database, rows)
+        second.wait_until_open()
+        for turn in range(3):
+            first.commit(f"first{turn}")
+            second.commit(f"second{turn}")
+    site.start()
+    wait_until(lambda: second.commit("late") or "late" in rows)
+    second.close()
+    site.update()
+    assert site.settled_rows() == rows
+    assert site.database.read_bytes() == site.signed.read_bytes()
+
+
+@pytest.mark.parametrize("setting", ["too few open files", "no leases"])
+def test_a_database_that_gets_no_lease_loses_no_row_either(fleet, request, tmp_path, setting):
+    if setting == "no leases" and ran_apart(request, tmp_path):
+        return
+    for number in range(110):
+        make_database(fleet.folder / f"tree/a{number}")
+    site, rows = Site(fleet, under=WITHOUT_LEASES if setting == "no leases" else ["prlimit", "--nofile=400"]), set()
+    os.chown(site.database, 12345, -1)
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_enter=5s:when=1", site.peer.out / "maps") as entered:
+        site.update()
+        entered()
+        first = Stayer(site.database, rows)
+        first.wait_until_open()
+        wait_until(lambda: site.database.stat().st_ino != old)
+    second = Stayer(site.database, rows)
+    second.wait_until_open()
+    for turn in range(3):
+        first.commit(f"first{turn}")
+        second.commit(f"second{turn}")
+    first.close()
+    wait_until(lambda: second.commit("late") or "late" in rows)
+    second.close()
+    site.update()
+    assert site.settled_rows() == rows
+
+
+def test_import_makes_a_program_wait_at_the_last_of_many_databases(fleet, tmp_path):
+    for number in range(450):
+        make_database(fleet.folder / f"tree/a{number}")
+    site, rows, trace = Site(fleet), set(), tmp_path / "trace"
+    site.peer.stop()
+    site.update()
+    site.source.wait_for("complete", version=2)
+    kestrel("export", tmp_path / "stick", *site.source.places[:6])
+    held = ["strace", "-fo", trace, "--seccomp-bpf", "-e", "renameat2", "-P", site.database.parent]
+    held += ["-e", "inject=renameat2:delay_enter=5s:when=1"]
+    with subprocess.Popen([*held, KESTREL, "import", tmp_path / "stick", *site.peer.places]):
+        wait_until(lambda: trace.exists() and "RENAME_EXCHANGE" in trace.read_text())
+        first = Stayer(site.database, rows)
+        first.wait_until_open()
+    first.commit("mine")
+    first.close()
+    assert rows_under(site.peer.out) == rows == {"mine"}

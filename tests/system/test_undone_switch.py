@@ -85,3 +85,15 @@ def test_a_program_that_stands_in_the_old_tree_begins_no_log_in_the_new_one(flee
     program.close()
     assert site.settled_rows() == rows
     assert snapshot(site.peer.out / "maps") == snapshot(site.top)
+
+
+def test_a_changed_database_of_the_new_tree_goes_aside_without_its_stoppers(fleet):
+    site = Site(fleet)
+    with undone_switch(site):
+        (stopper,) = site.peer.out.glob(".kestrel/maps@*/*-wal")
+        with stopper.with_name("notes").open("r+b") as database:
+            database.seek(-4, os.SEEK_END)
+            database.write(b"mine")
+    site.peer.wait_for("complete", version=2)
+    assert any(path.read_bytes().endswith(b"mine") for path in site.peer.out.glob("_aside/*/notes"))
+    assert not [path for path in site.peer.out.glob("_aside/*/*") if path.is_symlink()]

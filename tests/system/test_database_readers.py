@@ -1,0 +1,79 @@
+"""A connection that only reads sees one version of a database, and holds an update only until it has its log."""
+
+import sqlite3
+import subprocess
+from contextlib import closing, nullcontext
+
+import pytest
+from databases import program, tampered
+from harness import wait_until
+from test_open_databases import Site
+
+WITHOUT_LOG = "open without its log"
+
+
+def reader_of(path):
+    return closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True))
+
+
+def version_in(reader):
+    return reader.execute("pragma user_version").fetchone()[0]
+
+
+def assert_it_keeps_the_first_version(site, reader):
+    site.peer.wait_for("complete", version=2)
+    site.peer.stop()
+    with program(site.database) as commit:
+        commit("new")
+        assert version_in(reader) == 1
+        assert reader.execute("select * from note").fetchall() == []
+
+
+@pytest.mark.parametrize("lone", [False, True])
+@pytest.mark.parametrize("other_reader", [False, True])
+def test_an_update_waits_until_a_reader_has_read(fleet, lone, other_reader):
+    site = Site(fleet, lone)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(["sqlite3", "-readonly", site.database], **pipes) if other_reader else nullcontext() as other:
+        if other:
+            other.stdin.write(b"pragma user_version;\n")
+            assert other.stdout.readline() == b"1\n"
+        with reader_of(site.database) as reader:
+            site.update()
+            site.wait_until_held(why=WITHOUT_LOG)
+            assert version_in(reader) == 1
+            assert_it_keeps_the_first_version(site, reader)
+
+
+def test_a_reader_that_connects_at_the_moment_of_the_switch_sees_one_version(fleet):
+    site = Site(fleet)
+    with tampered(site.peer, "renameat2", "delay_enter=3s:when=1") as entered:
+        site.update()
+        entered()
+        with reader_of(site.database) as reader:
+            site.wait_until_held(why=WITHOUT_LOG)
+            assert version_in(reader) == 1
+            assert_it_keeps_the_first_version(site, reader)
+
+
+def test_a_reader_of_a_rollback_database_holds_only_an_update_that_brings_a_write_ahead_log(fleet):
+    site = Site(fleet, journal="delete")
+    with reader_of(site.database):
+        site.update()
+        site.peer.wait_for("complete", version=2)
+    with reader_of(site.database) as reader:
+        assert version_in(reader) == 2
+        site.journal = "wal"
+        site.update()
+        site.wait_until_held(why=WITHOUT_LOG)
+    site.peer.wait_for("complete", version=3)
+
+
+def test_a_reader_that_connects_just_after_the_exchange_gets_no_error(fleet):
+    site = Site(fleet)
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_exit=3s:when=1"):
+        site.update()
+        wait_until(lambda: site.database.stat().st_ino != old)
+        with reader_of(site.database) as reader:
+            assert version_in(reader) == 2
