@@ -20,6 +20,7 @@ a broken laptop beside the spare that took its name, which is a false GO.
 No cure is possible without that. In one history, laptop A finishes and is packed, and then B does the same under A's name. In the other, A
 finishes, is switched off and breaks, and its spare B takes its name. A sends nothing after it is off, so every peer gets the same bytes at the same
 times in both. Any rule gives both the same count, and two is false in the second. The cure is to give each laptop its own name.
+A network card does tell clones of one image apart, but a spare has another card too, so it does not tell these two histories apart.
 
 A silent laptop that missed an update did not count for a `--bundle` that its card omits. Peers now keep their last 16 lists of heads in memory, and a
 watcher asks for those of silent peers too (`test_kept_cards.py`). A keeper saves the lists that its cards name, so they outlast a restart.

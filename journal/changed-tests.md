@@ -185,3 +185,4 @@ were not run on the program from before the fixes.
 | A program that opens the database at the moment of the switch, with a second program | The first may now be given an error. The second must still commit, and exactly the committed rows must be kept | As strict about rows. It no longer asks that both programs are served, which is the recorded cost of the fix. A single program must still commit |
 | Two programs that open a lone database, an expected failure | It is a case of `test_two_programs.py`, with real rows | Stricter: it keeps the check of the file, and adds rows, a kill and `complete` |
 | Runs of 64 losses, an expected failure | It is on the thin link, since the other was within chance of passing | The limit is the same, and seeds rose from 15 to 25. But `long_bursts` was deleted, so no test now shows runs of 64 on that link |
+| A finished laptop counts after its only keeper has left too | It waits for the camp's own `complete` before it stops the camp | Sound, by a model that did not write it. The test expects a go for three, and a camp that stops while it is checking rightly does not count. The wait comes after the office has the laptop's card, so it does not help the handover that is tested |
