@@ -4,7 +4,7 @@ namespace kestrel::census {
 namespace {
 
 constexpr Duration kAskEvery = 500ms, kCrowdedFor = 1min;
-constexpr Duration kSeekAfter = 2s, kSeekEvery = 10s;
+constexpr Duration kSeekAfter = 2s, kSeekEvery = link::kDialTime;
 constexpr Duration kStartLasts = 15s;  // for which a peer may yet hear from first contacts that have not answered
 constexpr std::size_t kWaysAskedMax = 3;
 constexpr int kAsksPerAnswer = 8;  // a neighbour that leaves so many unanswered is not waited for
@@ -143,7 +143,8 @@ void Witnesses::check_way(Time now) {
 }
 
 std::vector<link::Address> Witnesses::contacts_to_seek(Time now) {
-  if (!role_.enquires || !complete_ || known_.empty() || currency(now) != Currency::unknown) {
+  const bool deferral_lapses = !confirmed_ && now < deferred_until_ && now + 2 * kSeekEvery > deferred_until_;
+  if (!role_.enquires || !complete_ || (currency(now) != Currency::unknown && !deferral_lapses)) {
     seek_at_ = kNever;
     return {};
   }

@@ -45,8 +45,8 @@ class Witnesses {
   void on(Time now, link::ConnectionId from, const Question& question);
   void on(Time now, link::ConnectionId from, const Testimony& testimony);
   Time poll(Time now);
-  // The first contacts to dial now. A peer that has neighbours seldom does, but one may be up by now, or be one of
-  // them.
+  // The first contacts to give a last call now. One may be up by now, be a neighbour at another address, or be too busy
+  // for other dials.
   std::vector<link::Address> contacts_to_seek(Time now);
 
   [[nodiscard]] Currency currency(Time now) const;

@@ -30,7 +30,10 @@ Handshaker::Handshaker(const EndpointConfig& config, Sender& sender)
 bool Handshaker::is_own(const Address& address) const { return std::ranges::count(own_addresses_, address) != 0; }
 
 void Handshaker::dial(Time now, const Address& to, ConnectionId id, const DialOptions& options, Doubt doubt) {
-  const auto is_under_way = [&](const Dial& dial) { return dial.to == to && dial.sends_copies(now); };
+  const bool last_call = (options.note & kLastCall) != 0;
+  const auto is_under_way = [&](const Dial& dial) {
+    return dial.to == to && dial.sends_copies(now) && (dial.last_call || !last_call);
+  };
   if (dials_.size() >= kDialsMax || std::ranges::any_of(dials_, is_under_way)) return;
   Hello hello = own_;
   hello.connection = id;
@@ -48,7 +51,8 @@ void Handshaker::dial(Time now, const Address& to, ConnectionId id, const DialOp
             .datagram = {static_cast<std::uint8_t>(Kind::initiation)},
             .started_at = now,
             .gap = options.gap_first,
-            .gap_max = options.gap_max};
+            .gap_max = options.gap_max,
+            .last_call = last_call};
   if (!dial.exchange->write(suite_->fresh(), payload, dial.datagram)) return;
   send_copy(now, dials_.emplace_back(std::move(dial)));
 }

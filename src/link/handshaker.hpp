@@ -91,7 +91,7 @@ class Handshaker {
     Bytes datagram;
     Time started_at, next_at;
     Duration gap, gap_max;
-    bool deferred = false;
+    bool last_call = false, deferred = false;
 
     [[nodiscard]] bool sends_copies(Time now) const { return !deferred && now < started_at + kDialTime; }
     [[nodiscard]] Time ends_at() const { return started_at + kDialTime + kRoundTripMax; }

@@ -5,6 +5,10 @@
 
 namespace kestrel::link {
 
+// A bit of the note: the dialler is about to take the other end for absent, and so needs a word from it, if only a
+// deferral. Such a dial goes out even beside another to that address. The other bits are the user's.
+constexpr std::uint8_t kLastCall = 4;
+
 Release own_release();
 
 struct Hello {

@@ -268,3 +268,23 @@ def test_a_first_contact_that_has_just_started_confirms_nothing_before_it_has_tr
         office.process.send_signal(signal.SIGCONT)
     assert laptop.wait_for_exit() == 0
     assert laptop.events("complete")[-1]["version"] == 2
+
+
+def test_a_crowd_waits_for_a_busy_publisher(fleet, tmp_path):
+    office, stick = fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "maps", 100))
+    stick.mkdir()
+    kestrel("export", stick, *office.places[:6])
+    crowd = [fleet.machine() for _ in range(60)]
+    for laptop in crowd:
+        kestrel("import", stick, *laptop.places)
+    office.publish(write_random(tmp_path / "orders", 300_000), "orders")
+    office.start("--link-up", "64kbit").wait_for("complete", name="orders")
+    for laptop in crowd:
+        laptop.launch(laptop.command("--exit-when-complete", "--link-rtt", "1500", "--link-loss", "35", peers=[office]))
+
+    def has_heard(laptop):
+        return any(event["name"] == "orders" for event in laptop.events("progress"))
+
+    wait_until(lambda: any(it.process.poll() == 1 for it in crowd) or all(map(has_heard, crowd)), "news of the orders")
+    assert [laptop.log() for laptop in crowd if laptop.process.poll() == 1] == []
