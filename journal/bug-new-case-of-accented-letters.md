@@ -14,3 +14,6 @@ The C library's `towlower` needs a locale, which a static program on a bare mach
 **The fix caused a false go**, found by a model testing the fleet's view. A laptop of 087e4df that was wiped and set up again counted twice, as its two
 cards had the label folded differently. The view now folds every label itself (`Verdict.AMachineCountsOnceThoughAnEarlierReleaseFoldedItsSiteOtherwise`, and
 the finder's script, which failed before). A no-break space also made another site, so labels are now folded to their compatibility form.
+
+That folding made a Thai label of 61 bytes too long, so an upgraded peer did not start, as a model testing the network showed. A label whose folded form does
+not fit now has only its ASCII letters folded. The test is `test_a_site_label_that_folding_makes_too_long_is_accepted`.

@@ -58,6 +58,7 @@ struct PeerStatus {
   // Not on the card.
   SharedList list;                                                   // the one that has this digest, where it is known
   bool publisher = false;                                            // one of those heads was published on this machine
+  bool shares_publishing = false;                                    // and another was not
   std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 
   [[nodiscard]] bool all_ready() const {

@@ -41,7 +41,10 @@ void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   }
   // A machine may know its own name by another address than others do.
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
-  if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) become_anchor();
+  if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) {
+    last_contact_ = true;
+    become_anchor();
+  }
   if (bearing.heard == known.own.serial) {
     known.own.unconfirmed = false;
     known.repeat_at = kNever;

@@ -32,7 +32,7 @@ class Touch {
 
   [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
   [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !in_touch(); }
-  [[nodiscard]] bool has_nobody_to_ask() const { return anchor_ || !has_contacts_; }
+  [[nodiscard]] bool has_nobody_to_ask() const { return last_contact_ || !has_contacts_; }
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
   // Its address as a first contact. The connection may go to another, such as the one on its LAN.
   [[nodiscard]] std::optional<link::Address> as_contact(link::ConnectionId connection) const;
@@ -59,7 +59,8 @@ class Touch {
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
   bool has_contacts_ = false, anchor_ = false;
-  bool changed_ = false;  // some neighbour may have to be told something new
+  bool last_contact_ = false;  // it is an anchor as a first contact
+  bool changed_ = false;       // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;
 };
 

@@ -22,6 +22,7 @@ void Witnesses::set_own(const PeerStatus& status) {
   own_ = status.digest;
   own_bundles_ = status.list ? status.list->heads().size() : 0;
   publisher_ = status.publisher;
+  sole_publisher_ = status.publisher && !status.shares_publishing;
   complete_ = own_bundles_ > 0 && std::ranges::all_of(status.holdings, &Holding::verified);
   confirmed_ |= attested_.contains(own_.hash);
   if (complete_ && !was_complete) asked_at_ = kLongAgo;
@@ -40,14 +41,14 @@ void Witnesses::on_deferred(Time now, const link::Address& address, Duration wai
 void Witnesses::on(Time now, link::ConnectionId from, const Question& question) {
   const auto asker = known_.find(from);  // one that is only being passed on gets an answer too
   Testimony testimony{.digest = own_,
-                      .publisher = publisher_,
+                      .publisher = sole_publisher_,
                       .met_blank = asker != known_.end() && asker->second.met_blank,
                       .learning = own_bundles_ < role_.stored_bundles,
                       .cut_off = touch_.may_have_missed_news()};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   testimony.learning |= !ways.empty() && std::ranges::none_of(ways, [&](auto way) { return is_clear(now, way); });
-  testimony.learning |= !publisher_ && started_at_ > now - kStartLasts && !absent_contacts().empty();
+  testimony.learning |= started_at_ > now - kStartLasts && (unresolved_ || !absent_contacts().empty());
   if (question.relay) {
     if (now > relays_until_) relays_since_ = now;
     relays_until_ = now + kAsksPerAnswer * kAskEvery;
@@ -70,16 +71,17 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
 
 // A peer that is itself asking is no source, or its neighbours would only hand its own word back.
 Testimony::Dates Witnesses::dates(Time now, std::uint64_t stamp) const {
-  if (publisher_) return {stamp, 0, 0};
-  Time source_at = touch_.has_nobody_to_ask() && !role_.enquires ? now : kLongAgo, publisher_at = kLongAgo;
+  if (sole_publisher_) return {stamp, 0, 0};
+  Time source_at = touch_.has_nobody_to_ask() && (publisher_ || !role_.enquires) ? now : kLongAgo,
+       publisher_at = kLongAgo;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   for (const auto& [connection, known] : known_) {
     if (!known.word || known.word->learning || known.word->digest != own_) continue;
     publisher_at = std::max(publisher_at, known.publisher_at);
-    if (touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
+    if (known.word->publisher || touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
       source_at = std::max(source_at, known.source_at);
   }
-  return {stamp, age_ms(now, std::max(source_at, publisher_at)), age_ms(now, publisher_at)};
+  return {stamp, age_ms(now, source_at), age_ms(now, publisher_ ? std::max(source_at, publisher_at) : publisher_at)};
 }
 
 void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony) {
@@ -110,7 +112,9 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
 // While it is fetching, it needs one word from each contact, which may be gone by the end.
 Time Witnesses::poll(Time now) {
   started_at_ = std::min(started_at_, now);
-  const bool relays = now < relays_until_ || (role_.enquires && now < checks_until_);
+  // An anchor has no way to check. If it is no source either, only its first contacts can tell.
+  const bool is_dead_end = touch_.in_touch() && !touch_.has_nearer() && !touch_.has_nobody_to_ask() && !sole_publisher_;
+  const bool relays = now < relays_until_ || ((role_.enquires || is_dead_end) && now < checks_until_);
   const bool checks = now < checks_until_ || (role_.enquires && !role_.has_contacts && attested_.empty());
   if (!role_.enquires && !checks) return kNever;
   if (now < asked_at_ + kAskEvery) return asked_at_ + kAskEvery;

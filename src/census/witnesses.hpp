@@ -2,13 +2,13 @@
 // *witness* that has the same one.
 //
 // Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
-// whose own publication is among the heads; a first contact, unless it is cut off itself, or was blank when they met
+// that has published all of the heads itself; a first contact, unless it is cut off itself, or was blank when they met
 // and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
 // contacts, any neighbour that passes on a publisher's word stands in for one.
 //
-// What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is a peer with
-// nobody further to ask, since this peer started. So a peer that is asked asks those through which it is in touch, who
-// do the same, and each says how old the source's word is.
+// What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is such a
+// publisher or a peer with nobody further to ask, since this peer started. So a peer that is asked asks those through
+// which it is in touch, who do the same, and each says how old the source's word is.
 #pragma once
 
 #include <map>
@@ -30,9 +30,12 @@ class Witnesses {
 
   void set_role(Role role) {
     role_ = role;
+    unresolved_ = role.has_contacts;
     if (role.has_contacts) touch_.expect_contacts();
   }
-  void set_contacts(std::vector<link::Address> contacts) {
+  // `unresolved` says that there are others, whose names have given no address yet.
+  void set_contacts(std::vector<link::Address> contacts, bool unresolved = false) {
+    unresolved_ = unresolved;
     role_.has_contacts |= !contacts.empty();
     touch_.set_contacts(std::move(contacts));
   }
@@ -77,7 +80,8 @@ class Witnesses {
   std::map<link::ConnectionId, Known> known_;
   ListDigest own_;
   std::size_t own_bundles_ = 0;
-  bool publisher_ = false, complete_ = false;
+  bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all
+  bool complete_ = false, unresolved_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
   Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;

@@ -35,8 +35,13 @@ Result<std::string> parse_label(std::string_view text) {
   return label;
 }
 
-// "Camp A" and "camp a" are one site.
-Result<std::string> parse_site(std::string_view text) { return parse_label(lower_case(text)); }
+// "Camp A" and "camp a" are one site. Folding makes some letters longer, and must not cost a label its place.
+Result<std::string> parse_site(std::string_view text) {
+  if (Result<std::string> folded = parse_label(lower_case(text))) return folded;
+  std::string label = KESTREL_TRY(parse_label(text));
+  for (char& letter : label) letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
+  return label;
+}
 
 class Run final : public Command, private host::Observer {
  public:

@@ -136,7 +136,7 @@ Cadence::Turn Daemon::take_turn(Ready ready) {
   if (ready.lan) {
     for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
-  if (resolver_.take_change()) node_->set_contacts(now, resolver_.addresses());
+  if (resolver_.take_change()) node_->set_contacts(now, resolver_.addresses(), resolver_.has_unresolved());
   const Time lan_due = lan_ ? lan_->poll(now) : kNever;
   if (lan_ && lan_->take_change()) node_->set_own_addresses(lan_->own_addresses());
   const Time node_due = node_->poll(now);

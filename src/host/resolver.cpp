@@ -47,4 +47,8 @@ std::vector<link::Address> Resolver::addresses() const {
   return all;
 }
 
+bool Resolver::has_unresolved() const {
+  return std::ranges::any_of(contacts_, [](const auto& entry) { return entry.second.addresses.empty(); });
+}
+
 }  // namespace kestrel::host

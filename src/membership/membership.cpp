@@ -143,7 +143,8 @@ link::Reception Membership::screen(Time now, const link::Remote& caller) {
   if (has_room && (allowance_.has_credit(now) || seems_inside(now, caller) || allowance_.excuses(now, caller.id)))
     return {};
   crowded_at_ = now;
-  if (!allowance_.may_borrow(now) && (caller.note & link::kLastCall) == 0) return {.kind = link::Reception::Kind::ignore};
+  if (!allowance_.may_borrow(now) && (caller.note & link::kLastCall) == 0)
+    return {.kind = link::Reception::Kind::ignore};
   // A crowd that has lasted long is likely to last as long again.
   return {.kind = link::Reception::Kind::defer,
           .wait = has_room ? std::clamp(allowance_.short_for(now) / 2, kWaitMin, kWaitMax) : kWaitMax,

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "census/census.hpp"
-#include "membership/membership.hpp"
 #include "link/hello.hpp"
+#include "membership/membership.hpp"
 #include "node/holdings.hpp"
 #include "node/news.hpp"
 #include "node/progress.hpp"
@@ -225,8 +225,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 Node::Node(const Config& config, Ports& ports) : parts_(std::make_unique<Parts>(config, ports)) {}
 Node::~Node() = default;
 
-void Node::set_contacts(Time now, const std::vector<link::Address>& contacts) {
-  parts_->census_.witnesses().set_contacts(contacts);
+void Node::set_contacts(Time now, const std::vector<link::Address>& contacts, bool unresolved) {
+  parts_->census_.witnesses().set_contacts(contacts, unresolved);
   parts_->membership_.set_contacts(now, contacts);
 }
 std::vector<link::Address> Node::worth_saving() const { return parts_->membership_.worth_saving(); }

@@ -39,7 +39,7 @@ class Node {
   Node(const Config& config, Ports& ports);
   ~Node();
 
-  void set_contacts(Time now, const std::vector<link::Address>& contacts);
+  void set_contacts(Time now, const std::vector<link::Address>& contacts, bool unresolved = false);
   // As in membership::Membership.
   [[nodiscard]] std::vector<link::Address> worth_saving() const;
   void add_saved(Time now, const std::vector<link::Address>& addresses);

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import KESTREL, PATIENCE_S, events_in, kestrel, wait_until, write_random
@@ -288,3 +289,52 @@ def test_a_crowd_waits_for_a_busy_publisher(fleet, tmp_path):
 
     wait_until(lambda: any(it.process.poll() == 1 for it in crowd) or all(map(has_heard, crowd)), "news of the orders")
     assert [laptop.log() for laptop in crowd if laptop.process.poll() == 1] == []
+
+
+@pytest.mark.parametrize("camp_has_contacts", [True, False])
+def test_the_publisher_of_one_bundle_does_not_vouch_for_another(fleet, office, tmp_path, camp_has_contacts):
+    camp, laptop = fleet.machine(), fleet.machine()
+    camp.publish(write_random(tmp_path / "notes", 1000), "notes")
+    camp.start(peers=[office]).wait_for("complete", name="maps")
+    office.wait_for("complete", name="notes")
+    assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 0
+    camp.stop()
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    office.wait_for("complete", version=2)
+    office.process.send_signal(signal.SIGSTOP)
+    try:
+        camp.start(peers=[office] * camp_has_contacts, listen=camp.address)
+        camp.wait_for("complete", name="maps")
+        time.sleep(16 * camp_has_contacts)  # a peer that has just started confirms nothing
+        (laptop.state / "contacts").write_text(f"kestrel addresses 1\n{camp.address}\n")
+        assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 1, "it gave 0 on the old version"
+        assert "no first contact or publisher confirmed" in laptop.log()
+    finally:
+        office.process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("has_contacts", [True, False])
+def test_a_fleet_with_two_publishers_confirms(fleet, office, tmp_path, has_contacts):
+    camp, laptop = fleet.machine(), fleet.machine()
+    camp.publish(write_random(tmp_path / "notes", 1000), "notes")
+    camp.start(peers=[office]).wait_for("complete", name="maps")
+    laptop.start(EXIT, peers=[camp] * has_contacts)
+    fleet.machine().start(peers=[laptop, camp])
+    assert laptop.wait_for_exit() == 0
+
+
+def test_a_relay_that_has_just_started_confirms_nothing_while_a_contacts_name_gives_no_address(
+    fleet, office, laptop, tmp_path
+):
+    relay = join(fleet, office, "relay")
+    relay.wait_for("complete")
+    relay.stop()
+    office.stop()
+    (names := tmp_path / "nsswitch.conf").write_text("hosts: files\n")
+    without_dns = ["unshare", "-m", "sh", "-c", f'mount --bind {names} /etc/nsswitch.conf && exec "$@"', "sh"]
+    laptop.start(EXIT, "--on-complete", until(tmp_path / "up"), peers=[relay])
+    relay.launch([*without_dns, *relay.command(peers=["office.invalid:7400", relay], listen=relay.address)])
+    relay.wait_for("listening")
+    (tmp_path / "up").touch()
+    give_it_time(laptop, 6)
+    assert laptop.wait_for_exit() == 0

@@ -235,3 +235,10 @@ def test_root_works_as_the_owner_of_the_state_folder(fleet):
 def test_help_is_also_a_command():
     assert kestrel("help").stdout == kestrel("--help").stdout
     assert kestrel("help", "publish").stdout == kestrel("publish", "--help").stdout
+
+
+def test_a_site_label_that_folding_makes_too_long_is_accepted(fleet, tmp_path):
+    label = "ศูนย์อำนวยการน้ำท่วม"
+    source = fleet.source(write_random(tmp_path / "maps", 1000), "--site", label + "A")
+    peer = fleet.machine().start("--site", label + "a", "--exit-when-complete", peers=[source])
+    assert peer.wait_for_exit() == 0
