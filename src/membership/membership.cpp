@@ -140,11 +140,15 @@ bool Membership::seems_inside(Time now, const link::Remote& remote) const {
 
 link::Reception Membership::screen(Time now, const link::Remote& caller) {
   const bool has_room = contacts_.size() < Contacts::kSizeMax;
-  if (has_room && (allowance_.has_credit(now) || seems_inside(now, caller) || allowance_.excuses(now, caller.id)))
-    return {};
-  crowded_at_ = now;
-  if (!allowance_.may_borrow(now) && (caller.note & link::kLastCall) == 0)
-    return {.kind = link::Reception::Kind::ignore};
+  const bool last_call = (caller.note & link::kLastCall) != 0;
+  // Replies to a crowd may be overflowing a thin link, which a deferral gets through far more often.
+  const bool needs_short_word = last_call && now < crowded_at_ + 2 * link::kDialTime && !seems_inside(now, caller);
+  if (!needs_short_word) {
+    if (has_room && (allowance_.has_credit(now) || seems_inside(now, caller) || allowance_.excuses(now, caller.id)))
+      return {};
+    crowded_at_ = now;
+  }
+  if (!last_call && !allowance_.may_borrow(now)) return {.kind = link::Reception::Kind::ignore};
   // A crowd that has lasted long is likely to last as long again.
   return {.kind = link::Reception::Kind::defer,
           .wait = has_room ? std::clamp(allowance_.short_for(now) / 2, kWaitMin, kWaitMax) : kWaitMax,
