@@ -152,7 +152,7 @@ std::vector<link::Address> Witnesses::contacts_to_seek(Time now) {
     seek_at_ = kNever;
     return {};
   }
-  if (seek_at_ == kNever) seek_at_ = now + kSeekAfter;
+  if (seek_at_ == kNever) seek_at_ = now + (known_.empty() ? kAskEvery : kSeekAfter);
   if (now < seek_at_) return {};
   seek_at_ = now + kSeekEvery;
   return absent_contacts();

@@ -173,7 +173,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
                                                          : Need::more);
     membership_.set_upload(now, upload());
     for (const link::Address& contact : census_.witnesses().contacts_to_seek(now)) {
-      endpoint_.dial(now, contact, {.gap_first = 75ms, .gap_max = 75ms, .note = link::kLastCall});
+      endpoint_.dial(now, contact, {.gap_first = 200ms, .gap_max = 200ms, .note = link::kLastCall});
     }
     for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
     membership_.set_news_end(news_.end());
