@@ -22,3 +22,5 @@ The update pauses meanwhile, and its unsaved packets of up to 3 s are fetched ag
 every byte has passed and a fault remains. That counts as damage of one segment, and needs no neighbour. It is said only after the reading,
 or a deleted tree would pass for a small repair. A program that holds such a repair up costs the update one short pause a minute.
 Tests: `test_a_wrong_mode_is_put_right_...` and `test_a_log_that_a_program_left_...` in `test_waits.py`. Both failed before.
+
+These two changes [harmed the update](bug-new-repair-harms-update.md) in three ways, which are fixed.

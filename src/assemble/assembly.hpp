@@ -1,6 +1,7 @@
 // What this peer has of one version, and what it is putting together.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -41,6 +42,10 @@ struct Assembly {
   }
   [[nodiscard]] bool takes_data() const { return fetched && !blocked && !hung; }
   [[nodiscard]] bool wanting() const { return lacking() && takes_data(); }
+  // Whether segments that are on offer wait for the store, which may be searching local files for their bytes.
+  [[nodiscard]] bool awaits_store() const {
+    return !wants_pages() && std::ranges::any_of(pieces, [](const auto& entry) { return entry.second->recalling(); });
+  }
   // Both require `blobs`.
   [[nodiscard]] bool is_packed(std::uint32_t segment) const {
     return plain_blobs && plain_blobs->at(segment) != blobs->at(segment);

@@ -133,6 +133,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (now - swarm_.assembler().failed_at() < kBadDataShownFor) return Phase::bad_data;
   if (swarm_.assembler().disk_behind()) return Phase::disk_slow;
   if (now - assembly.gained_at < kStalledAfter) return Phase::receiving;
+  if (assembly.awaits_store()) return Phase::checking;
   // It may be waiting its turn. But having parents proves little: they may be dead, or as stuck as this peer.
   const bool any_gains = now - swarm_.assembler().gained_at() < kParentsTrustedFor;
   return any_gains && swarm_.fetcher().active_parents() > 0 ? Phase::receiving : starved;

@@ -10,7 +10,7 @@ constexpr Duration kUnnamedPatience = 3s;
 // A repair of the installed version gets this long, and then the newest gets another try.
 constexpr Duration kMendingLasts = 10min;
 // It interrupts an update that can be had only if it is this many times smaller, and for at most that share of the
-// time.
+// time, which includes the search of local files with which the update begins again.
 constexpr int kMendingShare = 4;
 constexpr Duration kMendingGapMin = 1min;
 // A version is kept for this long after a neighbour's last request, which outlasts a short cut or a restart.
@@ -32,7 +32,13 @@ void Targets::on_target_opened(Time now, const bundle::SignedHead& head) {
   const bool fell_back = pursuit.opened && pursuit.opened->supersedes(head);
   if (fell_back || !pursuit.aim || !pursuit.aim->supersedes(head)) pursuit.aim = head;
   pursuit.opened = head;
-  pursuit.saved_bytes = 0;
+  pursuit.saved_bytes = pursuit.reused_bytes = 0;
+  if (pursuit.pause && pursuit.pause->installed != head.id()) {
+    const bool resumed = pursuit.pause->update == head.id();
+    pursuit.given_up = pursuit.pause->given_up + (resumed ? 0 : 1);
+    if (resumed) pursuit.reused_bytes = pursuit.pause->reused_bytes;
+    pursuit.pause.reset();
+  }
   pursuit.quiet_since = now;
 }
 
@@ -85,10 +91,16 @@ std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::str
 bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& target, Pursuit& pursuit,
                                         const Supplies& supplies) const {
   const assemble::Assembly& assembly = assembler_.at(target.slot);
-  const bool planning = target.stage != wire::Stage::head && !assembly.blobs;
+  const bool planning = target.stage != wire::Stage::head && (!assembly.blobs || assembly.awaits_store());
   const bool excused = !assembly.wanting() || planning || assembler_.disk_behind() || fetcher_.parents().empty();
   pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, assembly.gained_at);
   const Duration quiet = now - pursuit.quiet_since;
+  // After a pause the store would do all this again.
+  const bool listing = assembly.blobs && assembly.wants_pages() && now - assembly.gained_at < kStarvedAfter;
+  const bool searching = (planning || listing) && !target.whole && assembly.takes_data();
+  pursuit.planning_since = searching ? std::min(pursuit.planning_since, now) : kNever;
+  if (pursuit.planning_since < now)
+    pursuit.may_mend_at = std::max(pursuit.may_mend_at, now + kMendingShare * (now - pursuit.planning_since));
 
   const auto supply = supplies.find(target.head.id());
   const bool named = supply != supplies.end();
@@ -105,7 +117,8 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
           .obtainable = obtainable,
           .current = true,
           .worth_finishing = assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
-                             bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up, assembly.reused_bytes)};
+                             bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
+                                                        pursuit.reused_bytes + assembly.reused_bytes)};
 }
 
 const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,
@@ -124,6 +137,8 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
   }
   const assemble::Assembly& assembly = assembler_.at(installed->slot);
   const bool starved = !has_holder(wanted) && pursuit.starved == wanted.id();
+  // Neighbours keep a version that has been replaced only while it is being fetched.
+  if (catalogue_.bundles().at(wanted->name).newest.id() != wanted.id()) return nullptr;
   if (pursuit.aim && pursuit.aim->id() == installed->head.id()) {
     // An update that can be had never waits for a repair that is stuck.
     const bool supplied = has_holder(installed->head) || !assembly.blobs || !assembly.lacking();
@@ -139,7 +154,8 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
   if (held.all() ? pursuit.blemished != installed->head.id() : !has_holder(installed->head)) return nullptr;
   const std::uint64_t damage = std::max<std::uint64_t>(held.size() - held.count(), 1) * assembly.segment_bytes_mean();
   const bool urgent = starved && !held.all();
-  if (!urgent && (now < pursuit.may_mend_at || kMendingShare * damage >= bytes_to_fetch(wanted))) return nullptr;
+  const bool too_soon = pursuit.planning_since != kNever || now < pursuit.may_mend_at;
+  if (!urgent && (too_soon || kMendingShare * damage >= bytes_to_fetch(wanted))) return nullptr;
   pursuit.blemished.reset();
   pursuit.only_blemished = held.all();
   pursuit.mending_since = now;
@@ -165,7 +181,8 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
     const bool trusted = head.id() == known.newest.id() && pursuit.starved != head.id();
     candidates.push_back({&head, whole, trusted || (supply != supplies.end() && supply->second.whole)});
   };
-  if (const catalogue::Version* target = catalogue_.target_of(name)) {
+  const catalogue::Version* target = catalogue_.target_of(name);
+  if (target != nullptr) {
     candidates.push_back(judge_target(now, *target, pursuit, supplies));
     if (!pursuit.aim) pursuit.aim = target->head;
   }
@@ -173,12 +190,21 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
     add(catalogue_.versions().at(slot).head, catalogue_.versions().at(slot).whole);
   add(known.newest, false);
   for (const auto& [id, supply] : supplies) add(*supply.head, false);
+  for (bundle::Candidate& one : candidates) {
+    if (!one.current && pursuit.pause && pursuit.pause->worth_finishing && pursuit.pause->update == one.head->id())
+      one.current = one.obtainable = one.worth_finishing = true;
+  }
 
   const bundle::SignedHead& wanted = bundle::choose_target(candidates);
   const bundle::SignedHead* mended = to_mend(now, wanted, pursuit, supplies);
   const bundle::SignedHead& chosen = mended != nullptr ? *mended : wanted;
   if (mended == nullptr) end_mending(now, pursuit);
   if (pursuit.aim && pursuit.aim->id() == chosen.id()) return;
+  if (mended != nullptr && target != nullptr && !target->whole) {
+    const bundle::Candidate& update = candidates.front();
+    pursuit.pause = {target->head.id(), mended->id(), update.obtainable && update.worth_finishing, pursuit.given_up,
+                     pursuit.reused_bytes + assembler_.at(target->slot).reused_bytes};
+  }
   if (pursuit.aim && pursuit.aim->supersedes(chosen)) {
     outputs_.submit(store::FallBack{chosen});
   } else {

@@ -30,15 +30,25 @@ class Targets {
   [[nodiscard]] bool waiting() const;
 
  private:
+  // How an update stood when it made way for a repair. It carries on from there.
+  struct Pause {
+    bundle::VersionId update, installed;
+    bool worth_finishing;
+    unsigned given_up;
+    std::uint64_t reused_bytes;
+  };
   // Of a bundle whose newest version is not whole here.
   struct Pursuit {
     std::optional<bundle::SignedHead> aim;  // the store's target, or the one that it has been given since
     std::optional<bundle::SignedHead> opened;
     std::uint64_t saved_bytes = 0;               // of the target
+    std::uint64_t reused_bytes = 0;              // of those, before it was last opened
     Time quiet_since = kLongAgo;                 // it has wanted packets since, and has had none
     unsigned given_up = 0;                       // unfinished versions, since the last whole one
     std::optional<bundle::VersionId> starved;    // the newest, if it has been tried and nothing came
     Time mending_since = kLongAgo;               // the installed version
+    std::optional<Pause> pause;                  // until an update is opened again
+    Time planning_since = kNever;                // the store has been searching local files for the update
     Time may_mend_at = kLongAgo;                 // at the cost of an update that can be had
     bool left_modified = false;                  // the store does not repair it, because of a program
     std::optional<bundle::VersionId> blemished;  // the installed version, if its repair needs no neighbour

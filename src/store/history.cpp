@@ -241,6 +241,7 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
   for (const auto& version : versions_) {
     const Ledger& ledger = version->ledger();
     if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
+    if (newest.in_out() && ledger.saved_bytes > 0 && ledger.head.supersedes(newest.head)) continue;
     if (ledger.in_out()) {
       KESTREL_TRY(settle_switch(context_, ledger));
       KESTREL_TRY(spare_work(ledger));

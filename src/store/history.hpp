@@ -52,6 +52,7 @@ class History {
   Status settle_unless_full();
   // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
   // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
+  // Nothing that is saved of a later version goes for the sake of an installed one.
   Status drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful = false);
 
   // Prunes a little of what installs have replaced, and returns when to come back. `index` is the newest version's.

@@ -20,6 +20,7 @@ constexpr std::uint64_t kEntryCostBytes = 16 << 10;
 Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top,
                Earlier installed, std::optional<std::set<std::uint32_t>> damaged)
     : disk_(context.disk),
+      room_(context.room),
       index_(index),
       tree_(index.tree),
       files_(files),
@@ -145,11 +146,11 @@ Result<bool> Linker::copy_more() {
     KESTREL_TRY(disk::remove_tree(disk_, path));
     from.copy = KESTREL_TRY(files_.modes().make_file(entry_, disk::parent_of(path), disk::name_of(path)));
     if (size == from.stat.size && from.copy->clone(0, *from.file, 0, size)) from.done_bytes = size;
-    const std::uint64_t free = KESTREL_TRY(disk_.space(disk::parent_of(path))).bytes;
+    const std::uint64_t free = KESTREL_TRY(room_.unreserved_bytes());
     if (size - from.done_bytes > free) {
       return failure(Error::Kind::no_space,
-                     "the disk is too full to repair {}: its new copy needs {} more bytes, and {} are free. Free at "
-                     "least {} bytes, and it will carry on by itself",
+                     "the disk is too full to repair {}: its new copy needs {} more bytes, and {} are free and "
+                     "not reserved for an update. Free at least {} bytes, and it will carry on by itself",
                      bundle::shown(path_in(from_.top)), size, free, size - free);
     }
   }

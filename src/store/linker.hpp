@@ -40,6 +40,7 @@ class Linker {
   [[nodiscard]] std::string path_in(const std::string& top) const { return disk::join(top, tree_.path(entry_)); }
 
   disk::FileSystem& disk_;
+  Room& room_;
   const bundle::Index& index_;
   const bundle::Tree& tree_;
   TreeWriter& files_;

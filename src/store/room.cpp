@@ -37,9 +37,21 @@ void Room::open() {
   fit_ballast();
 }
 
+Result<disk::Space> Room::space_with_ballast() {
+  disk::Space free = KESTREL_TRY(disk_.space(config_.out));
+  free.bytes += std::min(ballast_.measure(), UINT64_MAX - free.bytes);
+  return free;
+}
+
+Result<std::uint64_t> Room::unreserved_bytes() {
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t free = KESTREL_TRY(space_with_ballast()).bytes;
+  return free - std::min(free, std::max(reserved().disk_bytes, ballast_.bytes()));
+}
+
 Need Room::reserved() const {
   Need all;
-  for (const auto& [reservation, need] : reserved_) all += need;
+  for (const auto& [reservation, share] : reserved_) all += share.need;
   return all;
 }
 
@@ -47,8 +59,8 @@ Need Room::reserved() const {
 void Room::fit_ballast() {
   if (closed_) return;
   std::vector<std::uint64_t> needs;
-  for (const auto& [reservation, need] : reserved_) {
-    if (need.disk_bytes > 0) needs.push_back(need.disk_bytes);
+  for (const auto& [reservation, share] : reserved_) {
+    if (share.need.disk_bytes > 0) needs.push_back(share.need.disk_bytes);
   }
   if (needs.size() < 2) return ballast_.resize(0);
   const std::uint64_t least = std::ranges::min(needs), wanted = least + bytes_for_records(least);
@@ -75,9 +87,8 @@ Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need
 
 Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need, bool for_records) {
   const std::string& out = room_.config_.out;
-  disk::Space free = KESTREL_TRY(room_.disk_.space(out));
-  free.bytes += std::min(room_.ballast_.measure(), UINT64_MAX - free.bytes);
-  room_.reserved_.erase(this);
+  const disk::Space free = KESTREL_TRY(room_.space_with_ballast());
+  std::erase_if(room_.reserved_, [&](const auto& entry) { return entry.second.version == head.id(); });
   Need kept = room_.reserved();
   if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
 
@@ -97,14 +108,24 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
                    head->name, head->number, need.content_bytes, bundle::shown(out), need.disk_bytes, free.bytes,
                    kept_text(kept.disk_bytes), need.disk_bytes + kept.disk_bytes - free.bytes + kSlack.disk_bytes);
   }
-  room_.reserved_[this] = need;
+  room_.reserved_[this] = {head.id(), need};
   return {};
+}
+
+void Room::Reservation::take_over(const VersionId& version) {
+  const std::scoped_lock lock(room_.mutex_);
+  const auto found =
+      std::ranges::find(room_.reserved_, version, [](const auto& entry) { return entry.second.version; });
+  if (found == room_.reserved_.end() || found->first == this) return;
+  Share share = room_.reserved_.extract(found).mapped();
+  share.need.disk_bytes += bytes_for_records(share.need.disk_bytes);  // which it has yet to grow into
+  room_.reserved_[this] = share;
 }
 
 void Room::Reservation::use(std::uint64_t disk_bytes) {
   const std::scoped_lock lock(room_.mutex_);
   if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
-    own->second.disk_bytes -= std::min(own->second.disk_bytes, disk_bytes);
+    own->second.need.disk_bytes -= std::min(own->second.need.disk_bytes, disk_bytes);
   }
   if (room_.ballast_.bytes() > room_.reserved().disk_bytes) room_.fit_ballast();
 }

@@ -33,6 +33,9 @@ class Room {
   // How often a version has not fitted. Every bundle then gives up its previous version.
   [[nodiscard]] std::uint64_t shortages() const { return shortages_; }
 
+  // The free bytes that no version has reserved.
+  Result<std::uint64_t> unreserved_bytes();
+
   // At the start: the last process's ballast may be all the room that there is for the records.
   void open();
   // The peer is ending. The ballast stays for its next start.
@@ -46,9 +49,12 @@ class Room {
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation();
 
-    // Takes the place of what was reserved. If it does not fit, this reserves nothing, fails with `no_space`, and says
-    // how much to free. A version that has not `begun` must leave room for the records, which then grow into it.
+    // Takes the place of what was reserved for that version. If it does not fit, this reserves nothing, fails with
+    // `no_space`, and says how much to free. A version that has not `begun` must leave room for the records, which then
+    // grow into it.
     Status renew(const bundle::SignedHead& head, const Need& need, bool begun);
+    // Keeps the share of a version that is about to pause, until that renews it.
+    void take_over(const VersionId& version);
     // That much of it is about to be written.
     void use(std::uint64_t disk_bytes);
 
@@ -59,8 +65,14 @@ class Room {
   };
 
  private:
+  struct Share {
+    VersionId version;
+    Need need;
+  };
+
   [[nodiscard]] bool holds_records() const;
-  // These two need the mutex.
+  // These three need the mutex.
+  Result<disk::Space> space_with_ballast();
   [[nodiscard]] Need reserved() const;
   void fit_ballast();
 
@@ -68,7 +80,7 @@ class Room {
   const Config& config_;
   std::atomic<std::uint64_t> shortages_ = 0;
   std::mutex mutex_;
-  std::map<const Reservation*, Need> reserved_;
+  std::map<const Reservation*, Share> reserved_;
   Ballast ballast_;
   std::atomic<bool> closed_ = false;
 };

@@ -64,6 +64,8 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
   record_at_ = kLongAgo;
   history_.restart_pruning();
   if (is_target(chosen)) return;
+  keep_room(history_.find(chosen)->ledger());
+  mended_ = mending == chosen && history_.find(chosen)->ledger().in_out() ? mending : std::nullopt;
   const bool opened = keeper_.ready(), completed = keeper_.completed();
   if (Keeper::Released old = keeper_.release(); old.version) {
     if (opened) lender_.inherit(*old.version, std::move(old.location));
@@ -77,6 +79,18 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
   lender_.hand_over(chosen);
   unsaved_.erase(chosen);
   keeper_.begin(history_.take(chosen));
+}
+
+void Succession::keep_room(const Ledger& next) {
+  if (paused_ == next.head.id()) return;
+  const Ledger* target = keeper_.ledger();
+  if (target == nullptr || !next.in_out() || !target->head.supersedes(next.head)) {
+    paused_.reset();
+    return paused_room_.reset();
+  }
+  paused_ = target->head.id();
+  if (!paused_room_) paused_room_.emplace(context_.room);
+  paused_room_->take_over(*paused_);
 }
 
 void Succession::serve_from(const ServeFrom& request) {
@@ -103,7 +117,7 @@ bool Succession::handle(const Request& request) {
     aim_at(fall_back->head);
   } else if (const auto* remember = std::get_if<Remember>(&request)) {
     learn(remember->head);
-    choose([&](const Ledger& ledger) { return &ledger == target; });
+    choose([&](const Ledger& ledger) { return &ledger == target; }, mended_);
   } else if (const auto* serve = std::get_if<ServeFrom>(&request)) {
     serve_from(*serve);
   } else if (const auto* pin = std::get_if<Pin>(&request)) {
@@ -215,6 +229,8 @@ Time Succession::step(Time now) {
   const bool was_whole = keeper_.ledger()->whole();
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
+  // An update that is served in place after all does not renew its reservation.
+  if (paused_ && is_target(*paused_) && keeper_.ledger()->served_in_place()) paused_room_.reset();
   if (keeper_.ledger()->whole() != was_whole && versions > 0) next = record_at_ = now;
   // The target comes first, but however busy that keeps the disk, the installed version gets a turn now and then.
   if (next > now || now - kWatchAtLeastEvery >= watched_at_) {

@@ -44,6 +44,8 @@ class Succession {
   [[nodiscard]] bool is_target(const VersionId& version) const;
   // An installed version is open to be chosen again only by `mending`.
   void choose(const Test& obtainable, const std::optional<VersionId>& mending = std::nullopt);
+  // Comes before the target changes. An update that pauses for a repair keeps its room.
+  void keep_room(const Ledger& next);
   // Brings the records of the other versions into line with the target.
   Status record_others();
   void announce_drop(const SavedVersion& version);
@@ -55,6 +57,9 @@ class Succession {
   History history_;
   Keeper keeper_;
   Lender lender_;
+  std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
+  std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
+  std::optional<Room::Reservation> paused_room_;
   std::optional<Sentry> sentry_;
   std::optional<VersionId> watched_;  // it has no sentry if its index is lost
   bool unrecorded_ = false;           // the sentry's findings

@@ -76,6 +76,91 @@ TEST(Versions, TheNewestIsAdoptedAgainIfItOpenedOnlyAfterAFallBackWasRequested) 
   EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
 }
 
+// kOld is installed, and kNew is on its way.
+struct RepairsAhead : ::testing::Test {
+  const Version newest{kSegments, kSegmentBytes, "maps", 3};
+  Rig rig;
+
+  RepairsAhead() {
+    open_installed();
+    rig.subject.notify(store::Completed{kOld.head.id(), "/out/maps"});
+    resume();
+    rig.a.offer(kNew);
+  }
+  void open_installed() {
+    store::Planned plan = kOld.plan();
+    plan.held = everything(kSegments);
+    rig.subject.notify(store::Opened{kOld.head, true});
+    rig.subject.notify(store::Indexed{kOld.head.id()});
+    rig.subject.notify(plan);
+  }
+  void resume(bool searching = false) {
+    store::Planned plan = kNew.plan();
+    if (searching) plan.reusable = everything(kSegments);
+    rig.subject.notify(store::Lent{kOld.head.id(), true});
+    rig.subject.open(kNew, plan);
+    rig.subject.requests.clear();
+  }
+  void save(std::uint64_t segments) {
+    rig.subject.notify(store::Progress{kNew.head.id(), segments * kSegmentBytes, segments * kSegmentBytes});
+  }
+  bool begins_within(Duration time) {
+    rig.subject.notify(store::Watched{kOld.head.id(), kOld.head, false, true});
+    pass(rig, time);
+    if (rig.subject.take<store::FallBack>().empty()) return false;
+    rig.subject.notify(store::Lent{kNew.head.id(), false});
+    open_installed();
+    return true;
+  }
+  void fail() {
+    rig.subject.notify(store::Modified{kOld.head.id()});
+    pass(rig, 2s);
+  }
+};
+
+TEST_F(RepairsAhead, DoNotInterruptAVersionThatHasBeenReplaced) {
+  save(6);
+  rig.a.tell({head_of(newest, 1)});
+  EXPECT_FALSE(begins_within(5s));
+}
+
+TEST_F(RepairsAhead, GiveWayToTheVersionThatWasBeingFinished) {
+  save(6);
+  ASSERT_TRUE(begins_within(2s));
+  rig.a.tell({head_of(newest, 1)});
+  fail();
+  EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
+}
+
+TEST_F(RepairsAhead, DoNotKeepACorrectionFromTakingOver) {
+  save(4);
+  ASSERT_TRUE(begins_within(2s));
+  fail();
+  resume();
+  save(4);
+  rig.a.tell({head_of(newest, 1)});
+  EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), newest.head.id());
+}
+
+TEST_F(RepairsAhead, DoNotBeginWhileTheUpdateSearchesLocalFiles) {
+  resume(true);
+  rig.a.offer(kNew);
+  EXPECT_FALSE(begins_within(5s));
+}
+
+TEST_F(RepairsAhead, AreTriedAgainOnlyOnceTheUpdateHasMadeUpForItsSearch) {
+  ASSERT_TRUE(begins_within(2s));
+  fail();
+  resume(true);
+  EXPECT_FALSE(begins_within(90s));
+  for (auto asked = rig.subject.take<store::Recall>(); !asked.empty(); asked = rig.subject.take<store::Recall>()) {
+    for (const store::Recall& recall : asked) rig.subject.notify(store::Recalled{recall.version, recall.segment});
+    pass(rig, 200ms);
+  }
+  EXPECT_FALSE(begins_within(5min));
+  EXPECT_TRUE(begins_within(2min));
+}
+
 TEST(Versions, AnOlderOneIsKeptAndServedWhileANeighbourFetchesIt) {
   Rig rig;
   store::Planned plan = kOld.plan();

@@ -197,6 +197,93 @@ TEST(Succession, AnUnfinishedVersionThatMustMakeRoomIsAnnounced) {
   EXPECT_THAT(peer.discards, testing::Contains(testing::Field(&Discarded::bytes, saved)));
 }
 
+// The update has begun, and a program has then written into the installed file.
+struct Mending : testing::Test {
+  const Release installed = unrelated(1), update = Release::make({{"big", noise(1'000'000, 2)}}, 2),
+                last = unrelated(3);
+  Peer peer;
+
+  Mending() {
+    peer.disk.options().reflinks = false;
+    must(peer.start());
+    install(peer, installed);
+    begin(peer, update, 3);
+    Bytes edited = installed.files.at("big");
+    edited[0] ^= 1;
+    peer.disk.put("/out/maps/big", edited);
+  }
+  [[nodiscard]] std::uint64_t rest() const { return update.bytes() - peer.progress(update).decoded_bytes; }
+  void mend() {
+    peer.send(installed, FallBack{installed.head});
+    peer.run(250ms);
+    peer.puts_left = SIZE_MAX;
+    peer.run(20s);
+  }
+  void expect_update_carries_on() {
+    peer.puts = 0;
+    install(peer, update);
+    EXPECT_EQ(peer.puts, update.blobs.size() - 3);
+    EXPECT_THAT(peer.discards, testing::Each(testing::Field(&Discarded::version, installed.head.id())));
+  }
+};
+
+TEST_F(Mending, WithoutRoomDropsNothingOfAnUpdate) {
+  peer.send(last, Remember{last.head});
+  peer.run(1s);
+  peer.leave_free(100'000);
+  mend();
+  ASSERT_TRUE(peer.blocked);
+  peer.leave_free(5'000'000);
+  expect_update_carries_on();
+}
+
+TEST_F(Mending, LeavesTheUpdateItsRoom) {
+  peer.leave_free(rest() + 350'000);
+  mend();
+  EXPECT_THAT(peer.blocked.value_or(Error{}).message, HasSubstr("too full to repair"));
+  expect_update_carries_on();
+}
+
+TEST_F(Mending, LetsNoOtherBundleTakeTheUpdatesRoom) {
+  const Release other = Release::make({{"", noise(500'000, 9)}}, 1, "other");
+  peer.leave_free(rest() + 350'000);
+  peer.offer(other);
+  peer.run(2s);
+  mend();
+  EXPECT_EQ(peer.progress(other).saved_bytes, 0);
+  peer.send(update, Adopt{update.head});
+  EXPECT_TRUE(peer.complete(update));
+}
+
+TEST_F(Mending, GoesOnWhenANewerHeadIsRemembered) {
+  peer.puts_left = 0;
+  peer.send(installed, FallBack{installed.head});
+  peer.run(3s);
+  peer.send(last, Remember{last.head});
+  peer.run(1s);
+  peer.puts_left = SIZE_MAX;
+  EXPECT_TRUE(peer.complete(installed));
+  expect_update_carries_on();
+}
+
+TEST(Succession, ARepairLeavesAnotherBundleItsRoom) {
+  const Release installed = Release::make({{"run", noise(1'000'000, 1)}});
+  const Release other = Release::make({{"", noise(2'000'000, 9)}}, 1, "other");
+  Peer peer;
+  peer.disk.options().reflinks = false;
+  must(peer.start());
+  install(peer, installed);
+  peer.leave_free(other.bytes() + 850'000);
+  peer.puts_left = 0;
+  peer.offer(other);
+  peer.run(1s);
+  must(must(peer.disk.outside().open("/out/maps/run", disk::Access::read))->set_mode(0444));
+  peer.run(5s);
+  EXPECT_THAT(peer.blocked.value_or(Error{}).message, HasSubstr("too full to repair"));
+  peer.puts_left = SIZE_MAX;
+  EXPECT_TRUE(peer.complete(other));
+}
+
 TEST(Succession, WhatIsPublishedHereIsServedAtOnceButCompleteOnlyInTheOutputFolder) {
   const Release next = unrelated(2);
   Peer peer;

@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from databases import tampered
 from harness import snapshot, wait_until, write_random, write_tree
 from small_disk import SmallDisk
 
@@ -74,6 +75,34 @@ def test_an_update_does_not_wait_for_a_repair_that_a_program_holds_up(updating):
         file.write(b"changed")
         updating.wait_for_log("a program still has it open")
         wait_for_the_update_to_go_on(updating)
+
+
+def test_a_repair_leaves_a_slow_update_its_room(fleet, tmp_path):
+    first = with_database(tmp_path / "v1", 1000)
+    with closing(sqlite3.connect(first / "a.db")) as database:
+        database.executescript("create table reference as select randomblob(8000000)")
+    source, laptop = fleet.source(first), fleet.machine()
+    with SmallDisk(laptop.out, "42M") as disk:
+        laptop.launch([*disk.enter, *laptop.command("--down", "12mbit", peers=[source])])
+        laptop.wait_for("complete")
+        shutil.copytree(first, tmp_path / "v2")
+        source.publish(write_random(tmp_path / "v2/more", 24_000_000, 5).parent)
+        laptop.wait_for("progress", lambda event: event["packets_innovative"], version=2)
+        with (disk.folder / "maps/a.db").open("r+b") as file:
+            file.write(b"changed")
+        laptop.wait_for("complete", version=2)
+        assert not [event for event in laptop.events("discarded") if event["version"] == 2]
+
+
+def test_a_long_search_of_the_old_files_is_not_blamed_on_the_neighbours(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "v1/tiles", 20_000_000).parent)
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    with tampered(laptop, "pread64", "delay_enter=300ms", laptop.out / "maps/tiles"):
+        source.publish(write_random(tmp_path / "v2/tiles", 20_000_000, 2).parent)
+        wait_until(lambda: sum(event["phase"] == "checking files" for event in laptop.events("progress")) > 10)
+    laptop.wait_for("complete", version=2)
+    assert "has the missing parts" not in laptop.log()
 
 
 def test_a_file_that_is_back_ends_a_repair_that_waits_for_a_database(fleet, tmp_path):
