@@ -26,9 +26,12 @@ again if it answers before anything has arrived. A path that has hung fails at o
 another 14 s. Only a seed at `OUT/NAME` is still waited for, since no copy can take its place. That costs a thread for each read of a seed, for as long as
 it is served. Tests: `test_a_seed_that_hangs_once_complete_does_not_keep_the_next_version_out` and the two after it.
 
+A model testing histories found that a seed which hung at a restart was never used again, so a relay with no room for a copy stalled. It is now
+gone back to in the same way, even if it did not answer at all at the start. Test: `test_a_seed_that_hangs_at_a_restart_is_served_again_once_it_answers`.
+
 **A start with no record of the drive** waited while the output folder hung. To take the path as it was typed would leave the mount point unknown. A hung
 share is often unmounted by force, and the peer would then install into the bare mount point. So the peer follows those links that it can read, and takes the
 mount point from the system's table. If the folder later turns out to lead elsewhere, through a link on the share itself, it installs nothing and asks
 for a restart. Tests: the last two in `tests/system/test_hung_share.py`.
 
-An export that is given as a seed is not guarded while it is opened at the start.
+The test of a restart also showed that the start hung in its look for an export's label in a seed. That is now guarded too.

@@ -11,6 +11,7 @@
 #include "host/clock.hpp"
 #include "host/hung_path.hpp"
 #include "host/patience.hpp"
+#include "host/share_guard.hpp"
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
 #include "release/sealed_seeds.hpp"
@@ -101,8 +102,7 @@ class Run final : public Command, private host::Observer {
       screen_->warn(fmt::format("--out: {} does not answer: check its drive or share. Bundles wait until it does",
                                 bundle::shown(config_.store.out)));
     }
-    KESTREL_TRY(drop_missing_seeds());
-    release::unseal_seeds(disk_, {fleet.publisher, fleet.secret}, config_.store);
+    KESTREL_TRY(drop_missing_seeds({fleet.publisher, fleet.secret}));
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
     finish_.emplace(started_at);
     config_.node.has_hook = !hook_command_.empty();
@@ -192,9 +192,20 @@ class Run final : public Command, private host::Observer {
     return nullptr;
   }
 
+  // False if the seed stops answering.
+  bool unseal(const std::string& seed, const release::FleetKeys& keys) {
+    static auto* const disk = new host::PosixFileSystem;  // never destroyed, since a read may hang for good
+    const auto one = std::make_shared<store::Config>(store::Config{.seed_from = {seed}});
+    if (!host::while_it_answers(seed, [one, keys](disk::FileSystem&) { release::unseal_seeds(*disk, keys, *one); })) {
+      return false;
+    }
+    std::ranges::move(one->sealed_seeds, std::back_inserter(config_.store.sealed_seeds));
+    return true;
+  }
+
   // At the first start a missing seed is most likely a typing mistake. Later it is a stick that has been unplugged,
   // which must not keep the service from running.
-  Status drop_missing_seeds() {
+  Status drop_missing_seeds(const release::FleetKeys& keys) {
     host::PosixFileSystem disk;
     std::vector<std::string> present;
     for (const std::string& seed : config_.store.seed_from) {
@@ -203,8 +214,9 @@ class Run final : public Command, private host::Observer {
         store::probe(own, seed);
         return own.resolve(seed);
       });
-      if (!answer) {
+      if (!answer || (*answer && !unseal(seed, keys))) {
         screen_->warn(fmt::format("--seed-from: {} does not answer. Carrying on without it", bundle::shown(seed)));
+        config_.store.hung_seeds.push_back(host::locate_hung_folder(seed).out);
         continue;
       }
       const Result<std::string>& found = *answer;

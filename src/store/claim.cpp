@@ -55,8 +55,9 @@ std::optional<DriveRecord> recall_hung_drive(disk::FileSystem& disk, const Confi
 Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional<DriveRecord>& known) {
   config.state = KESTREL_TRY(resolve_new(disk, config.state));
   config.out = known ? known->out : KESTREL_TRY(resolve_new(disk, config.out));
-  for (std::string& seed : config.seed_from) {
-    seed = KESTREL_TRY(disk.resolve(seed));
+  for (std::string& seed : config.seed_from) seed = KESTREL_TRY(disk.resolve(seed));
+  std::ranges::copy(config.hung_seeds, std::back_inserter(config.seed_from));
+  for (const std::string& seed : config.seed_from) {
     if (paths::within(config.state, seed) || paths::within(config.out, seed)) {
       return failure(Error::Kind::bad_input,
                      "the state and output folders must lie outside the seed {}, which is never changed",

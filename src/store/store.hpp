@@ -45,6 +45,7 @@ struct Config {
   std::string only_name;               // if set, the records and files of all other bundles are left alone
   // Where `out` seems to be, if it did not answer just now. It is then claimed only when it is first used.
   std::optional<DriveRecord> hung_out;
+  std::vector<std::string> hung_seeds;  // where those seem to be that did not answer just now. They join `seed_from`
   // How to read those seeds whose files do not hold their plain bytes.
   std::vector<bundle::LocalCopy> sealed_seeds;
   bundle::Guard seed_guard;                     // without one, a seed that hangs while it is read holds up that bundle

@@ -154,6 +154,21 @@ def test_a_hung_seed_that_nobody_can_replace_is_served_again_once_it_answers(fle
     wait_until(lambda: [event["path"] for event in peer.events("complete")][1:] == [str(share / "maps")])
 
 
+@pytest.mark.parametrize("hangs_at_once", [True, False])
+def test_a_seed_that_hangs_at_a_restart_is_served_again_once_it_answers(fleet, share, seeded, hangs_at_once):
+    _, peer = seeded
+    away, frail = share.with_suffix(".away"), share.with_suffix(".frail")
+    peer.kill()
+    if not hangs_at_once:
+        away.rename(frail)
+    peer.start("--seed-from", share / "maps", env=with_share(share))
+    peer.wait_for("discarded")
+    frail.unlink(missing_ok=True)
+    away.rmdir() if away.is_dir() else away.unlink()
+    peer.wait_for("complete", path=str(share / "maps"))
+    fleet.machine().start(peers=[peer]).wait_for("complete")
+
+
 def test_status_names_an_output_folder_that_does_not_answer(fleet, tmp_path, share):
     laptop = fleet.machine()
     laptop.out = share / "out"
