@@ -12,10 +12,18 @@ constexpr double kCatchUpSeconds = 0.02;  // so that a late wake-up loses nothin
 constexpr double kPacketBytesMax = 1280;
 // Upkeep may come in bursts, as at the start. In the long run it must leave room for reports, or nothing is fetched.
 constexpr double kUpkeepShareMax = 0.6, kUpkeepBurstSeconds = 0.3, kUpkeepBurstBytesMin = 3 * kPacketBytesMax;
+constexpr double kReportShareMax = 0.95;
+// A crowd that waits for data asks for ever more of both, which must not be what keeps the data from it.
+constexpr double kUpkeepShareBesideData = 0.4, kReportShareBesideData = 0.2;
+constexpr Duration kDataWantedFor = 3s;
 
 }  // namespace
 
 void UpCap::set_rate(double rate) { rate_ = std::isfinite(rate) ? rate : 0; }
+
+bool UpCap::is_data_wanted(Time now) const { return now - data_wanted_at_ < kDataWantedFor; }
+
+double UpCap::report_share(Time now) const { return is_data_wanted(now) ? kReportShareBesideData : kReportShareMax; }
 
 Time UpCap::ready_at(Time now, double lead) const {
   if (rate_ == 0) return now;
@@ -48,7 +56,8 @@ void UpCap::spend(Time now, double bytes) {
 
 bool UpCap::admit_upkeep(Time now, double bytes) {
   if (rate_ == 0) return true;
-  const double debt = std::max(upkeep_.left(now, kUpkeepShareMax * rate_), 0.0) + bytes;
+  const double share = is_data_wanted(now) ? kUpkeepShareBesideData : kUpkeepShareMax;
+  const double debt = std::max(upkeep_.left(now, share * rate_), 0.0) + bytes;
   if (debt > std::max(kUpkeepBurstSeconds * rate_, kUpkeepBurstBytesMin)) return false;
   upkeep_ = {now, debt};
   const bool fits = room_at(bytes) <= now;

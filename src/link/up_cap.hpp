@@ -18,8 +18,11 @@ class UpCap {
   void set_rate(double rate);
 
   // When the next may leave, which is `now` or earlier if it may leave at once.
-  [[nodiscard]] Time data_ready_at(Time now) const { return ready_at(now, 0); }
+  // To ask for data also makes the others leave it a share of the rate for a while.
+  Time data_ready_at(Time now) { return data_wanted_at_ = now, ready_at(now, 0); }
   [[nodiscard]] Time report_ready_at(Time now) const { return ready_at(now, kReportLeadSeconds * rate_); }
+  // Of the rate, the most that reports may take in the long run.
+  [[nodiscard]] double report_share(Time now) const;
   void spend(Time now, double bytes);
   // Whether so much upkeep may leave now. If so, it is spent.
   bool admit_upkeep(Time now, double bytes);
@@ -42,10 +45,12 @@ class UpCap {
   [[nodiscard]] Time ready_at(Time now, double lead) const;
   // When the window has room for so much more. An empty one has room for anything.
   [[nodiscard]] Time room_at(double bytes) const;
+  [[nodiscard]] bool is_data_wanted(Time now) const;
   void pace(Time now, double bytes);
 
   double rate_ = 0;
   Debt all_, upkeep_;
+  Time data_wanted_at_ = kLongAgo;
   std::deque<Spent> window_;
   double window_bytes_ = 0;
 };

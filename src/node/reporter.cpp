@@ -9,7 +9,7 @@ constexpr double kNewsShare = 0.004, kNewsRatePlenty = 10e3, kNewsShareLeast = 0
 constexpr double kNewsRateMin = 400, kNewsBurstBytes = 24e3, kNewsReportBytes = 75;
 constexpr Duration kNewsIntervalMin = 25ms, kNewsIntervalMax = 3s;
 constexpr Duration kStarvedReminder = 4s;
-constexpr double kCapShare = 0.95, kCapBurstSeconds = 0.2;
+constexpr double kCapBurstSeconds = 0.2;
 
 }  // namespace
 
@@ -57,7 +57,7 @@ Time Reporter::poll(Time now, const site::Sides<bool>& wants_news) {
   std::vector<Recipient*> line;
   for (Recipient& to : recipients_) line.push_back(&to);
   if (caps_.up != rate::kUnlimited) {
-    cap_bucket_.fill(now, kCapShare * caps_.up, kCapBurstSeconds * caps_.up);
+    cap_bucket_.fill(now, up_cap_.report_share(now) * caps_.up, kCapBurstSeconds * caps_.up);
     std::ranges::stable_sort(line, {}, [](const Recipient* to) { return to->neighbour->reported_at(); });
   }
   Time next = kNever;
@@ -76,7 +76,7 @@ Time Reporter::attend(Time now, Recipient& to, const fetch::Parent& parent, Dura
   const Time due = std::min(for_flow, news_due(now, to, parent, interval));
   if (due > now) return due;
   const bool capped = caps_.up != rate::kUnlimited && caps_.apply(now, parent.near, parent.path());
-  if (capped && cap_bucket_.credit() < 0) return cap_bucket_.reaches(0, kCapShare * caps_.up);
+  if (capped && cap_bucket_.credit() < 0) return cap_bucket_.reaches(0, up_cap_.report_share(now) * caps_.up);
   if (capped && up_cap_.report_ready_at(now) > now) return up_cap_.report_ready_at(now);
   const std::uint32_t bytes = send(now, to, parent);
   if (capped) cap_bucket_.spend(bytes), up_cap_.spend(now, bytes);

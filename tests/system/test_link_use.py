@@ -24,3 +24,8 @@ def test_thin_uplinks_that_pass_a_probe_at_full_speed_are_not_taken_for_a_channe
 
 def test_loss_in_runs_of_16_costs_at_most_half_as_much_time_again_on_a_thin_link():
     assert cost_of_loss(SCENARIOS / "thin_bursts.toml", seeds=75) <= 1.5
+
+
+def test_a_crowd_does_not_use_up_a_small_cap_with_its_questions():
+    [result] = simulate(SCENARIOS / "capped_source.toml", seeds=1)
+    assert result["incomplete"] == 0
