@@ -14,3 +14,15 @@ That still missed any other user, and a note under `XDG_CACHE_HOME`. Whoever not
 the noted folder is empty. The refusal names the note. If `/var/tmp` is wiped, the link returns at that user's next start.
 
 **Tests.** `tests/system/test_state_drive.py`.
+
+## Under a running peer, and in a sandbox
+
+**Found by** another such model. With the state folder's drive detached and OUT elsewhere, a running peer rebuilt its records in the bare mount
+point and said `complete`. With the drive back, its progress had gone. And a service whose sandbox binds the mount point onto itself started afresh there.
+
+**Cause.** Only OUT's drive was guarded while running. A bind of a folder onto itself passed for a mounted drive.
+
+**Fix.** `store::Drive` fails every call in the state folder while its drive is away. Such binds are left out of the mount table, and a state
+folder exists only if it has records. **Cost:** two more `stat` calls for each call there, if it has a drive of its own.
+
+**Tests.** Two more in that file, which failed before. The sandbox is imitated with a bind mount.

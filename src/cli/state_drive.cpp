@@ -56,8 +56,10 @@ std::optional<std::string> find_note(disk::FileSystem& disk, const std::string& 
 Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::vector<std::string>& caches) {
   const std::string path = resolved(disk, state);
   const auto content = disk.list(disk::join(path, "."));  // the dot wakes an automounter
-  const bool exists = content ? !content->empty() : disk.stat(disk::join(path, ".")).has_value();
-  const std::vector<host::Mount> mounts = host::parse_mounts(host::read_mount_table());
+  // A peer whose drive went from under it may have left its hints in the bare mount point, but no records.
+  const auto is_records = [](const disk::Entry& entry) { return entry.name == store::paths::versions(""); };
+  const bool exists = content ? std::ranges::any_of(*content, is_records) : disk.stat(disk::join(path, ".")).has_value();
+  const std::vector<host::Mount> mounts = host::without_self_binds(host::parse_mounts(host::read_mount_table()));
   const host::Mount* holder = host::holder_of(mounts, path);
   if (holder == nullptr) return {};
   for (std::string folder = path; !exists && folder.size() > holder->point.size(); folder = disk::parent_of(folder)) {

@@ -72,6 +72,16 @@ const Mount* holder_of(const std::vector<Mount>& mounts, const std::string& path
   return holder;
 }
 
+std::vector<Mount> without_self_binds(const std::vector<Mount>& mounts) {
+  std::vector<Mount> kept;
+  for (const Mount& mount : mounts) {
+    const Mount* above = mount.point == "/" ? nullptr : holder_of(mounts, disk::parent_of(mount.point));
+    if (above == nullptr || above->device != mount.device || moved(mount.point, above->point, above->root) != mount.root)
+      kept.push_back(mount);
+  }
+  return kept;
+}
+
 std::vector<std::string> other_paths_of(const std::vector<Mount>& mounts, const std::string& path) {
   std::vector<std::string> others;
   const auto add_others_of = [&](const std::string& shown) {

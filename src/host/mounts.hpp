@@ -30,6 +30,9 @@ std::string read_mount_table(std::string_view process = "self");
 // The mount that shows this resolved path, if any does.
 const Mount* holder_of(const std::vector<Mount>& mounts, const std::string& path);
 
+// Without those that only show a folder at its own place, as a service's sandbox makes them.
+std::vector<Mount> without_self_binds(const std::vector<Mount>& mounts);
+
 // The other paths under which bind mounts show this resolved path, or something that is mounted beneath it.
 std::vector<std::string> other_paths_of(const std::vector<Mount>& mounts, const std::string& path);
 

@@ -62,6 +62,7 @@ Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const
 Drive::Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take take)
     : disk_(disk),
       state_(std::move(state)),
+      state_mount_point_(DriveRecord::find(disk, state_, state_).value_or(DriveRecord{}).mount_point),
       record_(std::move(record)),
       take_(std::move(take)),
       follows_(!record_.mount_point.empty() && disk_.follows_outer_mount(record_.mount_point)) {}
@@ -137,8 +138,16 @@ Status Drive::attach() {
   return {};
 }
 
+Status Drive::check_state_is_mounted() {
+  if (state_mount_point_.empty() || mounted_at(disk_, state_mount_point_)) return {};
+  return failure(Error::Kind::io,
+                 "the drive that holds {} is not mounted at {}. Mount it, and the peer carries on by itself",
+                 bundle::shown(state_), bundle::shown(state_mount_point_));
+}
+
 template <class Call>
 auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
+  if (paths::within(path, state_) && state_mount_point_ != record_.mount_point) KESTREL_TRY(check_state_is_mounted());
   if (!paths::within(path, record_.mount_point.empty() ? record_.out : record_.mount_point)) return call();
   KESTREL_TRY(attach());
   auto result = call();

@@ -2,7 +2,8 @@
 //
 // When the folder's drive is unmounted, the same paths lead into the bare mount point, on the system's disk. The files
 // would seem to have been removed, and be fetched again. So while it is away, every call beneath the mount point fails.
-// Calls fail likewise while another peer has the folder, or while the path that was given leads elsewhere.
+// Calls fail likewise while another peer has the folder, or while the path that was given leads elsewhere, and in the
+// state folder while a drive of its own is away.
 #pragma once
 
 #include <functional>
@@ -88,11 +89,12 @@ class Drive final : public disk::FileSystem {
   [[nodiscard]] bool attached_to(std::uint64_t device) const;
   std::optional<std::uint64_t> exchange_device(std::optional<std::uint64_t> device);
   Status check_given_path();
+  Status check_state_is_mounted();
   Status check_not_left_behind();
   Status hold_if_workshop(const std::string& path, Status made);
 
   disk::FileSystem& disk_;
-  std::string state_;
+  std::string state_, state_mount_point_;
   DriveRecord record_;
   Take take_;
   bool follows_;       // the drive was a sandbox's copy of an outer mount at the start

@@ -1,15 +1,16 @@
 """A drive that holds the state folder as well as the bundles."""
 
 import pytest
-from harness import kestrel, write_tree
-from mounted import run
+from harness import kestrel, wait_until, write_random, write_tree
+from mounted import mounted, run
 from small_disk import SmallDisk
 from test_field import skip_unless_able_to_mount
 from test_import_guards import release
 
 
+@pytest.mark.parametrize("sandboxed", [False, True])
 @pytest.mark.parametrize("state", ["state", "."])
-def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, monkeypatch, state):
+def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, monkeypatch, state, sandboxed):
     skip_unless_able_to_mount()
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     source, laptop = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
@@ -23,12 +24,38 @@ def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, m
     laptop.wait_for("complete")
     laptop.stop()
 
-    refused = kestrel(*laptop.command("--exit-when-complete", peers=[source])[1:], code=2)
+    sandbox = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"', point] if sandboxed else []
+    refused = kestrel(*laptop.command("--exit-when-complete", peers=[source])[1:], code=2, under=sandbox)
     assert "is not mounted" in refused.stderr
     assert not list(point.iterdir())
 
     next(note for note in (tmp_path / "cache").rglob("*") if str(note) + '"' in refused.stderr).unlink()
     laptop.start(peers=[source]).wait_for("complete")
+
+
+@pytest.mark.parametrize("state", ["state", "."])
+def test_a_running_peer_waits_for_the_drive_of_its_state_folder(fleet, tmp_path, monkeypatch, state):
+    skip_unless_able_to_mount()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    source, laptop = fleet.source(write_random(tmp_path / "v1", 100_000)), fleet.machine()
+    point, parked = tmp_path / "drive", tmp_path / "parked"
+    laptop.state = point / state
+    parked.mkdir()
+    with mounted("ext4", point):
+        laptop.start(peers=[source]).wait_for("complete")
+        run("mount", "--bind", point, parked)
+        run("umount", "--lazy", point)
+        try:
+            source.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+            wait_until(lambda: "is not mounted" in laptop.log() or len(laptop.events("complete")) > 1)
+            assert [event["version"] for event in laptop.events("complete")] == [1]
+            assert not list(point.rglob("versions"))
+        finally:
+            run("mount", "--bind", parked, point)
+            run("umount", "--lazy", parked)
+        laptop.wait_for("complete", version=2)
+        laptop.stop()
+        assert [(it["version"], it["complete"]) for it in laptop.status()] == [(2, True)]
 
 
 def import_as_root_without_the_drive(fleet, tmp_path, peers_cache):
