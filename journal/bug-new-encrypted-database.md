@@ -19,3 +19,15 @@ own.
 The gate now also waits for a file that is open for writing, has at least two pages of 1,024 bytes, and begins with bytes that look random. That run then
 lost nothing. A case in `test_open_databases.py` was seen to fail without it. Any other such file, like an encrypted container, now holds an update while
 it is open. Two tests had used random bytes for an ordinary file, and now use other content.
+
+## Linked between versions
+
+**Found by** a model checking recorded histories. An unchanged SQLCipher file with an ordinary name had one inode in both trees. One program wrote it from the
+old folder and another through `OUT/NAME`, each with its own log, and 40 of 140 rows were lost.
+
+**Fix.** The pruner puts stoppers beside the old name of a linked file that looks encrypted, so a program there gets an error. Copying such files instead, as for
+plain databases, would have cost room for any file of random bytes whose size is a multiple of 1,024.
+
+**Test.** `test_an_unchanged_encrypted_database_gets_no_second_log_by_its_old_name`, which failed before.
+
+**Left,** by reading: the moments between the switch and the pruner's first look, and between its last look and the old name's removal.

@@ -11,20 +11,15 @@
 
 namespace kestrel::store {
 
-namespace {
-
 // An encrypted database has no header, and no log until its program first reads it. It has at least two pages, and even
 // its first bytes look random, which those of hardly any other format do.
-bool is_open_and_encrypted(disk::FileSystem& disk, const std::string& path, std::uint64_t size) {
+bool looks_encrypted(disk::FileSystem& disk, const std::string& path, std::uint64_t size) {
   constexpr std::size_t kPageBytes = 1024, kValuesMin = 230;  // random bytes have 251 values, give or take 2
   if (size % kPageBytes != 0 || size < 2 * kPageBytes) return false;
   std::array<std::uint8_t, kPageBytes> first{};
   const auto file = disk.open(path, disk::Access::read);
-  return file && (*file)->writers() == disk::Writers::some && disk::read_exactly(**file, 0, first) &&
-         std::set(first.begin(), first.end()).size() >= kValuesMin;
+  return file && disk::read_exactly(**file, 0, first) && std::set(first.begin(), first.end()).size() >= kValuesMin;
 }
-
-}  // namespace
 
 bool has_database_name(std::string path) {
   constexpr std::array kEndings{".db", ".db3", ".s3db", ".sqlite", ".sqlite3", ".sqlitedb", ".gpkg", ".mbtiles"};
@@ -91,7 +86,7 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
     // One that cannot be read may be a database too.
     const Result<disk::Journal> journal = stat->size == 0 ? disk::Journal::none : disk::journal_of(disk_, path);
     if (journal != disk::Journal::none || has_database_name(path)) found_[path] = journal == disk::Journal::write_ahead;
-    if (journal == disk::Journal::none && is_open_and_encrypted(disk_, path, stat->size)) found_[path] = false;
+    if (journal == disk::Journal::none && looks_encrypted(disk_, path, stat->size) && has_writer(disk_, path)) found_[path] = false;
   }
 }
 

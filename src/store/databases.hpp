@@ -14,6 +14,8 @@ constexpr std::uint64_t kLeastPageBytes = 512;
 // All that shows of one that is still empty, or is encrypted and idle.
 bool has_database_name(std::string path);
 
+bool looks_encrypted(disk::FileSystem& disk, const std::string& path, std::uint64_t size);
+
 struct Database {
   std::string path;
   bool write_ahead = false;  // it is known to use such a log, which SQLite begins even for a file that has moved

@@ -6,6 +6,7 @@
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
+#include "store/databases.hpp"
 #include "store/stoppers.hpp"
 #include "store/stray_logs.hpp"
 
@@ -96,10 +97,21 @@ bool Pruner::has_newer_name(const std::string& relative, const disk::Stat& stat)
   return std::ranges::any_of(newer_, [&](auto& it) { return same_file(disk_, stat, disk::join(it.top, relative)); });
 }
 
+// Each name of a database gets a log of its own, which ruins it. One that is encrypted cannot be told from other random
+// bytes, so it is linked like those. No log may then be begun by its old name.
+bool Pruner::needs_stoppers(const std::string& relative) {
+  if (signed_files_ != Signed::keep || relative.empty()) return false;
+  const std::string path = disk::join(tree_.top, relative);
+  const auto stat = disk_.stat(path);
+  return stat && looks_encrypted(disk_, path, stat->size) && has_newer_name(relative, *stat);
+}
+
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   digests_[entry] = Proof::digest(stat);
   if (has_newer_name(index_.tree.path(entry), stat)) {
     findings_[entry] = Finding::shared;
+    if (const std::string relative = index_.tree.path(entry); needs_stoppers(relative))
+      place_stoppers(disk_, disk::join(tree_.top, relative));
     return {};
   }
   if (stat.size != index_.tree.entries()[entry].size) return on_wrong(entry);
@@ -137,6 +149,7 @@ Status Pruner::on_stranger(const std::string& relative) {
 }
 
 Status Pruner::on_stopper(const std::string& relative) {
+  if (needs_stoppers(std::string(principal_of(relative)))) return {};
   return remove_stopper(disk_, disk::join(tree_.top, relative));
 }
 

@@ -58,6 +58,7 @@ class Pruner : private Survey::Visitor {
   Status on_failure(std::uint32_t entry, const Error& error) override;
 
   bool has_newer_name(const std::string& relative, const disk::Stat& stat);
+  bool needs_stoppers(const std::string& relative);
   Status check(std::uint32_t segment);
   // Whether the newest version was signed with these very bytes in the same place, as OUT/NAME can show.
   bool is_in_newest(const bundle::Slice& slice);

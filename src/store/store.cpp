@@ -111,7 +111,10 @@ class Store::Parts {
   // Returns whether every version on the disk has been read.
   bool read_new_ledgers(Unreadable unreadable) {
     const auto folders = shared_.disk.list(paths::versions(config_.state));
-    if (!folders) return folders.error().kind == Error::Kind::not_found;
+    const bool unlisted = !folders && folders.error().kind != Error::Kind::not_found;
+    if (!std::exchange(was_unlisted_, unlisted) && unlisted)
+      outputs_.notify(Remark{"no new version is taken for now: " + folders.error().message});
+    if (!folders) return !unlisted;
     bool all = true;
     for (const disk::Entry& folder : *folders) {
       if (known_.contains(folder.name)) continue;
@@ -180,7 +183,7 @@ class Store::Parts {
   std::vector<Head> heard_;
   std::set<std::string> known_, reported_;  // folders of versions
   Time unreadable_since_ = kNever;
-  bool has_published_ = false;
+  bool has_published_ = false, was_unlisted_ = false;
 };
 
 Result<std::unique_ptr<Store>> Store::open(disk::FileSystem& disk, Config config, Outputs& outputs) {

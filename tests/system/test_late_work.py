@@ -3,6 +3,7 @@
 import os
 import shutil
 
+import pytest
 from databases import make_database, program
 from harness import wait_until, write_random
 from mounted import BLIND, mounted, run
@@ -38,6 +39,25 @@ def test_a_log_begun_after_an_update_is_paired_with_an_encrypted_database_of_any
         (peer.out / "maps/records-wal").write_bytes(log)
     [kept] = wait_until(lambda: list(peer.out.glob("_aside/*/records.with-later-log/records")))
     assert (kept.read_bytes(), kept.with_name("records-wal").read_bytes()) == (first, log)
+
+
+def test_an_unchanged_encrypted_database_gets_no_second_log_by_its_old_name(fleet, tmp_path):
+    records = write_random(tmp_path / "tree/records", 8192)
+    source, peer = fleet.source(records.parent), fleet.machine()
+    peer.start(peers=[source]).wait_for("complete")
+    inode = (peer.out / "maps/records").stat().st_ino
+    for version in (2, 3):
+        source.publish(write_random(records.with_name("news"), 100, seed=version).parent)
+        peer.wait_for("complete", version=version)
+    wait_until(lambda: len(list(peer.out.glob(".kestrel/*.old"))) == 1)
+    [old] = peer.out.glob(".kestrel/*.old")
+    assert (old / "records").stat().st_ino == inode
+    wait_until((old / "records-shm").is_symlink)
+    for name in ("records-wal", "records-journal"):
+        with pytest.raises(OSError, match="symbolic links"):
+            os.open(old / name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW)  # as SQLite does
+    assert sorted(os.listdir(peer.out / "maps")) == ["news", "records"]
+    assert not (peer.out / "_aside").exists()
 
 
 def test_an_unfinished_version_gives_its_room_to_a_small_correction(fleet, tmp_path):
