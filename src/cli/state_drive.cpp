@@ -58,7 +58,8 @@ Status check_state_drive(disk::FileSystem& disk, const std::string& state, const
   const auto content = disk.list(disk::join(path, "."));  // the dot wakes an automounter
   // A peer whose drive went from under it may have left its hints in the bare mount point, but no records.
   const auto is_records = [](const disk::Entry& entry) { return entry.name == store::paths::versions(""); };
-  const bool exists = content ? std::ranges::any_of(*content, is_records) : disk.stat(disk::join(path, ".")).has_value();
+  const bool exists =
+      content ? std::ranges::any_of(*content, is_records) : disk.stat(disk::join(path, ".")).has_value();
   const std::vector<host::Mount> mounts = host::without_self_binds(host::parse_mounts(host::read_mount_table()));
   const host::Mount* holder = host::holder_of(mounts, path);
   if (holder == nullptr) return {};

@@ -76,7 +76,8 @@ std::vector<Mount> without_self_binds(const std::vector<Mount>& mounts) {
   std::vector<Mount> kept;
   for (const Mount& mount : mounts) {
     const Mount* above = mount.point == "/" ? nullptr : holder_of(mounts, disk::parent_of(mount.point));
-    if (above == nullptr || above->device != mount.device || moved(mount.point, above->point, above->root) != mount.root)
+    if (above == nullptr || above->device != mount.device ||
+        moved(mount.point, above->point, above->root) != mount.root)
       kept.push_back(mount);
   }
   return kept;

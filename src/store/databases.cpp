@@ -86,7 +86,8 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
     // One that cannot be read may be a database too.
     const Result<disk::Journal> journal = stat->size == 0 ? disk::Journal::none : disk::journal_of(disk_, path);
     if (journal != disk::Journal::none || has_database_name(path)) found_[path] = journal == disk::Journal::write_ahead;
-    if (journal == disk::Journal::none && looks_encrypted(disk_, path, stat->size) && has_writer(disk_, path)) found_[path] = false;
+    if (journal == disk::Journal::none && looks_encrypted(disk_, path, stat->size) && has_writer(disk_, path))
+      found_[path] = false;
   }
 }
 

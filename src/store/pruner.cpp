@@ -3,10 +3,10 @@
 #include "bundle/stream.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
+#include "store/databases.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
 #include "store/proof.hpp"
-#include "store/databases.hpp"
 #include "store/stoppers.hpp"
 #include "store/stray_logs.hpp"
 
