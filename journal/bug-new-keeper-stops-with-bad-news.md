@@ -39,4 +39,8 @@ also hands a lost copy on at once, and no longer only when it stops.
 
 **Cost.** A stop takes a round trip more. It takes 5 s more if the way to the publisher has just died, or if all neighbours are of release 0.1.0.
 
+**What a model testing this fix found.** The keeper handed a loss on, but not its repair, so a mere `touch` left a laptop uncounted after a power cut. It missed a
+loss that was found at a start. And a relay that is an anchor handed nothing on. The last two gave a false go. The peer itself now says which cards to hand on, and an
+anchor hands them to its first contacts. `parting_test.cpp` has the repair, and `test_kept_cards.py` the relay.
+
 **Still open.** A laptop that loses power together with all that keep its card is on no list: `test_open_go.py` shows it.

@@ -59,6 +59,7 @@ bool Absentees::on_return(const link::PeerId& id) {
 }
 
 void Absentees::on_handed_back(ByteView card) {
+  if (touch_.is_anchor()) return;  // two that are each other's first contacts would never end
   for (Absentee& absentee : all_) {
     if (std::ranges::equal(*absentee.entry.card, card)) absentee.handed_on = false, owes_any_ = true;
   }
@@ -72,20 +73,28 @@ void Absentees::on(const HandoverReceipt& receipt) {
 }
 
 Time Absentees::poll(Time now) {
-  if (!owes_any_ || !touch_.has_nearer()) return kNever;
+  if (!owes_any_ || !(touch_.has_nearer() || (touch_.is_anchor() && !touch_.contacts().empty()))) return kNever;
   const Time due = handed_at_ + kRoundEvery * std::max(unanswered_, 1U);
   if (now < due) return due;
 
-  const std::vector<link::ConnectionId> nearer = touch_.nearer();
-  owes_any_ = hand_on(now, nearer[neighbours_.random().below(nearer.size())], kCardsPerRound);
+  std::vector<link::ConnectionId> takers = onward();
+  if (touch_.has_nearer()) takers = {takers[neighbours_.random().below(takers.size())]};
+  for (const link::ConnectionId taker : takers) owes_any_ = hand_on(now, taker, kCardsPerRound);
   if (!owes_any_) return kNever;
   handed_at_ = now;
-  unanswered_ = std::min(unanswered_ + 1, kUnansweredMax);
+  if (!takers.empty()) unanswered_ = std::min(unanswered_ + 1, kUnansweredMax);
   return now + kRoundEvery;
 }
 
+// A camp's relay may be an anchor too, while the operator looks from elsewhere.
+std::vector<link::ConnectionId> Absentees::onward() const {
+  if (touch_.is_anchor()) return touch_.connected_contacts();
+  return touch_.has_nearer() ? touch_.nearer() : std::vector<link::ConnectionId>{};
+}
+
 std::vector<link::ConnectionId> Absentees::heirs() const {
-  std::vector<link::ConnectionId> pool = touch_.has_nearer() ? touch_.nearer() : neighbours_.all();
+  std::vector<link::ConnectionId> pool = onward();
+  if (pool.empty()) pool = neighbours_.all();
   while (pool.size() > kHeirs) {
     std::swap(pool[neighbours_.random().below(pool.size())], pool.back());
     pool.pop_back();

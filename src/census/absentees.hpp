@@ -28,7 +28,9 @@ class Absentees {
   void on_handed_back(ByteView card);
   void on(const HandoverReceipt& receipt);
   Time poll(Time now);
-  // A few neighbours that are nearer to an anchor, or any if none is.
+  // The neighbours that are nearer to an anchor. For an anchor, its first contacts.
+  [[nodiscard]] std::vector<link::ConnectionId> onward() const;
+  // A few of those, or any if there is none.
   [[nodiscard]] std::vector<link::ConnectionId> heirs() const;
   [[nodiscard]] bool owes_any() const;
   // Sends the latest few cards that have no receipt.

@@ -12,7 +12,8 @@ constexpr unsigned kTriesMax = 8;
 constexpr Duration kRetryAfter = 2s;
 // A peer whose connection closes after less silence than this will find a new keeper, unless it is stopping.
 constexpr Duration kSilenceMin = 40s, kUnansweredMin = 3s;
-constexpr int kFarewells = 8;
+constexpr int kFarewells = 8, kLodgings = 2;
+constexpr Duration kStartTakes = 5s;  // usually, until a copy is known to be whole
 
 bool has_lost_a_copy(const Bytes& earlier_card, const PeerStatus& status) {
   const PeerStatus earlier = Card::parse(earlier_card).value_or(Card{}).status;
@@ -24,8 +25,14 @@ bool has_lost_a_copy(const Bytes& earlier_card, const PeerStatus& status) {
 }  // namespace
 
 void Keepers::set_own(SharedBytes card) {
-  const auto parsed = Card::parse(*card);
-  own_ = {std::move(card), parsed ? parsed->serial : 0};
+  const Card parsed = Card::parse(*card).value_or(Card{});
+  if (!own_.card && !parsed.earlier_runs.empty()) judge_start_at_ = kLongAgo;
+  lodges_ = (lodges_ && own_.bad_news) || (own_.card && has_lost_a_copy(*own_.card, parsed.status));
+  own_ = {std::move(card), parsed.serial, is_bad_news(parsed.status)};
+  deposit_again();
+}
+
+void Keepers::deposit_again() {
   for (auto& [connection, keeper] : keepers_) keeper = {};
   unwilling_.clear();
   due_at_ = kLongAgo;
@@ -96,9 +103,9 @@ void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
   if (Kept& kept = kept_[from]; card->serial > kept.serial) {
     const Kept before = std::exchange(kept, {deposit.card, card->serial, is_bad_news(card->status)});
     if (before.bad_news || kept.bad_news) changed_();
-    // Its own way to a watcher may be down just now, and this peer may go off with it.
+    // Its own way to a watcher may be down just now.
     if (before.card && has_lost_a_copy(*before.card, card->status))
-      note_absent(now, {.card = deposit.card, .gone_since = now});
+      vouch_(now, {.card = deposit.card, .gone_since = now});
   }
   neighbours_.send(now, from, Receipt{card->serial});
 }
@@ -130,7 +137,17 @@ void Keepers::on(Time now, const HandoverReceipt& receipt) {
 }
 
 Time Keepers::poll(Time now) {
-  return parting_ ? parting_->poll(now, own_.card) : std::min(deposit_own(now), absentees_.poll(now));
+  if (parting_) return parting_->poll(now, own_.card);
+  judge_start(now);
+  return std::min({judge_start_at_, deposit_own(now), absentees_.poll(now)});
+}
+
+// A copy that an earlier run had may have been lost in between.
+void Keepers::judge_start(Time now) {
+  if (judge_start_at_ == kLongAgo) judge_start_at_ = now + kStartTakes;
+  if (now < judge_start_at_) return;
+  judge_start_at_ = kNever;
+  if (own_.bad_news && !std::exchange(lodges_, true)) deposit_again();
 }
 
 Time Keepers::deposit_own(Time now) {
@@ -149,6 +166,8 @@ Time Keepers::deposit_own(Time now) {
     if (keeper.confirmed) continue;
     if (now >= keeper.retry_at) {
       neighbours_.send(now, connection, Deposit{own_.card});
+      for (int i = 0; lodges_ && i < kLodgings; ++i)
+        neighbours_.send(now, connection, Handover{{.card = own_.card, .gone_since = now}});
       keeper.retry_at = now + kRetryAfter * ++keeper.tries;
     }
     due_at_ = std::min(due_at_, keeper.retry_at);

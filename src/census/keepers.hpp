@@ -63,6 +63,8 @@ class Keepers {
   };
 
   Time deposit_own(Time now);
+  void deposit_again();
+  void judge_start(Time now);
   void recruit();
   void take_on_bad_news();
   void note_absent(Time now, const Entry& entry);
@@ -78,7 +80,9 @@ class Keepers {
   Absentees absentees_;
   std::optional<Parting> parting_;
   std::function<void()> changed_ = [] {};
-  Time due_at_ = kNever;
+  Time due_at_ = kNever, judge_start_at_ = kNever;
+  // From the loss of a copy until it is made good, its keepers hand each card on at once: they may go off with it.
+  bool lodges_ = false;
 };
 
 }  // namespace kestrel::census

@@ -11,13 +11,13 @@ constexpr Duration kRoundEvery = 150ms, kDialAfter = 400ms;
 
 }  // namespace
 
-// An anchor is where cards end, and a peer that is cut off has nobody to wait for.
+// A peer that is cut off, or is where cards end, has nobody to wait for.
 Parting::Parting(Time now, Neighbours& neighbours, const Touch& touch, Absentees& absentees)
     : neighbours_(neighbours),
       touch_(touch),
       absentees_(absentees),
       began_at_(now),
-      until_(touch.has_nearer() ? now + kPatience : now) {}
+      until_(absentees.onward().empty() ? now : now + kPatience) {}
 
 void Parting::on(Time now, const HandoverReceipt& receipt) {
   if (std::ranges::count(taken_, receipt) > 0) return;
@@ -37,9 +37,8 @@ Time Parting::poll(Time now, const SharedBytes& own_card) {
   if (now >= sent_at_ + kRoundEvery) {
     sent_at_ = now;
     // Its nearer neighbours may have gone, and a first contact that has just answered has not told its distance yet.
-    std::vector<link::ConnectionId> heirs = neighbours_.all();
-    std::erase_if(heirs, [&](link::ConnectionId each) { return !dialled_ || !touch_.is_contact(each); });
-    if (touch_.has_nearer()) std::ranges::copy(absentees_.heirs(), std::back_inserter(heirs));
+    std::vector<link::ConnectionId> heirs = dialled_ ? touch_.connected_contacts() : std::vector<link::ConnectionId>{};
+    if (!absentees_.onward().empty()) std::ranges::copy(absentees_.heirs(), std::back_inserter(heirs));
     std::ranges::sort(heirs);
     heirs.erase(std::ranges::unique(heirs).begin(), heirs.end());
     // A cap lets only the first of a round through, so the heirs take turns at being first.

@@ -116,6 +116,12 @@ std::vector<link::ConnectionId> Touch::nearer() const {
   return nearer;
 }
 
+std::vector<link::ConnectionId> Touch::connected_contacts() const {
+  std::vector<link::ConnectionId> found = neighbours_.all();
+  std::erase_if(found, [&](link::ConnectionId each) { return !is_contact(each); });
+  return found;
+}
+
 std::uint32_t Touch::hops() const {
   if (anchor_) return 0;
   const auto nearest = std::ranges::find_if(at_hops_, [](std::uint32_t count) { return count > 0; }) - at_hops_.begin();

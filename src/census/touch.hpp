@@ -39,6 +39,8 @@ class Touch {
   [[nodiscard]] bool is_contact(link::ConnectionId connection) const { return as_contact(connection).has_value(); }
   // The neighbours that are nearer to an anchor. A dead link shows only after a while, so they may be gone.
   [[nodiscard]] std::vector<link::ConnectionId> nearer() const;
+  [[nodiscard]] std::vector<link::ConnectionId> connected_contacts() const;
+  [[nodiscard]] bool is_anchor() const { return anchor_; }
   [[nodiscard]] bool has_nearer() const { return !anchor_ && in_touch(); }
 
  private:

@@ -24,9 +24,11 @@ class LastWord : public ::testing::Test {
     while (knows_publisher(far_)) ++far_;
   }
 
-  bool publisher_speaks_for_it() {
+  // With a card that says so, if `ready` is given.
+  bool publisher_speaks_for_it(std::optional<bool> ready = {}) {
     return std::ranges::any_of(fleet_[0].census.keepers().absent(fleet_.now()), [&](const Entry& entry) {
-      return Card::parse(*entry.card).value_or(Card{}).status.name == Fleet::name_of(far_);
+      const PeerStatus status = Card::parse(*entry.card).value_or(Card{}).status;
+      return status.name == Fleet::name_of(far_) && status.all_ready() == ready.value_or(status.all_ready());
     });
   }
 
@@ -40,6 +42,16 @@ TEST_F(LastWord, ALostCopyGetsThereWhileItsKeepersStillRun) {
   fleet_[far_].census.status_changed();
   fleet_.run_for(30s);
   EXPECT_TRUE(publisher_speaks_for_it());
+}
+
+TEST_F(LastWord, AndSoDoesItsRepair) {
+  for (const std::uint32_t loser : {far_, UINT32_MAX}) {
+    loser_ = loser;
+    fleet_[far_].census.status_changed();
+    fleet_.run_for(30s);
+  }
+  EXPECT_TRUE(publisher_speaks_for_it(true));
+  EXPECT_FALSE(publisher_speaks_for_it(false));
 }
 
 // As under a small cap.

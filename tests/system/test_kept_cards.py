@@ -1,6 +1,7 @@
 """What a laptop last said outlasts the peers that heard it, though nobody was watching."""
 
 import shutil
+import signal
 import time
 
 import pytest
@@ -161,3 +162,22 @@ def test_laptops_that_are_all_stopped_at_once_stay_on_the_list(fleet, office):
     for laptop in laptops:
         laptop.wait_for_exit()
     assert ask_json(fleet, office, "--expect", "101", code=0)["verified"] == 101
+
+
+def test_a_loss_that_is_found_at_a_start_is_handed_on_by_a_relay_that_publishes(fleet, office, tmp_path):
+    camp = join(fleet, office, "camp")
+    camp.publish(write_random(tmp_path / "notes", 100), "notes")
+    laptop = join(fleet, camp, "laptop")
+    assert laptop_counts(office, "--expect", "3", "--wait", code=0)
+    laptop.kill()
+    office.kill()
+    (laptop.out / "maps").unlink()
+    start_unfinished(laptop, camp)
+    # What the camp keeps of a neighbour that is still here is not handed on unless that neighbour asks for it.
+    time.sleep(8)
+    laptop.process.send_signal(signal.SIGSTOP)
+    for kept in office.state.glob("kept-*"):
+        kept.unlink()
+    office.start("--name", "office", listen=office.address)
+    wait_until_kept(office)
+    laptop.kill()
