@@ -67,22 +67,21 @@ loses no row in its five settings.
 
 **Cause.** The stoppers came after the exchange, once the peer had seen a broken lease. A kill came between, and a database with no lease never got any.
 
-**Fix.** Every move is made with the stoppers already in the tree that arrives. Where the old file's lease is unbroken as the move returns, they are
-dropped at once. Any others are lifted when the old file has no writer. A write lease on the new file makes readers wait through that moment, which had
-been the objection to this cure. Moving back is kept, since it spares a single program an error.
-
-**Tests.** Two more in `test_two_programs.py`: a kill in the exchange in four settings, and a database with no lease in two. All failed before, except the
-rollback journal, where SQLite protects itself. The stress of many switches now also runs with a kill in each update.
-It lost none of 109,249 rows in 1,000 such updates. The code before lost none of 92,502 in 750, so chance kills do not reach that moment.
+**Tried, and undone.** Every move was made with the stoppers already in the tree that arrives. Where the old file's lease was unbroken as the move returned, they were
+dropped at once, and a write lease on the new file made readers wait until then. That closed both gaps, except in a bundle of one file with leftover logs.
 
 **What failed.** A fault while a stopper was made as a folder left its draft in a complete copy, as the fault suite showed. Drafts now count as stoppers.
 The syncs for that showed an older race: a connection that found its `-wal` free and a folder for its `-shm` stayed read-only. The `-shm` is now freed first.
 
-**Cost.** `OUT/NAME` has three more names for each database until the peer's next few calls, and a signed `-wal` is out of sight for as long. After a kill
-in that moment the database cannot be written, nor read in WAL mode, until the peer runs again. A reader in WAL mode can get an error in that moment if no
-write lease can be had: in a bundle of one file, or while the peer is serving the file. Without a lease on the old file the moment lasts 50 ms and a sync.
+**Why it was undone.** A model testing the store found four new faults, three of them in plain use:
 
-**Still open.** A bundle of one file has one place for the logs of both versions. If an earlier program has left a `-wal` and a `-shm` there, no stopper can
-have their names. Removing them would lose the rows of a writer that has no lease, and hiding them in a stopper would keep them from leaving with the old file.
-So such a bundle can still lose rows to an open and a kill in the same millisecond. `test_open_switch.py` shows it. By reading, so can an open that is held up in the kernel
-across the exchange, if the peer is killed before it has seen that open.
+- Readers got "unable to open database file" in ordinary updates. No write lease can be had while another handle is open.
+- On exFAT, making the stoppers took so long that a program which opened one database each second kept the update out.
+- A bundle with a signed `-wal` was reported `complete` twice in each update, since that file was moved into a stopper.
+- In such a bundle, a kill just before the exchange threw all saved progress away.
+
+The old bug needs an open in the moment of the switch. With the code from before the attempt, 750 updates with a kill at a random time lost none of 92,502 rows.
+`test_signed_logs.py` and the reader that connects just after the exchange, in `test_database_readers.py`, fail with stoppers in every move.
+
+**Still open.** A program can lose rows of a database in WAL mode if it opens it in the millisecond of the exchange and the peer is killed in it too. So it can with no kill,
+if the database has no lease and is opened after the gate's last look. `test_open_switch.py` shows both. Stoppers beforehand for only the databases with no lease were not tried.

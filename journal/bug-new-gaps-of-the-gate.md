@@ -8,7 +8,7 @@ in a folder that the peer could not list was switched while it was open.
 **Cause.** Only 400 databases got a lease, and a folder that could not be listed counted as empty.
 
 **Fix.** A quarter of the limit of open files may be used for each tree, in `import` too. Beyond that, all databases must be idle for half a second, and the rest get no
-lease, but [stoppers](bug-01-rows-lost-across-a-switch.md#a-kill-in-the-exchange-and-databases-with-no-lease). In a closed folder, the gate supposes the databases that the new version has there.
+lease, which is [still a risk](bug-01-rows-lost-across-a-switch.md#a-kill-in-the-exchange-and-databases-with-no-lease). In a closed folder, the gate supposes the databases that the new version has there.
 
 **Tests.** Two in `tests/system/test_open_databases.py`, seen to fail without the fixes.
 

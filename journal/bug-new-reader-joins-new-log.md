@@ -7,7 +7,7 @@ version, one query gave rows of both, and `integrity_check` said `ok`. No row wa
 
 **Cause.** The connection had the old file, but found its `-wal` and `-shm` by the path. The gate waited only for writers, since a read lease does not show a reader.
 
-**Fix.** A connection that has its log keeps a lock on the database, and is in no danger. The gate waits for any other reader, if either version has a
+**Fix.** A connection that has its log keeps a lock on the database, and is in no danger. The gate waits for any other reader, if the installed version has a
 write-ahead log. A write lease shows whether anybody has the file open. If somebody also holds a lock, the process table tells the readers apart. The gate
 asks again after the move, and moves back for a reader that has come meanwhile.
 
@@ -15,7 +15,9 @@ asks again after the move, and moves back for a reader that has come meanwhile.
 
 **Cost.** A connection with `immutable=1` takes no lock, so it holds up the update of a database in WAL mode until it is closed. So does any other program that keeps the file open.
 
-**What would not do.** Waiting for every reader would let any viewer stop updates. Emptying the old file makes SQLite delete the new one's log.
+**What would not do.** Waiting for every reader would let any viewer stop updates. At first the gate also waited for the reader of a rollback database whose successor is in WAL mode.
+Such a reader keeps no lock between queries, so a model testing the store saw one hold the update for as long as it ran. That was undone: any open viewer
+caused the stall, while a mix also needs a program that writes to the new version. Emptying the old file makes SQLite delete the new one's log.
 
-**Left.** The gate misses a reader whose process it may not examine, if another reader holds a lock or there is no lease. `test_open_switch.py` shows that. By reading, it also misses one
+**Left.** The gate lets that reader of a rollback database pass, and misses a reader whose process it may not examine, if another reader holds a lock or there is no lease. `test_open_switch.py` shows both. By reading, it also misses one
 that connects in the moment of the switch, if a writer comes for the new file in the next half second, and the reader of a rollback database whose successor a program later turns to WAL mode.

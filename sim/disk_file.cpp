@@ -15,9 +15,7 @@ class MemoryBarrier final : public disk::Barrier {
   explicit MemoryBarrier(std::vector<disk::Writers> found) : found_(std::move(found)) {}
 
   [[nodiscard]] disk::Writers found(std::size_t file) const override { return found_[file]; }
-  [[nodiscard]] bool stops(std::size_t /*file*/) const override { return true; }
   bool challenged(std::size_t /*file*/) override { return false; }
-  void stop_readers(bool /*too*/) override {}
   std::vector<std::size_t> with_new_readers(std::vector<std::size_t> /*files*/) override { return {}; }
   void keep_up(Duration /*time*/) override {}
 

@@ -92,13 +92,8 @@ class Barrier {
 
   // Whether a file was open for writing when the barrier was raised. They are numbered in the order given.
   [[nodiscard]] virtual Writers found(std::size_t file) const = 0;
-  // Whether a program that came to write it would have to wait.
-  [[nodiscard]] virtual bool stops(std::size_t file) const = 0;
   // Whether a program is waiting to write it.
   [[nodiscard]] virtual bool challenged(std::size_t file) = 0;
-  // Makes readers wait too, or no longer, at each file that nobody else has open. This program's own opens wait as
-  // well.
-  virtual void stop_readers(bool too) = 0;
   // Those of these files that a program is seen to have open, although it held no lock on them when the barrier was
   // raised, or holds none now.
   [[nodiscard]] virtual std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) = 0;

@@ -140,14 +140,7 @@ class Leases final : public disk::Barrier {
   }
 
   [[nodiscard]] Writers found(std::size_t file) const override { return found_[file]; }
-  [[nodiscard]] bool stops(std::size_t file) const override { return held_[file]; }
   bool challenged(std::size_t file) override { return held_[file] && ::fcntl(fds_[file], F_GETLEASE) == F_UNLCK; }
-
-  void stop_readers(bool too) override {
-    for (std::size_t file = 0; file < fds_.size(); ++file) {
-      if (held_[file] && !challenged(file)) ::fcntl(fds_[file], F_SETLEASE, too ? F_WRLCK : F_RDLCK);
-    }
-  }
 
   std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) override {
     std::shared_ptr<const OpenFiles> table;

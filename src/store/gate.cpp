@@ -5,7 +5,6 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
-#include "store/in_use.hpp"
 #include "store/proof.hpp"
 #include "store/stoppers.hpp"
 #include "store/super_journals.hpp"
@@ -79,15 +78,6 @@ class Gate::Guard {
     return found;
   }
 
-  // The paths of those that no program has opened for writing, or can.
-  [[nodiscard]] std::set<std::string> untouched() {
-    std::set<std::string> found;
-    for (std::size_t at = 0; at < barred_.size(); ++at) {
-      if (barrier_->stops(at) && !barrier_->challenged(at)) found.insert(barred_[at].path);
-    }
-    return found;
-  }
-
   // One of these that a program has open, and has not begun to read even after this time. Null if there is none.
   const Database* reader_to_come(const std::set<std::string>& paths, Duration time) {
     std::vector<std::size_t> files;
@@ -101,10 +91,6 @@ class Gate::Guard {
       barrier_->keep_up(pause);
     }
     return nullptr;
-  }
-
-  void stop_readers(bool too) {
-    if (barrier_) barrier_->stop_readers(too);
   }
 
   void keep_up(Duration time) {
@@ -189,9 +175,6 @@ Status Gate::approach() {
   for (const Database& database : all) {
     if (database.write_ahead) logged_.insert(database.path);
   }
-  for (const Database& next : coming_.list()) {
-    if (next.write_ahead) logged_.insert(predecessor_of(next));
-  }
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
   // The same goes for those that get no barrier.
   const bool open_ended = all.size() > guarded_max_ || std::ranges::any_of(all, [&](const Database& database) {
@@ -211,38 +194,6 @@ Status Gate::approach() {
   return {};
 }
 
-void Gate::lift_all(std::span<const Database> databases) {
-  const auto stays = [&](const Database& database) {
-    return !lift_stoppers(disk_, top_, database.path).value_or(false);
-  };
-  left_stoppers_ = std::ranges::count_if(databases, stays) > 0;
-}
-
-// Makes a move with stoppers already where the names of the logs will lead. So nothing depends on what the peer does
-// next, or on its staying alive. They are dropped at once where `going` shows that nobody has the file that has gone.
-Status Gate::shielded(const std::function<Status()>& move, std::span<const Database> databases, Guard& going,
-                      Guard& coming, bool forth) {
-  if (!disk_.stat(arriving_)) return move();
-  const auto place_of = [&](const Database& database) { return database.path == top_ ? top_ : successor_of(database); };
-  for (const Database& database : databases) {
-    // Only in the staged tree is a file of such a name known to be nobody's log.
-    if (forth && database.path != top_) {
-      std::ignore = force_stoppers(disk_, place_of(database));
-    } else {
-      add_stoppers(disk_, place_of(database));
-    }
-  }
-  coming.stop_readers(true);  // they would meet the stoppers
-  Status moved = move();
-  const std::set<std::string> untouched = going.untouched();
-  for (const Database& database : databases) {
-    if (moved && !untouched.contains(forth ? database.path : successor_of(database))) continue;
-    std::ignore = drop_stoppers(disk_, moved ? database.path : place_of(database));
-  }
-  coming.stop_readers(false);
-  return moved;
-}
-
 // One program waits for an old file and another for a new one, so no meaning of the name suits both. Neither has begun
 // a log yet. The move stays, and no log can be begun until the first program has given up. The second waits for that.
 Status Gate::part_programs(const Move& move, std::span<const Database> old_ones, Guard behind, Guard& ahead) {
@@ -255,7 +206,10 @@ Status Gate::part_programs(const Move& move, std::span<const Database> old_ones,
   behind.drop();
   for (Duration left = kPatience; left_stoppers_ && left > 0s; left -= kGrace) {
     ahead.keep_up(kGrace);
-    lift_all(old_ones);
+    const auto stays = [&](const Database& database) {
+      return !lift_stoppers(disk_, top_, database.path).value_or(false);
+    };
+    left_stoppers_ = std::ranges::count_if(old_ones, stays) > 0;
   }
   return kept;
 }
@@ -273,10 +227,6 @@ Status Gate::pass(const Move& move) {
     if (same_file(disk_, disk_.stat(database.path).value_or(disk::Stat{}), next)) shared.insert({database.path, next});
   }
   std::erase_if(new_ones, [&](const Database& database) { return shared.contains(database.path); });
-  std::vector<Database> replaced = old_ones;
-  std::erase_if(replaced, [&](const Database& database) {
-    return shared.contains(database.path) || principal_of(database.path) != database.path;
-  });
 
   if (!logged_.empty()) {  // apart, since it may take too long for a barrier that must go unchallenged
     Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones)));
@@ -290,7 +240,7 @@ Status Gate::pass(const Move& move) {
     for (const Database& database : old_ones) KESTREL_TRY(remove_stoppers(disk_, successor_of(database)));
     if (move.prepare) KESTREL_TRY(move.prepare());
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
-    KESTREL_TRY(shielded(move.there, replaced, behind, ahead, true));
+    KESTREL_TRY(move.there());
     const Database* late = behind.challenged({}, shared);
     const auto look_for_straggler = [&](Duration time) {
       if (late != nullptr || stragglers_ == kStragglersMax) return;
@@ -304,29 +254,21 @@ Status Gate::pass(const Move& move) {
     look_for_straggler({});
     if (late == nullptr && kept) {
       if (move.finish) move.finish();
-      behind.drop();
-      lift_all(replaced);
       return {};
     }
     if (kept && ahead.challenged() != nullptr) return part_programs(move, old_ones, std::move(behind), ahead);
-    KESTREL_TRY(shielded(move.back, replaced, ahead, behind, false));
+    KESTREL_TRY(move.back());
     // SQLite makes a relative name absolute. So a program that stands in the old tree may be waiting with the path that
     // this tree had a moment ago, and which now leads into the other.
     for (const Database& database : old_ones) {
-      if (!database.path.starts_with(top_ + '/')) continue;
-      std::ignore = drop_stoppers(disk_, successor_of(database));  // a signed file may be inside
-      place_stoppers(disk_, successor_of(database));
+      if (database.path.starts_with(top_ + '/')) place_stoppers(disk_, successor_of(database));
     }
     if (ahead.challenged(kGrace) != nullptr) {
-      for (const Database& database : replaced) {
-        if (database.path != top_) std::ignore = drop_stoppers(disk_, database.path);
-      }
-      Status again = shielded(move.there, replaced, behind, ahead, true);
+      Status again = move.there();
       if (again) return part_programs(move, old_ones, std::move(behind), ahead);
       for (const Database& next : ahead.all_challenged()) std::ignore = force_stoppers(disk_, predecessor_of(next));
       return again;
     }
-    for (const Database& database : replaced) KESTREL_TRY(remove_stoppers(disk_, database.path));
     if (reader != nullptr) return hold_for_reader(*reader);
     // Programs have seen the new tree, so the move is made after all, once the others have finished their work.
     if (late == nullptr || tries == kTriesMax) return late != nullptr ? hold(*late) : kept;

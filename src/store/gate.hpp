@@ -43,16 +43,13 @@ class Gate {
   Status judge(const Guard& guard);
   Status hold(const Database& database);
   Status hold_for_reader(const Database& database);
-  Status shielded(const std::function<Status()>& move, std::span<const Database> databases, Guard& going, Guard& coming,
-                  bool forth);
-  void lift_all(std::span<const Database> databases);
   Status part_programs(const Move& move, std::span<const Database> old_ones, Guard behind, Guard& ahead);
 
   disk::FileSystem& disk_;
   std::string top_, arriving_;
   Databases leaving_, coming_;
-  std::size_t guarded_max_;       // open files for each tree. Any more databases have only stoppers
-  std::set<std::string> logged_;  // the paths beneath `top` at which either tree has a database with a write-ahead log
+  std::size_t guarded_max_;       // open files for each tree. Any more databases are only watched on the approach
+  std::set<std::string> logged_;  // the paths beneath `top` of the databases that have a write-ahead log
   bool left_stoppers_ = false;
   int stragglers_ = 0;              // opens of an old database that showed only some time after a move
   std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does

@@ -63,13 +63,6 @@ void place_stoppers(disk::FileSystem& disk, const std::string& database) {
     std::ignore = place_link(disk, database + std::string(suffix));
 }
 
-void add_stoppers(disk::FileSystem& disk, const std::string& database) {
-  for (const std::string_view suffix : kCompanionSuffixes) {
-    const std::string path = database + std::string(suffix);
-    if (!disk.make_link(path, kTarget) && !disk.stat(path)) std::ignore = place_folder(disk, path);
-  }
-}
-
 Status force_stoppers(disk::FileSystem& disk, const std::string& database) {
   for (const std::string_view suffix : kCompanionSuffixes) {
     const std::string path = database + std::string(suffix);
@@ -96,18 +89,12 @@ Status remove_stopper(disk::FileSystem& disk, const std::string& path) {
   return disk.remove(draft);
 }
 
-Status drop_stoppers(disk::FileSystem& disk, const std::string& database) {
+Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
   std::vector<std::string> stoppers = stoppers_of(disk, database);
   // A connection that got its log, and then found a folder for the index, would stay read-only.
   std::ranges::stable_partition(stoppers, [](const std::string& path) { return name_for(path).ends_with("-shm"); });
   for (const std::string& path : stoppers) KESTREL_TRY(remove_stopper(disk, path));
-  return {};
-}
-
-Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
-  if (stoppers_of(disk, database).empty()) return {};
-  KESTREL_TRY(drop_stoppers(disk, database));
-  return disk.sync_folder(disk::parent_of(database));
+  return stoppers.empty() ? Status{} : disk.sync_folder(disk::parent_of(database));
 }
 
 Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const std::string& database) {

@@ -12,15 +12,12 @@ bool is_stopper(disk::FileSystem& disk, const std::string& path);
 // The path of its database.
 std::string stopped_by(const std::string& stopper);
 
-// Leaves out a name that is taken, and touches nothing that is there.
-void add_stoppers(disk::FileSystem& disk, const std::string& database);
-// For the next two, no program may be writing the database. The first leaves out a name that is taken, and needs links.
+// For both, no program may be writing the database. The first leaves out a name that is taken, and needs links.
 void place_stoppers(disk::FileSystem& disk, const std::string& database);
 // A file that is in the way is kept inside its stopper, and put back when that is removed.
 Status force_stoppers(disk::FileSystem& disk, const std::string& database);
 Status remove_stopper(disk::FileSystem& disk, const std::string& path);
-// The first is quick, and the second durable.
-Status drop_stoppers(disk::FileSystem& disk, const std::string& database);
+// Durably.
 Status remove_stoppers(disk::FileSystem& disk, const std::string& database);
 
 // For a database at or beneath OUT/NAME, which is `top`. Removes its stoppers, unless a program can still write a file

@@ -23,7 +23,9 @@ Result<std::optional<std::string>> find_stray_log(disk::FileSystem& disk, const 
                                                   std::int64_t after_ns) {
   const auto found = disk.stat(successor);
   if (found && (!is_stamped(*found) || found->modified_ns <= after_ns)) return std::nullopt;
-  return disk::unfolded_log(disk, successor);
+  std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, successor));
+  if (log && !KESTREL_TRY(disk::may_hold_changes(disk, *log))) log.reset();  // a persistent journal that is idle
+  return log;
 }
 
 Status copy_with_log(disk::FileSystem& disk, const std::string& database, const std::string& name,

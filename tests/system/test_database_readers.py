@@ -56,21 +56,20 @@ def test_a_reader_that_connects_at_the_moment_of_the_switch_sees_one_version(fle
             assert_it_keeps_the_first_version(site, reader)
 
 
-def test_a_reader_of_a_rollback_database_holds_only_an_update_that_brings_a_write_ahead_log(fleet):
+@pytest.mark.parametrize("next_journal", ["delete", "wal"])
+def test_a_reader_of_a_rollback_database_holds_no_update(fleet, next_journal):
     site = Site(fleet, journal="delete")
-    with reader_of(site.database):
-        site.update()
-        site.peer.wait_for("complete", version=2)
     with reader_of(site.database) as reader:
-        assert version_in(reader) == 2
-        site.journal = "wal"
+        assert version_in(reader) == 1
+        site.journal = next_journal
         site.update()
-        site.wait_until_held(why=WITHOUT_LOG)
-    site.peer.wait_for("complete", version=3)
+        wait_until(lambda: WITHOUT_LOG in site.peer.log() or len(site.peer.events("complete")) > 1)
+        assert WITHOUT_LOG not in site.peer.log()
 
 
-def test_a_reader_that_connects_just_after_the_exchange_gets_no_error(fleet):
-    site = Site(fleet)
+@pytest.mark.parametrize("lone", [False, True])
+def test_a_reader_that_connects_just_after_the_exchange_gets_no_error(fleet, lone):
+    site = Site(fleet, lone)
     old = site.database.stat().st_ino
     with tampered(site.peer, "renameat2", "delay_exit=3s:when=1"):
         site.update()

@@ -1,23 +1,62 @@
 """Open bugs of the switch, and of finding a file's writers."""
 
 import subprocess
+import sys
+from contextlib import closing
 
-from databases import tampered
+import pytest
+from databases import Stayer, make_database, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
-from test_database_readers import WITHOUT_LOG, reader_of
+from test_database_readers import WITHOUT_LOG, reader_of, version_in
 from test_hidden_writers import another_users_old_file
 from test_open_databases import Site
 from test_two_programs import killed_in_the_exchange
 
 
-@known_bug("a kill just after the exchange lets a program use the log that a reader left beside a lone database")
-def test_a_program_that_waits_at_the_switch_of_a_lone_database_uses_no_leftover_log_though_the_peer_is_killed(fleet):
-    site, rows = Site(fleet, lone=True), set()
-    subprocess.run(["sqlite3", "-readonly", site.database, "select * from note"], check=True)
+@known_bug("a kill just after the exchange lets through a program that has found the old database")
+@pytest.mark.parametrize("lone", [False, True])
+def test_a_program_that_waits_at_the_switch_gets_the_named_file_though_the_peer_is_killed(fleet, lone):
+    site, rows = Site(fleet, lone), set()
     with killed_in_the_exchange(site, rows) as first:
         first.commit("mine")
-    expect(not rows, "the old file's log lies beside the new one")
+        expect(not (rows and has_log(site.database)), "the old file's log lies beside the new one")
+
+
+@known_bug("nothing stops a program that opens a database with no lease just before the exchange")
+def test_a_database_that_gets_no_lease_is_not_parted_from_its_log(fleet):
+    for number in range(110):
+        make_database(fleet.folder / f"tree/a{number}")
+    site, rows = Site(fleet, under=["prlimit", "--nofile=400"]), set()
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_enter=100s:when=1", site.peer.out / "maps") as entered:
+        site.update()
+        entered()
+        first = Stayer(site.database, rows)
+        first.wait_until_open()
+    with closing(first):
+        wait_until(lambda: site.database.stat().st_ino != old)
+        first.commit("mine")
+        expect(not (rows and has_log(site.database)), "the old file's log lies beside the new one")
+
+
+def has_log(database):
+    return database.with_name(database.name + "-wal").is_file()
+
+
+@known_bug("a reader of a rollback database takes the write-ahead log of its successor for its own")
+def test_a_reader_sees_one_version_though_an_update_brings_a_write_ahead_log(fleet):
+    site = Site(fleet, journal="delete")
+    with reader_of(site.database) as reader:
+        assert version_in(reader) == 1
+        site.journal = "wal"
+        site.update()
+        site.peer.wait_for("complete", version=2)
+        site.peer.stop()
+        write = "c = sqlite3.connect(sys.argv[1]); c.executescript('insert into depot1 values(7)'); os._exit(0)"
+        subprocess.run([sys.executable, "-c", f"import os, sqlite3, sys; {write}", site.database], check=True)
+        notes = reader.execute("select * from note").fetchall()
+    expect(not notes, "it reads a row of another table of the new version")
 
 
 @known_bug("publish signs another user's open file that has not been written since the machine started")

@@ -1,14 +1,13 @@
 """Two programs that open a database on either side of a switch get different files by one path, and lose no row."""
 
-import os
 import subprocess
 from contextlib import contextmanager, nullcontext, suppress
 
 import pytest
 from databases import Stayer, make_database, rows_under, tampered
 from harness import KESTREL, kestrel, wait_until
-from mounted import WITHOUT_LEASES, mounted
-from test_open_databases import Site, ran_apart
+from mounted import mounted
+from test_open_databases import Site
 
 
 def inode_of(path):
@@ -92,11 +91,11 @@ def test_the_program_that_has_the_old_file_begins_no_log_beside_the_new_one(flee
 
 
 @contextmanager
-def killed_in_the_exchange(site, rows, companions=()):
+def killed_in_the_exchange(site, rows):
     """Gives a program that found the old database just before. The peer has made no further call."""
     old = site.database.stat().st_ino
     with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=100s:when=1", site.peer.out / "maps") as entered:
-        site.update(companions)
+        site.update()
         entered()
         first = Stayer(site.database, rows)
         wait_until(lambda: site.database.stat().st_ino != old)
@@ -109,10 +108,9 @@ def killed_in_the_exchange(site, rows, companions=()):
         first.close()
 
 
-@pytest.mark.parametrize("setting", ["folder", "lone", "signed log", "rollback"])
-def test_a_kill_in_the_exchange_loses_no_row(fleet, setting):
-    site, rows = Site(fleet, setting == "lone", "delete" if setting == "rollback" else "wal"), set()
-    with killed_in_the_exchange(site, rows, ["-wal", "-shm"] if setting == "signed log" else []) as first:
+def test_a_kill_in_the_exchange_loses_no_row_with_a_rollback_journal(fleet):
+    site, rows = Site(fleet, journal="delete"), set()
+    with killed_in_the_exchange(site, rows) as first:
         second = Stayer(site.database, rows)
         second.wait_until_open()
         for turn in range(3):
@@ -124,33 +122,6 @@ def test_a_kill_in_the_exchange_loses_no_row(fleet, setting):
     site.update()
     assert site.settled_rows() == rows
     assert site.database.read_bytes() == site.signed.read_bytes()
-
-
-@pytest.mark.parametrize("setting", ["too few open files", "no leases"])
-def test_a_database_that_gets_no_lease_loses_no_row_either(fleet, request, tmp_path, setting):
-    if setting == "no leases" and ran_apart(request, tmp_path):
-        return
-    for number in range(110):
-        make_database(fleet.folder / f"tree/a{number}")
-    site, rows = Site(fleet, under=WITHOUT_LEASES if setting == "no leases" else ["prlimit", "--nofile=400"]), set()
-    os.chown(site.database, 12345, -1)
-    old = site.database.stat().st_ino
-    with tampered(site.peer, "renameat2", "delay_enter=5s:when=1", site.peer.out / "maps") as entered:
-        site.update()
-        entered()
-        first = Stayer(site.database, rows)
-        first.wait_until_open()
-        wait_until(lambda: site.database.stat().st_ino != old)
-    second = Stayer(site.database, rows)
-    second.wait_until_open()
-    for turn in range(3):
-        first.commit(f"first{turn}")
-        second.commit(f"second{turn}")
-    first.close()
-    wait_until(lambda: second.commit("late") or "late" in rows)
-    second.close()
-    site.update()
-    assert site.settled_rows() == rows
 
 
 def test_import_makes_a_program_wait_at_the_last_of_many_databases(fleet, tmp_path):
