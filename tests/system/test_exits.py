@@ -288,6 +288,7 @@ def test_a_crowd_waits_for_a_busy_publisher(fleet, tmp_path):
         return any(event["name"] == "orders" for event in laptop.events("progress"))
 
     wait_until(lambda: any(it.process.poll() == 1 for it in crowd) or all(map(has_heard, crowd)), "news of the orders")
+    assert office.process.poll() is None
     assert [laptop.log() for laptop in crowd if laptop.process.poll() == 1] == []
 
 

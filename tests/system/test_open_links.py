@@ -11,8 +11,9 @@ from simulated import MATRIX, SCENARIOS, cost_of_loss, median_of, simulate
 
 
 @known_bug("with 30% loss in runs of 64 packets, a laptop takes over 1.5 times as long as with none")
-def test_loss_in_very_long_runs_costs_at_most_half_as_much_time_again():
-    ratio = cost_of_loss(SCENARIOS / "thin_bursts.toml", "source.burst=64", "laptop.burst=64", seeds=25)
+@pytest.mark.parametrize(("scenario", "seeds"), [("thin_bursts", 25), ("long_bursts", 75)])
+def test_loss_in_very_long_runs_costs_at_most_half_as_much_time_again(scenario, seeds):
+    ratio = cost_of_loss(SCENARIOS / f"{scenario}.toml", "source.burst=64", "laptop.burst=64", seeds=seeds)
     expect(ratio <= 1.5, f"it took {ratio:.3f} times as long")
 
 
