@@ -74,7 +74,7 @@ Simulated medians of 61 seeds that were not used in tuning. The figures before a
 Runs of 1 to 8 were at most 1.487. A last change, which leaves out links that lose over 55%, came after this table.
 
 **Test.** `test_loss_in_runs_of_16_costs_at_most_half_as_much_time_again_on_a_thin_link`, which was an expected failure. The expected failure for runs
-of 64 moved to the thin link, since the old one was within chance of the limit.
+of 64 moved to the thin link, since the old one was within chance of the limit. A check brought that one back, with 75 seeds, on which it gives 1.514.
 
 **Cost.** On such a link, a parent that dies is noticed up to 2 s later. Every figure of the matrix holds.
 

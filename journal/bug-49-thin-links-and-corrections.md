@@ -22,3 +22,6 @@ machine that runs no peer.
 **A race at a restart** showed when that test failed 7 times in 18 under load, also with a new folder. A newer head that came before the store's first
 report of progress found nothing worth finishing. `Opened` now carries what is saved, and 54 runs passed. A head that comes even before `Opened` still
 takes over, which costs the time to a first whole version. The test is `Versions.ThatHoldsFromTheMomentThatItIsOpenedAfterARestart`.
+
+A model checking changed tests saw that remainder in 1 of 32 plain restarts. Delaying the ledger's first read by 300 ms showed it every time,
+and by 600 ms or more never, perhaps because the targets are reviewed every 500 ms. It is an expected failure in `test_open_places.py`. No fix was tried.
