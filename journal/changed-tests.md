@@ -187,21 +187,23 @@ were not run on the program from before the fixes.
 | Runs of 64 losses, an expected failure | It is on the thin link, since the other was within chance of passing | The limit is the same, and seeds rose from 15 to 25. But `long_bursts` was deleted. It is restored below |
 | A finished laptop counts after its only keeper has left too | It waits for the camp's own `complete` before it stops the camp | Sound, by a model that did not write it. The test expects a go for three, and a camp that stops while it is checking rightly does not count. The wait comes after the office has the laptop's card, so it does not help the handover that is tested |
 
-## A full check from ce7bd68 to cedc98e
+## A full check from ce7bd68 to 8ed920d
 
 The verdicts are model-labelled, by a model that wrote none of the changes. It read every altered test in `tests` and `sim`, and ran the old forms of the
-rewritten expected failures on the program of d38963f. Nobody else has checked what it restored.
+rewritten expected failures on the program of d38963f, or of 8ed920d for the tests which that changed. Nobody else has checked what it restored.
 
 | Test | How it was weaker | The old form | Now |
 |---|---|---|---|
 | Runs of 64 losses on a 4 Mbit/s link | `long_bursts` was deleted | Passes on its 15 seeds, by chance: 1.492. On 25 it gives 1.502, and on 75 it gives 1.514 | An expected failure with 75 seeds, since the promise is missed |
 | A mostly fetched version whose folder is edited | The source is paused over the restart, which hides a race | Failed in 1 of 32 runs | The race is a known issue. Its expected failure showed it in 32 of 32 runs |
+| A kill in the exchange; a database with no lease | Their fix was undone, and the cases of a signed log and of a peer with no leases were dropped | Fails, except with a rollback journal (waits cut to 25 s) | Both are cases of the expected failures. Those show the misplaced log, and do not count rows |
 | Two bundles whose room is taken | They are of 20 and 14 MB, so no longer equal | Passed 9 of 9 runs | Not yet restored |
 | A crowd and a busy publisher | It no longer checked that the publisher runs. It ends when all have the news, not at the first exit | Outlasts the harness's 120 s, now that nobody gives up. Given longer, it passed once, in 261 s | The check of the publisher is back. The earlier end is demanded, but it would miss a laptop that gives up later |
 
 | Change | Verdict |
 |---|---|
 | A reader from before an update reads once while the update is held | Demanded: the update now waits for that reader, so the old form times out. It asserts more |
+| A reader of a rollback database no longer holds an update to WAL mode | Demanded by the fix of that stall. The mix that it allows is an expected failure |
 | An earlier release's small file is in `maybe_changed`, not `changed` | Demanded: nothing can tell whether it changed. The old form fails. Both lists are now checked exactly |
 | The first of two programs at a switch may get an error | Demanded, as above. The old form fails only with a second program |
 | The installation's sample belongs to the user who publishes it | Demanded: `publish` now refuses another user's new files, and the changelog says so. Not run |

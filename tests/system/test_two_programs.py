@@ -91,11 +91,11 @@ def test_the_program_that_has_the_old_file_begins_no_log_beside_the_new_one(flee
 
 
 @contextmanager
-def killed_in_the_exchange(site, rows):
+def killed_in_the_exchange(site, rows, companions=()):
     """Gives a program that found the old database just before. The peer has made no further call."""
     old = site.database.stat().st_ino
     with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=100s:when=1", site.peer.out / "maps") as entered:
-        site.update()
+        site.update(companions)
         entered()
         first = Stayer(site.database, rows)
         wait_until(lambda: site.database.stat().st_ino != old)
