@@ -11,6 +11,10 @@ culprits, since they offered data and sent none.
 
 **Test.** `test_a_crowd_does_not_use_up_a_small_cap_with_its_questions`, in the simulator. The old code had delivered 3 to 7% after 150 s and after 600 s.
 
+That still left false culprits. A parent is now questioned only if the rate that it promised should have brought 32 packets during its silence. Six simulated
+fleets had 2 to 11 such events before, and none after: `test_laptops_with_a_small_cap_are_not_named_as_culprits`. A member that promises a trickle and sends
+nothing is therefore avoided, but no longer named.
+
 **Cost.** A capped peer that serves also reports less, and answers a crowd's dials more slowly.
 
 **What failed.** Limiting reports alone left data 12% of the cap. With 25% for upkeep, half of the crowd had not connected after 110 s. Making a child's

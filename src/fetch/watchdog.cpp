@@ -97,7 +97,9 @@ void Watchdog::check_for_stall(Time now, Parent& parent, double owed) {
   reliability.on_stall();
   // A ping tells a parent that withholds from one that is cut off.
   const bool others_deliver = now - downlink_.gained_at(parent.near) < patience;
-  if (others_deliver && owed >= kTellingPackets && reliability.worth_questioning()) {
+  // One that has promised only a trickle, as under a small cap, may have sent all that it could.
+  const double promised = parent.promised_rate * to_seconds(now - parent.delivered_at) / rate::kPacketBytes;
+  if (others_deliver && std::min(owed, promised) >= kTellingPackets && reliability.worth_questioning()) {
     parent.neighbour->tell(wire::PingNote{});
     reliability.question(now);
   }

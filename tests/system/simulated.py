@@ -10,14 +10,18 @@ from harness import KESTREL, PATIENCE_S, ROOT
 SCENARIOS, MATRIX = Path(__file__).with_name("scenarios"), ROOT / "sim/matrix/scenarios"
 
 
+def run_scenario(scenario, *options):
+    """What the simulator printed. It fails unless every peer finished."""
+    command = [Path(KESTREL).with_name("kestrel-sim"), scenario, *options]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=True).stdout
+
+
 def simulate(scenario, *changes, seeds=3):
     """The results of that many runs, in each of which every peer finished."""
     results = []
     for seed in range(1, seeds + 1):
         settings = [part for change in (*changes, f"seed={seed}") for part in ("--set", change)]
-        command = [Path(KESTREL).with_name("kestrel-sim"), scenario, "--threads", "1", "--json", *settings]
-        done = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=True)
-        results.append(json.loads(done.stdout.splitlines()[-1]))
+        results.append(json.loads(run_scenario(scenario, "--threads", "1", "--json", *settings).splitlines()[-1]))
     return results
 
 

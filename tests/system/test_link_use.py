@@ -2,7 +2,7 @@
 
 from statistics import median
 
-from simulated import SCENARIOS, cost_of_loss, median_of, simulate
+from simulated import SCENARIOS, cost_of_loss, median_of, run_scenario, simulate
 
 
 def test_a_very_small_up_holds_among_many_holders():
@@ -29,3 +29,9 @@ def test_loss_in_runs_of_16_costs_at_most_half_as_much_time_again_on_a_thin_link
 def test_a_crowd_does_not_use_up_a_small_cap_with_its_questions():
     [result] = simulate(SCENARIOS / "capped_source.toml", seeds=1)
     assert result["incomplete"] == 0
+
+
+def test_laptops_with_a_small_cap_are_not_named_as_culprits():
+    logs = [run_scenario(SCENARIOS / "capped_laptops.toml", "--log", "--set", f"seed={seed}") for seed in (1, 2, 3)]
+    assert all(log.count(": complete") >= 20 for log in logs)
+    assert not any("culprit" in log for log in logs)
