@@ -26,3 +26,7 @@ Counting only hidden processes of the file's owner was rejected: in the finder's
 
 **Left.** A hidden program that has opened such an old file and written nothing yet. What is signed is then what the file held before the
 machine started. `test_open_switch.py` shows it. Only refusing every file of another user would cover it.
+
+**What that broke.** It refused every file on a share, however old, and the script of bug 42 could no longer publish from its read-only stick. A share's file
+is now accepted if it has been still since before the machine started, and for a day. A copy that stalls for so long is left open, like the case above.
+`test_a_file_that_has_long_lain_on_a_share_is_published` failed before.

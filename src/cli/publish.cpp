@@ -102,7 +102,8 @@ class Publish final : public Command {
     }
     KESTREL_TRY(release::check_unproven_are_quiet(input, host::calendar_seconds()));
     if (!assume_whole_) {
-      KESTREL_TRY(release::check_unproven_are_settled(input, host::boot_date_s(), host::has_only_local_writers));
+      const auto now_s = static_cast<std::int64_t>(host::calendar_seconds());
+      KESTREL_TRY(release::check_unproven_are_settled(input, now_s, host::boot_date_s(), host::has_only_local_writers));
     }
     // The build fails on any change since the scan. That finds a writer whose clock is wrong, given a little time.
     if (!input.unproven.empty()) std::this_thread::sleep_for(kWatchUnprovenFor);

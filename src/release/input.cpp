@@ -190,11 +190,14 @@ Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s) {
   return {};
 }
 
-Status check_unproven_are_settled(const Input& input, std::int64_t boot_unix_s,
+Status check_unproven_are_settled(const Input& input, std::int64_t unix_s, std::int64_t boot_unix_s,
                                   const std::function<bool(const std::string&)>& has_only_local_writers) {
   for (const std::uint32_t entry : input.unproven) {
     const std::string path = path_of(input, entry);
-    if (input.scan.stats[entry].changed_ns / 1'000'000'000 < boot_unix_s && has_only_local_writers(path)) continue;
+    const disk::Stat& stat = input.scan.stats[entry];
+    const std::int64_t changed_s = stat.changed_ns / 1'000'000'000, written_s = stat.modified_ns / 1'000'000'000;
+    const bool long_still = unix_s - std::max(changed_s, written_s) >= kStallMax / 1s;
+    if (changed_s < boot_unix_s && (long_still || has_only_local_writers(path))) continue;
     return failure(Error::Kind::busy,
                    "nothing shows that {} is whole: a copy may have stalled. Only a file's owner and root can tell, "
                    "and only on a local disk: publish as one of them, or check that all copying has ended and add "

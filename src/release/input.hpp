@@ -24,8 +24,9 @@ constexpr Duration kQuietTime = 5min;
 Status check_unproven_are_quiet(const Input& input, std::uint64_t unix_s);
 
 // It may also have stalled for longer. No local program outlasts the machine's start, so an unproven file is accepted
-// only if nothing but those can write it, and it has not changed since then.
-Status check_unproven_are_settled(const Input& input, std::int64_t boot_unix_s,
+// only if it has not changed since then. If another machine can write it, it must also have been still for this long.
+constexpr Duration kStallMax = 24h;
+Status check_unproven_are_settled(const Input& input, std::int64_t unix_s, std::int64_t boot_unix_s,
                                   const std::function<bool(const std::string&)>& has_only_local_writers);
 
 // For another path of the input, or of a part of it, as a bind mount gives.

@@ -114,6 +114,17 @@ def test_a_copy_that_has_stalled_out_of_sight_is_signed_only_if_the_operator_vou
         publish(fleet, machine, tiles, "--assume-whole", **much_later)
 
 
+def test_a_file_that_has_long_lain_on_a_share_is_published(fleet, tmp_path):
+    share = tmp_path / "share"
+    share.mkdir()
+    with another_users_old_file(tmp_path / "drive") as tiles:
+        run("bindfs", tiles.parent, share)
+        try:
+            publish(fleet, fleet.machine(), share / tiles.name)
+        finally:
+            run("umount", "--lazy", share)
+
+
 def test_without_a_lease_publish_finds_a_stalled_writer_in_the_process_table(fleet, tmp_path):
     with another_users_old_file(tmp_path / "drive") as tiles, tiles.open("ab"):
         done = publish(fleet, fleet.machine(), tiles, under=WITHOUT_LEASES, code=2)
