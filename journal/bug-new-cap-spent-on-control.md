@@ -15,7 +15,9 @@ That still left false culprits. A parent is now questioned only if the rate that
 fleets had 2 to 11 such events before, and none after: `test_laptops_with_a_small_cap_are_not_named_as_culprits`. A member that promises a trickle and sends
 nothing is therefore avoided, but no longer named.
 
-**Cost.** A capped peer that serves also reports less, and answers a crowd's dials more slowly.
+A tester then found that 20% doubled a capped laptop's own download time, so a peer that is fetching keeps its reports. Only that tester's script shows this.
+
+**Cost.** A capped holder answers a crowd's dials more slowly.
 
 **What failed.** Limiting reports alone left data 12% of the cap. With 25% for upkeep, half of the crowd had not connected after 110 s. Making a child's
 patience follow the rate that its parent promises did not help.

@@ -43,4 +43,8 @@ also hands a lost copy on at once, and no longer only when it stops.
 loss that was found at a start. And a relay that is an anchor handed nothing on. The last two gave a false go. The peer itself now says which cards to hand on, and an
 anchor hands them to its first contacts. `parting_test.cpp` has the repair, and `test_kept_cards.py` the relay.
 
+A further tester got two false gos from that. Two relays gave each other the receipt, and the publisher never got the card. An anchor now owes each of its first
+contacts (`TwoRelays`, in the same file). And an earlier release's laptop asks for no hand-over, so the keeper again hands a loss on by itself. Only the
+tester's script shows that one. Such a laptop's repair is not handed on, which can give a false no go after a power cut.
+
 **Still open.** A laptop that loses power together with all that keep its card is on no list: `test_open_go.py` shows it.

@@ -55,20 +55,27 @@ bool Absentees::outdate(const Card& card) {
 }
 
 bool Absentees::on_return(const link::PeerId& id) {
+  if (touch_.is_anchor()) unanswered_ = 0;
   return drop(id, [](const Card& card) { return !is_bad_news(card.status); });
 }
 
 void Absentees::on_handed_back(ByteView card) {
   if (touch_.is_anchor()) return;  // two that are each other's first contacts would never end
   for (Absentee& absentee : all_) {
-    if (std::ranges::equal(*absentee.entry.card, card)) absentee.handed_on = false, owes_any_ = true;
+    if (std::ranges::equal(*absentee.entry.card, card)) absentee.takers.clear(), owes_any_ = true;
   }
 }
 
-void Absentees::on(const HandoverReceipt& receipt) {
+bool Absentees::owes(const Absentee& absentee, link::ConnectionId heir) const {
+  if (!touch_.is_anchor()) return absentee.takers.empty();
+  return std::ranges::count(absentee.takers, neighbours_.remote(heir).id) == 0;
+}
+
+void Absentees::on(link::ConnectionId from, const HandoverReceipt& receipt) {
   unanswered_ = 0;
   for (Absentee& absentee : all_) {
-    absentee.handed_on = absentee.handed_on || HandoverReceipt::of(*absentee.entry.card) == receipt;
+    if (owes(absentee, from) && HandoverReceipt::of(*absentee.entry.card) == receipt)
+      absentee.takers.push_back(neighbours_.remote(from).id);
   }
 }
 
@@ -79,10 +86,12 @@ Time Absentees::poll(Time now) {
 
   std::vector<link::ConnectionId> takers = onward();
   if (touch_.has_nearer()) takers = {takers[neighbours_.random().below(takers.size())]};
-  for (const link::ConnectionId taker : takers) owes_any_ = hand_on(now, taker, kCardsPerRound);
+  bool sent = false;
+  for (const link::ConnectionId taker : takers) sent |= hand_on(now, taker, kCardsPerRound);
+  owes_any_ = sent || (touch_.is_anchor() && !all_.empty());  // a first contact may connect at any time
   if (!owes_any_) return kNever;
   handed_at_ = now;
-  if (!takers.empty()) unanswered_ = std::min(unanswered_ + 1, kUnansweredMax);
+  unanswered_ = sent ? std::min(unanswered_ + 1, kUnansweredMax) : 0;
   return now + kRoundEvery;
 }
 
@@ -102,7 +111,13 @@ std::vector<link::ConnectionId> Absentees::heirs() const {
   return pool;
 }
 
-bool Absentees::owes_any() const { return !std::ranges::all_of(all_, &Absentee::handed_on); }
+bool Absentees::owes_any() const {
+  const std::vector<link::ConnectionId> takers = onward();
+  return std::ranges::any_of(all_, [&](const Absentee& absentee) {
+    return absentee.takers.empty() ||
+           std::ranges::any_of(takers, [&](link::ConnectionId taker) { return owes(absentee, taker); });
+  });
+}
 
 void Absentees::hand_latest_on(Time now, link::ConnectionId heir) { hand_on(now, heir, kCardsAtLeaving); }
 
@@ -116,7 +131,7 @@ void Absentees::leave(Time now) {
 bool Absentees::hand_on(Time now, link::ConnectionId heir, std::size_t cards_max) {
   std::size_t sent = 0;
   for (auto next = all_.rbegin(); next != all_.rend() && sent < cards_max; ++next) {
-    if (next->handed_on) continue;
+    if (!owes(*next, heir)) continue;
     neighbours_.send(now, heir, Handover{next->entry});
     ++sent;
   }

@@ -26,7 +26,7 @@ class Absentees {
 
   // Another peer has left this card here, perhaps the very one that it was handed to. So it is handed on again.
   void on_handed_back(ByteView card);
-  void on(const HandoverReceipt& receipt);
+  void on(link::ConnectionId from, const HandoverReceipt& receipt);
   Time poll(Time now);
   // The neighbours that are nearer to an anchor. For an anchor, its first contacts.
   [[nodiscard]] std::vector<link::ConnectionId> onward() const;
@@ -46,10 +46,12 @@ class Absentees {
   struct Absentee {
     link::PeerId id{};
     Entry entry;
-    bool handed_on = false;
+    std::vector<link::PeerId> takers;  // those that have given a receipt
   };
 
-  // Sends the latest cards that have no receipt. Returns whether there were any.
+  // Any taker is nearer to an anchor, and will do. An anchor cannot tell which of its contacts matters, so it owes all.
+  [[nodiscard]] bool owes(const Absentee& absentee, link::ConnectionId heir) const;
+  // Sends the latest cards that it owes there. Returns whether there were any.
   bool hand_on(Time now, link::ConnectionId heir, std::size_t cards_max);
   // Drops that peer's cards which satisfy `outdated`.
   template <class Outdated>

@@ -64,7 +64,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                         [&](const Handover& handover) {
                           if (roster_.authentic(*handover.entry.card)) keepers_.on(now, connection, handover);
                         },
-                        [&](const HandoverReceipt& receipt) { keepers_.on(now, receipt); },
+                        [&](const HandoverReceipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Question& question) { witnesses_.on(now, connection, question); },
                         [&](const Testimony& testimony) { witnesses_.on(now, connection, testimony); },
                         [&](const ListRequest& request) { lists_.on(now, connection, request); },

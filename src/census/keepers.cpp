@@ -103,9 +103,9 @@ void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
   if (Kept& kept = kept_[from]; card->serial > kept.serial) {
     const Kept before = std::exchange(kept, {deposit.card, card->serial, is_bad_news(card->status)});
     if (before.bad_news || kept.bad_news) changed_();
-    // Its own way to a watcher may be down just now.
+    // Its own way to a watcher may be down just now, and an earlier release asks for no hand-over.
     if (before.card && has_lost_a_copy(*before.card, card->status))
-      vouch_(now, {.card = deposit.card, .gone_since = now});
+      note_absent(now, {.card = deposit.card, .gone_since = now});
   }
   neighbours_.send(now, from, Receipt{card->serial});
 }
@@ -131,8 +131,8 @@ void Keepers::on(Time now, link::ConnectionId from, const Handover& handover) {
   neighbours_.send(now, from, HandoverReceipt::of(*handover.entry.card));
 }
 
-void Keepers::on(Time now, const HandoverReceipt& receipt) {
-  absentees_.on(receipt);
+void Keepers::on(Time now, link::ConnectionId from, const HandoverReceipt& receipt) {
+  absentees_.on(from, receipt);
   if (parting_) parting_->on(now, receipt);
 }
 

@@ -35,7 +35,7 @@ class Keepers {
   void on(Time now, link::ConnectionId from, const Receipt& receipt);
   // Requires that its card is authentic.
   void on(Time now, link::ConnectionId from, const Handover& handover);
-  void on(Time now, const HandoverReceipt& receipt);
+  void on(Time now, link::ConnectionId from, const HandoverReceipt& receipt);
   Time poll(Time now);
 
   // The gone entry of a neighbour whose card is here, for a watcher that cannot hear it.

@@ -23,7 +23,9 @@ void UpCap::set_rate(double rate) { rate_ = std::isfinite(rate) ? rate : 0; }
 
 bool UpCap::is_data_wanted(Time now) const { return now - data_wanted_at_ < kDataWantedFor; }
 
-double UpCap::report_share(Time now) const { return is_data_wanted(now) ? kReportShareBesideData : kReportShareMax; }
+double UpCap::report_share(Time now, bool fetching) const {
+  return is_data_wanted(now) && !fetching ? kReportShareBesideData : kReportShareMax;
+}
 
 Time UpCap::ready_at(Time now, double lead) const {
   if (rate_ == 0) return now;

@@ -21,8 +21,8 @@ class UpCap {
   // To ask for data also makes the others leave it a share of the rate for a while.
   Time data_ready_at(Time now) { return data_wanted_at_ = now, ready_at(now, 0); }
   [[nodiscard]] Time report_ready_at(Time now) const { return ready_at(now, kReportLeadSeconds * rate_); }
-  // Of the rate, the most that reports may take in the long run.
-  [[nodiscard]] double report_share(Time now) const;
+  // Of the rate, the most that reports may take in the long run. A peer's own download depends on them.
+  [[nodiscard]] double report_share(Time now, bool fetching) const;
   void spend(Time now, double bytes);
   // Whether so much upkeep may leave now. If so, it is spent.
   bool admit_upkeep(Time now, double bytes);

@@ -57,7 +57,8 @@ Time Reporter::poll(Time now, const site::Sides<bool>& wants_news) {
   std::vector<Recipient*> line;
   for (Recipient& to : recipients_) line.push_back(&to);
   if (caps_.up != rate::kUnlimited) {
-    cap_bucket_.fill(now, up_cap_.report_share(now) * caps_.up, kCapBurstSeconds * caps_.up);
+    cap_bucket_.fill(now, up_cap_.report_share(now, fetcher_.active_parents() > 0) * caps_.up,
+                     kCapBurstSeconds * caps_.up);
     std::ranges::stable_sort(line, {}, [](const Recipient* to) { return to->neighbour->reported_at(); });
   }
   Time next = kNever;
@@ -76,7 +77,8 @@ Time Reporter::attend(Time now, Recipient& to, const fetch::Parent& parent, Dura
   const Time due = std::min(for_flow, news_due(now, to, parent, interval));
   if (due > now) return due;
   const bool capped = caps_.up != rate::kUnlimited && caps_.apply(now, parent.near, parent.path());
-  if (capped && cap_bucket_.credit() < 0) return cap_bucket_.reaches(0, up_cap_.report_share(now) * caps_.up);
+  if (capped && cap_bucket_.credit() < 0)
+    return cap_bucket_.reaches(0, up_cap_.report_share(now, fetcher_.active_parents() > 0) * caps_.up);
   if (capped && up_cap_.report_ready_at(now) > now) return up_cap_.report_ready_at(now);
   const std::uint32_t bytes = send(now, to, parent);
   if (capped) cap_bucket_.spend(bytes), up_cap_.spend(now, bytes);

@@ -71,5 +71,32 @@ TEST_F(LastWord, ThePublisherWaitsForNobody) {
   EXPECT_TRUE(fleet_[0].census.keepers().has_parted(fleet_.now()));
 }
 
+// Peers 1 and 2 are first contacts beside the publisher, and so anchors too. Peer 3 knows only them.
+TEST(TwoRelays, ThatGiveEachOtherAReceiptStillOweThePublisher) {
+  Fleet fleet({.peers = 4, .sites = 1, .dials = 0, .loss = 0});
+  fleet.publisher = 0;
+  for (std::uint32_t index = 1; index <= 3; ++index) {
+    for (std::uint32_t other = index == 3 ? 1 : 0; other < index; ++other)
+      fleet[index].endpoint.dial(fleet.now(), fleet.address_of(other));
+  }
+  for (const std::uint32_t relay : {1, 2}) {
+    fleet[relay].census.witnesses().set_contacts({fleet.address_of(0), fleet.address_of(3 - relay)});
+  }
+  fleet.run_for(20s);
+  fleet.publisher = 1;  // which also makes an anchor, for good
+  fleet.run_for(5s);
+  fleet.publisher = 2;
+  fleet.run_for(5s);
+  fleet.fades = [](std::uint32_t from, std::uint32_t to) { return from == 0 || to == 0; };
+  fleet[3].census.leave(fleet.now());
+  fleet.kill(3);
+  fleet.run_for(12s);
+  fleet.fades = {};
+  fleet.run_for(30s);
+  EXPECT_TRUE(std::ranges::any_of(fleet[0].census.keepers().absent(fleet.now()), [](const Entry& entry) {
+    return Card::parse(*entry.card).value_or(Card{}).status.name == Fleet::name_of(3);
+  }));
+}
+
 }  // namespace
 }  // namespace kestrel::census::testing
