@@ -7,7 +7,7 @@ namespace kestrel::cli {
 PublicationWatch::PublicationWatch(std::string state, const crypto::PublicKey& publisher, Screen& screen,
                                    Deliver deliver)
     : state_(std::move(state)), publisher_(publisher), screen_(screen), deliver_(std::move(deliver)) {
-  deliver_(store::read_publications(disk_, state_, publisher_));
+  deliver_({store::read_publications(disk_, state_, publisher_), store::read_all_heard(disk_, state_, publisher_)});
 }
 
 bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
@@ -61,7 +61,7 @@ void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
   }
   any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);
-  deliver_(std::move(publications));
+  deliver_({.own = std::move(publications)});
 }
 
 }  // namespace kestrel::cli

@@ -13,7 +13,7 @@ namespace kestrel::cli {
 class PublicationWatch {
  public:
   // Gets all the records each time that they are read: first in the constructor, and then on another thread.
-  using Deliver = std::function<void(std::vector<store::Publication>)>;
+  using Deliver = std::function<void(store::PublicationRecords)>;
 
   PublicationWatch(std::string state, const crypto::PublicKey& publisher, Screen& screen, Deliver deliver);
 

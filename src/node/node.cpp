@@ -40,7 +40,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
         swarm_(settings_of(config), endpoint_, timers_, *this),
         progress_(swarm_, ports),
         holdings_(config.has_hook),
-        relay_(std::bind_front(&link::Endpoint::send, &endpoint_)),
+        relay_(std::bind_front(&link::Endpoint::send, &endpoint_), std::bind_front(&Parts::is_stale, this)),
         census_(
             endpoint_, config.link,
             [this, name = config.name, site = config.link.site](Time now) {
@@ -177,10 +177,13 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     }
     for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
     membership_.set_news_end(news_.end());
-    relay_.erase_if([&known = swarm_.catalogue().bundles()](const bundle::Repeat& repeat) {
-      const auto bundle = known.find(repeat.bundle);
-      return bundle != known.end() && bundle->second.newest->number > repeat.number;
-    });
+    relay_.erase_stale();
+  }
+
+  [[nodiscard]] bool is_stale(const bundle::Repeat& repeat) const {
+    const auto& known = swarm_.catalogue().bundles();
+    const auto bundle = known.find(repeat.bundle);
+    return bundle != known.end() && bundle->second.newest->number > repeat.number;
   }
 
   // It neither fetches, serves nor looks for neighbours any more.
@@ -249,9 +252,10 @@ void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
 
 void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat); }
 
-void Node::set_publications(const std::vector<store::Publication>& publications) {
-  parts_->holdings_.set_publications(publications);
-  for (const store::Publication& own : publications) {
+void Node::set_publications(const store::PublicationRecords& records) {
+  parts_->holdings_.set_publications(records.own);
+  for (const bundle::Repeat& repeat : records.heard) add_repeat(repeat);
+  for (const store::Publication& own : records.own) {
     if (const auto repeat = own.repeat()) add_repeat(*repeat);
   }
   parts_->census_.status_changed();

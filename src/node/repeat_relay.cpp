@@ -11,6 +11,7 @@ constexpr Duration kGapMin = 1s, kGapMax = 1min;  // an earlier release sends no
 }  // namespace
 
 void RepeatRelay::add(const bundle::Repeat& repeat) {
+  if (is_stale_(repeat)) return;
   repeats_.add(repeat);
   due_at_ = kLongAgo;
 }

@@ -10,10 +10,12 @@ namespace kestrel::node {
 class RepeatRelay {
  public:
   using Send = std::function<void(Time, link::ConnectionId, ByteView)>;
-  explicit RepeatRelay(Send send) : send_(std::move(send)) {}
+  // Whether a later version is known. Such a repeat is never taken in, or it would pass for news again and again.
+  using IsStale = std::function<bool(const bundle::Repeat&)>;
+  RepeatRelay(Send send, IsStale is_stale) : send_(std::move(send)), is_stale_(std::move(is_stale)) {}
 
   void add(const bundle::Repeat& repeat);
-  void erase_if(const std::function<bool(const bundle::Repeat&)>& is_stale) { repeats_.erase_if(is_stale); }
+  void erase_stale() { repeats_.erase_if(is_stale_); }
   [[nodiscard]] const bundle::Repeats& repeats() const { return repeats_; }
 
   void on_neighbour(link::ConnectionId connection, bool is_neighbour);
@@ -29,6 +31,7 @@ class RepeatRelay {
   };
 
   Send send_;
+  IsStale is_stale_;
   bundle::Repeats repeats_;
   std::map<link::ConnectionId, Told> neighbours_;
   Time due_at_ = kNever;

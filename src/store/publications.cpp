@@ -4,6 +4,7 @@
 
 #include "disk/files.hpp"
 #include "store/paths.hpp"
+#include "store/state_folder.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -131,6 +132,18 @@ bundle::Repeats read_heard(disk::FileSystem& disk, const std::string& state, con
   for (const bundle::Repeat& repeat : bundle::parse_repeats(ByteView(record).subspan(kFirstLineOfHeard.size())))
     heard.add(repeat);
   return heard;
+}
+
+std::vector<bundle::Repeat> read_all_heard(disk::FileSystem& disk, const std::string& state,
+                                           const crypto::PublicKey& publisher) {
+  std::vector<bundle::Repeat> all;
+  if (!disk.stat(folder_in(state))) return all;
+  for (const BundleStatus& known : read_bundles(disk, state, publisher).value_or(std::vector<BundleStatus>{})) {
+    const bundle::Head& newest = *known.newest.head;
+    std::ranges::copy_if(read_heard(disk, state, newest.name).of(newest.name), std::back_inserter(all),
+                         [&](const bundle::Repeat& repeat) { return repeat.number == newest.number; });
+  }
+  return all;
 }
 
 Status note_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle,

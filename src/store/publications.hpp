@@ -42,6 +42,12 @@ struct Publication {
   bool operator==(const Publication&) const = default;
 };
 
+// What a running peer is told of these records.
+struct PublicationRecords {
+  std::vector<Publication> own;
+  std::vector<bundle::Repeat> heard;  // before it started
+};
+
 // All are durable. Only the command that publishes calls the first two, and only the peer the others.
 // For a version that is on record already.
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication);
@@ -50,10 +56,13 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
                         const std::function<Status()>& record_version);
 // A head names only so many ancestors.
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication);
-// Adds to the repeats of that bundle that are on record, for a `publish` while no peer runs.
+// Adds to the repeats of that bundle that are on record, for the peer's next run and for a `publish` meanwhile.
 Status note_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle,
                   std::span<const bundle::Repeat> repeats);
 bundle::Repeats read_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle);
+// Those of each bundle's newest version, which leaves out what was heard in another fleet.
+std::vector<bundle::Repeat> read_all_heard(disk::FileSystem& disk, const std::string& state,
+                                           const crypto::PublicKey& publisher);
 
 // Nothing if there is no record.
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,

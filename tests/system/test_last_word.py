@@ -243,3 +243,19 @@ def test_a_colleague_with_a_late_clock_who_heard_of_a_repeat_may_follow_with_no_
     camp.start(peers=[office])
     office.wait_for("complete", version=2)
     assert reasons(office, "--expect", "2", "--wait", code=0) == []
+
+
+def test_a_restarted_peer_still_passes_a_repeat_on(fleet, edition):
+    office = fleet.source(edition(1))
+    relay = join(fleet, office, "relay")
+    relay.wait_for("complete")
+    office.publish(edition(1))
+    wait_until((relay.state / "publications/maps.heard").exists)
+    office.stop()
+    relay.stop()
+    camp = join(fleet, relay.start(), "camp")
+    camp.wait_for("complete")
+    wait_until((camp.state / "publications/maps.heard").exists)
+    camp.publish(edition(2))
+    office.start(peers=[camp]).wait_for("complete", version=2)
+    assert reasons(office, "--expect", "3", "--wait", code=0) == []
