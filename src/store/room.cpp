@@ -55,9 +55,21 @@ Need Room::reserved() const {
   return all;
 }
 
+void Room::refuse_all_over(std::uint64_t disk_bytes) {
+  for (const auto& [reservation, share] : reserved_) {
+    if (share.need.disk_bytes > disk_bytes) refused_.insert(reservation);
+  }
+  std::erase_if(reserved_, [&](const auto& entry) { return refused_.contains(entry.first); });
+}
+
 // It shrinks only when it must, since some file systems take a while to count freed blocks as free.
 void Room::fit_ballast() {
   if (closed_) return;
+  // While the shares do not all fit, one of them is about to be refused, and would only waste what it was given.
+  if (ballast_.bytes() > 0) {
+    const Result<disk::Space> free = space_with_ballast();
+    if (free && reserved().disk_bytes > free->bytes) return;
+  }
   std::vector<std::uint64_t> needs;
   for (const auto& [reservation, share] : reserved_) {
     if (share.need.disk_bytes > 0) needs.push_back(share.need.disk_bytes);
@@ -74,6 +86,7 @@ bool Room::holds_records() const {
 
 Room::Reservation::~Reservation() {
   const std::scoped_lock lock(room_.mutex_);
+  room_.refused_.erase(this);
   if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
 }
 
@@ -89,6 +102,8 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
   const std::string& out = room_.config_.out;
   const disk::Space free = KESTREL_TRY(room_.space_with_ballast());
   std::erase_if(room_.reserved_, [&](const auto& entry) { return entry.second.version == head.id(); });
+  room_.refuse_all_over(free.bytes);
+  room_.refused_.insert(this);
   Need kept = room_.reserved();
   if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
 
@@ -108,6 +123,7 @@ Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need,
                    head->name, head->number, need.content_bytes, bundle::shown(out), need.disk_bytes, free.bytes,
                    kept_text(kept.disk_bytes), need.disk_bytes + kept.disk_bytes - free.bytes + kSlack.disk_bytes);
   }
+  room_.refused_.erase(this);
   room_.reserved_[this] = {head.id(), need};
   return {};
 }
@@ -119,15 +135,21 @@ void Room::Reservation::take_over(const VersionId& version) {
   if (found == room_.reserved_.end() || found->first == this) return;
   Share share = room_.reserved_.extract(found).mapped();
   share.need.disk_bytes += bytes_for_records(share.need.disk_bytes);  // which it has yet to grow into
+  room_.refused_.erase(this);
   room_.reserved_[this] = share;
 }
 
-void Room::Reservation::use(std::uint64_t disk_bytes) {
+Status Room::Reservation::use(std::uint64_t disk_bytes) {
   const std::scoped_lock lock(room_.mutex_);
+  if (room_.refused_.contains(this) && room_.refused_.size() + room_.reserved_.size() > 1) {
+    return failure(Error::Kind::no_space, "the room that is left in {} is kept for another bundle",
+                   bundle::shown(room_.config_.out));
+  }
   if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
     own->second.need.disk_bytes -= std::min(own->second.need.disk_bytes, disk_bytes);
   }
   if (room_.ballast_.bytes() > room_.reserved().disk_bytes) room_.fit_ballast();
+  return {};
 }
 
 }  // namespace kestrel::store

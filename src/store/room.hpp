@@ -5,11 +5,13 @@
 //
 // A reservation binds no other program, which could leave several versions half done, each in the way of the others.
 // So while several are being staged, a ballast really takes the room for the rest of the one that needs least.
+// It is given back only to versions that can finish in it, and one that has been refused writes nothing more.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "store/ballast.hpp"
 #include "store/store.hpp"
@@ -55,8 +57,8 @@ class Room {
     Status renew(const bundle::SignedHead& head, const Need& need, bool begun);
     // Keeps the share of a version that is about to pause, until that renews it.
     void take_over(const VersionId& version);
-    // That much of it is about to be written.
-    void use(std::uint64_t disk_bytes);
+    // That much of it is about to be written. Fails with `no_space` if the room that is left is another version's.
+    Status use(std::uint64_t disk_bytes);
 
    private:
     Status take(const bundle::SignedHead& head, const Need& need, bool for_records);
@@ -71,9 +73,10 @@ class Room {
   };
 
   [[nodiscard]] bool holds_records() const;
-  // These three need the mutex.
+  // These four need the mutex.
   Result<disk::Space> space_with_ballast();
   [[nodiscard]] Need reserved() const;
+  void refuse_all_over(std::uint64_t disk_bytes);
   void fit_ballast();
 
   disk::FileSystem& disk_;
@@ -81,6 +84,7 @@ class Room {
   std::atomic<std::uint64_t> shortages_ = 0;
   std::mutex mutex_;
   std::map<const Reservation*, Share> reserved_;
+  std::set<const Reservation*> refused_;
   Ballast ballast_;
   std::atomic<bool> closed_ = false;
 };

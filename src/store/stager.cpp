@@ -61,6 +61,7 @@ Status Stager::store(const PutSegment& request) {
 
 Status Stager::save(const SavePackets& request) {
   if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return {};
+  KESTREL_TRY(reservation_.use(0));
   unsaved_ = true;
   return packets_.append(request.segment, request.packets, request.plain);
 }
@@ -109,7 +110,7 @@ void Stager::doubt(std::uint32_t segment) {
 
 Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
-  reservation_.use(footprint_.disk_bytes_of(segment));
+  KESTREL_TRY(reservation_.use(footprint_.disk_bytes_of(segment)));
   KESTREL_TRY(files_.write(segment, plain, origin));
   hold(segment);
   unsynced_.push_back(segment);

@@ -1,6 +1,7 @@
 // Room is reserved across bundles, in blocks and inodes.
 #include <regex>
 
+#include "store/room.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -55,6 +56,25 @@ TEST_F(Rooms, WhenAnotherProgramTakesTheRoomForOneTheOtherStillInstalls) {
   leave_free(2'800'000);
   peer.run(40s);
   EXPECT_EQ(peer.completions, 1);
+}
+
+TEST(Room, WhatIsLeftGoesToTheVersionThatFitsWhicheverAsksFirst) {
+  for (const bool small_first : {false, true}) {
+    Peer peer;
+    must(peer.start());
+    Room room(peer.disk, peer.config);
+    const bundle::SignedHead &big = folder_v1().head, &small = file_v1().head;
+    Room::Reservation of_big(room), of_small(room);
+    must(of_big.renew(big, {.disk_bytes = 5'000'000}, true));
+    must(of_small.renew(small, {.disk_bytes = 2'000'000}, true));
+    peer.leave_free(2'100'000);
+    if (!small_first) {
+      EXPECT_FALSE(of_big.renew(big, {.disk_bytes = 5'000'000}, true));
+    }
+    EXPECT_TRUE(of_small.renew(small, {.disk_bytes = 2'000'000}, true));
+    EXPECT_FALSE(of_big.use(200'000));
+    EXPECT_TRUE(of_small.use(200'000));
+  }
 }
 
 TEST_F(Rooms, SmallFilesCountInWholeBlocksAndWhatIsAskedForIsEnough) {

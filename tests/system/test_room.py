@@ -42,6 +42,23 @@ def test_one_of_two_bundles_finishes_when_the_room_for_both_is_taken(fleet, sour
         assert not any(event["bytes"] for event in laptop.events("discarded"))
 
 
+def test_a_fast_large_download_leaves_a_small_one_the_room_that_was_kept_for_it(fleet, tmp_path):
+    source, laptop = fleet.machine(), fleet.machine()
+    for name, size in {"maps": 100_000_000, "books": 40_000_000}.items():
+        source.publish(write_random(tmp_path / name / "data", size, name).parent, name)
+    source.start("--up", "20mbit")
+    with SmallDisk(laptop.out, "200M") as disk:
+        begin_both(laptop, [*disk.enter, *laptop.command(peers=[source])])
+        laptop.process.send_signal(signal.SIGSTOP)
+        disk.fill()
+        source.stop()
+        source.start()
+        laptop.process.send_signal(signal.SIGCONT)
+        assert laptop.wait_for("complete")["name"] == "books"
+        disk.free()
+        wait_until(lambda: len(laptop.events("complete")) == 2)
+
+
 def test_two_bundles_that_just_fit_are_never_short_of_room(fleet, source):
     laptop = fleet.machine()
     with SmallDisk(laptop.out, "33M") as disk:
