@@ -197,7 +197,7 @@ rewritten expected failures on the program of d38963f, or of 8ed920d for the tes
 | Runs of 64 losses on a 4 Mbit/s link | `long_bursts` was deleted | Passes on its 15 seeds, by chance: 1.492. On 25 it gives 1.502, and on 75 it gives 1.514 | An expected failure with 75 seeds, since the promise is missed |
 | A mostly fetched version whose folder is edited | The source is paused over the restart, which hides a race | Failed in 1 of 32 runs | The race is a known issue. Its expected failure showed it in 32 of 32 runs |
 | A kill in the exchange; a database with no lease | Their fix was undone, and the cases of a signed log and of a peer with no leases were dropped | Fails, except with a rollback journal (waits cut to 25 s) | Both are cases of the expected failures. Those show the misplaced log, and do not count rows |
-| Two bundles whose room is taken | They are of 20 and 14 MB, so no longer equal | Passed 9 of 9 runs | Not yet restored |
+| Two bundles whose room is taken | They are of 20 and 14 MB, so no longer equal | Passed 9 of 9 runs | Restored: equal sizes are a case again |
 | A crowd and a busy publisher | It no longer checked that the publisher runs. It ends when all have the news, not at the first exit | Outlasts the harness's 120 s, now that nobody gives up. Given longer, it passed once, in 261 s | The check of the publisher is back. The earlier end is demanded, but it would miss a laptop that gives up later |
 
 | Change | Verdict |

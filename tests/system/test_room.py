@@ -11,9 +11,9 @@ from small_disk import SmallDisk
 
 
 @pytest.fixture
-def source(fleet, tmp_path):
+def source(fleet, tmp_path, request):
     machine = fleet.machine()
-    for name, size in {"maps": 20_000_000, "books": 14_000_000}.items():
+    for name, size in {"maps": 20_000_000, "books": getattr(request, "param", 14_000_000)}.items():
         machine.publish(write_random(tmp_path / name / "data", size, name).parent, name)
     return machine.start("--up", "20mbit")
 
@@ -24,6 +24,7 @@ def begin_both(laptop, command):
     wait_until(lambda: sum(bundle["decoded_bytes"] > 0 for bundle in laptop.status()) == 2)
 
 
+@pytest.mark.parametrize("source", [14_000_000, 20_000_000], indirect=True)
 @pytest.mark.parametrize("stopped", [False, True])
 def test_one_of_two_bundles_finishes_when_the_room_for_both_is_taken(fleet, source, stopped):
     laptop = fleet.machine()
