@@ -59,7 +59,11 @@ void DemoFleet::stop() {
   for (std::size_t i = 0; i < children_.size(); ++i)
     members_[i].peak_resident_bytes = children_[i].peak_resident_bytes();
   for (const host::Child& child : children_) child.ask_to_stop();
-  for (std::size_t i = 0; i < children_.size(); ++i) members_[i].ending = children_[i].wait();
+  for (std::size_t i = 0; i < children_.size(); ++i) {
+    members_[i].ending = children_[i].wait();
+    // One that has only just been started cannot take the request yet, and is ended by it.
+    if (members_[i].ending.code == host::Child::kEndedByRequest) members_[i].ending.code = 0;
+  }
   children_.clear();
 }
 

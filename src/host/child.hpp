@@ -1,6 +1,7 @@
 // Other programs, started by this one.
 #pragma once
 
+#include <csignal>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ class Child {
     int code = 0;  // 128 plus the signal's number if one ended it, as in a shell
     Duration cpu{};
   };
+
+  static constexpr int kEndedByRequest = 128 + SIGTERM;  // the code of one that has not caught ask_to_stop
 
   static Result<Child> start(const Launch& launch);
   Child(Child&& other) noexcept;

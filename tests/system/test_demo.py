@@ -35,3 +35,15 @@ def test_an_interrupt_is_no_success_and_cleans_up(tmp_path):
         assert json.loads(demo.communicate(timeout=PATIENCE_S)[0])["status"] == "incomplete"
     assert demo.returncode == 1
     assert snapshot(tmp_path) == {}
+
+
+def test_an_interrupt_is_no_failure_of_a_peer_that_has_only_just_been_started(tmp_path):
+    slowed = ["strace", "-fDo", "/dev/null", "-e", "trace=prlimit64", "-e", "inject=prlimit64:delay_enter=500ms"]
+    command = [*slowed, KESTREL, "demo", "--size", "5MB", "--peers", "2", "--rate", "100kbit", "--json"]
+    with subprocess.Popen(command, env={**os.environ, "TMPDIR": str(tmp_path)}, stdout=subprocess.PIPE) as demo:
+        try:
+            wait_until(lambda: list(tmp_path.glob("*/peer2/log")))
+        finally:
+            demo.send_signal(signal.SIGINT)
+        assert json.loads(demo.communicate(timeout=PATIENCE_S)[0])["status"] == "incomplete"
+    assert demo.returncode == 1
