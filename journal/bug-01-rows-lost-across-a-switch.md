@@ -83,5 +83,17 @@ The syncs for that showed an older race: a connection that found its `-wal` free
 The old bug needs an open in the moment of the switch. With the code from before the attempt, 750 updates with a kill at a random time lost none of 92,502 rows.
 `test_signed_logs.py` and the reader that connects just after the exchange, in `test_database_readers.py`, fail with stoppers in every move.
 
-**Still open.** A program can lose rows of a database in WAL mode if it opens it in the millisecond of the exchange and the peer is killed in it too. So it can with no kill,
-if the database has no lease and is opened after the gate's last look. `test_open_switch.py` shows both. Stoppers beforehand for only the databases with no lease were not tried.
+**Fix, at the second attempt.** The two gaps get different cures, so that a plain update writes nothing new.
+
+- A lease belongs to the open file, not to the process. For the time of the move the peer forks an heir (`host/heir.cpp`), which keeps the leases if the peer
+  dies, places the stoppers that the peer would have placed, and ends.
+- Only a database with no lease gets its stoppers beforehand, and they displace nothing. If a signed file has the name of its `-wal`, the switch waits.
+
+**Tests.** `test_two_programs.py`: a kill in the exchange for a folder, one file and a signed log, four settings with no lease, and the signed `-wal`. All eight failed before.
+
+**Cost.** A fork in each switch of a bundle with a database. Where a database in WAL mode has no lease, a connection gets an error for about 0.1 s of each update.
+
+**Not taken.** A child that shares the table of descriptors would keep the peer's port and lock from a quick restart. Undoing the move instead of placing stoppers fails with two programs.
+
+**Still open.** Peer and heir can be killed together in the millisecond of the exchange, while a program opens the database in it. Only something on the disk outlasts that, which
+is the attempt that was undone. `test_open_switch.py` shows it.

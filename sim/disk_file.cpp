@@ -12,15 +12,17 @@ namespace {
 // No program runs while the store does, so none ever waits at it.
 class MemoryBarrier final : public disk::Barrier {
  public:
-  explicit MemoryBarrier(std::vector<disk::Writers> found) : found_(std::move(found)) {}
+  MemoryBarrier(std::vector<disk::Writers> found, bool leases) : found_(std::move(found)), leases_(leases) {}
 
   [[nodiscard]] disk::Writers found(std::size_t file) const override { return found_[file]; }
+  [[nodiscard]] bool holds(std::size_t /*file*/) const override { return leases_; }
   bool challenged(std::size_t /*file*/) override { return false; }
   std::vector<std::size_t> with_new_readers(std::vector<std::size_t> /*files*/) override { return {}; }
   void keep_up(Duration /*time*/) override {}
 
  private:
   std::vector<disk::Writers> found_;
+  bool leases_;
 };
 
 class MemoryFile final : public disk::File {
@@ -119,7 +121,7 @@ class MemoryFile final : public disk::File {
       const bool open = device_->opened_to_write.contains(dynamic_cast<MemoryFile&>(*file).inode_);
       found.push_back(open ? disk::Writers::some : disk::Writers::none);
     }
-    return std::make_unique<MemoryBarrier>(std::move(found));
+    return std::make_unique<MemoryBarrier>(std::move(found), device_->options.leases);
   }
 
   Status sync() override {

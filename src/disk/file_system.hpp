@@ -19,6 +19,7 @@
 // All calls, on the file system and on one File, may come from several threads at once.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -83,6 +84,9 @@ enum class Writers : std::uint8_t {
   no_handle,  // none has it open, but a process that this one may not examine could have it mapped
 };
 
+// An open that has found a file shows at a barrier only when it gets there, and its thread may be held up between.
+constexpr Duration kOpenGrace = 50ms;
+
 // While it stands, a program on this machine that opens one of its files for writing waits in that call, where the
 // system allows: on Linux, by read leases. The program has chosen the file by then, whatever happens to the name
 // meanwhile.
@@ -92,6 +96,8 @@ class Barrier {
 
   // Whether a file was open for writing when the barrier was raised. They are numbered in the order given.
   [[nodiscard]] virtual Writers found(std::size_t file) const = 0;
+  // Whether a program that opens it for writing is made to wait.
+  [[nodiscard]] virtual bool holds(std::size_t file) const = 0;
   // Whether a program is waiting to write it.
   [[nodiscard]] virtual bool challenged(std::size_t file) = 0;
   // Those of these files that a program is seen to have open, although it held no lock on them when the barrier was
@@ -99,6 +105,15 @@ class Barrier {
   [[nodiscard]] virtual std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) = 0;
   // Returns after so long. The system lets a program through that has waited for about 45 s.
   virtual void keep_up(Duration time) = 0;
+};
+
+class FileSystem;
+
+// See File::appoint_heir. It is dismissed when this is destroyed.
+class Heir {
+ public:
+  using Will = std::function<void(FileSystem&, std::size_t file)>;
+  virtual ~Heir() = default;
 };
 
 // An open regular file. It outlives its name, as on POSIX.
@@ -152,6 +167,12 @@ class File {
   // `patience` for a moment at which none has a writer. A file at which no program can be made to wait is watched for
   // that long instead, and has a writer if one comes or goes.
   virtual std::unique_ptr<Barrier> bar_writers(std::span<File* const> files, Duration patience) = 0;
+  // For `files`, of which this is one, and at each of which a barrier holds for as long as the heir lasts. If this
+  // process is killed, their programs go on waiting until `will` has been called for each file that has one. It may use
+  // only these files and the file system that it is given. Null if there can be no heir.
+  virtual std::unique_ptr<Heir> appoint_heir(std::span<File* const> /*files*/, const Heir::Will& /*will*/) {
+    return nullptr;
+  }
 
   // A write through a memory mapping moves the file's times only if its page is clean. This cleans a range, so that the
   // next such write shows. It may use up this handle's notice of a failed write, so the handle must be for reading.

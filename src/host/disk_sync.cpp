@@ -63,25 +63,14 @@ int sync_and_note(int fd, const SyncLog::Entry& entry) {
   return error;
 }
 
-// Safe after a fork.
-bool close_all_but(int one, int other) {
-  unsigned first = 0;
-  for (const int kept : {std::min(one, other), std::max(one, other)}) {
-    if (kept < 0) continue;
-    const auto end = static_cast<unsigned>(kept);
-    if (first < end && ::close_range(first, end - 1, 0) < 0) return false;
-    first = end + 1;
-  }
-  return ::close_range(first, UINT_MAX, 0) == 0;
-}
-
 // The child shares the descriptor, and so uses up its report. If it is killed, it is not known what that said.
 Status sync_through(const Fd& fd, const SyncLog::Entry& entry) {
   constexpr int kNotBegun = UINT8_MAX;
   const pid_t child = entry.file ? ::fork() : -1;
   if (child == 0) {
     ::setsid();
-    ::_exit(close_all_but(fd.get(), entry.file->get()) ? sync_and_note(fd.get(), entry) : kNotBegun);
+    const std::array kept{std::min(fd.get(), entry.file->get()), std::max(fd.get(), entry.file->get())};
+    ::_exit(close_all_but(kept) ? sync_and_note(fd.get(), entry) : kNotBegun);
   }
   int status = 0;
   if (child > 0 && (uninterrupted([&] { return ::waitpid(child, &status, 0); }) < 0 || !WIFEXITED(status))) {

@@ -3,6 +3,7 @@
 #include <sys/statfs.h>
 #include <unistd.h>
 
+#include <climits>
 #include <system_error>
 
 namespace kestrel::host {
@@ -50,6 +51,17 @@ Fd::~Fd() {
   const int pending = errno;  // of a failed call that the owner has yet to report
   ::close(fd_);
   errno = pending;
+}
+
+bool close_all_but(std::span<const int> kept) {
+  unsigned first = 0;
+  for (const int fd : kept) {
+    if (fd < 0) continue;
+    const auto end = static_cast<unsigned>(fd);
+    if (first < end && ::close_range(first, end - 1, 0) < 0) return false;
+    first = end + 1;
+  }
+  return ::close_range(first, UINT_MAX, 0) == 0;
 }
 
 std::uint32_t file_system_type(int fd) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cerrno>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -30,6 +31,9 @@ class Fd {
 
 // "cannot ACTION SUBJECT: the system's reason", with the kind that fits the code.
 tl::unexpected<Error> system_failure(std::string_view action, std::string_view subject, int code = errno);
+
+// Those that are `kept` must be in order. Safe after a fork.
+bool close_all_but(std::span<const int> kept);
 
 // As in <linux/magic.h>, or 0 if it is not known.
 std::uint32_t file_system_type(int fd);

@@ -27,6 +27,7 @@
 #include "host/access.hpp"
 #include "host/boot.hpp"
 #include "host/closings.hpp"
+#include "host/heir.hpp"
 #include "host/medium.hpp"
 #include "host/mounts.hpp"
 #include "host/writers.hpp"
@@ -145,9 +146,11 @@ class PosixFile final : public disk::File {
 
   disk::Writers writers() override { return find_writers(fd_.get()); }
   std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration quiet) override {
-    std::vector<int> fds;
-    for (File* file : files) fds.push_back(dynamic_cast<PosixFile&>(*file).fd_.get());
-    return host::bar_writers(std::move(fds), quiet);
+    return host::bar_writers(descriptors_of(files), quiet);
+  }
+  std::unique_ptr<disk::Heir> appoint_heir(std::span<File* const> files, const disk::Heir::Will& will) override {
+    PosixFileSystem unshared;  // no other thread can have locked it
+    return host::appoint_heir(descriptors_of(files), [&](std::size_t file) { will(unshared, file); });
   }
 
   void expose_mapped_writes(std::uint64_t offset, std::uint64_t size) override {
@@ -173,6 +176,12 @@ class PosixFile final : public disk::File {
   }
 
  private:
+  static std::vector<int> descriptors_of(std::span<File* const> files) {
+    std::vector<int> fds;
+    for (File* file : files) fds.push_back(dynamic_cast<PosixFile&>(*file).fd_.get());
+    return fds;
+  }
+
   Fd fd_;
   std::string path_;
 };

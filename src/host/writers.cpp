@@ -140,6 +140,7 @@ class Leases final : public disk::Barrier {
   }
 
   [[nodiscard]] Writers found(std::size_t file) const override { return found_[file]; }
+  [[nodiscard]] bool holds(std::size_t file) const override { return held_[file]; }
   bool challenged(std::size_t file) override { return held_[file] && ::fcntl(fds_[file], F_GETLEASE) == F_UNLCK; }
 
   std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) override {

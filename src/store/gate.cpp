@@ -5,7 +5,6 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
-#include "store/proof.hpp"
 #include "store/stoppers.hpp"
 #include "store/super_journals.hpp"
 #include "store/survey.hpp"
@@ -13,9 +12,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kLookEvery = 1ms;
-// An open that has found the old file shows only when it reaches the barrier, and its thread may be held up between.
-constexpr Duration kGrace = 50ms;
+constexpr Duration kGrace = disk::kOpenGrace;
 constexpr Duration kQuiet = 500ms;
 // It must be over before the system lets a waiting program through.
 constexpr Duration kPatience = 8s;
@@ -23,92 +20,8 @@ constexpr int kTriesMax = 4;
 // An open is seldom held up. If they keep coming after the move, a program reaches the old tree by its working folder
 // or a mount. It is in no danger from the move, and it would never stop.
 constexpr int kStragglersMax = 2;
-constexpr std::size_t kLooksAtOnce = 400;  // the pause between looks grows with each so many files
 
 }  // namespace
-
-// A barrier at some databases.
-class Gate::Guard {
- public:
-  static Result<Guard> raise(disk::FileSystem& disk, std::span<const Database> databases, Duration patience = {}) {
-    Guard guard;
-    std::vector<disk::File*> files;
-    for (const Database& database : databases) {
-      auto file = disk.open(database.path, disk::Access::read);
-      if (file) {
-        files.push_back(guard.files_.emplace_back(std::move(*file)).get());
-        guard.barred_.push_back(database);
-      } else if (file.error().kind == Error::Kind::denied) {
-        guard.unreadable_.push_back(database);
-      } else if (!means_absent(file.error())) {
-        return tl::unexpected(file.error());
-      }
-    }
-    if (!files.empty()) guard.barrier_ = files.front()->bar_writers(files, patience);
-    return guard;
-  }
-
-  [[nodiscard]] std::vector<Database> with(disk::Writers writers) const {
-    std::vector<Database> found = writers == disk::Writers::unknown ? unreadable_ : std::vector<Database>{};
-    for (std::size_t at = 0; at < barred_.size(); ++at) {
-      if (barrier_->found(at) == writers) found.push_back(barred_[at]);
-    }
-    return found;
-  }
-
-  // A database for which a program is waiting, or comes to wait within this time. Null if there is none.
-  const Database* challenged(Duration time = {}, const std::set<std::string>& ignored = {}) {
-    const auto matters = [&](const Database& database) { return !ignored.contains(database.path); };
-    if (std::ranges::none_of(barred_, matters)) return nullptr;
-    const Duration pause = kLookEvery * static_cast<int>(1 + barred_.size() / kLooksAtOnce);
-    for (;; time -= pause) {
-      for (std::size_t at = 0; at < barred_.size(); ++at) {
-        if (matters(barred_[at]) && barrier_->challenged(at)) return &barred_[at];
-      }
-      if (time <= 0s) return nullptr;
-      barrier_->keep_up(pause);
-    }
-  }
-
-  [[nodiscard]] std::vector<Database> all_challenged() {
-    std::vector<Database> found;
-    for (std::size_t at = 0; at < barred_.size(); ++at) {
-      if (barrier_->challenged(at)) found.push_back(barred_[at]);
-    }
-    return found;
-  }
-
-  // One of these that a program has open, and has not begun to read even after this time. Null if there is none.
-  const Database* reader_to_come(const std::set<std::string>& paths, Duration time) {
-    std::vector<std::size_t> files;
-    for (std::size_t at = 0; at < barred_.size(); ++at) {
-      if (paths.contains(barred_[at].path)) files.push_back(at);
-    }
-    for (Duration pause = kLookEvery; !files.empty(); time -= pause, pause *= 2) {
-      files = barrier_->with_new_readers(files);
-      if (files.empty()) break;
-      if (time <= 0s) return &barred_[files.front()];
-      barrier_->keep_up(pause);
-    }
-    return nullptr;
-  }
-
-  void keep_up(Duration time) {
-    if (barrier_) barrier_->keep_up(time);
-  }
-
-  // Lets the waiting programs through.
-  void drop() {
-    barrier_.reset();
-    barred_.clear();
-    files_.clear();
-  }
-
- private:
-  std::vector<Database> barred_, unreadable_;
-  std::vector<std::unique_ptr<disk::File>> files_;
-  std::unique_ptr<disk::Barrier> barrier_;
-};
 
 Gate::Gate(disk::FileSystem& disk, std::string top, std::string arriving, std::size_t open_files_max)
     : disk_(disk),
@@ -142,17 +55,20 @@ Status Gate::hold_for_reader(const Database& database) {
                  bundle::shown(database.path));
 }
 
+Status Gate::hold_in_doubt(const Database& database) {
+  holder_ = database;
+  return failure(Error::Kind::busy,
+                 "the peer cannot tell whether a program has the database {} open for writing. Close the programs "
+                 "that use it, and move it out of the output folder with its -wal and -shm files. On a local disk, a "
+                 "peer that owns the file or has CAP_LEASE can tell",
+                 bundle::shown(database.path));
+}
+
 Status Gate::judge(const Guard& guard) {
   if (const auto open = guard.with(disk::Writers::some); !open.empty()) return hold(open.front());
   // An idle connection takes no lock. With a rollback journal, SQLite refuses its writes once the file has moved.
   for (const Database& database : guard.with(disk::Writers::unknown)) {
-    if (!database.write_ahead) continue;
-    holder_ = database;
-    return failure(Error::Kind::busy,
-                   "the peer cannot tell whether a program has the database {} open for writing. Close the programs "
-                   "that use it, and move it out of the output folder with its -wal and -shm files. On a local disk, a "
-                   "peer that owns the file or has CAP_LEASE can tell",
-                   bundle::shown(database.path));
+    if (database.write_ahead) return hold_in_doubt(database);
   }
   return {};
 }
@@ -194,30 +110,72 @@ Status Gate::approach() {
   return {};
 }
 
+// Nothing makes a program wait at these, so it may come just before the move. Its stoppers must be there by then.
+Status Gate::stop_unbarred(std::span<const Database> old_ones, const Guard& behind) {
+  const std::set<std::string> held = behind.held();
+  std::set<std::string> to_be_logged;
+  for (const Database& next : coming_.list()) {
+    if (next.write_ahead) to_be_logged.insert(predecessor_of(next));
+  }
+  unbarred_.clear();
+  for (const Database& database : old_ones) {
+    const std::string next = successor_of(database);
+    const disk::Stat stat = disk_.stat(database.path).value_or(disk::Stat{});
+    const bool exposed = (database.write_ahead || to_be_logged.contains(database.path)) &&
+                         !held.contains(database.path) && !same_file(disk_, stat, next);
+    if (exposed) unbarred_.push_back(database);
+    if (!exposed || database.path == top_) {
+      KESTREL_TRY(remove_stoppers(disk_, next));
+      if (exposed) KESTREL_TRY(add_stoppers(disk_, top_));  // the logs of a bundle of one file do not move
+    } else if (disk_.stat(disk::parent_of(next)).value_or(disk::Stat{}).kind == disk::Kind::folder) {
+      place_stoppers(disk_, next);
+      KESTREL_TRY(add_stoppers(disk_, next));
+      if (is_stopper(disk_, next + "-wal")) continue;
+      KESTREL_TRY(remove_stoppers(disk_, next));  // a signed file has that name
+      return hold_in_doubt(database);
+    }
+  }
+  return {};
+}
+
+// The programs that wait for the new files go on waiting meanwhile.
+void Gate::await_lifting(std::span<const Database> stopped, Guard behind, Guard& ahead) {
+  behind.drop();
+  const auto stays = [&](const Database& database) {
+    return !lift_stoppers(disk_, top_, database.path).value_or(false);
+  };
+  left_stoppers_ = true;
+  for (Duration left = kPatience; left_stoppers_ && left > 0s; left -= kGrace) {
+    ahead.keep_up(kGrace);
+    left_stoppers_ = std::ranges::count_if(stopped, stays) > 0;
+  }
+}
+
 // One program waits for an old file and another for a new one, so no meaning of the name suits both. Neither has begun
 // a log yet. The move stays, and no log can be begun until the first program has given up. The second waits for that.
 Status Gate::part_programs(const Move& move, std::span<const Database> old_ones, Guard behind, Guard& ahead) {
-  left_stoppers_ = true;
   for (const Database& database : behind.all_challenged()) place_stoppers(disk_, database.path);
   behind.keep_up(kGrace);
   Status kept = move.keep();
   if (kept && move.finish) move.finish();
   for (const Database& database : behind.all_challenged()) std::ignore = force_stoppers(disk_, database.path);
-  behind.drop();
-  for (Duration left = kPatience; left_stoppers_ && left > 0s; left -= kGrace) {
-    ahead.keep_up(kGrace);
-    const auto stays = [&](const Database& database) {
-      return !lift_stoppers(disk_, top_, database.path).value_or(false);
-    };
-    left_stoppers_ = std::ranges::count_if(old_ones, stays) > 0;
-  }
+  await_lifting(old_ones, std::move(behind), ahead);
   return kept;
+}
+
+Status Gate::pass(const Move& move) {
+  left_stoppers_ = false;
+  Status passed = move_guarded(move);
+  // A bundle of one file has them even if it has not moved.
+  for (const Database& database : std::exchange(unbarred_, {})) {
+    if (!passed && database.path == top_) std::ignore = lift_stoppers(disk_, top_, top_);
+  }
+  return passed;
 }
 
 // A program that the barrier has stopped gets the file that it found, whatever the name means by then. So the name must
 // mean that file again before the program is let through.
-Status Gate::pass(const Move& move) {
-  left_stoppers_ = false;
+Status Gate::move_guarded(const Move& move) {
   KESTREL_TRY(leaving_.refresh());
   std::vector<Database> old_ones = leaving_.list();
   std::vector<Database> new_ones = coming_.list();
@@ -237,7 +195,8 @@ Status Gate::pass(const Move& move) {
   for (int tries = 1;; ++tries) {
     Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), tries == 1 ? 2 * kGrace : kQuiet));
     KESTREL_TRY(judge(behind));
-    for (const Database& database : old_ones) KESTREL_TRY(remove_stoppers(disk_, successor_of(database)));
+    behind.insure(ahead, [&](const Database& next) { return predecessor_of(next); });
+    KESTREL_TRY(stop_unbarred(old_ones, behind));
     if (move.prepare) KESTREL_TRY(move.prepare());
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
     KESTREL_TRY(move.there());
@@ -254,6 +213,9 @@ Status Gate::pass(const Move& move) {
     look_for_straggler({});
     if (late == nullptr && kept) {
       if (move.finish) move.finish();
+      if (unbarred_.empty()) return {};
+      if (unbarred_.front().path == top_) std::ignore = add_stoppers(disk_, top_);  // where its old logs were
+      await_lifting(unbarred_, std::move(behind), ahead);
       return {};
     }
     if (kept && ahead.challenged() != nullptr) return part_programs(move, old_ones, std::move(behind), ahead);

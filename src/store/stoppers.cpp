@@ -71,6 +71,14 @@ Status force_stoppers(disk::FileSystem& disk, const std::string& database) {
   return {};
 }
 
+Status add_stoppers(disk::FileSystem& disk, const std::string& database) {
+  for (const std::string_view suffix : kCompanionSuffixes) {
+    const std::string path = database + std::string(suffix);
+    if (!disk.make_link(path, kTarget) && !disk.stat(path)) KESTREL_TRY(place_folder(disk, path));
+  }
+  return {};
+}
+
 Status remove_stopper(disk::FileSystem& disk, const std::string& path) {
   if (KESTREL_TRY(disk.stat(path)).kind != disk::Kind::folder) return disk.remove(path);
   const std::string name = name_for(path), draft = name + kMark, displaced = disk::join(draft, kDisplaced);

@@ -16,6 +16,8 @@ std::string stopped_by(const std::string& stopper);
 void place_stoppers(disk::FileSystem& disk, const std::string& database);
 // A file that is in the way is kept inside its stopper, and put back when that is removed.
 Status force_stoppers(disk::FileSystem& disk, const std::string& database);
+// Leaves out a name that is taken, and touches no file. So a program may be writing the database.
+Status add_stoppers(disk::FileSystem& disk, const std::string& database);
 Status remove_stopper(disk::FileSystem& disk, const std::string& path);
 // Durably.
 Status remove_stoppers(disk::FileSystem& disk, const std::string& database);

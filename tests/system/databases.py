@@ -72,7 +72,8 @@ class Stayer:
         self.rows.update(self.process.stdout.readline().split())
 
     def close(self):
-        self.process.communicate()
+        if self.process.returncode is None:
+            self.process.communicate()
 
 
 def rows_under(folder):

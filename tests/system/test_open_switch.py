@@ -1,52 +1,23 @@
 """Open bugs of the switch, and of finding a file's writers."""
 
-import os
 import subprocess
 import sys
-from contextlib import closing
 
-import pytest
-from databases import Stayer, make_database, tampered
+from databases import tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
-from mounted import BLIND, WITHOUT_LEASES, mounted
+from mounted import BLIND, mounted
 from test_database_readers import WITHOUT_LOG, reader_of, version_in
 from test_hidden_writers import another_users_old_file
-from test_open_databases import Site, ran_apart
-from test_two_programs import killed_in_the_exchange
+from test_open_databases import Site
+from test_two_programs import has_log, killed_in_the_exchange
 
 
-@known_bug("a kill just after the exchange lets through a program that has found the old database")
-@pytest.mark.parametrize("setting", ["folder", "lone", "signed log"])
-def test_a_program_that_waits_at_the_switch_gets_the_named_file_though_the_peer_is_killed(fleet, setting):
-    site, rows = Site(fleet, setting == "lone"), set()
-    with killed_in_the_exchange(site, rows, ["-wal", "-shm"] if setting == "signed log" else []) as first:
+@known_bug("a kill of all the peer's processes in the exchange lets through a program that has found the old database")
+def test_a_program_that_waits_at_the_switch_begins_no_log_though_the_peer_and_its_heir_are_killed(fleet):
+    site, rows = Site(fleet), set()
+    with killed_in_the_exchange(site, rows, with_children=True) as first:
         first.commit("mine")
         expect(not (rows and has_log(site.database)), "the old file's log lies beside the new one")
-
-
-@known_bug("nothing stops a program that opens a database with no lease just before the exchange")
-@pytest.mark.parametrize("setting", ["too few open files", "no leases"])
-def test_a_database_that_gets_no_lease_is_not_parted_from_its_log(fleet, request, tmp_path, setting):
-    # The run apart ends well only if it has shown the bug.
-    expect(not (setting == "no leases" and ran_apart(request, tmp_path)), "it showed in a process table of its own")
-    for number in range(110):
-        make_database(fleet.folder / f"tree/a{number}")
-    site, rows = Site(fleet, under=WITHOUT_LEASES if setting == "no leases" else ["prlimit", "--nofile=400"]), set()
-    os.chown(site.database, 12345, -1)
-    old = site.database.stat().st_ino
-    with tampered(site.peer, "renameat2", "delay_enter=100s:when=1", site.peer.out / "maps") as entered:
-        site.update()
-        entered()
-        first = Stayer(site.database, rows)
-        first.wait_until_open()
-    with closing(first):
-        wait_until(lambda: site.database.stat().st_ino != old)
-        first.commit("mine")
-        expect(not (rows and has_log(site.database)), "the old file's log lies beside the new one")
-
-
-def has_log(database):
-    return database.with_name(database.name + "-wal").is_file()
 
 
 @known_bug("a reader of a rollback database takes the write-ahead log of its successor for its own")

@@ -1,13 +1,17 @@
 """Two programs that open a database on either side of a switch get different files by one path, and lose no row."""
 
+import os
+import re
+import signal
 import subprocess
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
+from pathlib import Path
 
 import pytest
 from databases import Stayer, make_database, rows_under, tampered
-from harness import KESTREL, kestrel, wait_until
-from mounted import mounted
-from test_open_databases import Site
+from harness import KESTREL, kestrel, snapshot, wait_until
+from mounted import WITHOUT_LEASES, mounted
+from test_open_databases import Site, ran_apart
 
 
 def inode_of(path):
@@ -90,15 +94,46 @@ def test_the_program_that_has_the_old_file_begins_no_log_beside_the_new_one(flee
         assert not list(peer.out.rglob("*.kestrel-stopper"))
 
 
+def has_log(database):
+    return database.with_name(database.name + "-wal").is_file()
+
+
+def waits_at_a_lease(process):
+    return re.search(rf"-> LEASE +BREAKER +WRITE {process.pid} ", Path("/proc/locks").read_text())
+
+
+def check_both_programs(site, first, rows):
+    """`first` has the old file. The peer is running."""
+    second = Stayer(site.database, rows)
+    second.wait_until_open()
+    for turn in range(3):
+        first.commit(f"first{turn}")
+        second.commit(f"second{turn}")
+    assert not any(row.startswith("first") for row in rows), "it has begun a log beside the new file"
+    wait_until(lambda: not site.peer.status()[0]["complete"])
+    assert site.version not in [event["version"] for event in site.peer.events("complete")]
+    first.close()
+    wait_until(lambda: second.commit("late") or "late" in rows)
+    second.close()
+    site.update()
+    assert site.settled_rows() == rows
+    assert site.database.read_bytes() == site.signed.read_bytes()
+    assert not list(site.peer.out.rglob("*.kestrel-stopper"))
+
+
 @contextmanager
-def killed_in_the_exchange(site, rows, companions=()):
+def killed_in_the_exchange(site, rows, companions=(), with_children=False):
     """Gives a program that found the old database just before. The peer has made no further call."""
     old = site.database.stat().st_ino
     with tampered(site.peer, "renameat2", "delay_enter=3s:delay_exit=100s:when=1", site.peer.out / "maps") as entered:
         site.update(companions)
         entered()
         first = Stayer(site.database, rows)
+        wait_until(lambda: waits_at_a_lease(first.process))
         wait_until(lambda: site.database.stat().st_ino != old)
+        for children in Path(f"/proc/{site.peer.process.pid}/task").glob("*/children") if with_children else ():
+            for child in children.read_text().split():
+                os.kill(int(child), signal.SIGKILL)
         site.peer.process.kill()
     site.peer.wait_for_exit()
     first.wait_until_open()
@@ -106,6 +141,52 @@ def killed_in_the_exchange(site, rows, companions=()):
         yield first
     finally:
         first.close()
+
+
+@pytest.mark.parametrize("setting", ["folder", "lone", "signed log"])
+def test_a_kill_in_the_exchange_loses_no_row_with_a_write_ahead_log(fleet, setting):
+    site, rows = Site(fleet, setting == "lone"), set()
+    with killed_in_the_exchange(site, rows, ["-wal", "-shm"] if setting == "signed log" else []) as first:
+        first.commit("mine")
+        assert not rows, "it has begun a log beside the new file"
+        site.start()
+        check_both_programs(site, first, rows)
+
+
+@pytest.mark.parametrize("setting", ["too few open files", "no leases", "lone", "lone with leftover logs"])
+def test_a_database_that_gets_no_lease_is_not_parted_from_its_log(fleet, request, tmp_path, setting):
+    if setting != "too few open files" and ran_apart(request, tmp_path):
+        return
+    for number in range(110):
+        make_database(fleet.folder / f"tree/a{number}")
+    under = ["prlimit", "--nofile=400"] if setting == "too few open files" else WITHOUT_LEASES
+    site, rows = Site(fleet, setting.startswith("lone"), under=under), set()
+    os.chown(site.database, 12345, -1)
+    if setting == "lone with leftover logs":
+        subprocess.run(["sqlite3", "-readonly", site.database, "select * from note"], check=True)
+        assert has_log(site.database)
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_enter=100s:when=1", site.peer.out / "maps") as entered:
+        site.update()
+        entered()
+        first = Stayer(site.database, rows)
+        first.wait_until_open()
+    with closing(first):
+        wait_until(lambda: site.database.stat().st_ino != old and not has_log(site.database))
+        wait_until(site.database.with_name(site.database.name + "-shm").is_symlink)
+        check_both_programs(site, first, rows)
+
+
+def test_a_database_with_no_lease_stays_if_a_signed_file_has_the_name_of_its_log(fleet, request, tmp_path):
+    if ran_apart(request, tmp_path):
+        return
+    site = Site(fleet, under=WITHOUT_LEASES)
+    os.chown(site.database, 12345, -1)
+    site.update(["-wal"])
+    site.wait_until_held(why="cannot tell")
+    site.database.rename(tmp_path / "mine")
+    site.peer.wait_for("complete", version=2)
+    assert snapshot(site.peer.out / "maps") == snapshot(site.top)
 
 
 def test_a_kill_in_the_exchange_loses_no_row_with_a_rollback_journal(fleet):
