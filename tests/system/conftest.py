@@ -2,7 +2,13 @@
 
 import pytest
 from harness import Fleet
-from namespaces import Lab
+from namespaces import Lab, withdraw_from_the_machine
+
+
+@pytest.fixture(scope="session", autouse=True)
+def mounts_and_ports_of_the_worker():
+    """Tests that run side by side must not copy, hold or sync each other's mounts, or take each other's ports."""
+    withdraw_from_the_machine()
 
 
 @pytest.fixture(autouse=True)

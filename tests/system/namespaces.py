@@ -1,11 +1,21 @@
 """Network namespaces that are wired only to each other: none has a way to this machine's networks."""
 
+import ctypes
 import os
 import shutil
 import subprocess
 
 import pytest
 from harness import wait_until
+
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+
+
+def withdraw_from_the_machine():
+    """Gives this thread, and all that it starts, mounts and a loopback of their own, if it has the privilege."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0:
+        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 class Namespace:
@@ -15,7 +25,7 @@ class Namespace:
         self._holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
         self.pid = self._holder.pid
         self._path = f"/proc/{self._holder.pid}/ns/net"
-        wait_until(lambda: os.readlink(self._path) != os.readlink("/proc/self/ns/net"), "a new namespace")
+        wait_until(lambda: os.readlink(self._path) != os.readlink("/proc/thread-self/ns/net"), "a new namespace")
         self.enter = ["nsenter", f"--net={self._path}"]
         self.ip("link set lo up")
 
