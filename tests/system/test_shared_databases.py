@@ -1,6 +1,5 @@
 """SQLite keeps a log for each name of a database, so no database may have two."""
 
-import os
 import sqlite3
 from contextlib import closing
 
@@ -44,8 +43,8 @@ def test_a_shared_file_that_is_set_aside_with_a_log_is_parted_from_the_installed
     for _ in range(2):
         update_another_file(site)
     installed = site.peer.out / "maps/secret"
-    [old] = [path for path in site.peer.out.glob(".kestrel/*.old/secret") if os.path.samefile(path, installed)]
-    write_random(old.with_name("secret-wal"), 5000)
+    [old] = wait_until(lambda: [it for it in site.peer.out.glob(".kestrel/*.old/secret") if it.samefile(installed)])
+    write_random(fleet.folder / "log", 5000).rename(old.with_name("secret-wal"))  # as if begun before its stopper
     [log] = wait_until(lambda: list(site.peer.out.glob("_aside/*/secret-wal")))
     site.peer.stop()
     installed.write_bytes(b"later work")
