@@ -162,6 +162,7 @@ class HollowStorage final : public Storage {
   void handle(Time /*now*/, const FallBack& /*request*/) {}
   void handle(Time /*now*/, const Remember& /*request*/) {}
   void handle(Time /*now*/, const ServeFrom& /*request*/) {}
+  void handle(Time /*now*/, const ReadAgain& /*request*/) {}
   void handle(Time /*now*/, const Pin& /*request*/) {}
   void handle(Time /*now*/, const SavePagePackets& /*request*/) {}
   void handle(Time /*now*/, const DiscardPackets& request) {

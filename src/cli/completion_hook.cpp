@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "bundle/target.hpp"
+#include "cli/peer_word.hpp"
 #include "cli/text.hpp"
 #include "host/boot.hpp"
 #include "host/child.hpp"
@@ -93,7 +94,9 @@ void CompletionHook::on_tick(Time now, const std::vector<node::BundleStatus>& bu
 void CompletionHook::add_job(const bundle::SignedHead& head, const std::string& path) {
   jobs_.erase(head->name);
   if (head->withdrawn) return;
-  const auto job = std::make_shared<Job>(Job{.head = head, .path = path, .copy = {disk_, state_, head, sleep_for}});
+  const release::OnFlaws on_flaws = std::bind_front(tell_peer_of_flaws, state_, head.id());
+  const auto job =
+      std::make_shared<Job>(Job{.head = head, .path = path, .copy = {disk_, state_, head, sleep_for, on_flaws}});
   jobs_.emplace(head->name, job);
   worker_.post([this, job] { take_turn(*job); });
 }

@@ -28,4 +28,11 @@ std::vector<store::PeerWord> ask_peer(const std::string& state) {
   return words;
 }
 
+void tell_peer_of_flaws(const std::string& state, const bundle::VersionId& version,
+                        std::vector<std::uint32_t> segments) {
+  constexpr std::size_t kVarintBytesMax = 5, kHeaderBytesMax = 64;
+  segments.resize(std::min(segments.size(), (host::control::kRequestBytesMax - kHeaderBytesMax) / kVarintBytesMax));
+  std::ignore = host::control::ask(state, host::control::ReadAgain{version, std::move(segments)}, kPatience);
+}
+
 }  // namespace kestrel::cli

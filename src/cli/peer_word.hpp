@@ -8,4 +8,8 @@ namespace kestrel::cli {
 // Empty if no peer runs there, or it does not answer.
 std::vector<store::PeerWord> ask_peer(const std::string& state);
 
+// Has that peer read these segments of a version again, since nothing else may show it that they are wrong.
+void tell_peer_of_flaws(const std::string& state, const bundle::VersionId& version,
+                        std::vector<std::uint32_t> segments);
+
 }  // namespace kestrel::cli

@@ -40,7 +40,7 @@ void show(Screen& screen, const release::Verdict& verdict) {
                             verdict.ok() ? "is good" : "FAILED", outcome));
   if (verdict.faults() > 0) {
     screen.say(
-        "A peer repairs its installed copy when it starts. Published and seed "
+        "A peer repairs its installed copy, or does so when it starts. Published and seed "
         "files it never changes: put those right, or publish again.");
   }
 }
@@ -65,6 +65,7 @@ class Verify final : public Command {
     request_.parallel = host::parallel_for;
     request_.progress = screen.progress_bar("Checking");
     request_.pause = [](Duration pause) { std::this_thread::sleep_for(pause); };
+    request_.on_flaws = std::bind_front(tell_peer_of_flaws, request_.state);
     host::PosixFileSystem disk;
     const auto verdicts = release::verify(disk, request_);
     if (!verdicts && verdicts.error().kind == Error::Kind::not_found && disk.stat(request_.state)) {

@@ -29,6 +29,12 @@ CheckReadable read_check(Reader& in) {
   return check;
 }
 
+ReadAgain read_again(Reader& in) {
+  ReadAgain again{in.array<sizeof(bundle::VersionId)>()};
+  for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) again.segments.push_back(in.varint32());
+  return again;
+}
+
 PeerStatus read_status(Reader& in) {
   PeerStatus status{in.varint32()};
   for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
@@ -62,6 +68,11 @@ Bytes encode_request(const Request& request) {
                           out.sized(as_bytes(exchange.name));
                           out.sized(bundle::encode_repeats(exchange.own));
                         },
+                        [&](const ReadAgain& again) {
+                          out.raw(again.version);
+                          out.varint(again.segments.size());
+                          for (const std::uint32_t segment : again.segments) out.varint(segment);
+                        },
                         [&](const CheckReadable& check) {
                           out.sized(as_bytes(check.top));
                           out.varint(check.items.size());
@@ -90,6 +101,9 @@ Result<Request> parse_request(ByteView bytes) {
       break;
     case kPlace<ExchangeRepeats, Request>:
       request = ExchangeRepeats{read_text(in), bundle::parse_repeats(in.sized())};
+      break;
+    case kPlace<ReadAgain, Request>:
+      request = read_again(in);
       break;
     default:
       return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");

@@ -41,7 +41,13 @@ struct ExchangeRepeats {
   std::vector<bundle::Repeat> own;
   bool operator==(const ExchangeRepeats&) const = default;
 };
-using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats>;
+// These segments were wrong when the command read them. Answered by Done, before the store has read them.
+struct ReadAgain {
+  bundle::VersionId version{};
+  std::vector<std::uint32_t> segments;
+  bool operator==(const ReadAgain&) const = default;
+};
+using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain>;
 
 // Any user may ask for the status. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) { return std::holds_alternative<AskStatus>(request); }

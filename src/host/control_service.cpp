@@ -38,6 +38,12 @@ Answer serve_from(const ServeFrom& move, const std::function<void(store::Request
   return Done{};
 }
 
+Answer read_again(const ReadAgain& again, const std::function<void(store::Request)>& submit, node::Node& /*node*/,
+                  Time /*now*/) {
+  submit(store::ReadAgain{again.version, again.segments});
+  return Done{};
+}
+
 Answer exchange_repeats(const ExchangeRepeats& exchange, node::Node& node, Time now) {
   for (const bundle::Repeat& repeat : exchange.own) node.add_repeat(repeat);
   KnownRepeats known{node.status(now).repeats};
@@ -67,6 +73,7 @@ Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)
         Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
                    [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
                    [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
+                   [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },
                    [](const CheckReadable& check) { return check_readable(check); }},
         request);
   };

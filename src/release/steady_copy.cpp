@@ -38,13 +38,14 @@ Status SteadyCopy::prove(const std::string& top, const bundle::Index& index) {
   for (int reads = 0; now != proven_; ++reads) {
     proven_.reset();
     if (reads == kReadsMax) return failure(Error::Kind::busy, "{} keeps being changed", bundle::shown(top));
-    KESTREL_TRY(as_status(compare(disk_, top, index, {}, {}, pause_)));
+    KESTREL_TRY(as_status(compare(disk_, top, index, {}, {}, pause_, on_flaws_)));
     proven_ = std::exchange(now, marks(top, index.tree));
   }
   return as_status(compare_names(disk_, top, index));
 }
 
 Status SteadyCopy::prove(const std::string& top) {
+  proven_.reset();  // decay leaves no mark
   return prove(top, KESTREL_TRY(store::read_index(disk_, state_, head_)));
 }
 

@@ -7,10 +7,14 @@ namespace kestrel::release {
 
 class SteadyCopy {
  public:
-  SteadyCopy(disk::FileSystem& disk, std::string state, bundle::SignedHead head, Pause pause)
-      : disk_(disk), state_(std::move(state)), head_(std::move(head)), pause_(std::move(pause)) {}
+  SteadyCopy(disk::FileSystem& disk, std::string state, bundle::SignedHead head, Pause pause, OnFlaws on_flaws)
+      : disk_(disk),
+        state_(std::move(state)),
+        head_(std::move(head)),
+        pause_(std::move(pause)),
+        on_flaws_(std::move(on_flaws)) {}
 
-  // Reads every byte at `top`, unless its files are just as they were at the last success. An extra file is no fault.
+  // Reads every byte at `top`. An extra file is no fault.
   Status prove(const std::string& top);
   // Fails if a file has been written since then, even with the right bytes.
   Status check_unchanged(const std::string& top);
@@ -29,6 +33,7 @@ class SteadyCopy {
   std::string state_;
   bundle::SignedHead head_;
   Pause pause_;
+  OnFlaws on_flaws_;
   std::optional<Marks> proven_;
 };
 

@@ -10,10 +10,12 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "release/select.hpp"
+#include "store/eviction.hpp"
 #include "store/lone_logs.hpp"
 #include "store/paths.hpp"
 #include "store/read_back.hpp"
 #include "store/report.hpp"
+#include "store/versions.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -76,6 +78,8 @@ class Comparison {
     for (std::uint32_t segment = first; checks && segment < end; ++segment) note(segment, (*checks)[segment - first]);
   }
 
+  [[nodiscard]] const std::vector<std::uint32_t>& flawed() const { return flawed_; }
+
   std::vector<Difference> take() {
     for (auto& [entry, reason] : unchecked_) note(entry, Difference::Kind::unchecked, std::move(reason));
     for (const std::uint32_t entry : doubtful_) note(entry, Difference::Kind::doubtful, "it may differ");
@@ -86,6 +90,7 @@ class Comparison {
  private:
   void note(std::uint32_t segment, const store::SegmentCheck& check) {
     if (!check.flaws.empty()) {
+      flawed_.push_back(segment);
       for (const std::uint32_t entry : bundle::doubtful_entries(index_, segment)) doubtful_.insert(entry);
     }
     for (const store::Flaw& flaw : check.flaws) {
@@ -149,7 +154,20 @@ class Comparison {
   std::vector<Difference> differences_;
   std::map<std::uint32_t, std::string> unchecked_;  // by entry
   std::set<std::uint32_t> doubtful_;
+  std::vector<std::uint32_t> flawed_;  // segments
 };
+
+// As from a backup. Whatever else has taken the name since the withdrawal is the user's own.
+bool has_come_back(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status) {
+  if (!status.withdrawn) return false;
+  const bundle::SignedHead& head = status.withdrawn->head;
+  const std::string path = request.out.empty() ? status.withdrawn->path : disk::join(request.out, head->name);
+  const auto top = disk.stat(path);
+  if (!top || top->kind == disk::Kind::link || !store::is_listed(disk, path).value_or(true)) return false;
+  const auto ledger = store::read_ledger(disk, request.state, to_hex(head.id()));
+  const auto index = store::read_index(disk, request.state, head);
+  return !ledger || !index || store::is_copy_of(disk, path, *ledger, *index, false);
+}
 
 // Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come
 // in between, and the comparison is void.
@@ -161,9 +179,12 @@ struct Subject {
 
   Subject(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status)
       : newest(status.newest), version(newest.place == Place::staged ? status.installed : newest) {
+    if (newest.head->withdrawn && newest.complete) newest.complete = !has_come_back(disk, request, status);
     if (!version || newest.head->withdrawn) return;
-    const bool moved = version->place == Place::installed && !request.out.empty();
-    path = moved ? disk::join(request.out, version->head->name) : version->path;
+    // Programs read what has the name in the output folder, even if the peer serves the version from elsewhere.
+    const std::string in_out = disk::join(request.out, version->head->name);
+    const bool moved = !request.out.empty() && (version->place == Place::installed || disk.stat(in_out));
+    path = moved ? in_out : version->path;
     if (const auto top = disk.stat(path)) inode = top->inode;
   }
 
@@ -222,7 +243,9 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   }
   bool unchecked = false;
   std::vector<std::string> doubtful;
-  for (Difference& found : compare(disk, verdict.path, *index, request.parallel, request.progress, request.pause)) {
+  const OnFlaws on_flaws = request.on_flaws ? std::bind_front(request.on_flaws, head.id()) : OnFlaws{};
+  for (Difference& found :
+       compare(disk, verdict.path, *index, request.parallel, request.progress, request.pause, on_flaws)) {
     if (found.kind == Difference::Kind::unchecked) {
       if (!std::exchange(unchecked, true)) add_problem(verdict, "not every byte could be checked: " + found.detail);
     } else if (found.kind == Difference::Kind::doubtful) {
@@ -270,7 +293,7 @@ std::string_view to_string(Difference::Kind kind) {
 
 std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                 const bundle::ParallelFor& parallel, const bundle::OnProgress& progress,
-                                const Pause& pause) {
+                                const Pause& pause, const OnFlaws& on_flaws) {
   Comparison comparison(disk, top, index);
   comparison.check_names();
   const auto segments = static_cast<std::uint32_t>(index.segments.size());
@@ -284,6 +307,7 @@ std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, 
     });
     if (progress) progress(index.segments[bounds.back() - 1].end(), index.tree.total_bytes());
   }
+  if (on_flaws && !comparison.flawed().empty()) on_flaws(comparison.flawed());
   return comparison.take();
 }
 

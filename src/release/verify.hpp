@@ -1,4 +1,4 @@
-// Reads every byte of this machine's bundles again. Changes nothing, and is safe while a peer runs.
+// Reads every byte of this machine's bundles again. Writes nothing, and is safe while a peer runs.
 #pragma once
 
 #include "base/time.hpp"
@@ -26,10 +26,13 @@ std::string_view to_string(Difference::Kind kind);
 // Waits for that long. If it is empty, nothing is waited for.
 using Pause = std::function<void(Duration)>;
 
+// Is told which segments had wrong content, if any had.
+using OnFlaws = std::function<void(std::vector<std::uint32_t>)>;
+
 // In order of path. A missing or extra folder is named, and its contents are not.
 std::vector<Difference> compare(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                 const bundle::ParallelFor& parallel = {}, const bundle::OnProgress& progress = {},
-                                const Pause& pause = {});
+                                const Pause& pause = {}, const OnFlaws& on_flaws = {});
 
 // The same for names, kinds, sizes and databases' logs alone. It reads no content.
 std::vector<Difference> compare_names(disk::FileSystem& disk, const std::string& top, const bundle::Index& index);
@@ -42,6 +45,7 @@ struct VerifyRequest {
   bundle::ParallelFor parallel;
   bundle::OnProgress progress;  // starts again for each bundle
   Pause pause;
+  std::function<void(const bundle::VersionId&, std::vector<std::uint32_t>)> on_flaws;
   std::vector<store::PeerWord> words;
 };
 

@@ -15,10 +15,15 @@ constexpr Duration kLookEvery = 2s;
 constexpr Duration kClearedFor = 1min;  // a change deep in a tree does not show at its top
 constexpr std::size_t kFilesTriedMax = 1000, kSegmentsTriedMax = 16;
 
-// Whether the tree at `path` is a copy of that version, however it has been edited since. With
-// `later_exists`, files that the store has dated otherwise show a later version, whose record is lost.
-bool holds(disk::FileSystem& disk, const std::string& path, const Ledger& ledger, const bundle::Index& index,
-           bool later_exists) {
+Config with_out(Config config, const std::string& out) {
+  config.out = out;
+  return config;
+}
+
+}  // namespace
+
+bool is_copy_of(disk::FileSystem& disk, const std::string& path, const Ledger& ledger, const bundle::Index& index,
+                bool later_exists) {
   const std::vector<bundle::Entry>& entries = index.tree.entries();
   bool dated_otherwise = false;
   for (std::uint32_t at = 0; at < entries.size(); at += entries.size() / kFilesTriedMax + 1) {
@@ -34,13 +39,6 @@ bool holds(disk::FileSystem& disk, const std::string& path, const Ledger& ledger
   }
   return false;
 }
-
-Config with_out(Config config, const std::string& out) {
-  config.out = out;
-  return config;
-}
-
-}  // namespace
 
 Result<bool> is_listed(disk::FileSystem& disk, const std::string& path) {
   if (!KESTREL_TRY(exists(disk, path))) return false;
@@ -100,7 +98,7 @@ Result<bool> Eviction::is_there(Time now, const Suspect& suspect, const Ledger& 
   if (top->kind != disk::Kind::link && context_.originals.in_the_way(path, false) != path &&
       KESTREL_TRY(is_listed(context_.disk, path))) {
     const auto index = history_.index_of(ledger);
-    if (!index || holds(context_.disk, path, ledger, *index, !target.head->withdrawn)) return true;
+    if (!index || is_copy_of(context_.disk, path, ledger, *index, !target.head->withdrawn)) return true;
   }
   cleared = {Proof::digest(*top), now + kClearedFor};
   return false;

@@ -34,6 +34,11 @@ struct ServeFrom {
   bundle::SignedHead head;
   std::string path;
 };
+// Another reader has found these segments wrong, so read them again.
+struct ReadAgain {
+  VersionId version;
+  std::vector<std::uint32_t> segments;
+};
 // Neighbours are fetching this version, so keep serving it if it is replaced. Or they no longer are.
 struct Pin {
   VersionId version;
@@ -95,7 +100,7 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, Pin, PutPage, PutSegment, SavePackets,
+using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, ReadAgain, Pin, PutPage, PutSegment, SavePackets,
                              SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
 
 // ---- Notices ----

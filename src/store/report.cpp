@@ -61,8 +61,8 @@ void add_word(Versions& versions, const crypto::PublicKey& publisher, const Peer
 // version is as good as staged.
 void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle, bool running) {
   VersionStatus& newest = bundle.newest;
-  const std::string& older = bundle.installed ? bundle.installed->path : bundle.withdrawn_path;
-  if (older.empty() || newest.place == Place::staged || newest.path == older || !disk.stat(older)) return;
+  const std::optional<VersionStatus>& older = bundle.installed ? bundle.installed : bundle.withdrawn;
+  if (!older || newest.place == Place::staged || newest.path == older->path || !disk.stat(older->path)) return;
   newest.place = Place::staged;
   newest.origin = std::exchange(newest.path, "");
   newest.complete = false;

@@ -61,6 +61,14 @@ std::shared_ptr<Location> Server::find(const VersionId& version) {
   return found == locations_.end() ? nullptr : found->second;
 }
 
+void Server::doubt(const ReadAgain& request) {
+  const std::shared_ptr<Location> location = find(request.version);
+  const std::scoped_lock lock(mutex_);
+  for (const std::uint32_t segment : request.segments) {
+    if (location && segment < location->index->segments.size()) doubts_.push_back({request.version, segment});
+  }
+}
+
 std::vector<Server::Doubt> Server::take_doubts() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(doubts_, {});

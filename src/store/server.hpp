@@ -47,6 +47,7 @@ class Server {
   void answer(const ReadPage& request);
   // A segment's plain bytes, which have passed their hash, or null.
   SharedBytes read(Location& location, std::uint32_t segment);
+  void doubt(const ReadAgain& request);
   // The segments that failed a read since the last call, for the work lane to look into.
   std::vector<Doubt> take_doubts();
 

@@ -31,7 +31,7 @@ struct BundleStatus {
   VersionStatus newest;
   std::optional<VersionStatus> installed;  // an older version that is still the one in the output folder
   std::optional<VersionStatus> fetching;   // an older version that is fetched while the newest is waiting
-  std::string withdrawn_path;              // where a version that is now withdrawn was installed, if no later one is
+  std::optional<VersionStatus> withdrawn;  // one that was installed and is now withdrawn, if no later one is installed
   std::string out;                         // the output folder, if any version was meant for one
 };
 

@@ -39,7 +39,7 @@ std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
       known = bundles.insert(known, {.newest = version});
     } else if (installed && known->newest.place != Place::installed && !known->installed) {
       if (std::ranges::none_of(ledgers, withdraws)) known->installed = version;
-      if (!known->installed && known->withdrawn_path.empty()) known->withdrawn_path = version.path;
+      if (!known->installed && !known->withdrawn) known->withdrawn = version;
     } else if (staged && !version.waiting && known->newest.waiting && !known->installed && !known->fetching) {
       known->fetching = version;
     }
