@@ -18,3 +18,21 @@ the fix. `test_a_fleet_with_two_publishers_confirms` guards the true 0.
 
 **Cost.** A publisher with a first contact that is off confirms nothing in its first 15 s. Where several machines publish, a laptop that has first contacts
 needs one of them to be up.
+
+## With no first contacts
+
+**Found by** reading that fix. Three wrong zeros were left, and each showed on real peers: a laptop with no first contacts beside such a publisher, that
+publisher itself, and a laptop behind a relay that was cut off together with it.
+
+**Cause.** A peer with no first contacts was a source for the whole list, and one date stood for all the publishers.
+
+**Fix.** A testimony dates each head by its own publisher's word, and a peer adds up what its neighbours say. A peer with no first contacts is a source
+only if it is somebody's first contact. The exception for a publisher of some heads is deleted.
+
+**Tests.** In `test_exits.py`, `..._does_not_vouch_for_another_without_first_contacts` and `test_a_relay_that_is_cut_off_with_the_publisher_of_one_bundle_...`
+fail without the fix. `test_two_publishers_confirm_together_in_a_fleet_without_first_contacts` guards the true 0.
+
+**Cost.** With no first contacts, 0 needs the publisher of every bundle to be up. If one has left for good, publish its bundle again from another machine.
+
+**Not changed.** A publisher that is cut off while its successor signs a version still confirms its own, and so does a relay that is on its own list of
+first contacts. Each sees just what it sees when nobody else has signed and the others are off, where the documents promise 0.

@@ -6,7 +6,7 @@ namespace kestrel::census {
 namespace {
 
 constexpr std::uint8_t kVersion = 2;
-constexpr unsigned kCutOffBit = 1, kDatedBit = 2;  // of a testimony
+constexpr unsigned kCutOffBit = 1, kDatedBit = 2, kRunsBit = 4;  // of a testimony
 constexpr std::uint32_t kCostMax = 1 << 16;
 static_assert(kReportHeaderBytesMax + kRecordOverheadBytesMax + kCardBytesMax + kPulseBytesMax <=
               link::kMessageBytesMax);
@@ -92,13 +92,22 @@ ListPage read_list_page(Reader& in) {
   return page;
 }
 
+void write_age(Writer& out, std::optional<std::uint32_t> age) { out.varint(age ? *age + 1ULL : 0); }
+
 void write_testimony(Writer& out, const Testimony& testimony) {
   testimony.digest.write(out);
   for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning}) out.u8(flag ? 1 : 0);
-  out.u8((testimony.cut_off ? kCutOffBit : 0) | (testimony.dates ? kDatedBit : 0));
-  if (const auto& dates = testimony.dates) {
+  const auto& dates = testimony.dates;
+  const bool has_runs = dates && dates->publishers.size() > 1;
+  out.u8((testimony.cut_off ? kCutOffBit : 0) | (dates ? kDatedBit : 0) | (has_runs ? kRunsBit : 0));
+  if (dates) {
     out.varint(dates->stamp);
-    for (const auto age : {dates->source_age_ms, dates->publisher_age_ms}) out.varint(age ? *age + 1ULL : 0);
+    write_age(out, dates->source_age_ms);
+    if (has_runs) out.varint(dates->publishers.size() - 1);
+    for (const auto& [first, age] : dates->publishers) {
+      if (first > 0) out.varint(first);
+      write_age(out, age);
+    }
   }
   for (const link::Address& backer : testimony.backers) backer.write(out);
 }
@@ -108,11 +117,23 @@ std::optional<std::uint32_t> read_age(Reader& in) {
   return age_and_one > 0 ? std::optional(age_and_one - 1) : std::nullopt;
 }
 
+Testimony::Dates read_dates(Reader& in, bool has_runs) {
+  Testimony::Dates dates{in.varint(), read_age(in)};
+  std::uint64_t more = has_runs ? in.varint(kRunsMax - 1) : 0;
+  dates.publishers = {{0, read_age(in)}};
+  for (; more > 0; --more) {
+    const Testimony::Dates::Run run{in.varint32(), read_age(in)};
+    if (run.first <= dates.publishers.back().first) in.fail();
+    dates.publishers.push_back(run);
+  }
+  return dates;
+}
+
 Testimony read_testimony(Reader& in) {
   Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
-  const std::uint64_t flags = in.varint(kCutOffBit | kDatedBit);
+  const std::uint64_t flags = in.varint(kCutOffBit | kDatedBit | kRunsBit);
   testimony.cut_off = (flags & kCutOffBit) != 0;
-  if ((flags & kDatedBit) != 0) testimony.dates = {in.varint(), read_age(in), read_age(in)};
+  if ((flags & kDatedBit) != 0) testimony.dates = read_dates(in, (flags & kRunsBit) != 0);
   while (in.left() > 0 && testimony.backers.size() < kBackersMax) testimony.backers.push_back(link::Address::read(in));
   return testimony;
 }

@@ -99,8 +99,15 @@ struct Question {
 struct Testimony {
   // How long ago a source had just this list, if one is known to have had it. See witnesses.hpp.
   struct Dates {
+    // The same of the publishers of the heads from this place in the list, up to the next run.
+    struct Run {
+      std::uint32_t first = 0;
+      std::optional<std::uint32_t> age_ms;
+    };
+
     std::uint64_t stamp = 0;
-    std::optional<std::uint32_t> source_age_ms, publisher_age_ms;
+    std::optional<std::uint32_t> source_age_ms;
+    std::vector<Run> publishers{1};  // in order, from place 0
   };
 
   ListDigest digest;
@@ -133,7 +140,7 @@ struct Bearing {
 using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,
                              Question, Testimony, HeadRequest, HeadReply, Bearing, Handover, Refusal>;
 
-constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4;
+constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4, kRunsMax = 96;
 
 constexpr std::uint32_t kAckWindow = 32;
 constexpr std::size_t kReportHeaderBytesMax = 24;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -58,7 +59,7 @@ struct PeerStatus {
   // Not on the card.
   SharedList list;                                                   // the one that has this digest, where it is known
   bool publisher = false;                                            // one of those heads was published on this machine
-  bool shares_publishing = false;                                    // and another was not
+  std::set<std::string> published_elsewhere;                         // the names of the others
   std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 
   [[nodiscard]] bool all_ready() const {
@@ -77,7 +78,7 @@ struct PeerStatus {
 enum class Currency : std::uint8_t {
   unknown,    // no witness is in reach
   awaited,    // one is, or a neighbour knows more, and heads or an answer are on their way
-  own_word,   // it has nobody to ask, and is a witness itself, as a publisher
+  own_word,   // it has nobody to ask, and is a witness itself, as the publisher of all
   confirmed,  // since it started, it has known all that a witness knew
 };
 

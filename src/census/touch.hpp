@@ -33,6 +33,8 @@ class Touch {
   [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
   [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !in_touch(); }
   [[nodiscard]] bool has_nobody_to_ask() const { return last_contact_ || !has_contacts_; }
+  // It is a first contact of some peer, and has nobody further to ask.
+  [[nodiscard]] bool is_last_contact() const { return last_contact_; }
   [[nodiscard]] const std::vector<link::Address>& contacts() const { return contacts_; }
   // Its address as a first contact. The connection may go to another, such as the one on its LAN.
   [[nodiscard]] std::optional<link::Address> as_contact(link::ConnectionId connection) const;
@@ -41,6 +43,7 @@ class Touch {
   [[nodiscard]] std::vector<link::ConnectionId> nearer() const;
   [[nodiscard]] std::vector<link::ConnectionId> connected_contacts() const;
   [[nodiscard]] bool is_anchor() const { return anchor_; }
+  [[nodiscard]] bool is_anchor(link::ConnectionId connection) const { return known_.at(connection).hops == 0; }
   [[nodiscard]] bool has_nearer() const { return !anchor_ && in_touch(); }
 
  private:

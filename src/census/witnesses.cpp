@@ -1,5 +1,7 @@
 #include "census/witnesses.hpp"
 
+#include <ranges>
+
 namespace kestrel::census {
 namespace {
 
@@ -10,9 +12,23 @@ constexpr std::size_t kWaysAskedMax = 3;
 constexpr int kAsksPerAnswer = 8;  // a neighbour that leaves so many unanswered is not waited for
 constexpr std::size_t kAttestedMax = 4096;
 
+Time earliest(std::span<const Time> times) { return times.empty() ? kLongAgo : std::ranges::min(times); }
+
 std::optional<std::uint32_t> age_ms(Time now, Time at) {
   if (now - at > 1h) return std::nullopt;
   return static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(now - at).count());
+}
+
+// The last run takes in all that have no room, with the earliest of their times.
+std::vector<Testimony::Dates::Run> runs_of(Time now, std::span<const Time> times) {
+  std::vector<Testimony::Dates::Run> runs;
+  for (std::uint32_t place = 0; place < times.size() && runs.size() < kRunsMax; ++place) {
+    if (place > 0 && times[place] == times[place - 1]) continue;
+    const bool is_last = runs.size() + 1 == kRunsMax;
+    runs.push_back({place, age_ms(now, is_last ? earliest(times.subspan(place)) : times[place])});
+  }
+  if (runs.empty()) runs.emplace_back();
+  return runs;
 }
 
 }  // namespace
@@ -20,16 +36,18 @@ std::optional<std::uint32_t> age_ms(Time now, Time at) {
 void Witnesses::set_own(const PeerStatus& status) {
   const bool was_complete = complete_;
   own_ = status.digest;
-  own_bundles_ = status.list ? status.list->heads().size() : 0;
+  published_here_.clear();
+  for (const ListedHead& head : status.list ? std::span(status.list->heads()) : std::span<const ListedHead>{})
+    published_here_.push_back(status.publisher && !status.published_elsewhere.contains(head.bundle));
   publisher_ = status.publisher;
-  sole_publisher_ = status.publisher && !status.shares_publishing;
-  complete_ = own_bundles_ > 0 && std::ranges::all_of(status.holdings, &Holding::verified);
+  sole_publisher_ = status.publisher && status.published_elsewhere.empty();
+  complete_ = !published_here_.empty() && std::ranges::all_of(status.holdings, &Holding::verified);
   confirmed_ |= attested_.contains(own_.hash);
   if (complete_ && !was_complete) asked_at_ = kLongAgo;
 }
 
 void Witnesses::on_connected(link::ConnectionId connection) {
-  known_[connection] = {.met_blank = own_bundles_ == 0 && role_.stored_bundles == 0};
+  known_[connection] = {.met_blank = published_here_.empty() && role_.stored_bundles == 0};
   if (touch_.is_contact(connection)) asked_at_ = kLongAgo;
 }
 
@@ -43,7 +61,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
   Testimony testimony{.digest = own_,
                       .publisher = sole_publisher_,
                       .met_blank = asker != known_.end() && asker->second.met_blank,
-                      .learning = own_bundles_ < role_.stored_bundles,
+                      .learning = published_here_.size() < role_.stored_bundles,
                       .cut_off = touch_.may_have_missed_news()};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
@@ -71,17 +89,28 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
 
 // A peer that is itself asking is no source, or its neighbours would only hand its own word back.
 Testimony::Dates Witnesses::dates(Time now, std::uint64_t stamp) const {
-  if (sole_publisher_) return {stamp, 0, 0};
-  Time source_at = touch_.has_nobody_to_ask() && (publisher_ || !role_.enquires) ? now : kLongAgo,
-       publisher_at = kLongAgo;
+  if (sole_publisher_) return {stamp, 0, {{0, 0}}};
+  const std::vector<Time> publishers = publishers_at(now);
+  Time source_at = touch_.is_last_contact() && (publisher_ || !role_.enquires) ? now : earliest(publishers);
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   for (const auto& [connection, known] : known_) {
     if (!known.word || known.word->learning || known.word->digest != own_) continue;
-    publisher_at = std::max(publisher_at, known.publisher_at);
-    if (known.word->publisher || touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
+    if (touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
       source_at = std::max(source_at, known.source_at);
   }
-  return {stamp, age_ms(now, source_at), age_ms(now, publisher_ ? std::max(source_at, publisher_at) : publisher_at)};
+  return {stamp, age_ms(now, source_at), runs_of(now, publishers)};
+}
+
+std::vector<Time> Witnesses::publishers_at(Time now) const {
+  std::vector<Time> times;
+  times.reserve(published_here_.size());
+  for (const bool here : published_here_) times.push_back(here ? now : kLongAgo);
+  for (const auto& [connection, known] : known_) {
+    if (!known.word || known.word->learning || known.word->digest != own_) continue;
+    for (std::uint32_t place = 0; place < times.size(); ++place)
+      times[place] = std::max(times[place], std::prev(known.publishers_at.upper_bound(place))->second);
+  }
+  return times;
 }
 
 void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony) {
@@ -94,15 +123,20 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
     const Time asked_at = started_at_ + std::chrono::milliseconds(dates->stamp);
     const auto date_of = [&](auto age) { return age ? asked_at - std::chrono::milliseconds(*age) : kLongAgo; };
     known.source_at = date_of(dates->source_age_ms);
-    known.publisher_at = date_of(dates->publisher_age_ms);
+    known.publishers_at.clear();
+    for (const auto& [first, age] : dates->publishers) known.publishers_at[first] = date_of(age);
   } else {
     if (known.word && known.word->dates) return;
-    known.source_at = known.publisher_at =
-        testimony.publisher ? std::max(neighbours_.added_at(from), now - patience(from)) : kLongAgo;
+    known.source_at = testimony.publisher ? std::max(neighbours_.added_at(from), now - patience(from)) : kLongAgo;
+    known.publishers_at = {{0, known.source_at}};
   }
   known.word = testimony;
   known.word_at = now;
-  const Time vouched_at = role_.has_contacts ? known.source_at : known.publisher_at;
+  const auto [oldest, latest] = std::ranges::minmax(std::views::values(known.publishers_at));
+  // Other neighbours, or this peer itself, may have the word of the publishers that this one lacks.
+  const bool adds_up = oldest < latest && testimony.digest == own_;
+  known.all_publishers_at = adds_up ? earliest(publishers_at(now)) : oldest;
+  const Time vouched_at = role_.has_contacts ? known.source_at : known.all_publishers_at;
   if (!role_.enquires || !is_witness(from, known, testimony) || vouched_at < started_at_) return;
   if (attested_.size() == kAttestedMax) attested_.clear();
   attested_.insert(testimony.digest.hash);
@@ -121,7 +155,8 @@ Time Witnesses::poll(Time now) {
   asked_at_ = now;
   for (const auto& [connection, known] : known_) {
     const bool for_itself = role_.enquires && (complete_ || (attested_.empty() && touch_.is_contact(connection)));
-    if (for_itself || (relays && touch_.is_contact(connection))) ask(now, connection, for_itself);
+    const bool may_publish = now < relays_until_ && !sole_publisher_ && touch_.is_anchor(connection);
+    if (for_itself || may_publish || (relays && touch_.is_contact(connection))) ask(now, connection, for_itself);
   }
   if (checks) check_way(now);
   return now + kAskEvery;
@@ -180,7 +215,7 @@ Currency Witnesses::currency(Time now) const {
   }
   if (confirmed_) return Currency::confirmed;
   if (awaited) return Currency::awaited;
-  return publisher_ && !role_.has_contacts ? Currency::own_word : Currency::unknown;
+  return sole_publisher_ && !role_.has_contacts ? Currency::own_word : Currency::unknown;
 }
 
 bool Witnesses::stands_for_contact(link::ConnectionId connection) const {
@@ -190,7 +225,7 @@ bool Witnesses::stands_for_contact(link::ConnectionId connection) const {
 bool Witnesses::is_witness(link::ConnectionId connection, const Known& known, const Testimony& word) const {
   if (word.learning || word.digest.height == 0) return false;
   if (word.publisher || std::ranges::find_first_of(word.backers, touch_.contacts()) != word.backers.end()) return true;
-  if (!role_.has_contacts && known.publisher_at == kLongAgo) return false;
+  if (!role_.has_contacts && known.all_publishers_at == kLongAgo) return false;
   const bool may_repeat_this_peer = word.met_blank && !known.met_blank && word.backers.empty();
   return stands_for_contact(connection) && !word.cut_off && !may_repeat_this_peer;
 }

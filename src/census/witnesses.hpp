@@ -4,11 +4,11 @@
 // Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
 // that has published all of the heads itself; a first contact, unless it is cut off itself, or was blank when they met
 // and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
-// contacts, any neighbour that passes on a publisher's word stands in for one.
+// contacts, any neighbour stands in for one, once the publisher of each head has given that list.
 //
-// What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is such a
-// publisher or a peer with nobody further to ask, since this peer started. So a peer that is asked asks those through
-// which it is in touch, who do the same, and each says how old the source's word is.
+// What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is all of
+// those publishers or a first contact with nobody further to ask, since this peer started. So a peer that is asked asks
+// those through which it is in touch, who do the same, and each says how old the source's word is.
 #pragma once
 
 #include <map>
@@ -59,11 +59,15 @@ class Witnesses {
     bool met_blank = false;  // this peer knew of no bundle then
     std::optional<Testimony> word;
     Time word_at = kLongAgo;
-    Time source_at = kLongAgo, publisher_at = kLongAgo;  // one of these had the word's list then, or later
+    // These had the word's list then, or later.
+    Time source_at = kLongAgo, all_publishers_at = kLongAgo;
+    std::map<std::uint32_t, Time> publishers_at;  // by the first place of each run of heads
   };
 
   void ask(Time now, link::ConnectionId connection, bool relay);
   [[nodiscard]] Testimony::Dates dates(Time now, std::uint64_t stamp) const;
+  // For each head of this peer's list, when its publisher last had that list.
+  [[nodiscard]] std::vector<Time> publishers_at(Time now) const;
   [[nodiscard]] std::vector<link::Address> absent_contacts() const;
   void check_way(Time now);
   // Whether its latest testimony shows that no news is held up behind it.
@@ -79,7 +83,7 @@ class Witnesses {
   Role role_;
   std::map<link::ConnectionId, Known> known_;
   ListDigest own_;
-  std::size_t own_bundles_ = 0;
+  std::vector<bool> published_here_;                 // for each head of that list
   bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all
   bool complete_ = false, unresolved_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start

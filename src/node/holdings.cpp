@@ -41,18 +41,16 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
   census::PeerStatus status;
   std::vector<census::ListedHead> heads;
   std::vector<census::Holding> older;
-  bool has_foreign = false;
   for (const BundleStatus& bundle : bundles) {
     const census::Holding& newest =
         status.holdings.emplace_back(holding_of(heads.emplace_back(listed(bundle.head)), bundle));
     const auto published = publications_.find(newest.bundle);
     const bool is_own = published != publications_.end() && published->second.id == bundle.head.id();
     status.publisher |= is_own;
-    has_foreign |= !is_own;
+    if (!is_own) status.published_elsewhere.insert(bundle.head->name);
     if (newest.verified || !bundle.sound || bundle.sound->id() == bundle.head.id()) continue;
     older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle = obstacle(*bundle.sound);
   }
-  status.shares_publishing = status.publisher && has_foreign;
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
 
   if (!list_ || heads != heads_) {

@@ -324,6 +324,68 @@ def test_a_fleet_with_two_publishers_confirms(fleet, office, tmp_path, has_conta
     assert laptop.wait_for_exit() == 0
 
 
+@pytest.fixture
+def camp(fleet, office, tmp_path):
+    """It publishes the notes, knows the office's maps, and is off."""
+    machine = fleet.machine()
+    machine.publish(write_random(tmp_path / "notes", 1000), "notes")
+    machine.start(peers=[office]).wait_for("complete", name="maps")
+    office.wait_for("complete", name="notes")
+    machine.stop()
+    return machine
+
+
+def remember(machine, *others):
+    """It will dial them, though they are not its first contacts."""
+    machine.state.mkdir(mode=0o700, parents=True, exist_ok=True)
+    addresses = "".join(f"{other.address}\n" for other in others)
+    (machine.state / "contacts").write_text(f"kestrel addresses 1\n{addresses}")
+
+
+def publish_and_go_off(office, tmp_path):
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    office.wait_for("complete", version=2)
+    office.stop(signal.SIGKILL)
+
+
+@pytest.mark.parametrize("asker", ["laptop", "camp"])
+def test_the_publisher_of_one_bundle_does_not_vouch_for_another_without_first_contacts(
+    fleet, office, camp, tmp_path, asker
+):
+    publish_and_go_off(office, tmp_path)
+    machine = camp
+    if asker == "laptop":
+        remember(machine := fleet.machine(), camp.start())
+    machine.start(EXIT).wait_for("complete", name="maps")
+    assert machine.wait_for_exit() == 1, "it gave 0 on the old version"
+
+
+def test_a_relay_that_is_cut_off_with_the_publisher_of_one_bundle_does_not_vouch_for_another(
+    fleet, office, camp, tmp_path
+):
+    publish_and_go_off(office, tmp_path)
+    remember(relay := fleet.machine(), camp.start())
+    relay.start(peers=[office]).wait_for("complete", name="maps")
+    laptop = join(fleet, relay, "laptop", EXIT)
+    laptop.wait_for("complete", name="maps")
+    give_it_time(laptop, 25)  # a relay that has just started confirms nothing for 15 s
+    office.start(listen=office.address)
+    remember(messenger := fleet.machine(), office, relay)
+    messenger.start()
+    assert laptop.wait_for_exit() == 0
+    assert laptop.events("complete")[-1]["version"] == 2
+
+
+@pytest.mark.parametrize("asker", ["laptop", "camp"])
+def test_two_publishers_confirm_together_in_a_fleet_without_first_contacts(fleet, office, camp, asker):
+    office.stop()
+    remember(camp, office.start())
+    machine = camp
+    if asker == "laptop":
+        remember(machine := fleet.machine(), camp.start())
+    assert machine.start(EXIT).wait_for_exit() == 0
+
+
 def test_a_relay_that_has_just_started_confirms_nothing_while_a_contacts_name_gives_no_address(
     fleet, office, laptop, tmp_path
 ):
