@@ -48,3 +48,10 @@ contacts (`TwoRelays`, in the same file). And an earlier release's laptop asks f
 tester's script shows that one. Such a laptop's repair is not handed on, which can give a false no go after a power cut.
 
 **Still open.** A laptop that loses power together with all that keep its card is on no list: `test_open_go.py` shows it.
+
+## The repair of an earlier release's laptop
+
+**Cause.** Its keeper handed the loss on, and left the repair to the laptop, which asks for no hand-over. The publisher kept the loss.
+
+**Fix.** A keeper that speaks for bad news hands that peer's next card on too. The test is `AlsoFromAnEarlierReleaseThatSendsNoHandovers`, which drops the
+laptop's hand-overs, and fails without the fix. A keeper that was taken on between the loss and the repair knows of neither.

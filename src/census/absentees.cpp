@@ -54,6 +54,11 @@ bool Absentees::outdate(const Card& card) {
   return drop(card.id, [&](const Card& other) { return other.run != card.run || other.serial < card.serial; });
 }
 
+bool Absentees::has_bad_news_of(const link::PeerId& id) const {
+  return std::ranges::any_of(all_,
+                             [&](const Absentee& it) { return it.id == id && is_bad_news(card_of(it.entry).status); });
+}
+
 bool Absentees::on_return(const link::PeerId& id) {
   if (touch_.is_anchor()) unanswered_ = 0;
   return drop(id, [](const Card& card) { return !is_bad_news(card.status); });

@@ -21,6 +21,7 @@ class Absentees {
   bool add(const Entry& entry);
   // The peer itself has just given this card, so those of its other runs are earlier. Returns whether any went.
   bool outdate(const Card& card);
+  [[nodiscard]] bool has_bad_news_of(const link::PeerId& id) const;
   // The peer is back. Bad news stays until it has given a card. Returns whether any went.
   bool on_return(const link::PeerId& id);
 

@@ -95,6 +95,8 @@ void Keepers::note_absent(Time now, const Entry& entry) {
 void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
   const auto card = Card::parse(*deposit.card);
   if (!keeps_ || !card || card->id != neighbours_.remote(from).id) return;
+  // Bad news may have been handed on, so what follows it must be too.
+  const bool follows_bad_news = absentees_.has_bad_news_of(card->id);
   if (absentees_.outdate(*card)) changed_();
   if (deposit.leaving) {
     kept_.erase(from);
@@ -104,7 +106,7 @@ void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
     const Kept before = std::exchange(kept, {deposit.card, card->serial, is_bad_news(card->status)});
     if (before.bad_news || kept.bad_news) changed_();
     // Its own way to a watcher may be down just now, and an earlier release asks for no hand-over.
-    if (before.card && has_lost_a_copy(*before.card, card->status))
+    if (follows_bad_news || (before.card && has_lost_a_copy(*before.card, card->status)))
       note_absent(now, {.card = deposit.card, .gone_since = now});
   }
   neighbours_.send(now, from, Receipt{card->serial});

@@ -101,6 +101,8 @@ class Fleet {
     return link::Address::v4(10U << 24 | index, machines_[index].port);
   }
   [[nodiscard]] Time now() const { return now_; }
+  // Of the message that is arriving.
+  [[nodiscard]] std::uint32_t sender() const { return index_at(arriving_from_); }
   [[nodiscard]] bool is_up(std::uint32_t index) const { return machines_[index].peer != nullptr; }
   // It is polled next, so that whatever the caller does to it takes effect.
   Peer& operator[](std::uint32_t index) {
@@ -135,6 +137,7 @@ class Fleet {
       if (event.datagram.empty() && event.at != machine.wake_at) continue;
       if (event.datagram.empty()) machine.wake_at = kNever;
       if (!machine.peer) continue;
+      arriving_from_ = event.from;
       if (!event.datagram.empty()) machine.peer->endpoint.receive(now_, event.from, event.datagram);
       machine.peer->endpoint.poll(now_);
       const Time next = machine.peer->census.poll(now_);
@@ -156,6 +159,10 @@ class Fleet {
     Bytes datagram;  // empty for a timer
     bool operator<(const Event& other) const { return at > other.at; }
   };
+
+  static std::uint32_t index_at(const link::Address& address) {
+    return address.ip[13] << 16 | address.ip[14] << 8 | address.ip[15];
+  }
 
   std::unique_ptr<Peer> make_peer(std::uint32_t index) {
     const auto secret = [](std::uint64_t number) { return crypto::sha256(as_bytes(std::to_string(number))); };
@@ -181,7 +188,7 @@ class Fleet {
 
   // A pair's round trip is rtt_min inside a site. Between sites it is drawn once, up to rtt_max. Jitter reorders.
   void carry(std::uint32_t from, const link::Address& address, ByteView datagram) {
-    const std::uint32_t to = address.ip[13] << 16 | address.ip[14] << 8 | address.ip[15];
+    const std::uint32_t to = index_at(address);
     if ((address != address_of(to) && address != alias) || datagram.size() > datagram_bytes_max ||
         random_.chance(config_.loss))
       return;
@@ -204,6 +211,7 @@ class Fleet {
   std::vector<Machine> machines_;
   std::priority_queue<Event> events_;
   Time now_{1h};
+  link::Address arriving_from_;
 };
 
 }  // namespace kestrel::census::testing

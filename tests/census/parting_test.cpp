@@ -54,6 +54,21 @@ TEST_F(LastWord, AndSoDoesItsRepair) {
   EXPECT_FALSE(publisher_speaks_for_it(false));
 }
 
+TEST_F(LastWord, AlsoFromAnEarlierReleaseThatSendsNoHandovers) {
+  fleet_.garble = [this](std::uint32_t, Bytes& bytes) {
+    const auto message = decode(fleet_.now(), bytes);
+    const auto* handover = message ? std::get_if<Handover>(&*message) : nullptr;
+    if (handover != nullptr && fleet_.sender() == far_) bytes = encode(fleet_.now(), Seek{});
+  };
+  for (const std::uint32_t loser : {far_, UINT32_MAX}) {
+    loser_ = loser;
+    fleet_[far_].census.status_changed();
+    fleet_.run_for(30s);
+    EXPECT_TRUE(publisher_speaks_for_it(loser != far_));
+  }
+  EXPECT_FALSE(publisher_speaks_for_it(false));
+}
+
 // As under a small cap.
 TEST_F(LastWord, APeerThatStopsWaitsUntilItsCardHasGotThrough) {
   const Time fade_end = fleet_.now() + 2s;
