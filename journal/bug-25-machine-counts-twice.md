@@ -38,3 +38,16 @@ cure in the watcher, where there is none. The laptop can see the restore itself,
 
 **Cost.** A card grows by about 50 bytes, in tags that older readers skip. A start syncs one more small file. Of several peers on one machine, one that has been
 off since an earlier boot no longer counts. A `chown` of the state folder looks like a restore, which costs a go only as a restore does.
+
+## A new owner is no restore
+
+**Found by** reading. After `chown -R` of its state folder and seven restarts, a finished laptop that had been seen unfinished did not count.
+
+**Fix.** The seal also holds by the time of birth and the text of `starts`. Each start makes a new file, so a backup has neither. The test is
+`test_a_laptop_that_restarted_often_since_it_was_seen_unfinished_counts[True]`, which failed before. A file system with no time of birth is as before.
+
+**The second peer of a machine** now has its test in `test_open_go.py`. We thought of marking a peer with the boot in which its key was made. That
+counts it, but a machine that is set up twice in its first boot would then count twice for good, and not only until a reboot.
+
+**The restored image** was thought through again. One byte for each of the last 64 runs would show most forks, but only moves the limit. To doubt every run
+that a card does not name would end the false go, and give a false no go to each laptop that was seen unfinished and has since been started hourly for a few days.

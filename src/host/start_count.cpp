@@ -17,9 +17,15 @@ std::string read_text(disk::FileSystem& disk, const std::string& path) {
   return std::string(as_text(disk::read_file(disk, path, kFileBytesMax).value_or(Bytes{})));
 }
 
-// No program can choose a file's time of change, so one that was put back from a backup has another seal.
-std::string seal_of(disk::FileSystem& disk, const std::string& path) {
+// No program can choose a file's time of change or of birth, and each start makes a new file. So one that was put back
+// from a backup has neither seal. A new owner or mode breaks only the first.
+std::string seal_by_change(disk::FileSystem& disk, const std::string& path) {
   return fmt::format("kestrel seal 1\n{}\n", disk.stat(path).value_or(disk::Stat{}).changed_ns);
+}
+
+std::string seal_by_birth(const std::string& path, std::string_view text) {
+  const auto born_ns = birth_ns(path);
+  return born_ns ? fmt::format("{}\n{}", *born_ns, text) : "";
 }
 
 }  // namespace
@@ -35,13 +41,17 @@ link::Starts count_start(disk::FileSystem& disk, const std::string& state) {
   for (std::uint32_t token = 0; starts.tokens.size() < kTokensMax && numbers >> token;) starts.tokens.push_back(token);
   const std::string seal = read_text(disk, seal_path);
   const bool from_earlier_release = seal.empty() && starts.tokens.size() == 1;
-  const bool set_back = !from_earlier_release && seal != seal_of(disk, path);
+  const std::string by_birth = seal_by_birth(path, text);
+  const bool is_sealed =
+      seal.starts_with(seal_by_change(disk, path)) || (!by_birth.empty() && seal.ends_with(by_birth));
+  const bool set_back = !from_earlier_release && !is_sealed;
   if (starts.count++ == 0 || set_back) starts.series = starts.tokens[0] | 1;
   const std::string counted =
       fmt::format("{}{}\n{}\n{}\n", kFirstLine, starts.count, starts.series, fmt::join(starts.tokens, " "));
   if (!disk::replace_file(disk, path, as_bytes(counted), disk::Access::create_private)) starts.count = 0;
   // If this fails, the next start begins a new series.
-  std::ignore = disk::replace_file(disk, seal_path, as_bytes(seal_of(disk, path)), disk::Access::create_private);
+  const std::string sealed = seal_by_change(disk, path) + seal_by_birth(path, counted);
+  std::ignore = disk::replace_file(disk, seal_path, as_bytes(sealed), disk::Access::create_private);
   return starts;
 }
 

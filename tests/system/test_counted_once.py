@@ -1,7 +1,9 @@
 """A machine counts once, and only for a copy that it still has."""
 
+import os
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -122,10 +124,11 @@ def counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count
     camp, laptop = join(fleet, office, "camp"), fleet.machine()
     camp.wait_for("complete")
     camp.stop()
-    backups = []
+    backups, seals = [], []
     for _ in range(7):
         assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
         backups.append((laptop.state / "starts").read_bytes())
+        seals.append((laptop.state / "starts-seal").read_bytes())
     laptop.start("--name", "laptop", peers=[office], **last_whole_run)
     assert laptop_counts(office, "--expect", "3", "--wait", code=0)  # by now the office keeps this run's card
     shutil.rmtree(cache)
@@ -137,6 +140,8 @@ def counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count
         lost.unlink(missing_ok=True)
     if count != "lost":
         (laptop.state / "starts").write_bytes(backups[0])
+    if count == "restored with its seal":
+        (laptop.state / "starts-seal").write_bytes(seals[0])
     if count == "imaged":  # an image of the whole disk puts back the file's time of change too
         (laptop.state / "starts-seal").write_text(f"kestrel seal 1\n{(laptop.state / 'starts').stat().st_ctime_ns}\n")
     start_unfinished(laptop, camp.start("--name", "camp"))
@@ -154,16 +159,20 @@ def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, 
     assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count)
 
 
-def test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_are_wrong(fleet, office, cache):
+@pytest.mark.parametrize("count", ["restored", "restored with its seal"])
+def test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_are_wrong(fleet, office, cache, count):
     ahead = on_a_worse_machine("SHIM_DATE_AHEAD")
-    assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, "restored", env=ahead)
+    assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count, env=ahead)
 
 
-def test_a_laptop_that_restarted_often_since_it_was_seen_unfinished_counts(fleet, office):
+@pytest.mark.parametrize("chown", [False, True])
+def test_a_laptop_that_restarted_often_since_it_was_seen_unfinished_counts(fleet, office, chown):
     laptop = fleet.machine()
     start_unfinished(laptop, office)
     assert not laptop_counts(office, "--expect", "2", code=1)
     laptop.stop()
+    if chown:
+        subprocess.run(["chown", "-R", str(os.getuid()), laptop.state], check=True)
     for _ in range(7):
         assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
     assert laptop_counts(office, "--expect", "2", code=0)
