@@ -19,7 +19,8 @@ enum class Tag : std::uint8_t {
   ancestors = 8,
   unseen = 10,
   handovers = 12,
-  salt = 14
+  salt = 14,
+  outdated = 16
 };
 
 struct Decoded {
@@ -82,6 +83,9 @@ Decoded decode(ByteView bytes) {
         case Tag::salt:
           head.salt = value.varint();
           break;
+        case Tag::outdated:
+          head.ancestry.outdated = read_marks(value);
+          break;
         default:
           decoded.later |= static_cast<unsigned>(tag) % 2 == 1;
       }
@@ -131,15 +135,18 @@ bool BlobRef::matches(ByteView blob) const {
   return blob.size() == bytes && *this == (is_short ? short_of(blob) : of(blob));
 }
 
-Ancestry Ancestry::after(const VersionId& id, std::span<const VersionId> own,
-                         std::span<const VersionId> repeats) const {
+Ancestry Ancestry::after(const VersionId& id, std::span<const Mark> repeats, std::span<const Mark> passed) const {
   Ancestry next = *this;
   next.marks.insert(next.marks.begin(), mark_of(id));
   next.marks.resize(std::min(next.marks.size(), kAncestorsMax));
   next.handovers.insert(next.handovers.begin(), mark_of(id));
-  for (const VersionId& repeat : repeats) next.handovers.insert(next.handovers.begin(), mark_of(repeat));
-  for (const VersionId& last : own) std::erase(next.handovers, mark_of(last));
+  next.handovers.insert(next.handovers.begin(), repeats.begin(), repeats.end());
+  for (const Mark& mark : passed) {
+    if (std::erase(next.handovers, mark) > 0 && std::ranges::count(next.marks, mark) == 0)
+      next.outdated.insert(next.outdated.begin(), mark);
+  }
   next.handovers.resize(std::min(next.handovers.size(), kHandoversMax));
+  next.outdated.resize(std::min(next.outdated.size(), kOutdatedMax));
   return next;
 }
 
@@ -181,6 +188,7 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   write_number_field(out, Tag::unseen, head.unseen_up_to);
   write_marks(out, Tag::handovers, head.ancestry.handovers);
   write_number_field(out, Tag::salt, head.salt);
+  write_marks(out, Tag::outdated, head.ancestry.outdated);
   out.raw(crypto::sign(publisher_key, made.bytes_));
   made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);

@@ -21,7 +21,7 @@ constexpr std::uint32_t kPageBytesMax = 64 << 10;  // of an index page or a list
 constexpr std::size_t kBundleNameBytesMax = 64;
 constexpr std::size_t kHeadBytesMax = 512;
 constexpr std::size_t kShortHashBytes = 12;
-constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24;
+constexpr std::size_t kAncestorsMax = 32, kHandoversMax = 24, kOutdatedMax = 12;
 
 // Names a segment or an index page: bytes that travel as one coded unit and are checked alone.
 struct BlobRef {
@@ -42,14 +42,15 @@ struct Ancestry {
 
   std::vector<Mark> marks;      // of the version before this one, of the one before that, and so on
   std::vector<Mark> handovers;  // of the last that each other machine published or repeated, however long ago
+  std::vector<Mark> outdated;   // of the latest that are no machine's last any more. A backup may bring one back
 
   [[nodiscard]] bool has(const VersionId& id) const {
-    return std::ranges::count(marks, mark_of(id)) + std::ranges::count(handovers, mark_of(id)) > 0;
+    const auto count = [&](const std::vector<Mark>& list) { return std::ranges::count(list, mark_of(id)); };
+    return count(marks) + count(handovers) + count(outdated) > 0;
   }
-  // That of a version which replaces the one that has this ancestry and this id. `own` has the last that the
-  // signing machine published or repeated, and `repeats` those of others that it has heard of.
-  [[nodiscard]] Ancestry after(const VersionId& id, std::span<const VersionId> own,
-                               std::span<const VersionId> repeats) const;
+  // That of a version which replaces the one that has this ancestry and this id. `repeats` are those that the signing
+  // machine has heard of, and `passed` what is no longer the last that its machine published or repeated.
+  [[nodiscard]] Ancestry after(const VersionId& id, std::span<const Mark> repeats, std::span<const Mark> passed) const;
 };
 
 struct Head {

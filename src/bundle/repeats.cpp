@@ -7,6 +7,16 @@ constexpr std::size_t kSeriesMax = 8, kRepeatsMax = 4096;  // of one bundle, and
 
 }  // namespace
 
+std::uint64_t Repeat::series_after(const Ancestry::Mark& earlier, std::uint64_t random) {
+  return random << 8 * sizeof earlier | Reader(earlier).fixed<std::uint32_t>();
+}
+
+Ancestry::Mark Repeat::earlier() const {
+  Bytes bytes;
+  Writer(bytes).fixed(series);
+  return Reader(bytes).array<sizeof(Ancestry::Mark)>();
+}
+
 crypto::Hash Repeat::id() const { return crypto::sha256(encode_repeats({this, 1})); }
 
 void Repeat::append_to(Bytes& bytes) const {

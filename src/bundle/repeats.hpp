@@ -13,10 +13,14 @@ struct Repeat {
   std::string bundle;
   std::uint64_t number = 0;
   Ancestry::Mark version{};
-  std::uint64_t series = 0;  // random, and the same for one machine's repeats of one version
+  std::uint64_t series = 0;  // the same for one machine's repeats of one version. See series_after
   std::uint64_t serial = 0;  // rises within a series, of which only the last matters
   std::uint64_t salt = 0;
 
+  // A new series, which carries the mark of what its machine did before, so that it can take that one's place in a
+  // head.
+  static std::uint64_t series_after(const Ancestry::Mark& earlier, std::uint64_t random);
+  [[nodiscard]] Ancestry::Mark earlier() const;
   [[nodiscard]] crypto::Hash id() const;
   void append_to(Bytes& bytes) const;
   bool operator==(const Repeat&) const = default;

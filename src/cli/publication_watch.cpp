@@ -1,6 +1,7 @@
 #include "cli/publication_watch.hpp"
 
 #include "cli/text.hpp"
+#include "host/clock.hpp"
 
 namespace kestrel::cli {
 
@@ -19,7 +20,7 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
     if (bundle.obstacle == census::Obstacle::publication_ignored) overriding.push_back(bundle.head);
   }
   std::ranges::sort(heads);
-  // A new record comes with a new head or repeat, and one that blocks a go may be deleted at any time.
+  // A new record mostly comes with a new head or repeat, and one that blocks a go may be deleted at any time.
   const bool stale = heads != heads_ || !overriding.empty() || peer.repeats != repeats_;
   if (stale && queued_ < 2) {
     heads_ = std::move(heads);
@@ -34,8 +35,24 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
       reread(overriding, successors);
       --queued_;
     });
+  } else if (queued_ == 0) {
+    ++queued_;
+    worker_.post([this] {
+      if (has_folder_changed()) reread({}, {});
+      --queued_;
+    });
   }
   return overriding.empty() || any_ignored_;
+}
+
+// A publication that has lost already brings no new head. Times tick rarely, so a change may hide another for a while.
+bool PublicationWatch::has_folder_changed() {
+  constexpr Duration kHidesFor = 3s;
+  const disk::Stat folder = disk_.stat(store::publications_folder(state_)).value_or(disk::Stat{});
+  if (std::exchange(folder_, folder) != folder) read_until_ = host::now() + kHidesFor;
+  if (read_until_ == kLongAgo) return false;
+  if (host::now() > read_until_) read_until_ = kLongAgo;
+  return true;
 }
 
 void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,

@@ -9,6 +9,20 @@
 #include "store/versions.hpp"
 
 namespace kestrel::release {
+namespace {
+
+using Mark = bundle::Ancestry::Mark;
+constexpr auto mark_of = bundle::Ancestry::mark_of;
+
+// What stands for a machine among the handovers, given its last record. A repeat that went unheard has taken no place.
+Mark last_handover(const std::optional<store::Publication>& last, const bundle::Head& newest) {
+  if (!last || last->damaged) return {};
+  const std::optional<bundle::Repeat> repeat = last->repeat();
+  if (!repeat) return last->repeated ? Mark{} : mark_of(last->id);
+  return newest.ancestry.has(repeat->id()) ? mark_of(repeat->id()) : repeat->earlier();
+}
+
+}  // namespace
 
 Result<Lineage> Lineage::open(disk::FileSystem& disk, const PublishRequest& request) {
   KESTREL_TRY(bundle::check_bundle_name(request.name));
@@ -41,14 +55,29 @@ std::optional<bundle::VersionId> Lineage::last_signed_here() const {
 }
 
 bundle::Ancestry Lineage::next_ancestry() const {
-  std::vector<bundle::VersionId> own, repeats;
-  if (const auto id = last_signed_here()) own.push_back(*id);
-  const auto last = store::read_publication(disk_, request_.state, request_.name);
-  if (const auto repeat = last ? last->repeat() : std::nullopt) own.push_back(repeat->id());
+  std::vector<Mark> repeats, passed;
+  if (const auto id = last_signed_here()) passed.push_back(mark_of(*id));
   for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
-    if (repeat.version == bundle::Ancestry::mark_of(newest_->id())) repeats.push_back(repeat.id());
+    if (repeat.version != mark_of(newest_->id())) continue;
+    repeats.push_back(mark_of(repeat.id()));
+    passed.push_back(repeat.earlier());
   }
-  return (*newest_)->ancestry.after(newest_->id(), own, repeats);
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  if (const auto repeat = last ? last->repeat() : std::nullopt) {
+    passed.push_back(repeat->earlier());
+    for (const Mark& own : own_repeats(*repeat)) {
+      if (repeat->version == mark_of(newest_->id())) repeats.push_back(own);
+      passed.push_back(own);
+    }
+  }
+  return (*newest_)->ancestry.after(newest_->id(), repeats, passed);
+}
+
+std::vector<Mark> Lineage::own_repeats(const bundle::Repeat& last) const {
+  std::vector<Mark> marks = store::read_earlier_repeats(disk_, request_.state, last);
+  marks.push_back(mark_of(last.id()));
+  if (marks.size() > bundle::kOutdatedMax) marks.erase(marks.begin());
+  return marks;
 }
 
 // A version whose ledger is damaged or gone has left its number in a label, or in the note of its publication.
@@ -151,11 +180,14 @@ Status Lineage::reaffirm() {
   publication.signed_elsewhere = last_signed_here() != newest_->id();
   const auto last = store::read_publication(disk_, request_.state, request_.name);
   const std::optional<bundle::Repeat> before = last && last->id == publication.id ? last->repeat() : std::nullopt;
-  publication.series = before ? before->series : request_.salt;
+  publication.series =
+      before ? before->series : bundle::Repeat::series_after(last_handover(last, **newest_), request_.salt);
   // With the date, it rises after a restore from a backup too.
   publication.serial = std::max(request_.date_ms, (before ? before->serial : 0) + 1);
   publication.salt = request_.salt;
   KESTREL_TRY(store::note_publication(disk_, request_.state, publication));
+  // To lack them can only prevent a go, after a restore from a backup.
+  if (before) std::ignore = store::note_earlier_repeats(disk_, request_.state, *before, own_repeats(*before));
   if (RunningPeer* running = peer()) running->exchange(request_.name, std::array{publication.repeat().value()});
   return {};
 }

@@ -44,6 +44,8 @@ class Lineage {
   [[nodiscard]] RunningPeer* peer() const;
   [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
   [[nodiscard]] bundle::Ancestry next_ancestry() const;
+  // The latest of this machine's series, up to and including `last`.
+  [[nodiscard]] std::vector<bundle::Ancestry::Mark> own_repeats(const bundle::Repeat& last) const;
   [[nodiscard]] std::uint64_t highest_lost() const;
 
   disk::FileSystem& disk_;

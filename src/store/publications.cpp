@@ -14,11 +14,11 @@ constexpr std::string_view kLastEnding = ".last";
 constexpr std::string_view kNextEnding = ".next";          // in force once its version has a ledger
 constexpr std::string_view kReplacedEnding = ".replaced";  // counts only while it says the same as the record
 constexpr std::string_view kHeardEnding = ".heard", kFirstLineOfHeard = "kestrel repeats 1\n";
+constexpr std::string_view kEarlierEnding = ".earlier", kFirstLineOfEarlier = "kestrel earlier repeats 1\n";
 constexpr std::uint64_t kRecordBytesMax = 1024;
 
-std::string folder_in(const std::string& state) { return disk::join(state, "publications"); }
 std::string path_in(const std::string& state, const std::string& bundle, std::string_view ending) {
-  return disk::join(folder_in(state), bundle + std::string(ending));
+  return disk::join(publications_folder(state), bundle + std::string(ending));
 }
 
 Publication::Kind kind_of(const bundle::Head& head) {
@@ -102,6 +102,8 @@ std::string Publication::complaint() const {
                      kind == Kind::withdrawal ? "withdrawn" : "published");
 }
 
+std::string publications_folder(const std::string& state) { return disk::join(state, "publications"); }
+
 std::string publication_path(const std::string& state, const std::string& bundle) {
   return path_in(state, bundle, kLastEnding);
 }
@@ -114,7 +116,8 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
 
 Status note_publication(disk::FileSystem& disk, const std::string& state, const Publication& publication,
                         const std::function<Status()>& record_version) {
-  KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));  // its files' names are those of the bundles
+  KESTREL_TRY(
+      disk::make_private_folder(disk, publications_folder(state)));  // its files' names are those of the bundles
   const std::string next = path_in(state, publication.bundle, kNextEnding);
   KESTREL_TRY(disk::replace_file(disk, next, encode(publication)));  // first, since a peer looks once it sees the head
   if (Status recorded = record_version(); !recorded) {
@@ -122,7 +125,7 @@ Status note_publication(disk::FileSystem& disk, const std::string& state, const 
     return recorded;
   }
   KESTREL_TRY(disk.rename(next, publication_path(state, publication.bundle)));
-  return disk.sync_folder(folder_in(state));
+  return disk.sync_folder(publications_folder(state));
 }
 
 bundle::Repeats read_heard(disk::FileSystem& disk, const std::string& state, const std::string& bundle) {
@@ -137,7 +140,7 @@ bundle::Repeats read_heard(disk::FileSystem& disk, const std::string& state, con
 std::vector<bundle::Repeat> read_all_heard(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher) {
   std::vector<bundle::Repeat> all;
-  if (!disk.stat(folder_in(state))) return all;
+  if (!disk.stat(publications_folder(state))) return all;
   for (const BundleStatus& known : read_bundles(disk, state, publisher).value_or(std::vector<BundleStatus>{})) {
     const bundle::Head& newest = *known.newest.head;
     std::ranges::copy_if(read_heard(disk, state, newest.name).of(newest.name), std::back_inserter(all),
@@ -154,8 +157,28 @@ Status note_heard(disk::FileSystem& disk, const std::string& state, const std::s
   if (heard.of(bundle) == before) return {};
   Bytes record = to_bytes(as_bytes(kFirstLineOfHeard));
   Writer(record).raw(bundle::encode_repeats(heard.of(bundle)));
-  KESTREL_TRY(disk::make_private_folder(disk, folder_in(state)));
+  KESTREL_TRY(disk::make_private_folder(disk, publications_folder(state)));
   return disk::replace_file(disk, path_in(state, bundle, kHeardEnding), record);
+}
+
+Status note_earlier_repeats(disk::FileSystem& disk, const std::string& state, const bundle::Repeat& of_series,
+                            std::span<const bundle::Ancestry::Mark> marks) {
+  Bytes record = to_bytes(as_bytes(kFirstLineOfEarlier));
+  Writer out(record);
+  out.varint(of_series.series);
+  for (const bundle::Ancestry::Mark& mark : marks) out.raw(mark);
+  return disk::replace_file(disk, path_in(state, of_series.bundle, kEarlierEnding), record);
+}
+
+std::vector<bundle::Ancestry::Mark> read_earlier_repeats(disk::FileSystem& disk, const std::string& state,
+                                                         const bundle::Repeat& of_series) {
+  const Bytes record =
+      disk::read_file(disk, path_in(state, of_series.bundle, kEarlierEnding), kRecordBytesMax).value_or(Bytes{});
+  Reader in(record);
+  std::vector<bundle::Ancestry::Mark> marks;
+  if (as_text(in.raw(kFirstLineOfEarlier.size())) != kFirstLineOfEarlier || in.varint() != of_series.series) return {};
+  while (in.left() >= sizeof(bundle::Ancestry::Mark)) marks.push_back(in.array<sizeof(bundle::Ancestry::Mark)>());
+  return marks;
 }
 
 Status note_replaced(disk::FileSystem& disk, const std::string& state, const Publication& publication) {
@@ -176,7 +199,7 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher) {
   std::set<std::string> names;
-  for (const disk::Entry& entry : disk.list(folder_in(state)).value_or(std::vector<disk::Entry>{})) {
+  for (const disk::Entry& entry : disk.list(publications_folder(state)).value_or(std::vector<disk::Entry>{})) {
     for (const std::string_view ending : {kLastEnding, kNextEnding}) {
       if (entry.name.ends_with(ending)) names.insert(entry.name.substr(0, entry.name.size() - ending.size()));
     }

@@ -64,6 +64,14 @@ bundle::Repeats read_heard(disk::FileSystem& disk, const std::string& state, con
 std::vector<bundle::Repeat> read_all_heard(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher);
 
+// The marks of this machine's repeats before its last, oldest first, in the series of that one. For the command alone.
+Status note_earlier_repeats(disk::FileSystem& disk, const std::string& state, const bundle::Repeat& of_series,
+                            std::span<const bundle::Ancestry::Mark> marks);
+std::vector<bundle::Ancestry::Mark> read_earlier_repeats(disk::FileSystem& disk, const std::string& state,
+                                                         const bundle::Repeat& of_series);
+
+// The folder of all these records.
+std::string publications_folder(const std::string& state);
 // Nothing if there is no record.
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
                                             const std::string& bundle);

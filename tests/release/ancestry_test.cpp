@@ -1,5 +1,6 @@
 // Whether a publication was replaced by a publisher who knew of it, or ignored.
 #include "store/publications.hpp"
+#include "store/state_folder.hpp"
 #include "tests/release/office.hpp"
 
 namespace kestrel::release {
@@ -68,6 +69,37 @@ TEST_F(Publishers, OneIsReplacedByAPublisherWhoHadItHoweverManyVersionsFollow) {
   EXPECT_LE(fleets->ancestry.handovers.size(), 2);
 }
 
+TEST_F(Publishers, AColleagueWhoRepeatsEachVersionTakesOnePlace) {
+  bundle::SignedHead fleets = sign("/north", sign("/office"));
+  for (std::size_t i = 0; i < 2 * bundle::kHandoversMax; ++i) {
+    const bool heard = i % 3 != 1;
+    const bundle::Index index = must(store::read_index(disk, "/north", fleets));
+    must(store::record_publication(disk, "/south", publisher, fleets, index, "/note"));
+    repeat("/south", heard);
+    fleets = sign("/north", fleets);
+    EXPECT_EQ(last("/south").ignored_for(fleets), !heard) << fleets->number;
+    EXPECT_FALSE(last("/office").ignored_for(fleets)) << fleets->number;
+  }
+  EXPECT_EQ(fleets->ancestry.handovers.size(), 2);
+}
+
+TEST_F(Publishers, RepeatsThatABackupBringsBackYieldToTheirOwnMachinesNextVersions) {
+  sign("/office");
+  std::vector<store::Publication> backups;
+  for (std::size_t i = 0; i <= bundle::kOutdatedMax; ++i) {
+    repeat("/office", i % 2 == 0);
+    backups.push_back(last("/office"));
+  }
+  store::Publication made_after_a_restore = backups.back();
+  ++made_after_a_restore.salt;
+  for (int i = 0; i < 3; ++i) {
+    const bundle::SignedHead next = must(bundle::SignedHead::parse(sign("/office").bytes(), publisher));
+    for (const store::Publication& backup : std::span(backups).subspan(1)) EXPECT_FALSE(backup.ignored_for(next));
+    EXPECT_TRUE(made_after_a_restore.ignored_for(next));
+    EXPECT_TRUE(next->ancestry.handovers.empty());
+  }
+}
+
 TEST_F(Publishers, TheLongestHeadFits) {
   bundle::Head head = *sign("/office");
   head.name.assign(bundle::kBundleNameBytesMax, 'x');
@@ -78,6 +110,7 @@ TEST_F(Publishers, TheLongestHeadFits) {
   head.salt = UINT64_MAX;
   head.ancestry.marks.resize(bundle::kAncestorsMax);
   head.ancestry.handovers.resize(bundle::kHandoversMax);
+  head.ancestry.outdated.resize(bundle::kOutdatedMax);
   EXPECT_TRUE(bundle::SignedHead::parse(must(bundle::SignedHead::sign(head, key)).bytes(), publisher));
 }
 

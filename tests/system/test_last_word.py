@@ -56,6 +56,32 @@ def test_files_that_are_signed_again_under_their_old_number_are_not_taken_for_an
     assert is_ignored(office, laptop, 3)
 
 
+def test_a_peer_reads_the_record_of_a_publication_that_ends_after_it_has_lost(fleet, restored, edition):
+    office, laptop = restored
+    slow = fleet.machine()  # stands for the command, which writes its record after the peer's last look
+    shutil.copytree(office.state, slow.state)
+    slow.publish(edition(9))
+    office.start(peers=[laptop]).wait_for("complete", version=3)
+    assert reasons(office, "--expect", "2", "--wait", code=0) == []
+    (slow.state / "publications/maps.last").rename(office.state / "publications/maps.last")
+    office.wait_for_log("There is no go until")
+    assert "publication_ignored" in reasons(laptop, "--expect", "9", code=1)
+
+
+@pytest.mark.parametrize("repeats_since", [0, 2])
+def test_a_backup_from_after_an_unchanged_publication_prevents_no_go(fleet, edition, repeats_since):
+    office, restored = fleet.machine(), fleet.machine()
+    office.publish(edition(1))
+    assert office.publish(edition(1))["unchanged"]
+    shutil.copytree(office.state, restored.state)
+    for _ in range(repeats_since):
+        assert office.publish(edition(1))["unchanged"]
+    office.publish(edition(2))
+    restored.start(peers=[office.start()]).wait_for("complete", version=2)
+    assert restored.status()[0]["obstacle"] is None
+    assert reasons(restored, "--expect", "2", "--wait", code=0) == []
+
+
 def test_the_same_files_made_private_are_not_in_an_open_version(restored, edition):
     office, laptop = restored
     edition(3).chmod(0o750)
