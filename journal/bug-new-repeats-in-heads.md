@@ -12,3 +12,15 @@
 
 **Not chosen.** Naming a whole series would cover a backup of any age. But a restored publisher continues its series, so a repeat that the fleet
 really ignored would get a go. A backup that is over 12 repeats old therefore still gives the false NO-GO, like one that is over 32 versions old.
+
+## The same files, signed twice
+
+**Found by** the same model. Two machines signed the same files while apart, which gave a go. After the winner's next version the loser called its own ignored.
+
+**Cause.** No head names a rival of its ancestor.
+
+**Fix.** The loser's peer passes on a repeat that says so, and the next signer names the publication. The test is
+`test_two_that_signed_the_same_files_apart_both_yield_to_the_next_version`, which failed before.
+
+**Not chosen.** To note the publication as replaced on meeting the winner is simpler, and gives a false go if that meeting was with a laptop that is behind.
+`test_a_winner_with_the_same_files_does_not_excuse_a_version_that_was_signed_before` guards that.

@@ -36,3 +36,13 @@ fail without the fix. `test_two_publishers_confirm_together_in_a_fleet_without_f
 
 **Not changed.** A publisher that is cut off while its successor signs a version still confirms its own, and so does a relay that is on its own list of
 first contacts. Each sees just what it sees when nobody else has signed and the others are off, where the documents promise 0.
+
+## Two publishers of one bundle
+
+**Found by** a model testing the operator's tools. A camp's machine had signed version 2, or had only repeated it. Cut off from the office and its
+version 3, it confirmed version 2 to a laptop whose first contact was the office.
+
+**Cause and fix.** "Only publisher" looked at the newest heads alone. A machine now also counts the handovers in those heads, and a repeat of another's version.
+The test is `test_a_second_publisher_of_a_bundle_does_not_confirm_without_a_first_contact`, which failed before.
+
+**Cost.** Once a bundle has changed hands, a laptop with first contacts needs one of them for good. That includes a publisher that went on after a restore.

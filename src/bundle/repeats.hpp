@@ -14,13 +14,16 @@ struct Repeat {
   std::uint64_t number = 0;
   Ancestry::Mark version{};
   std::uint64_t series = 0;  // the same for one machine's repeats of one version. See series_after
-  std::uint64_t serial = 0;  // rises within a series, of which only the last matters
+  std::uint64_t serial = 0;  // rises within a series, of which only the last matters. See mark() for 0
   std::uint64_t salt = 0;
 
   // A new series, which carries the mark of what its machine did before, so that it can take that one's place in a
   // head.
   static std::uint64_t series_after(const Ancestry::Mark& earlier, std::uint64_t random);
   [[nodiscard]] Ancestry::Mark earlier() const;
+  // What the next head names for it. One with the serial 0 is no command. It only says that its machine's publication,
+  // which is earlier(), has met a winner with the same files.
+  [[nodiscard]] Ancestry::Mark mark() const { return serial == 0 ? earlier() : Ancestry::mark_of(id()); }
   [[nodiscard]] crypto::Hash id() const;
   void append_to(Bytes& bytes) const;
   bool operator==(const Repeat&) const = default;

@@ -111,7 +111,7 @@ struct Testimony {
   };
 
   ListDigest digest;
-  bool publisher = false;              // all of the heads were published on this machine
+  bool publisher = false;              // it knows of no other machine that has published
   bool met_blank = false;              // it knew of no bundle when this connection began
   bool learning = false;               // it may be about to know more, from its disk or from a first contact
   bool cut_off = false;                // from its first contacts, so that it may have missed versions

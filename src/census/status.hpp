@@ -57,9 +57,10 @@ struct PeerStatus {
   ListDigest digest;
   std::vector<std::uint64_t> marks;  // a row that has one of these is the same machine, under any key and name
   // Not on the card.
-  SharedList list;                                                   // the one that has this digest, where it is known
-  bool publisher = false;                                            // one of those heads was published on this machine
-  std::set<std::string> published_elsewhere;                         // the names of the others
+  SharedList list;                            // the one that has this digest, where it is known
+  bool publisher = false;                     // one of those heads was published on this machine
+  bool has_colleagues = false;                // another machine has published some version of these bundles
+  std::set<std::string> published_elsewhere;  // the names of the heads that were not published here
   std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 
   [[nodiscard]] bool all_ready() const {

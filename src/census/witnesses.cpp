@@ -40,7 +40,7 @@ void Witnesses::set_own(const PeerStatus& status) {
   for (const ListedHead& head : status.list ? std::span(status.list->heads()) : std::span<const ListedHead>{})
     published_here_.push_back(status.publisher && !status.published_elsewhere.contains(head.bundle));
   publisher_ = status.publisher;
-  sole_publisher_ = status.publisher && status.published_elsewhere.empty();
+  sole_publisher_ = status.publisher && !status.has_colleagues;
   complete_ = !published_here_.empty() && std::ranges::all_of(status.holdings, &Holding::verified);
   confirmed_ |= attested_.contains(own_.hash);
   if (complete_ && !was_complete) asked_at_ = kLongAgo;
@@ -90,15 +90,14 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
 // A peer that is itself asking is no source, or its neighbours would only hand its own word back.
 Testimony::Dates Witnesses::dates(Time now, std::uint64_t stamp) const {
   if (sole_publisher_) return {stamp, 0, {{0, 0}}};
-  const std::vector<Time> publishers = publishers_at(now);
-  Time source_at = touch_.is_last_contact() && (publisher_ || !role_.enquires) ? now : earliest(publishers);
+  Time source_at = touch_.is_last_contact() && (publisher_ || !role_.enquires) ? now : kLongAgo;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
   for (const auto& [connection, known] : known_) {
     if (!known.word || known.word->learning || known.word->digest != own_) continue;
-    if (touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
+    if (known.word->publisher || touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
       source_at = std::max(source_at, known.source_at);
   }
-  return {stamp, age_ms(now, source_at), runs_of(now, publishers)};
+  return {stamp, age_ms(now, source_at), runs_of(now, publishers_at(now))};
 }
 
 std::vector<Time> Witnesses::publishers_at(Time now) const {
@@ -122,7 +121,9 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
     // Ages count from the question, since the answer may have been held up for any time.
     const Time asked_at = started_at_ + std::chrono::milliseconds(dates->stamp);
     const auto date_of = [&](auto age) { return age ? asked_at - std::chrono::milliseconds(*age) : kLongAgo; };
-    known.source_at = date_of(dates->source_age_ms);
+    // One of several publishers speaks for itself only to those who have chosen it.
+    const bool published_all = dates->publishers.size() == 1 && dates->publishers[0].age_ms == 0U;
+    known.source_at = published_all && touch_.is_contact(from) ? asked_at : date_of(dates->source_age_ms);
     known.publishers_at.clear();
     for (const auto& [first, age] : dates->publishers) known.publishers_at[first] = date_of(age);
   } else {
@@ -215,7 +216,8 @@ Currency Witnesses::currency(Time now) const {
   }
   if (confirmed_) return Currency::confirmed;
   if (awaited) return Currency::awaited;
-  return sole_publisher_ && !role_.has_contacts ? Currency::own_word : Currency::unknown;
+  const bool published_all = publisher_ && std::ranges::all_of(published_here_, std::identity{});
+  return published_all && !role_.has_contacts ? Currency::own_word : Currency::unknown;
 }
 
 bool Witnesses::stands_for_contact(link::ConnectionId connection) const {

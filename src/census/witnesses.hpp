@@ -2,12 +2,12 @@
 // *witness* that has the same one.
 //
 // Any neighbour soon has the same list, if only because this peer has told it. So a witness is one of three: a peer
-// that has published all of the heads itself; a first contact, unless it is cut off itself, or was blank when they met
-// and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
+// that is the only publisher, as far as it knows; a first contact, unless it is cut off itself, or was blank when they
+// met and may merely repeat this peer; or a peer with which one of this peer's first contacts agrees. With no first
 // contacts, any neighbour stands in for one, once the publisher of each head has given that list.
 //
-// What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is all of
-// those publishers or a first contact with nobody further to ask, since this peer started. So a peer that is asked asks
+// What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is the only
+// publisher or a first contact with nobody further to ask, since this peer started. So a peer that is asked asks
 // those through which it is in touch, who do the same, and each says how old the source's word is.
 #pragma once
 
@@ -84,7 +84,7 @@ class Witnesses {
   std::map<link::ConnectionId, Known> known_;
   ListDigest own_;
   std::vector<bool> published_here_;                 // for each head of that list
-  bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all
+  bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all their versions
   bool complete_ = false, unresolved_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since

@@ -58,10 +58,13 @@ bool PublicationWatch::has_folder_changed() {
 void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
                               const std::vector<bundle::SignedHead>& successors) {
   std::vector<store::Publication> publications = store::read_publications(disk_, state_, publisher_);
+  std::vector<bundle::Repeat> joinings;
   for (const auto* heads : {&successors, &overriding}) {  // the latter in case the note could not be written
     for (const bundle::SignedHead& head : *heads) {
       const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
-      if (own == publications.end() || own->replaced || !own->is_replaced_by(*head)) continue;
+      if (own == publications.end()) continue;
+      if (const auto joining = own->joining(head)) joinings.push_back(*joining);
+      if (own->replaced || !own->is_replaced_by(*head)) continue;
       own->replaced = store::note_replaced(disk_, state_, *own).has_value();
     }
   }
@@ -78,7 +81,7 @@ void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
   }
   any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);
-  deliver_({.own = std::move(publications)});
+  deliver_({std::move(publications), std::move(joinings)});
 }
 
 }  // namespace kestrel::cli

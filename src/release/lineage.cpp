@@ -59,8 +59,8 @@ bundle::Ancestry Lineage::next_ancestry() const {
   if (const auto id = last_signed_here()) passed.push_back(mark_of(*id));
   for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
     if (repeat.version != mark_of(newest_->id())) continue;
-    repeats.push_back(mark_of(repeat.id()));
-    passed.push_back(repeat.earlier());
+    repeats.push_back(repeat.mark());
+    if (repeat.earlier() != repeat.mark()) passed.push_back(repeat.earlier());
   }
   const auto last = store::read_publication(disk_, request_.state, request_.name);
   if (const auto repeat = last ? last->repeat() : std::nullopt) {

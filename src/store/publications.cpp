@@ -96,6 +96,16 @@ bool Publication::ignored_for(const bundle::SignedHead& newest) const {
   return damaged || (newest->number >= number && !same && !replaced && !is_replaced_by(*newest));
 }
 
+std::optional<bundle::Repeat> Publication::joining(const bundle::SignedHead& newest) const {
+  if (newest.id() == id || newest->number < number || replaced || is_replaced_by(*newest) || ignored_for(newest))
+    return std::nullopt;
+  const std::optional<bundle::Repeat> own = repeat();
+  if (repeated && !own) return std::nullopt;
+  const bundle::Ancestry::Mark mark = own ? own->mark() : bundle::Ancestry::mark_of(id);
+  return bundle::Repeat{bundle, newest->number, bundle::Ancestry::mark_of(newest.id()),
+                        bundle::Repeat::series_after(mark, 0)};
+}
+
 std::string Publication::complaint() const {
   if (damaged) return "the record of what was last published here is damaged, so the fleet may have ignored it";
   return fmt::format("the fleet ignored v{} as it was {} here", number,

@@ -37,6 +37,8 @@ struct Publication {
   [[nodiscard]] bool is_replaced_by(const bundle::Head& head) const;
   // Given the newest head of its name.
   [[nodiscard]] bool ignored_for(const bundle::SignedHead& newest) const;
+  // If that head is another with the same files: the word to its successor's signer that this publication came first.
+  [[nodiscard]] std::optional<bundle::Repeat> joining(const bundle::SignedHead& newest) const;
   // Why it prevents a go, for people.
   [[nodiscard]] std::string complaint() const;
   bool operator==(const Publication&) const = default;
@@ -45,7 +47,7 @@ struct Publication {
 // What a running peer is told of these records.
 struct PublicationRecords {
   std::vector<Publication> own;
-  std::vector<bundle::Repeat> heard;  // before it started
+  std::vector<bundle::Repeat> heard;  // before it started, or made by joining()
 };
 
 // All are durable. Only the command that publishes calls the first two, and only the peer the others.

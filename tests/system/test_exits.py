@@ -324,6 +324,20 @@ def test_a_fleet_with_two_publishers_confirms(fleet, office, tmp_path, has_conta
     assert laptop.wait_for_exit() == 0
 
 
+@pytest.mark.parametrize("unchanged", [False, True])
+def test_a_second_publisher_of_a_bundle_does_not_confirm_without_a_first_contact(fleet, office, tmp_path, unchanged):
+    camp, laptop = join(fleet, office, "camp"), fleet.machine()
+    camp.wait_for("complete")
+    number = camp.publish(tmp_path / "v1" if unchanged else write_random(tmp_path / "v2", 100_000, seed=2))["version"]
+    office.wait_for("complete", version=number)
+    assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 0
+    office.stop()
+    office.publish(write_random(tmp_path / "v3", 100_000, seed=3))
+    remember(laptop, camp)
+    assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 1, "it gave 0 on the old version"
+    assert "no first contact or publisher confirmed" in laptop.log()
+
+
 @pytest.fixture
 def camp(fleet, office, tmp_path):
     """It publishes the notes, knows the office's maps, and is off."""

@@ -82,6 +82,30 @@ def test_a_backup_from_after_an_unchanged_publication_prevents_no_go(fleet, edit
     assert reasons(restored, "--expect", "2", "--wait", code=0) == []
 
 
+def test_two_that_signed_the_same_files_apart_both_yield_to_the_next_version(fleet, edition):
+    winner, loser = fleet.machine(), fleet.machine()
+    loser.publish(edition(1))
+    kestrel(*signing(winner, "publish", edition(1), "--name", "maps", "--number", "2"))
+    loser.start(peers=[winner.start()]).wait_for("complete", version=2)
+    wait_until((winner.state / "publications/maps.heard").exists, "word of the other publication")
+    winner.publish(edition(3))
+    loser.wait_for("complete", version=3)
+    assert reasons(winner, "--expect", "2", "--wait", code=0) == []
+
+
+def test_a_winner_with_the_same_files_does_not_excuse_a_version_that_was_signed_before(fleet, edition):
+    office, laptop, loser = fleet.machine(), fleet.machine(), fleet.machine()
+    kestrel(*signing(office, "publish", edition(1), "--name", "maps", "--number", "2"))
+    laptop.start(peers=[office.start()]).wait_for("complete", version=2)
+    office.stop()
+    office.publish(edition(3))
+    loser.publish(edition(1))
+    loser.start(peers=[laptop]).wait_for("complete", version=2)
+    assert reasons(loser, "--expect", "2", "--wait", code=0) == []
+    loser.stop()
+    assert is_ignored(loser, office.start(), 3)
+
+
 def test_the_same_files_made_private_are_not_in_an_open_version(restored, edition):
     office, laptop = restored
     edition(3).chmod(0o750)
