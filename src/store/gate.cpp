@@ -4,6 +4,7 @@
 #include <set>
 
 #include "bundle/names.hpp"
+#include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/stoppers.hpp"
 #include "store/super_journals.hpp"
@@ -50,7 +51,7 @@ Status Gate::hold(const Database& database) {
 Status Gate::hold_for_reader(const Database& database) {
   holder_ = database;
   return failure(Error::Kind::busy,
-                 "a program has the database {} open without its log, and could read a mix of two versions if it were "
+                 "a program has the database {} open without its log, and could read wrong rows if it were "
                  "moved now. The peer carries on by itself once that program has closed it",
                  bundle::shown(database.path));
 }
@@ -73,11 +74,21 @@ Status Gate::judge(const Guard& guard) {
   return {};
 }
 
+// A reader needs a write-ahead log, and also the journal of a transaction that was cut short. It finds both by path.
+void Gate::note_logs(std::span<const Database> databases) {
+  logged_.clear();
+  for (const Database& database : databases) {
+    if (database.write_ahead || disk::has_log_header(disk_, database.path + "-journal").value_or(false))
+      logged_.insert(database.path);
+  }
+}
+
 Status Gate::recheck() {
   const std::optional<Database> last = std::exchange(holder_, {});
   if (!last) return {};
   Guard guard = KESTREL_TRY(Guard::raise(disk_, {&*last, 1}, kGrace));
   KESTREL_TRY(judge(guard));
+  note_logs({&*last, 1});
   return guard.reader_to_come(logged_, kGrace) != nullptr ? hold_for_reader(*last) : Status{};
 }
 
@@ -87,10 +98,7 @@ Status Gate::approach() {
   KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.has_closed_folders() ? "" : arriving_));
   for (const Database& next : coming_.list()) leaving_.suppose({predecessor_of(next), next.write_ahead});
   const std::vector<Database> all = leaving_.list();
-  logged_.clear();
-  for (const Database& database : all) {
-    if (database.write_ahead) logged_.insert(database.path);
-  }
+  note_logs(all);
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
   // The same goes for those that get no barrier.
   const bool open_ended = all.size() > guarded_max_ || std::ranges::any_of(all, [&](const Database& database) {
@@ -186,6 +194,7 @@ Status Gate::move_guarded(const Move& move) {
   }
   std::erase_if(new_ones, [&](const Database& database) { return shared.contains(database.path); });
 
+  note_logs(old_ones);
   if (!logged_.empty()) {  // apart, since it may take too long for a barrier that must go unchallenged
     Guard guard = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones)));
     if (const Database* read = guard.reader_to_come(logged_, kQuiet)) return hold_for_reader(*read);
@@ -195,6 +204,7 @@ Status Gate::move_guarded(const Move& move) {
   for (int tries = 1;; ++tries) {
     Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), tries == 1 ? 2 * kGrace : kQuiet));
     KESTREL_TRY(judge(behind));
+    note_logs(old_ones);
     behind.insure(ahead, [&](const Database& next) { return predecessor_of(next); });
     KESTREL_TRY(stop_unbarred(old_ones, behind));
     if (move.prepare) KESTREL_TRY(move.prepare());

@@ -38,6 +38,7 @@ class Gate {
   [[nodiscard]] std::string successor_of(const Database& database) const;
   [[nodiscard]] std::string predecessor_of(const Database& next) const;
   [[nodiscard]] std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) const;
+  void note_logs(std::span<const Database> databases);
   Status judge(const Guard& guard);
   Status hold(const Database& database);
   Status hold_for_reader(const Database& database);
@@ -51,7 +52,7 @@ class Gate {
   std::string top_, arriving_;
   Databases leaving_, coming_;
   std::size_t guarded_max_;         // open files for each tree. Any more databases are only watched on the approach
-  std::set<std::string> logged_;    // the paths beneath `top` of the databases that have a write-ahead log
+  std::set<std::string> logged_;    // the paths beneath `top` of the databases whose readers need a log
   std::vector<Database> unbarred_;  // that have had stoppers for the latest move, since no program waits at them
   bool left_stoppers_ = false;
   int stragglers_ = 0;              // opens of an old database that showed only some time after a move

@@ -146,8 +146,18 @@ Status Installer::install() {
     const std::string to = KESTREL_TRY(next_replaced_path(context_, ledger.head, repairs(ledger)));
     return hand_over_logs(context_, ledger.head, to, true);
   };
-  const Gate::Move in{[&] { return move_in(); }, [&] { return move_out(); }, keep, [&] { std::ignore = finish(); },
-                      prepare};
+  const auto there = [&] {
+    if (lone_file) keep_from_log(context_, ledger.head);
+    Status moved = move_in();
+    if (lone_file && !moved) admit_to_log(context_, ledger.head);
+    return moved;
+  };
+  const auto back = [&] {
+    Status moved = move_out();
+    if (lone_file && moved) admit_to_log(context_, ledger.head);
+    return moved;
+  };
+  const Gate::Move in{there, back, keep, [&] { std::ignore = finish(); }, prepare};
   Status switched = pass_without_hook(context_, ledger.head, &location_, gate_, in);
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
   return switched;

@@ -7,6 +7,7 @@
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/sharing.hpp"
+#include "store/stoppers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -23,6 +24,9 @@ Result<bool> same_bytes(disk::FileSystem& disk, const std::string& first, const 
   }
   return true;
 }
+
+// A date proves less than a log's header: tar keeps whole seconds, and half of those look like the store's.
+bool is_signed(const disk::Stat& file) { return is_stamped(file) && !coarsely_dated(file); }
 
 std::string copy_path(const Context& context, const bundle::SignedHead& successor, std::string_view suffix) {
   return fmt::format("{}{}{}", paths::staged(context.config.out, successor), paths::kSavedLogSuffix, suffix);
@@ -57,6 +61,25 @@ Status save_log(const Context& context, const bundle::SignedHead& successor) {
                             disk::Access::create_private);
 }
 
+// The index is put by, since a reader may be using it.
+void keep_from_log(const Context& context, const bundle::SignedHead& successor) {
+  disk::FileSystem& disk = context.disk;
+  if (!disk.stat(copy_path(context, successor, "-wal"))) return;
+  const std::string path = paths::installed(context.config.out, successor), index = path + "-shm";
+  const disk::Stat found = disk.stat(index).value_or(disk::Stat{});
+  if (found.kind == disk::Kind::file && !is_signed(found))
+    std::ignore = disk.rename(index, copy_path(context, successor, "-shm"));
+  std::ignore = stop_index(disk, path);
+}
+
+void admit_to_log(const Context& context, const bundle::SignedHead& successor) {
+  disk::FileSystem& disk = context.disk;
+  if (!disk.stat(copy_path(context, successor, "-wal"))) return;
+  const std::string index = paths::installed(context.config.out, successor) + "-shm";
+  if (!disk.rename(copy_path(context, successor, "-shm"), index) && is_stopper(disk, index))
+    std::ignore = remove_stopper(disk, index);
+}
+
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred) {
   for (const std::string_view suffix : kCompanionSuffixes) {
     const std::string copy = copy_path(context, successor, suffix);
@@ -65,8 +88,13 @@ Status hand_over_logs(const Context& context, const bundle::SignedHead& successo
     KESTREL_TRY(context.disk.sync_folder(disk::parent_of(to)));
   }
   const std::string path = paths::installed(context.config.out, successor);
-  if (!barred && (!KESTREL_TRY(own_log(context.disk, path)) || has_writer(context.disk, path))) return {};
-  return move_companions(context.disk, path, to);
+  // Earlier releases made neither a copy nor a mark.
+  const bool had_log = KESTREL_TRY(disk::unfolded_log(context.disk, to)) ||
+                       !KESTREL_TRY(exists(context.disk, paths::switching(context.config.out, successor)));
+  if (!barred && (!had_log || !KESTREL_TRY(own_log(context.disk, path)) || has_writer(context.disk, path))) return {};
+  KESTREL_TRY(move_companions(context.disk, path, to));
+  return barred && had_log && is_stopper(context.disk, path + "-shm") ? remove_stopper(context.disk, path + "-shm")
+                                                                      : Status{};
 }
 
 Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {
@@ -78,8 +106,7 @@ Status move_companions(disk::FileSystem& disk, const std::string& from, const st
     const std::string companion = from + std::string(suffix);
     const auto found = disk.stat(companion);
     if (!found || found->kind != disk::Kind::file || (present && found->size == 0)) continue;
-    // A date proves less than a log's header: tar keeps whole seconds, and half of those look like the store's.
-    if (!log && is_stamped(*found) && !coarsely_dated(*found)) continue;
+    if (!log && is_signed(*found)) continue;
     KESTREL_TRY(disk.rename(companion, to + std::string(suffix)));
     KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
   }

@@ -79,6 +79,10 @@ Status add_stoppers(disk::FileSystem& disk, const std::string& database) {
   return {};
 }
 
+Status stop_index(disk::FileSystem& disk, const std::string& database) {
+  return disk.make_link(database + "-shm", kTarget);
+}
+
 Status remove_stopper(disk::FileSystem& disk, const std::string& path) {
   if (KESTREL_TRY(disk.stat(path)).kind != disk::Kind::folder) return disk.remove(path);
   const std::string name = name_for(path), draft = name + kMark, displaced = disk::join(draft, kDisplaced);
@@ -109,7 +113,8 @@ Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const
   if (stoppers_of(disk, database).empty()) return true;
   const std::string workshop = paths::workshop(disk::parent_of(top)), prefix = disk::name_of(top) + paths::kLabelMark;
   const auto is_written = [&](const disk::Entry& tree) {
-    return tree.name.starts_with(prefix) &&
+    // Even a reader has the log and its index open for writing.
+    return tree.name.starts_with(prefix) && principal_of(tree.name) == tree.name &&
            has_writer(disk, disk::join(workshop, tree.name) + database.substr(top.size()));
   };
   const auto trees = disk.list(workshop);

@@ -18,6 +18,8 @@ void place_stoppers(disk::FileSystem& disk, const std::string& database);
 Status force_stoppers(disk::FileSystem& disk, const std::string& database);
 // Leaves out a name that is taken, and touches no file. So a program may be writing the database.
 Status add_stoppers(disk::FileSystem& disk, const std::string& database);
+// Only for the index of a write-ahead log, without which no connection can use that log. It needs links.
+Status stop_index(disk::FileSystem& disk, const std::string& database);
 Status remove_stopper(disk::FileSystem& disk, const std::string& path);
 // Durably.
 Status remove_stoppers(disk::FileSystem& disk, const std::string& database);

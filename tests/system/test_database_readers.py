@@ -2,6 +2,7 @@
 
 import sqlite3
 import subprocess
+import sys
 from contextlib import closing, nullcontext
 
 import pytest
@@ -76,3 +77,18 @@ def test_a_reader_that_connects_just_after_the_exchange_gets_no_error(fleet, lon
         wait_until(lambda: site.database.stat().st_ino != old)
         with reader_of(site.database) as reader:
             assert version_in(reader) == 2
+
+
+@pytest.mark.parametrize("lone", [False, True])
+def test_a_reader_never_sees_half_of_a_transaction_that_was_cut_short(fleet, lone):
+    site = Site(fleet, lone, journal="delete")
+    half = "c.execute('pragma cache_size=1'); c.executemany('insert into note values(?)', [['x' * 999]] * 999)"
+    script = f"import os, sqlite3, sys; c = sqlite3.connect(sys.argv[1]); {half}; os._exit(0)"
+    with reader_of(site.database) as reader:
+        assert version_in(reader) == 1
+        subprocess.run([sys.executable, "-c", script, site.database], check=True)
+        site.wait_until_held(why=WITHOUT_LOG)
+        with pytest.raises(sqlite3.OperationalError):
+            reader.execute("select * from note").fetchall()
+    wait_until(lambda: len(site.peer.events("complete")) > 1)
+    assert site.database.read_bytes() == site.signed.read_bytes()

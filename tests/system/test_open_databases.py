@@ -304,6 +304,7 @@ def test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches(flee
             wait_until(lambda: site.database.stat().st_ino != old)
             site.peer.process.kill()
     site.peer.wait_for_exit()
+    (site.peer.out / "maps-shm").unlink()  # the stopper, which a drive with no links lacks
     with closing(sqlite3.connect(site.database)) as reader, suppress(sqlite3.DatabaseError):
         reader.execute("select * from note").fetchall()
     assert not (site.peer.out / "maps-wal").exists(), "the reader has used the log up"

@@ -1,9 +1,10 @@
 """Open bugs of the switch, and of finding a file's writers."""
 
+import sqlite3
 import subprocess
 import sys
 
-from databases import tampered
+from databases import program, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
 from test_database_readers import WITHOUT_LOG, reader_of, version_in
@@ -18,6 +19,31 @@ def test_a_program_that_waits_at_the_switch_begins_no_log_though_the_peer_and_it
     with killed_in_the_exchange(site, rows, with_children=True) as first:
         first.commit("mine")
         expect(not (rows and has_log(site.database)), "the old file's log lies beside the new one")
+
+
+@known_bug("on a drive with no links, a bundle of one database has the old version's log for a moment of its update")
+def test_a_lone_database_on_exfat_is_never_read_with_the_old_log(fleet):
+    peer = fleet.machine()
+    with mounted("exfat", peer.out):
+        site = Site(fleet, lone=True, peer=peer)
+        with program(site.database) as commit:
+            commit("old")
+            site.update()
+            site.wait_until_held()
+            with tampered(peer, "rename,renameat", "delay_enter=100s", peer.out / "maps-wal") as entered:
+                commit.process.kill()
+                entered("maps-wal")
+                with reader_of(site.database) as reader:
+                    sound = is_shut_out_or_reads_no_note(reader)
+        peer.stop()
+    expect(sound, "it reads the new file with the old log")
+
+
+def is_shut_out_or_reads_no_note(connection):
+    try:
+        return not connection.execute("select * from note").fetchall()
+    except sqlite3.DatabaseError as error:
+        return isinstance(error, sqlite3.OperationalError)
 
 
 @known_bug("a reader of a rollback database takes the write-ahead log of its successor for its own")

@@ -1,0 +1,19 @@
+# A bundle of one database met the wrong log
+
+**Found by** a model that checked a record of programs' requests against the promises.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The peer was killed just after the exchange. A row that was committed to the new file while it was down was lost | At the start, any log with no writer was moved to the old file | A log moves only if it is just like the copy that was made before the switch |
+| With no fault of the peer, a reader got rows of both versions | For 50 ms and a sync, the new file had the old log beside it, and the lease stops only writers | The log's index is put by and a stopper takes its name, from before the exchange until the log has moved |
+| A viewer read half of a transaction after a repair, in a folder too | The move took the journal of a program that had died from the viewer's path | The gate waits for the readers of a database with such a journal |
+
+**Tests.** `tests/system/test_lone_logs.py` and the last test of `test_database_readers.py`. All failed before, except that of the undone switch, which guards the fix itself.
+
+**Cost.** If a program has left a log with content beside such a bundle, connections get an error during the switch, and after a kill in it until the peer runs.
+A viewer of a database with a half-done transaction holds up the repair. It can read nothing meanwhile anyway.
+
+**Not taken.** Putting the log itself into a stopper: that takes two renames each way, between which the old file has no log. A folder as the stopper of the index: a reader then builds its own.
+
+**Left.** A drive with no links has no such stopper, and a rollback journal has no index. There the old log still lies beside the new file for that moment, or after a kill in it until the peer runs.
+A reader of a rollback database gets an error then, but a writer applies the journal. The old rows are safe in the copy.

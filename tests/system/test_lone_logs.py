@@ -1,0 +1,83 @@
+"""The log of a bundle of one file cannot move with it, yet is never read with another version nor given to one."""
+
+import sqlite3
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+from databases import program, tampered
+from harness import wait_until
+from test_database_readers import reader_of, version_in
+from test_open_databases import Site
+
+
+def commit_and_die(database, text):
+    with program(database) as commit:
+        commit(text)
+        commit.process.kill()
+
+
+def version_or_none(connection):
+    with connection as opened, suppress(sqlite3.Error):
+        return version_in(opened)
+    return None
+
+
+@contextmanager
+def held_after_the_exchange(site, with_log):
+    old = site.database.stat().st_ino
+    with program(site.database) as commit:
+        commit("old")
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "renameat2", "delay_exit=100s:when=1", site.database):
+            commit.process.kill() if with_log else commit.process.stdin.close()
+            wait_until(lambda: site.database.stat().st_ino != old)
+            yield
+
+
+@pytest.mark.parametrize("killed", [False, True])
+def test_no_connection_gets_the_new_file_with_the_old_log(fleet, killed):
+    site = Site(fleet, lone=True)
+    with held_after_the_exchange(site, with_log=True):
+        with reader_of(site.database) as reader, suppress(sqlite3.OperationalError):
+            assert reader.execute("select * from note").fetchall() == []
+        if killed:
+            site.peer.process.kill()
+    if killed:
+        site.peer.wait_for_exit()
+        assert version_or_none(closing(sqlite3.connect(site.database))) is None
+        site.start()
+    site.peer.wait_for("complete", version=2)
+    assert version_or_none(reader_of(site.database)) == 2
+    assert site.settled_rows() == {"old"}
+    assert site.database.read_bytes() == site.signed.read_bytes()
+
+
+def test_a_log_that_is_begun_after_a_kill_stays_with_the_new_file(fleet):
+    site = Site(fleet, lone=True)
+    with held_after_the_exchange(site, with_log=False):
+        site.peer.process.kill()
+    site.peer.wait_for_exit()
+    commit_and_die(site.database, "new")
+    site.start()
+    assert site.settled_rows() == {"old", "new"}
+
+
+def test_a_switch_that_is_undone_gives_the_log_and_its_index_back(fleet):
+    site = Site(fleet, lone=True)
+    site.peer.stop()
+    commit_and_die(site.database, "old")
+    with program(site.database) as commit, reader_of(site.database) as reader:
+        assert reader.execute("select * from note").fetchall() == [("old",)]
+        commit("held")
+        site.start()
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "renameat2", "error=EIO", site.database) as entered:
+            commit.process.kill()
+            entered("INJECTED")
+            wait_until(lambda: not (site.peer.out / "maps-shm").is_symlink())
+            with program(site.database) as later:
+                later("later")
+            assert reader.execute("select * from note").fetchall() == [("old",), ("held",), ("later",)]
+    assert site.settled_rows() == {"old", "held", "later"}
