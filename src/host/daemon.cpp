@@ -34,7 +34,8 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);
   daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
-  daemon->save(AddressFile::own, {daemon->address()});
+  // Not in the background, since `kestrel fleet` may look as soon as the peer says that it listens.
+  std::ignore = write_addresses(daemon->disk_, daemon->state_, AddressFile::own, {daemon->address()});
   if (config.lan) daemon->open_lan(config.node.link.fleet_secret);
   daemon->open_control();
   return daemon;
@@ -170,12 +171,9 @@ void Daemon::save_contacts() {
   std::vector<link::Address> contacts = node_->worth_saving();
   if (contacts.empty() || contacts == saved_contacts_) return;
   saved_contacts_ = contacts;
-  save(AddressFile::peers, std::move(contacts));
-}
-
-void Daemon::save(AddressFile file, std::vector<link::Address> addresses) {
   // These are only hints, and the store reports a full or failing disk.
-  saver_.post([this, file, held = std::move(addresses)] { std::ignore = write_addresses(disk_, state_, file, held); });
+  saver_.post(
+      [this, held = std::move(contacts)] { std::ignore = write_addresses(disk_, state_, AddressFile::peers, held); });
 }
 
 void Daemon::post(std::function<void(node::Node&, Time)> task) { poster()(std::move(task)); }

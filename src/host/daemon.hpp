@@ -75,7 +75,6 @@ class Daemon final : private node::Ports {
   void shut_down();
   void report();
   void save_contacts();
-  void save(AddressFile file, std::vector<link::Address> addresses);
   Warn warner();
 
   Observer& observer_;
