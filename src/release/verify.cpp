@@ -11,6 +11,7 @@
 #include "disk/files.hpp"
 #include "release/select.hpp"
 #include "store/eviction.hpp"
+#include "store/likeness.hpp"
 #include "store/lone_logs.hpp"
 #include "store/paths.hpp"
 #include "store/read_back.hpp"

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.hpp"
 #include "bundle/names.hpp"
+#include "store/whereabouts.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -11,6 +12,8 @@ constexpr int kRequestsInARowMax = 8;
 
 // A read that takes this long has hung.
 constexpr Duration kReadPatience = 5s;
+
+constexpr Duration kLocateAgainAfter = 1s;
 
 bool is_read(const Request& request) {
   return std::holds_alternative<ReadSegment>(request) || std::holds_alternative<ReadPage>(request);
@@ -80,7 +83,7 @@ Time BundleJobs::serve(Time now) {
 }
 
 Time BundleJobs::work(Time now) {
-  for (std::vector<Ledger>& found : found_.take_all()) versions_.add(std::move(found));
+  if (!take_found(now)) return lanes_.closing.load() ? kNever : now + kLocateAgainAfter;
   for (const Server::Doubt& doubt : server_.take_doubts()) versions_.doubt(doubt);
   note_target();
   const std::optional<Pruning> closing = lanes_.closing;
@@ -89,6 +92,31 @@ Time BundleJobs::work(Time now) {
   if (closing && work_.empty()) return versions_.close_step(now, *closing) ? now : kNever;
   const Time next = versions_.step(now);
   return work_.empty() ? next : now;
+}
+
+bool BundleJobs::take_found(Time now) {
+  for (;;) {
+    for (std::vector<Ledger>& found : found_.take_all()) std::ranges::move(found, std::back_inserter(unlocated_));
+    if (unlocated_.empty()) return true;
+    if (std::unique_lock lock(mutex_); !head_) {  // for the report of a hang
+      path_ = context_.config.out;
+      head_ = std::ranges::min(unlocated_, &bundle::SignedHead::supersedes, &Ledger::head).head;
+    }
+    const bool patient = now - kUnreadablePatience < unlocated_since_;
+    const Status located = locate(context_, unlocated_, patient ? Unreadable::fail : Unreadable::skip);
+    unlocated_since_ = located ? kNever : std::min(unlocated_since_, now);
+    set_unlocated(located ? std::nullopt
+                          : std::optional(fmt::format("{} is stuck: {}", name_, located.error().message)));
+    if (!located) return false;
+    if (!unlocated_.empty()) versions_.add(std::exchange(unlocated_, {}));
+  }
+}
+
+void BundleJobs::set_unlocated(std::optional<std::string> reason) {
+  const std::scoped_lock lock(mutex_);
+  if (why_unlocated_ == reason) return;
+  why_unlocated_ = std::move(reason);
+  tell_hang();
 }
 
 bool BundleJobs::handle_request() {
@@ -120,7 +148,11 @@ void BundleJobs::on_hang(Lane lane, bool hung) {
   const std::scoped_lock lock(mutex_);
   if (lane == Lane::serve) reads_hung_ = hung;
   if (lane == Lane::work) work_hung_ = hung;
-  Hung notice{.name = name_, .serves = !reads_hung_};
+  tell_hang();
+}
+
+void BundleJobs::tell_hang() {
+  Hung notice{.name = name_, .reason = why_unlocated_, .serves = !reads_hung_};
   if (reads_hung_ || work_hung_) {
     notice.reason = fmt::format(
         "{} is stuck, since a call to the disk does not return: check the drive or share that "

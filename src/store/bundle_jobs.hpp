@@ -7,6 +7,9 @@
 
 namespace kestrel::store {
 
+// How long versions wait for what the disk cannot read, before the readable parts must do.
+constexpr Duration kUnreadablePatience = 60s;
+
 struct Lanes {
   explicit Lanes(Outputs& outputs);
 
@@ -38,8 +41,12 @@ class BundleJobs final : private Outputs {
 
   Time serve(Time now);
   Time work(Time now);
+  // Returns false while it is not known where the files are.
+  bool take_found(Time now);
+  void set_unlocated(std::optional<std::string> reason);
   bool handle_request();
   void on_hang(Lane lane, bool hung);
+  void tell_hang();
   void decline_reads();
   void note_target();
   Time record_hang();
@@ -51,6 +58,8 @@ class BundleJobs final : private Outputs {
   const Context context_;
   Succession versions_;  // the work lane's own
   int requests_in_a_row_ = 0;
+  std::vector<Ledger> unlocated_;
+  Time unlocated_since_ = kNever;
 
   std::array<Schedule::JobId, kLanes.size()> jobs_{};
   Schedule::JobId hang_job_;  // a job of its own, since the others cannot come back to it
@@ -61,7 +70,8 @@ class BundleJobs final : private Outputs {
   bool work_hung_ = false;
   std::string path_;                        // of its files, to name when they stop answering
   std::optional<bundle::SignedHead> head_;  // of the target
-  std::optional<std::string> hang_;         // the reason that was last given
+  std::optional<std::string> why_unlocated_;
+  std::optional<std::string> hang_;  // the reason that was last given
 };
 
 }  // namespace kestrel::store

@@ -2,8 +2,8 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
-#include "bundle/stream.hpp"
 #include "store/installer.hpp"
+#include "store/likeness.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/wishes.hpp"
@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kLookEvery = 2s;
 constexpr Duration kClearedFor = 1min;  // a change deep in a tree does not show at its top
-constexpr std::size_t kFilesTriedMax = 1000, kSegmentsTriedMax = 16;
 
 Config with_out(Config config, const std::string& out) {
   config.out = out;
@@ -21,24 +20,6 @@ Config with_out(Config config, const std::string& out) {
 }
 
 }  // namespace
-
-bool is_copy_of(disk::FileSystem& disk, const std::string& path, const Ledger& ledger, const bundle::Index& index,
-                bool later_exists) {
-  const std::vector<bundle::Entry>& entries = index.tree.entries();
-  bool dated_otherwise = false;
-  for (std::uint32_t at = 0; at < entries.size(); at += entries.size() / kFilesTriedMax + 1) {
-    if (entries[at].kind != bundle::Entry::Kind::file) continue;
-    const auto found = disk.stat(disk::join(path, index.tree.path(at)));
-    if (!found || found->kind != disk::Kind::file) continue;
-    if (ledger.stamps.contains(found->modified_ns)) return true;
-    dated_otherwise |= is_stamped(*found) && !coarsely_dated(*found);
-  }
-  if (dated_otherwise && later_exists) return false;
-  for (std::uint32_t at = 0; at < index.segments.size(); at += index.segments.size() / kSegmentsTriedMax + 1) {
-    if (bundle::read_segment(disk, path, index, at)) return true;
-  }
-  return false;
-}
 
 Result<bool> is_listed(disk::FileSystem& disk, const std::string& path) {
   if (!KESTREL_TRY(exists(disk, path))) return false;

@@ -9,11 +9,6 @@
 
 namespace kestrel::store {
 
-// Whether the tree at `path` is a copy of that version, however it has been edited since. With
-// `later_exists`, files that the store has dated otherwise show a later version, whose record is lost.
-bool is_copy_of(disk::FileSystem& disk, const std::string& path, const Ledger& ledger, const bundle::Index& index,
-                bool later_exists);
-
 // Whether something has exactly this name. Where letter case is ignored, the path may lead to another bundle.
 Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);
 

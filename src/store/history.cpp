@@ -3,6 +3,7 @@
 #include "bundle/target.hpp"
 #include "store/guarded.hpp"
 #include "store/installer.hpp"
+#include "store/likeness.hpp"
 #include "store/paths.hpp"
 #include "store/switch_check.hpp"
 
@@ -78,6 +79,13 @@ Earlier History::describe(const std::string& top, const Ledger* ledger, const Le
   const std::string& state = context_.config.state;
   const std::string target = paths::installed(context_.config.out, newest.head);
   if (ledger != nullptr && ledger->path == target) return Earlier::of(context_.disk, top, *ledger, index_of(*ledger));
+  // The output folder may be a copy of the one that the ledger is about.
+  const auto index = ledger != nullptr ? index_of(*ledger) : nullptr;
+  if (index && bears_stamps(context_.disk, top, *ledger, *index)) {
+    Earlier copy = Earlier::of(context_.disk, top, *ledger, index);
+    copy.proven_ns = 0;
+    return copy;
+  }
   std::optional<Ledger> latest;
   for (const disk::Entry& folder : context_.disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
     auto other = read_ledger(context_.disk, state, folder.name);

@@ -197,8 +197,8 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
   const bool marked = KESTREL_TRY(exists(disk, paths::switching(out, ledger.head)));
   if (ledger.place != Place::installed) {
     KESTREL_TRY(bring_back(context, ledger));
-    if (!marked || ledger.switching) return {};
-    // This ledger knows nothing of the switch, so the records have been lost or set back since.
+    if (!marked || (ledger.switching && ledger.path == paths::installed(out, ledger.head))) return {};
+    // This ledger knows nothing of the switch: it is about another folder, or the records have been lost or set back.
     KESTREL_TRY(retire(context, staged, ledger.head, repairs(ledger)));
   } else if (ledger.repair == Repair::linking && !marked) {
     KESTREL_TRY(disk::remove_tree(disk, staged));

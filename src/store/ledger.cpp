@@ -152,14 +152,18 @@ void Ledger::hold_all() {
   saved_bytes = decoded_bytes = head->total_bytes;
 }
 
-Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
-                           Unreadable unreadable) {
+Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
+                                 Unreadable unreadable) {
   const auto id = version_named(folder_name);
   if (!id) return failure(Error::Kind::not_found, "{} is not the folder of a version", folder_name);
   const std::string path = paths::ledger(paths::version(state, *id));
   const Bytes body = KESTREL_TRY(Records(Records::Kind::ledger, *id).read_last(disk, path, unreadable));
   Ledger ledger = KESTREL_TRY(Ledger::parse(body));
   if (ledger.head.id() != *id) return failure(Error::Kind::damaged, "{} belongs to another version", path);
+  return ledger;
+}
+
+Status learn_switch(disk::FileSystem& disk, const std::string& state, Ledger& ledger) {
   const Switch found = ledger.switching ? KESTREL_TRY(check_switch(disk, state, ledger)) : Switch::to_come;
   if (found != Switch::to_come) {
     std::ignore = disk.sync_folder(disk::parent_of(ledger.path));  // or a power cut could take back what this tells
@@ -169,6 +173,12 @@ Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, con
     ledger.problem =
         ledger.complete ? "" : "its files were changed while an install was cut short: the peer checks them";
   }
+  return {};
+}
+
+Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name) {
+  Ledger ledger = KESTREL_TRY(read_saved_ledger(disk, state, folder_name));
+  KESTREL_TRY(learn_switch(disk, state, ledger));
   return ledger;
 }
 

@@ -50,10 +50,13 @@ struct Ledger : VersionStatus {
   [[nodiscard]] bool in_out() const { return place == Place::installed || repair != Repair::none; }
 };
 
-// Reads the ledger in one of the folders under paths::versions. An install is one rename, which the ledger hears of
-// later, so this looks at the output folder too.
-Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
-                           Unreadable unreadable = Unreadable::fail);
+// Reads the ledger in one of the folders under paths::versions.
+Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
+                                 Unreadable unreadable = Unreadable::fail);
+// An install is one rename, which the ledger hears of later, so this looks at its output folder.
+Status learn_switch(disk::FileSystem& disk, const std::string& state, Ledger& ledger);
+// Does both.
+Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name);
 
 // One version's folder in the state folder.
 class SavedVersion {

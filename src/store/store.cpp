@@ -10,9 +10,6 @@
 namespace kestrel::store {
 namespace {
 
-// How long new versions wait for a ledger that the disk cannot read, before the readable parts must do.
-constexpr Duration kUnreadablePatience = 60s;
-
 // On a machine that has never published, Config::publish_poll is stretched by this much, to spare its battery.
 constexpr int kIdlePollFactor = 5;
 
@@ -118,7 +115,7 @@ class Store::Parts {
     bool all = true;
     for (const disk::Entry& folder : *folders) {
       if (known_.contains(folder.name)) continue;
-      auto ledger = read_ledger(shared_.disk, config_.state, folder.name, unreadable);
+      auto ledger = read_saved_ledger(shared_.disk, config_.state, folder.name, unreadable);
       if (ledger) {
         known_.insert(folder.name);
         if (ledger->publisher == config_.publisher) add(std::move(*ledger));
@@ -137,7 +134,8 @@ class Store::Parts {
     const std::string& origin = ledger.place == Place::published ? ledger.path : ledger.origin;
     has_published_ |= !origin.empty();
     // Files that were moved out of the way of their own copy are not there any more.
-    const bool replaced = ledger.in_out() && (paths::within(origin, ledger.path) || paths::within(ledger.path, origin));
+    const bool replaced = (ledger.in_out() || ledger.switching) &&
+                          (paths::within(origin, ledger.path) || paths::within(ledger.path, origin));
     if (!origin.empty() && !replaced && !ledger.head->withdrawn) {
       originals_.add_publication(ledger.head, origin);
     }

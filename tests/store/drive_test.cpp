@@ -1,5 +1,6 @@
 // An output folder whose drive is away is waited for.
 #include "disk/files.hpp"
+#include "store/paths.hpp"
 #include "store/report.hpp"
 #include "tests/store/harness.hpp"
 
@@ -82,6 +83,42 @@ TEST_F(Drives, BeneathADownload) {
   expect_waiting();
   peer.puts_left = SIZE_MAX;
   expect_back_with_nothing_lost();
+}
+
+TEST(Drive, ThatIsMinutesLateAfterAKillAtTheSwitchCostsNothing) {
+  int foretold = 0;
+  for (std::uint64_t calls = 0; !HasFailure(); ++calls) {
+    SCOPED_TRACE(calls);
+    Peer peer;
+    disk::FileSystem& other = peer.disk.outside();
+    must(disk::make_folders(other, "/out"));
+    peer.disk.mount("/out");
+    peer.offer(file_v1());
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(file_v1()));
+    peer.offer(file_v2());
+    peer.disk.kill_after(calls);
+    if (peer.complete(file_v2()) && peer.disk.running()) break;
+    peer.stop();
+    if (!other.stat(paths::switching("/out", file_v2().head))) continue;
+    ++foretold;
+
+    must(other.rename("/out", "/drawer"));
+    must(other.make_folder("/out"));
+    peer.puts_left = 0;
+    must(peer.start());
+    peer.run(3min);
+    const VersionStatus shown = must(read_report(other, "/state")).bundles.at(0).newest;
+    EXPECT_EQ(shown.decoded_bytes, file_v2().bytes());
+    EXPECT_THAT(shown.problem, HasSubstr("is not mounted"));
+    must(other.rename("/drawer", "/out"));
+    ASSERT_TRUE(peer.complete(file_v2()));
+    peer.run(3s);
+    EXPECT_EQ(must(read_report(other, "/state")).bundles.at(0).newest.problem, "");
+    EXPECT_THAT(peer.discards, IsEmpty());
+    EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+  }
+  EXPECT_GT(foretold, 3);
 }
 
 TEST_F(Drives, AFolderThatWasRemovedFromItsDriveIsFetchedAgain) {

@@ -1,4 +1,5 @@
 // The places other than OUT/NAME that a version is served or copied from.
+#include "disk/files.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -113,6 +114,56 @@ TEST(Places, AnotherOutputFolderCostsNoProgressWheneverThePowerIsCut) {
       EXPECT_EQ(peer.puts, folder_v1().blobs.size());
       EXPECT_THAT(peer.discards, testing::IsEmpty());
     }
+  }
+}
+
+TEST(Places, AMovedOutputFolderCostsNoProgress) {
+  for (const bool leaves_link : {false, true}) {
+    Peer peer;
+    peer.offer(folder_v1());
+    peer.puts_left = 4;
+    must(peer.start());
+    peer.run(10s);
+    peer.stop();
+    const Progress before = peer.progress(folder_v1());
+    ASSERT_GT(before.decoded_bytes, 0);
+
+    must(peer.disk.outside().rename("/out", "/new"));
+    if (leaves_link) must(peer.disk.outside().make_link("/out", "/new"));
+    peer.config.out = "/new";
+    must(peer.start());
+    peer.run(10s);
+    EXPECT_EQ(peer.progress(folder_v1()).decoded_bytes, before.decoded_bytes);
+    peer.puts_left = SIZE_MAX;
+    ASSERT_TRUE(peer.complete(folder_v1()));
+    EXPECT_EQ(peer.puts, folder_v1().blobs.size());
+    EXPECT_THAT(peer.discards, testing::IsEmpty());
+    EXPECT_THAT(peer.remarks, testing::IsEmpty());
+  }
+}
+
+TEST(Places, AnUpdateOfAMovedOrCopiedOutputFolderSetsNothingAside) {
+  for (const bool copied : {false, true}) {
+    SCOPED_TRACE(copied);
+    Peer peer;
+    disk::FileSystem& user = peer.disk.outside();
+    peer.offer(folder_v1());
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(folder_v1()));
+    peer.run(3s);
+    peer.stop();
+    must(user.rename("/out", "/new"));
+    if (copied) {
+      must(disk::make_folders(user, "/out/maps/a"));
+      must(user.make_hard_link("/out/maps/a/big", "/new/maps/a/big"));
+    }
+    peer.config.out = "/new";
+    peer.offer(folder_v2());
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(folder_v2()));
+    peer.leave_free(1 << 20);
+    peer.run(10s);
+    EXPECT_THAT(peer.disk.files("/new/_aside"), testing::IsEmpty());
   }
 }
 

@@ -24,7 +24,7 @@ void prune_all(Peer& peer) {
 }
 
 std::vector<std::string> files_with(Peer& peer, ByteView bytes) {
-  std::vector<std::string> paths = peer.disk.files("/out");
+  std::vector<std::string> paths = peer.disk.files(peer.config.out);
   std::erase_if(
       paths, [&](const auto& path) { return as_text(*peer.disk.get(path)).find(as_text(bytes)) == std::string::npos; });
   return paths;
@@ -155,6 +155,30 @@ TEST(ProofOfASwitch, WorkInTheOldTreeOutlastsTheRenamingOfTheNewOne) {
           ASSERT_TRUE(peer.complete(adds ? third : next));
           prune_all(peer);
           EXPECT_THAT(files_with(peer, work), Contains(EndsWith(adds ? "/notes" : "/big")));
+        });
+  }
+}
+
+TEST(ProofOfASwitch, WorkInTheOldTreeOutlastsTheMovingOfTheOutputFolder) {
+  const ByteView work = as_bytes("my own work");
+  const Release next = next_of_folder(false);
+  // With something under the staged name at the old path, the folder does not count as moved.
+  for (const bool seems_to_stay : {false, true}) {
+    for_each_kill(
+        next, [&](Peer& peer) { peer.disk.edit("/out/maps/a/big", 9, work, true); },
+        [&](Peer& peer) {
+          must(peer.disk.outside().rename("/out", "/new"));
+          if (seems_to_stay) must(disk::make_folders(peer.disk.outside(), paths::staged("/out", next.head)));
+          peer.config.out = "/new";
+        },
+        [&](Peer& peer) {
+          must(peer.start());
+          ASSERT_TRUE(peer.complete(next));
+          prune_all(peer);
+          EXPECT_THAT(files_with(peer, work), ElementsAre(testing::StartsWith("/new/_aside/")));
+          if (seems_to_stay) return;
+          EXPECT_THAT(peer.discards, IsEmpty());
+          EXPECT_EQ(peer.disk.files("/new/_aside").size(), 1);
         });
   }
 }

@@ -1,0 +1,16 @@
+// Tells by a few of its files whether a tree is a copy of a version, wherever it lies and however it has been edited.
+#pragma once
+
+#include "store/ledger.hpp"
+
+namespace kestrel::store {
+
+// Whether a file there has a date that this machine gave to that version's files.
+bool bears_stamps(disk::FileSystem& disk, const std::string& top, const Ledger& ledger, const bundle::Index& index);
+
+// By dates or by hashes. With `later_exists`, files that the store has dated otherwise show a later version, whose
+// record is lost.
+bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& ledger, const bundle::Index& index,
+                bool later_exists);
+
+}  // namespace kestrel::store

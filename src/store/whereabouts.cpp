@@ -1,0 +1,69 @@
+#include "store/whereabouts.hpp"
+
+#include "store/installer.hpp"
+#include "store/likeness.hpp"
+#include "store/paths.hpp"
+
+namespace kestrel::store {
+namespace {
+
+bool is_about_another_folder(const Context& context, const Ledger& ledger) {
+  return !ledger.served_in_place() && !ledger.head->withdrawn && !ledger.path.empty() &&
+         ledger.path != paths::installed(context.config.out, ledger.head);
+}
+
+bool lies_in(const Context& context, const std::string& out, const Ledger& ledger) {
+  disk::FileSystem& disk = context.disk;
+  if (ledger.place == Place::staged && disk.stat(paths::staged(out, ledger.head))) return true;
+  const std::string top = paths::installed(out, ledger.head);
+  if ((!ledger.in_out() && !ledger.switching) || !disk.stat(top)) return false;
+  const auto index = read_index(disk, context.config.state, ledger.head);
+  return index && bears_stamps(disk, top, ledger, *index);
+}
+
+// By way of a link or a bind mount.
+bool are_one_folder(disk::FileSystem& disk, const std::string& out, const std::string& other) {
+  const auto first = disk.stat(paths::workshop(out)), second = disk.stat(paths::workshop(other));
+  return first && second && first->device == second->device && first->inode == second->inode;
+}
+
+void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
+  const std::string& out = context.config.out;
+  for (Ledger& ledger : ledgers) {
+    if (!is_about_another_folder(context, ledger) || !lies_in(context, out, ledger)) continue;
+    const std::string from = ledger.path, former = disk::parent_of(from);
+    if (!are_one_folder(context.disk, out, former) && lies_in(context, former, ledger)) continue;
+    ledger.path = paths::installed(out, ledger.head);
+    if (!ledger.in_out()) continue;
+    for (Ledger& replaced : ledgers) {
+      if (replaced.in_out() && replaced.path == from && ledger.head.supersedes(replaced.head))
+        replaced.path = ledger.path;
+    }
+  }
+}
+
+}  // namespace
+
+Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable unreadable) {
+  const auto in_doubt = [&](const Ledger& it) { return it.switching || is_about_another_folder(context, it); };
+  if (std::ranges::none_of(ledgers, in_doubt)) return {};
+  const auto check_out = [&]() -> Status {
+    KESTREL_TRY(exists(context.disk, paths::workshop(context.config.out)));
+    return {};
+  };
+  KESTREL_TRY(check_out());
+  follow_moves(context, ledgers);
+  for (auto ledger = ledgers.begin(); ledger != ledgers.end();) {
+    const Status known = learn_switch(context.disk, context.config.state, *ledger);
+    if (known) {
+      ++ledger;
+      continue;
+    }
+    KESTREL_TRY(unreadable == Unreadable::fail ? Status(known) : check_out());
+    context.outputs.notify(Remark{known.error().message + ", so that version is left out"});
+    ledger = ledgers.erase(ledger);
+  }
+  return check_out();  // it may have gone meanwhile
+}
+
+}  // namespace kestrel::store

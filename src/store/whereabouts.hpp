@@ -1,0 +1,17 @@
+// Finds out where the files of one bundle's versions are, before anything acts on their ledgers.
+//
+// A ledger has the path that its output folder had, and a folder may be moved, or its drive be mounted elsewhere. It is
+// known by what it holds: if a version's files lie in the peer's output folder, and no longer at the ledger's path,
+// they have moved.
+#pragma once
+
+#include "store/context.hpp"
+#include "store/ledger.hpp"
+
+namespace kestrel::store {
+
+// Takes ledgers as they were saved, and brings their paths and switches up to date. Call it again after a failure. With
+// `skip`, a version whose files cannot be examined is left out, but an output folder that is away is still a failure.
+Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable unreadable);
+
+}  // namespace kestrel::store
