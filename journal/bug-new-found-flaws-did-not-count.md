@@ -14,3 +14,6 @@
 **Cost.** A hook that keeps failing has its bundle read at each try, which comes to once in 15 minutes. The control socket has a new request.
 
 **Left.** `status` has no `--out` and reads no files. With the peer stopped it repeats the last check in the last two cases, and says so.
+
+**Later.** A model that checked a record of requests saw `status` go back to "version 1 complete", and `verify` give 0, between the making of version 2's folder and its first ledger.
+Such a folder was neither a record nor damage, and the running peer's word for it was dropped. It now counts as no folder. `Reports.ThePeersWordCountsWhileItsVersionHasAFolderAndNoLedger` failed before. A system test passed without the fix, since the held sync soon became a fault.

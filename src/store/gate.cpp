@@ -42,6 +42,8 @@ std::string Gate::predecessor_of(const Database& next) const { return top_ + nex
 
 Status Gate::hold(const Database& database) {
   holder_ = database;
+  if (auto file = disk_.open(database.path, disk::Access::read); file && database.write_ahead)
+    holders_file_ = std::move(*file);
   return failure(Error::Kind::busy,
                  "a program has the database {} open for writing, and could lose rows if it were moved now. The peer "
                  "carries on by itself once that program has closed it",
@@ -86,6 +88,9 @@ void Gate::note_logs(std::span<const Database> databases) {
 Status Gate::recheck() {
   const std::optional<Database> last = std::exchange(holder_, {});
   if (!last) return {};
+  // It may have been moved away since. Its program still goes by the old path.
+  if (holders_file_ && !disk_.stat(last->path) && holders_file_->writers() == disk::Writers::some) return hold(*last);
+  holders_file_.reset();
   Guard guard = KESTREL_TRY(Guard::raise(disk_, {&*last, 1}, kGrace));
   KESTREL_TRY(judge(guard));
   note_logs({&*last, 1});

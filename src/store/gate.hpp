@@ -57,6 +57,7 @@ class Gate {
   bool left_stoppers_ = false;
   int stragglers_ = 0;              // opens of an old database that showed only some time after a move
   std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does
+  std::unique_ptr<disk::File> holders_file_;
 };
 
 }  // namespace kestrel::store

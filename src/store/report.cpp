@@ -104,6 +104,9 @@ Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
   const StuckList::Content stuck = StuckList::read(disk, state);
   Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
   make_durable(disk, state, versions.ledgers);
+  std::erase_if(versions.without_ledger, [&](const auto& lost) {
+    return !damage_in(disk, disk::join(paths::versions(state), lost.first), lost.second);
+  });
   if (!publisher || stuck.publisher == *publisher) add_stuck(versions, stuck);
   const crypto::PublicKey signer =
       publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);

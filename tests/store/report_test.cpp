@@ -112,6 +112,15 @@ TEST_F(Reports, RecordsThatHaveLostEvenTheirNameAreReported) {
   EXPECT_THAT(report().damaged.at(0).problem, HasSubstr(to_hex(file_v1().head.id())));
 }
 
+TEST_F(Reports, ThePeersWordCountsWhileItsVersionHasAFolderAndNoLedger) {
+  install(file_v1());
+  must(peer.disk.make_folder(paths::version("/state", file_v2().head.id())));
+  const std::vector<PeerWord> words{{to_bytes(file_v2().head.bytes())}};
+  const VersionStatus told = must(read_report(peer.disk.outside(), "/state", publisher(), words)).bundles.at(0).newest;
+  EXPECT_EQ(told.head->number, 2);
+  EXPECT_FALSE(told.complete);
+}
+
 TEST_F(Reports, ManyStuckVersionsLoseTheirReasonsBeforeTheirHeads) {
   StuckList::Content content{publisher()};
   content.entries.assign(100, {file_v1().head, std::string(1000, 'x')});

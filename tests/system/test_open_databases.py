@@ -88,6 +88,20 @@ def test_the_staged_tree_is_not_surveyed_again_and_again_while_the_update_waits(
     assert not re.search(r'/maps@[0-9a-f]+/readme"', trace.read_text())
 
 
+@pytest.mark.parametrize("lone", [False, True])
+def test_an_update_goes_on_waiting_if_the_open_database_is_moved_away(fleet, lone):
+    site = Site(fleet, lone)
+    with program(site.database):
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "%%stat", "delay_exit=1us", site.database):
+            (site.peer.out / "maps").rename(fleet.folder / "kept")
+            trace = site.peer.folder / "trace"
+            wait_until(lambda: site.database.exists() or trace.read_text().count("ENOENT") > 20)
+        assert not site.database.exists()
+    site.peer.wait_for("complete", version=2)
+
+
 def test_a_repair_of_another_file_waits_too(fleet):
     site = Site(fleet)
     with program(site.database) as commit:

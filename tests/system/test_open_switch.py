@@ -9,7 +9,7 @@ from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
 from test_database_readers import WITHOUT_LOG, reader_of, version_in
 from test_hidden_writers import another_users_old_file
-from test_open_databases import Site
+from test_open_databases import HELD, Site
 from test_two_programs import has_log, killed_in_the_exchange
 
 
@@ -44,6 +44,15 @@ def is_shut_out_or_reads_no_note(connection):
         return not connection.execute("select * from note").fetchall()
     except sqlite3.DatabaseError as error:
         return isinstance(error, sqlite3.OperationalError)
+
+
+@known_bug("the peer does not know of a program whose database was moved away before it held anything up")
+def test_a_repair_waits_for_a_program_whose_database_has_been_moved_away(fleet):
+    site = Site(fleet)
+    with program(site.database):
+        site.database.parent.rename(fleet.folder / "kept")
+        wait_until(lambda: site.database.exists() or HELD in site.peer.log())
+        expect(not site.database.exists(), "that program would begin its log beside the new copy")
 
 
 @known_bug("a reader of a rollback database takes the write-ahead log of its successor for its own")
