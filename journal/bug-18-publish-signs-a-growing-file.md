@@ -27,6 +27,17 @@ Counting only hidden processes of the file's owner was rejected: in the finder's
 **Left.** A hidden program that has opened such an old file and written nothing yet. What is signed is then what the file held before the
 machine started. `test_open_switch.py` shows it. Only refusing every file of another user would cover it.
 
-**What that broke.** It refused every file on a share, however old, and the script of bug 42 could no longer publish from its read-only stick. A share's file
+**No fix is possible for that case.** As an unprivileged user, we asked about another user's file with and without an idle writer: a lease, a lease in
+a user namespace, `execve`, `F_OFD_GETLK`, `flock`, `/proc/PID/fd` and `stat`. Every answer was the same in both cases. So a rule that refuses this file also
+refuses `/usr/include`, which the releases sign. `openat2` with `RESOLVE_CACHED` could show that a file is in nobody's hands, but only until anybody lists
+it, as `publish` itself does, so it was not built. A share gives a client no call at all for its other clients' handles.
+
+**A clock that stepped forward** let a stalled copy pass. A model reading the guard suspected it. The kernel's `btime` is the present date less the
+uptime, so after a step it lies behind writes of this very start. The guard now takes the earlier of that and the date on an inode that the kernel made
+while it started, which no step moves. Where the kernel had no date yet, it takes that of `/proc`; no test reaches that branch.
+`test_a_stalled_copy_is_refused_after_the_clock_has_stepped_forward` failed before. The cost: on a machine that started with its clock far behind, another
+user's files need root or `--assume-whole`. A clock that is set back and then forward again within one start leaves no trace, and is not covered.
+
+**What refusing broke.** It refused every file on a share, however old, and the script of bug 42 could no longer publish from its read-only stick. A share's file
 is now accepted if it has been still since before the machine started, and for a day. A copy that stalls for so long is left open, like the case above.
 `test_a_file_that_has_long_lain_on_a_share_is_published` failed before.

@@ -8,7 +8,8 @@ namespace kestrel::host {
 
 // Differs for each start of the machine. Empty if the system does not say.
 std::string boot_id();
-// The date of that start in Unix time, by the clock that dates local files. 0 if the system does not say.
+// The date of that start in Unix time, by the clock that dates local files: as it read then or as it reads now,
+// whichever is earlier. 0 if the system does not say.
 std::int64_t boot_date_s();
 
 }  // namespace kestrel::host

@@ -114,6 +114,17 @@ def test_a_copy_that_has_stalled_out_of_sight_is_signed_only_if_the_operator_vou
         publish(fleet, machine, tiles, "--assume-whole", **much_later)
 
 
+def test_a_stalled_copy_is_refused_after_the_clock_has_stepped_forward(fleet, tmp_path):
+    with mounted("ext4", tmp_path / "drive"), (tiles := tmp_path / "drive/tiles").open("wb", buffering=0) as copying:
+        os.fchown(copying.fileno(), 12345, -1)
+        copying.write(b"the first half")
+        wait_until(lambda: time.time() > tiles.stat().st_ctime + 3)
+        # Such a step also moves the date that the kernel gives for the machine's start, here to past the write.
+        stepped = ["unshare", "--time", f"--boottime=-{int(time.clock_gettime(time.CLOCK_BOOTTIME))}", *BLIND]
+        done = publish(fleet, fleet.machine(), tiles, code=2, under=stepped, env=on_a_worse_machine("SHIM_DATE_AHEAD"))
+        assert "may have stalled" in done.stderr
+
+
 def test_a_file_that_has_long_lain_on_a_share_is_published(fleet, tmp_path):
     share = tmp_path / "share"
     share.mkdir()
