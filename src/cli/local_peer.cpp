@@ -81,8 +81,8 @@ Status LocalPeer::check_answers_or_sees_the_same(const std::string& top) {
   };
   if (soon(settled)) return {};
   return failure(Error::Kind::busy,
-                 "the peer on this machine does not answer, and has another user or other mounts than this command, so "
-                 "it may not be able to read {}. Resume it or stop it, and publish again",
+                 "the peer on this machine does not answer, and nothing shows that it can read {}. Resume it "
+                 "if it is frozen, make room if its disk is full, or stop it. Then publish again",
                  bundle::shown(top));
 }
 

@@ -16,7 +16,7 @@ namespace kestrel::host::control {
 namespace {
 
 constexpr std::string_view kName = "control";
-constexpr Duration kClientPatience = 5s, kAcceptPause = 200ms;
+constexpr Duration kClientPatience = 5s, kAcceptPause = 200ms, kRoomPause = 1s;
 // Counted apart for the peer's own user and for all others, so that the others cannot crowd it out.
 constexpr int kConnectionsMax = 16;
 
@@ -35,6 +35,18 @@ bool at_address(const Fd& socket, const std::string& state, Call call) {
   }
   path.copy(address.sun_path, path.size());
   return socket && call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+Result<Fd> listen_in(const std::string& state) {
+  const std::string path = disk::join(state, kName);
+  ::unlink(path.c_str());
+  Fd listener = make_socket();
+  // Whoever can enter the state folder may connect. Each request is then judged by who sent it.
+  if (!at_address(listener, state, ::bind) || ::chmod(path.c_str(), 0666) < 0 ||
+      ::listen(listener.get(), SOMAXCONN) < 0) {
+    return system_failure("make the socket", path);
+  }
+  return listener;
 }
 
 // For a call that has just failed: waits until it is worth repeating.
@@ -92,30 +104,27 @@ struct Server::Shared {
 };
 
 Result<std::unique_ptr<Server>> Server::open(const std::string& state, Handler handler) {
-  const std::string path = disk::join(state, kName);
-  ::unlink(path.c_str());
-  Fd listener = make_socket();
-  // Whoever can enter the state folder may connect. Each request is then judged by who sent it.
-  if (!at_address(listener, state, ::bind) || ::chmod(path.c_str(), 0666) < 0 ||
-      ::listen(listener.get(), SOMAXCONN) < 0) {
-    return system_failure("make the socket", path);
-  }
-  return std::make_unique<Server>(std::move(listener), path, std::move(handler));
+  Result<Fd> listener = listen_in(state);
+  if (!listener && listener.error().kind != Error::Kind::no_space) return tl::unexpected(listener.error());
+  return std::make_unique<Server>(std::move(listener).value_or(Fd()), state, std::move(handler));
 }
 
-Server::Server(Fd listener, std::string path, Handler handler)
+Server::Server(Fd listener, std::string state, Handler handler)
     : listener_(std::move(listener)),
-      path_(std::move(path)),
+      state_(std::move(state)),
       shared_(std::make_shared<Shared>(std::move(handler))),
       thread_([this] { accept_all(); }) {}
 
 Server::~Server() {
-  ::unlink(path_.c_str());
   stop_.post([] {});
   thread_.join();
+  ::unlink(disk::join(state_, kName).c_str());
 }
 
 void Server::accept_all() {
+  for (pollfd stop{.fd = stop_.fd(), .events = POLLIN}; !listener_; listener_ = listen_in(state_).value_or(Fd())) {
+    if (::poll(&stop, 1, static_cast<int>(kRoomPause / 1ms)) > 0) return;
+  }
   std::array<pollfd, 2> watched{{{.fd = stop_.fd(), .events = POLLIN}, {.fd = listener_.get(), .events = POLLIN}}};
   while (::poll(watched.data(), watched.size(), -1) < 0 || watched[0].revents == 0) {
     Fd socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));

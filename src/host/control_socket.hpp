@@ -18,8 +18,9 @@ class Server {
   using Handler = std::function<Result<Answer>(const Request&)>;
 
   // The caller must hold the state folder's lock, since this replaces the socket that a killed peer left.
+  // On a full disk it succeeds, and makes the socket once there is room.
   static Result<std::unique_ptr<Server>> open(const std::string& state, Handler handler);
-  Server(Fd listener, std::string path, Handler handler);
+  Server(Fd listener, std::string state, Handler handler);
   ~Server();
 
  private:
@@ -27,7 +28,7 @@ class Server {
   void accept_all();
 
   Fd listener_;
-  std::string path_;
+  std::string state_;
   std::shared_ptr<Shared> shared_;
   Mailbox stop_;
   std::thread thread_;

@@ -1,11 +1,14 @@
 """`publish` beside a peer that does not answer."""
 
+import os
 import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from harness import kestrel, write_random
+from harness import kestrel, wait_until, write_random
+from mounted import mounted, run
 from small_disk import SmallDisk
 
 CHURN = """import ctypes, itertools, sys
@@ -42,3 +45,22 @@ def test_a_list_of_locks_that_has_skipped_the_peer_is_read_again(fleet, tmp_path
     skipping = ["strace", "-f", "-o", trace, "-P", "/proc/locks", "-e", "inject=read,pread64:retval=0:when=1..5"]
     kestrel("publish", path, "--name", "maps", "--key", fleet.key, *machine.places[:6], under=skipping)
     assert trace.read_text().count("INJECTED") == 5
+
+
+def test_a_peer_that_started_on_a_full_disk_answers_once_there_is_room(fleet, tmp_path):
+    path, machine = write_random(tmp_path / "bundle", 1000), fleet.machine()
+    with mounted("tmpfs", machine.state):
+        machine.start().wait_for("listening")
+        machine.stop()
+        disk = os.statvfs(machine.state)
+        run("mount", "-o", f"remount,nr_inodes={disk.f_files - disk.f_ffree + 8}", machine.state)
+        with suppress(OSError):
+            for number in range(100):
+                (machine.state / f"ballast{number}").touch()
+        machine.launch(["unshare", "--mount", *machine.command()])
+        machine.wait_for("listening")
+        assert not (machine.state / "control").exists()
+        run("mount", "-o", "remount,nr_inodes=10000", machine.state)
+        wait_until((machine.state / "control").exists)
+        assert machine.publish(path)["serving"]
+        machine.stop()
