@@ -145,6 +145,7 @@ def _replaced_while_waiting(history: History, claim: Record) -> bool:
     if any(_same(hook, claim, "name", "version", "content_hash") for hook in begins):
         return False
     moments = [_printed_by(history, c) for c in _successors(history, claim) if c["at"] <= until][:1]
+    moments = sorted(moments + [at for at in history.withdrawn_at(claim) if at <= until])[:1]
     recorded = [r for r in history.of("hook") if _same(r, claim, "machine") and began <= r["at"] <= until]
     runs = [*zip(begins, ends, strict=False), *zip(begins, recorded, strict=False)]
     at_once = any(moment - _printed_by(history, claim) < HOOK_STARTED_S for moment in moments)
@@ -163,6 +164,7 @@ def _no_time_to_repeat(history: History, claim: Record) -> bool:
         return False
     later = [c for c in history.after(claim, "complete", "withdrawn") if _same(c, claim, "name")]
     until = min((_printed_by(history, c) for c in _successors(history, claim)), default=history.records[-1]["at"])
+    until = min([until, *history.withdrawn_at(claim)])
     upsets = history.after(claim, "signal", "pause", "damage")
     return until - fails[0]["at"] < HOOK_REPEATED_S or (bool(later) and any(r["at"] < until for r in upsets))
 
@@ -248,10 +250,9 @@ def _repair_must_wait(stick: Record, version: Record) -> bool:
 
 def _switch_must_wait(stick: Record, version: Record) -> bool:
     """The import names a database of that bundle which a user's program has open."""
-    tops = [known["path"] for known in stick["knew"] if known.get("path") and known["name"] == version["name"]]
     held = stick.get("open_databases", [])
     named = [path for path in held if f'has the database "{path}" open for writing' in stick["log"]]
-    return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
+    return any(f"/out/{version['name']}/" in f"{path}/" for path in named)
 
 
 def sticks_carry_versions(history: History) -> Findings:

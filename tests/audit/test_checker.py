@@ -175,6 +175,7 @@ ENDED = record("withdrawal", "office", **version(3), snapshot={})
 LATER = [record("published", "office", **version(number), snapshot=TWO) for number in (3, 4, 5)]
 NAP = [record("pause"), record("resume")]
 CLEAN_RESTART = [record("signal", signal="SIGTERM"), record("exit", code=0), record("start")]
+REMOVED = record("log", text="version 2 of maps has been withdrawn, so it is removed")
 WITHDRAWN = record("withdrawn", name="maps", version=3)
 NO_SEED = [damage(".", "delete", "source") | {"top": "/seed"}, record("start"), record("exit", code=2)]
 
@@ -372,6 +373,23 @@ CASES = [
         [HOOKED, complete(TWO), *hook("begins"), EDITED, *hook("ends"), REFUSED, *[LISTENING] * 9],
     ),
     ("sticks_carry_versions", [barred_stick(["/out/maps/a"])], [barred_stick([])]),
+    (
+        "sticks_carry_versions",
+        [barred_stick(["/out/maps/a"]) | {"knew": [version(2) | {"path": None}]}],
+        [barred_stick(["/out/maps/a"]) | {"exported": [version(2) | {"name": "forms"}]}],
+    ),
+    ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [ENDED, complete({}), REMOVED | {"at": 5.1}]),
+    ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [complete({}), REMOVED | {"at": 3.1}]),
+    (
+        "hooks_follow_completions",
+        [HOOKED, ENDED, complete(TWO), *hook("begins", "fails"), REMOVED, *[LISTENING] * 9],
+        [HOOKED, ENDED, complete(TWO), *hook("begins", "fails"), *[LISTENING] * 9, REMOVED],
+    ),
+    (
+        "hooks_follow_completions",
+        [HOOKED, ENDED, complete(TWO), REMOVED | {"at": 5.9}],
+        [HOOKED, ENDED, complete(TWO), REMOVED | {"at": 6.1}],
+    ),
     ("hooks_run_once", [complete(TWO), *hook("begins")], [complete(TWO), *hook("begins", "begins")]),
     ("sticks_carry_versions", [stick(TWO)], [stick(MIXED)]),
     ("sticks_carry_versions", [stick(sound=False)], [stick()]),
