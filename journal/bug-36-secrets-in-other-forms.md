@@ -27,3 +27,12 @@ noise took 2.2 s against 0.9 s, and of 232 MB of small gzipped tiles 3.6 s again
 
 **Limits.** No search can find every form: an encrypted copy cannot be told from noise. This one does not find compressed data that has no
 signature, nor an archive that an image holds in fragments. [A later fix](bug-new-search-for-secrets-gave-up.md) removed the other limits.
+
+**Snapshots in a qcow2 image** were not searched, so a key that had been deleted from the present disk was signed. Each snapshot's disk is now read after the
+present one. It is read whole, since an archive can lie partly in shared clusters, so each snapshot costs as much time as its disk. The form
+`snapshot in a qcow2` failed before.
+
+**Fragments, tried.** A decoder could look for a deflate block in the later fragment, and start there. In 200 trials with a block that began just before
+the key, it saw the key 91 times: in the others, some digits referred to the unknown earlier bytes. It would have to try every bit of an image, and
+xz cannot be resumed at all. Refusing each stream that breaks off would refuse any image with a fragmented or half-overwritten archive. What is left is a reader
+for each file system, which was not built.

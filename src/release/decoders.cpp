@@ -5,7 +5,7 @@
 #include <zstd.h>
 #include <zstd_errors.h>
 
-#include <utility>
+#include "release/base64_run.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -77,21 +77,18 @@ class Zstd final : public Decoder {
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> codec_{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
 
-// It passes over what may lie between the lines of a mail, a comment or a quoted string. Nothing marks its proper end.
+// Nothing marks its proper end.
 class Base64 final : public Decoder {
  public:
   using Decoder::Decoder;
 
  private:
   State decode(ByteView& in, ByteSpan& out) override {
-    constexpr std::string_view kLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
     for (; !in.empty() && !out.empty(); in = in.subspan(1)) {
-      const auto letter = static_cast<char>(in.front());
-      const bool spelt = std::exchange(escaped_, letter == '\\') && letter != '/';
-      if (spelt || std::string_view(" \t\r\n\\#>").find(letter) != std::string_view::npos) continue;
-      const std::size_t value = kLetters.find(letter);
-      if (value == std::string_view::npos) return State::broken;
-      bits_ = bits_ << 6U | value;
+      const int value = letters_.take(in.front());
+      if (value == Base64Letters::kFiller) continue;
+      if (value == Base64Letters::kEnd) return State::broken;
+      bits_ = bits_ << 6U | static_cast<std::size_t>(value);
       count_ += 6;
       if (count_ < 8) continue;
       count_ -= 8;
@@ -102,7 +99,7 @@ class Base64 final : public Decoder {
   }
 
   std::size_t bits_ = 0, count_ = 0;
-  bool escaped_ = false;
+  Base64Letters letters_;
 };
 
 }  // namespace

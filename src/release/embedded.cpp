@@ -66,6 +66,16 @@ bool is_packed_zip_member(std::string_view text) {
          name.find('\0') == std::string_view::npos;
 }
 
+// As pixels of one colour do. A real stream that short holds no secret, and a false one may run to the area's end.
+bool repeats_itself(std::string_view text) {
+  constexpr std::size_t kPeriodMax = 16, kRunBytes = 64;
+  if (text.size() < kPeriodMax + kRunBytes) return false;
+  for (std::size_t period = 2; period <= kPeriodMax; ++period) {
+    if (text[period] == text[0] && text.substr(period, kRunBytes) == text.substr(0, kRunBytes)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<Embedded> find_embedded(ByteView bytes, std::size_t to) {
@@ -75,6 +85,7 @@ std::optional<Embedded> find_embedded(ByteView bytes, std::size_t to) {
     const std::string_view rest = text.substr(at);
     const auto* const found = std::ranges::find_if(kSignatures, [&](auto it) { return rest.starts_with(it.bytes); });
     if (found == kSignatures.end() || (found->kind == Kind::zip_member && !is_packed_zip_member(rest))) continue;
+    if (repeats_itself(rest)) continue;
     if (found->kind != Kind::seven_zip) return Embedded{found->kind, at};
     if (const std::size_t size = size_of_7z(rest); size > 0) return Embedded{found->kind, at, size};
   }

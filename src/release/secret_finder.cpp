@@ -21,13 +21,16 @@ constexpr std::array<char, 256> kMeanings = [] {
 }();
 
 std::string letters_of(ByteView bytes) {
-  std::string letters;
+  std::string letters(bytes.size(), kForeign);
+  char* end = letters.data();
   bool escaped = false;  // a quoted string spells its line breaks and tabs with letters
   for (const std::uint8_t byte : bytes) {
+    if (byte == 0) continue;
     const bool spelt = escaped && (byte == 'n' || byte == 'r' || byte == 't');
-    if (kMeanings[byte] > kFiller && !spelt) letters += kMeanings[byte];
-    if (byte != 0) escaped = byte == '\\';
+    if (kMeanings[byte] > kFiller && !spelt) *end++ = kMeanings[byte];
+    escaped = byte == '\\';
   }
+  letters.resize(end - letters.data());
   return letters;
 }
 
@@ -36,6 +39,14 @@ std::string base64_letters(ByteView bytes) {
   Bytes text(bytes.size() / 3 * 4 + 1);
   EVP_EncodeBlock(text.data(), bytes.data(), static_cast<int>(bytes.size() / 3 * 3));
   return letters_of(text);
+}
+
+constexpr std::size_t kPieceLetters = sizeof(std::uint64_t);
+
+std::uint64_t piece_at(std::string_view letters, std::size_t at) {
+  std::uint64_t piece = 0;
+  std::memcpy(&piece, &letters[at], kPieceLetters);
+  return piece;
 }
 
 }  // namespace
@@ -52,6 +63,17 @@ void SecretFinder::add(ByteView secret) {
     for (std::size_t skip = 0; skip < 3; ++skip) forms_.push_back(base64_letters(as_bytes(text).subspan(skip)));
   }
   shortest_ = std::min(shortest_, hex.size());
+  for (const std::string& form : forms_) {
+    for (std::size_t at = 0; at + kPieceLetters <= form.size(); ++at) pieces_.insert(piece_at(form, at));
+  }
+}
+
+// A copy covers one of these pieces. That spares memmem, which is slow on a run of one letter.
+bool SecretFinder::may_be_in(std::string_view letters) const {
+  for (std::size_t at = 0; at + kPieceLetters <= letters.size(); at += shortest_ - kPieceLetters) {
+    if (pieces_.contains(piece_at(letters, at))) return true;
+  }
+  return false;
 }
 
 bool SecretFinder::is_in(ByteView bytes) const {
@@ -66,7 +88,7 @@ bool SecretFinder::is_in(ByteView bytes) const {
     const auto found = [&](const std::string& form) {
       return ::memmem(letters.data(), letters.size(), form.data(), form.size()) != nullptr;
     };
-    if (std::ranges::any_of(forms_, found)) return true;
+    if (may_be_in(letters) && std::ranges::any_of(forms_, found)) return true;
   }
   return false;
 }

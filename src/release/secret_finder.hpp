@@ -1,6 +1,8 @@
 // Recognises a secret's hex digits in the forms that editors, shells and mail programs give them.
 #pragma once
 
+#include <unordered_set>
+
 #include "base/bytes.hpp"
 
 namespace kestrel::release {
@@ -15,7 +17,10 @@ class SecretFinder {
   [[nodiscard]] bool is_in(ByteView bytes) const;
 
  private:
-  std::vector<std::string> forms_;  // each with no line breaks, NULs or capitals
+  [[nodiscard]] bool may_be_in(std::string_view letters) const;
+
+  std::vector<std::string> forms_;            // each with no line breaks, NULs or capitals
+  std::unordered_set<std::uint64_t> pieces_;  // every eight letters in a row of those
   std::size_t shortest_ = SIZE_MAX;
 };
 

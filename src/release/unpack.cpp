@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "release/base64_run.hpp"
 #include "release/decoders.hpp"
 #include "release/qcow2.hpp"
 
@@ -305,15 +306,22 @@ std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& wind
 // Reads all of the stream. What only holds files, as a tar or a disk image does, needs no reader of its own.
 void search_within(Stream& stream, FileStream* file, Walk& walk, int layer) {
   Window window(stream);
+  Base64Run run;
   for (std::uint64_t at = 0; !walk.over();) {
     window.pass(at);
     const ByteView ahead = window.from(at, 2 * kHeaderBytesMax);
     if (ahead.empty()) return;
     const std::size_t span = std::min(ahead.size(), kHeaderBytesMax);
     const std::optional<Embedded> found = find_embedded(ahead, span);
+    run.pass(ahead.first(found ? found->start : span));
     at += found ? found->start : span;
-    if (found) at += std::max<std::uint64_t>(search_found(*found, at, window, file, walk, layer + 1), 1);
-    at = std::max(at, window.begin());
+    if (!found) continue;
+    const bool is_new = found->kind != Embedded::Kind::base64 || run.take_start();
+    run.pass(ahead.subspan(found->start, 1));
+    const std::uint64_t searched = is_new ? search_found(*found, at, window, file, walk, layer + 1) : 0;
+    const std::uint64_t next = std::max({at + 1, at + searched, window.begin()});
+    if (next > at + 1) run.end();
+    at = next;
   }
 }
 

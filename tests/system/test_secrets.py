@@ -22,6 +22,7 @@ from harness import expect, kestrel, known_bug
 
 FILLER = random.Random(1).randbytes(300_000)
 NOISE = random.Random(2).randbytes(9_000_000)
+BLANK_LINE = base64.b64encode(gzip.compress(bytes(100), mtime=0)).rstrip(b"=") + b"\n"
 
 
 def tarred(data):
@@ -70,6 +71,17 @@ def in_qcow2(data):
         table += struct.pack(">Q", 1 << 62 | 127 << 54 | 3 * size + len(clusters))
         clusters += zlib.compress(disk[at : at + size], wbits=-12)
     return b"".join(it.ljust(size, b"\0") for it in (header, struct.pack(">Q", 2 * size), table)) + clusters
+
+
+def in_second_snapshot(data):
+    """The present disk and the first snapshot are blank."""
+    image = bytearray(in_qcow2(data))
+    image += bytes(-len(image) % 65536)
+    blank = len(image)
+    struct.pack_into(">Q", image, 40, blank)
+    struct.pack_into(">IQ", image, 60, 2, blank + 65536)
+    entries = [struct.pack(">QIHH20xI16x", at, 1, 1, 4, 16) + b"1name\0\0\0" for at in (blank, 65536)]
+    return bytes(image) + bytes(65536) + b"".join(entries)
 
 
 def in_image(data, at=1):
@@ -130,6 +142,14 @@ FORMS = {
     "git object in a tar.gz": [lambda data: zlib.compress(b"blob 99\0" + data * 5, 1), tarred, gzip.compress],
     "zip in a zlib stream": [lambda data: data * 5, zipped, lambda data: bytes(999) + data, zlib.compress, in_image],
     "qcow2": [lambda data: data * 5, in_qcow2],
+    "snapshot in a qcow2": [lambda data: data * 5, in_second_snapshot],
+    "gz behind a flat colour": [lambda data: data * 5, gzip.compress, lambda data: b"\x78\x5e\x52" * 9999 + data],
+    "base64 of a gz behind others": [
+        lambda data: data * 5,
+        gzip.compress,
+        base64.b64encode,
+        lambda data: b"".join(BLANK_LINE + b"x" * n for n in (0, 1, 0, 4, 1, 1)) + data,
+    ],
     "qcow2 in a tar.xz": [lambda data: data * 5, in_qcow2, tarred, lzma.compress],
     "gz behind a tar": [lambda data: data * 5, gzip.compress, lambda data: tarred(b"") + data],
     "zst behind a gz": [lambda data: data * 5, zstd_packed, lambda data: gzip.compress(FILLER) + data],
@@ -192,6 +212,16 @@ def test_a_search_that_gives_up_does_not_count_as_clean(fleet):
 def test_a_signature_alone_does_not_stop_a_publication(fleet):
     for signature in (b"PK\3\4", b"PK\3\4\x15\0\0\0\x09\0" + bytes(40), b"7z\xbc\xaf\x27\x1c"):
         assert publish(fleet, signature + FILLER, [in_image, gzip.compress]) == ""
+
+
+@pytest.mark.parametrize("pixel", ["7801", "785e52", "7801dbff"])
+def test_a_raster_whose_pixels_look_like_zlib_streams_is_signed(fleet, pixel):
+    assert publish(fleet, bytes.fromhex(pixel) * 256 * 256, [zlib.compress, lambda tile: tile * 100]) == ""
+
+
+def test_lines_of_base64_are_not_decoded_again_from_each_line(fleet):
+    """That would pass the limit on what a file unpacks to."""
+    assert publish(fleet, BLANK_LINE * 20_000, [gzip.compress]) == ""
 
 
 @known_bug("a key is not found in an archive that a disk image holds in fragments")
