@@ -81,7 +81,7 @@ Status LocalPeer::check_answers_or_sees_the_same(const std::string& top) {
   };
   if (soon(settled)) return {};
   return failure(Error::Kind::busy,
-                 "the peer on this machine does not answer, and nothing shows that it can read {}. Resume it "
+                 "the peer on this machine does not answer, and may not be able to read {}. Resume it "
                  "if it is frozen, make room if its disk is full, or stop it. Then publish again",
                  bundle::shown(top));
 }
