@@ -1,5 +1,8 @@
 """The stick's installer and the service's set-up, on a private system whose systemctl is a stub."""
 
+import re
+import subprocess
+
 import pytest
 from harness import kestrel, write_tree
 from installation import PACKAGING, System
@@ -100,6 +103,13 @@ def test_an_older_package_leaves_the_sticks_program(tmp_path):
         system.run(f"cp -r {system.folder}/files/. /usr; echo 'echo kestrel 0.0.9' >/usr/bin/kestrel")
         system.run("/usr/share/kestrel/set-up-service")
         assert system.run("command -v kestrel").stdout == "/usr/local/bin/kestrel\n"
+
+
+def test_the_program_has_the_newest_number_in_the_changelog():
+    """The package takes its version from the same place, and apt and the service's set-up go by it."""
+    newest, previous, *_ = re.findall(r"^## (\d\S*)", (PACKAGING.parent / "CHANGELOG.md").read_text(), re.MULTILINE)
+    assert kestrel("--version").stdout == f"kestrel {newest}\n"
+    subprocess.run(["dpkg", "--compare-versions", newest, "gt", previous], check=True)
 
 
 @pytest.mark.parametrize("from_package", [False, True])
