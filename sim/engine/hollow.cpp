@@ -160,7 +160,9 @@ class HollowStorage final : public Storage {
   }
   // It keeps one version, and no packets of pages.
   void handle(Time /*now*/, const FallBack& /*request*/) {}
-  void handle(Time /*now*/, const Remember& /*request*/) {}
+  void handle(Time now, const Remember& request) {
+    if (disk_.version == nullptr) handle(now, Adopt{request.head});
+  }
   void handle(Time /*now*/, const ServeFrom& /*request*/) {}
   void handle(Time /*now*/, const ReadAgain& /*request*/) {}
   void handle(Time /*now*/, const Pin& /*request*/) {}

@@ -183,8 +183,7 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   if (const auto hung = hung_.find(head->name); hung != hung_.end()) assembler_.on_hung(slot, hung->second);
   fetcher_.open(slot, head);
   uploader_.open(slot, head);
-  opened.target ? targets_.on_target_opened(now, head) : assembler_.stop_fetching(slot);
-  if (opened.target) targets_.on_progress(catalogue_.versions().at(slot), opened.saved_bytes);
+  opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }

@@ -22,17 +22,21 @@ constexpr std::size_t kPinsMax = 4;  // of one bundle
 void Targets::on_newest(Time now, const bundle::SignedHead& head) {
   const std::string& name = head->name;
   choose(now, name, gather_supplies(&name)[name]);
-  if (pursuits_.at(name).aim->id() != head.id()) outputs_.submit(store::Remember{head});
+  const std::optional<bundle::SignedHead>& aim = pursuits_.at(name).aim;
+  if (!aim || aim->id() != head.id()) outputs_.submit(store::Remember{head});
 }
 
-void Targets::on_target_opened(Time now, const bundle::SignedHead& head) {
-  Pursuit& pursuit = pursuits_[head->name];
+void Targets::on_target_opened(Time now, const bundle::SignedHead& head, std::uint64_t saved_bytes) {
+  const std::string& name = head->name;
+  const bool choice_waits = pursuits_.contains(name) && !pursuits_.at(name).aim;
+  Pursuit& pursuit = pursuits_[name];
   if (pursuit.opened && head.supersedes(*pursuit.opened)) ++pursuit.given_up;
   // A higher aim is usually on its way to the store. But one that the store has opened and left again is not.
   const bool fell_back = pursuit.opened && pursuit.opened->supersedes(head);
   if (fell_back || !pursuit.aim || !pursuit.aim->supersedes(head)) pursuit.aim = head;
   pursuit.opened = head;
-  pursuit.saved_bytes = pursuit.reused_bytes = 0;
+  pursuit.saved_bytes = saved_bytes;
+  pursuit.reused_bytes = 0;
   if (pursuit.pause && pursuit.pause->installed != head.id()) {
     const bool resumed = pursuit.pause->update == head.id();
     pursuit.given_up = pursuit.pause->given_up + (resumed ? 0 : 1);
@@ -40,6 +44,7 @@ void Targets::on_target_opened(Time now, const bundle::SignedHead& head) {
     pursuit.pause.reset();
   }
   pursuit.quiet_since = now;
+  if (choice_waits) choose(now, name, gather_supplies(&name)[name]);
 }
 
 void Targets::on_progress(const catalogue::Version& version, std::uint64_t saved_bytes) {
@@ -182,6 +187,9 @@ void Targets::choose(Time now, const std::string& name, const Supplies& supplies
     candidates.push_back({&head, whole, trusted || (supply != supplies.end() && supply->second.whole)});
   };
   const catalogue::Version* target = catalogue_.target_of(name);
+  // The store may be about to open a version that is worth finishing. If it has none, it opens the first that it hears
+  // of.
+  if (target == nullptr && !pursuit.aim) return;
   if (target != nullptr) {
     candidates.push_back(judge_target(now, *target, pursuit, supplies));
     if (!pursuit.aim) pursuit.aim = target->head;

@@ -25,7 +25,7 @@ struct Adopt {
 struct FallBack {
   bundle::SignedHead head;
 };
-// Keep this head, which is to be the target later.
+// Keep this head, which is to be the target later. It becomes that at once if no unfinished version may come first.
 struct Remember {
   bundle::SignedHead head;
 };

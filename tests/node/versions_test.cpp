@@ -48,6 +48,18 @@ TEST(Versions, ThatHoldsFromTheMomentThatItIsOpenedAfterARestart) {
   EXPECT_THAT(rig.subject.take<store::Remember>(), SizeIs(1));
 }
 
+TEST(Versions, NewsThatComesBeforeTheStoreHasOpenedAnythingWaitsForThat) {
+  for (const std::uint64_t saved_segments : {1, 6}) {
+    Rig rig;
+    rig.a.tell({head_of(kOld, 0), head_of(kNew, 1)});
+    pass(rig, 1s);
+    EXPECT_THAT(rig.subject.take<store::Adopt>(), IsEmpty());
+    EXPECT_THAT(rig.subject.take<store::Remember>(), SizeIs(2));
+    rig.subject.notify(store::Opened{.head = kOld.head, .saved_bytes = saved_segments * kSegmentBytes});
+    EXPECT_THAT(rig.subject.take<store::Adopt>(), SizeIs(saved_segments == 1 ? 1 : 0));
+  }
+}
+
 TEST(Versions, APeerFallsBackOnAnOlderOneOnlyOnceTheNewestHasRunDry) {
   Rig rig;
   rig.subject.notify(store::Opened{kNew.head});

@@ -2,9 +2,9 @@
 
 import os
 import shutil
-import signal
 
-from harness import kestrel, snapshot, wait_until, write_random, write_tree
+import pytest
+from harness import WITHOUT_OVERRIDE, kestrel, snapshot, wait_until, write_random, write_tree
 
 
 def withdraw(machine, name="maps"):
@@ -126,10 +126,27 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     peer.stop()
     write_random(records, 4_000_000, seed=2)
     source.publish(records.parent)
-    source.process.send_signal(signal.SIGSTOP)  # until the peer has found its own version again
-    peer.start(peers=[source]).wait_for("progress", version=1)
-    source.process.send_signal(signal.SIGCONT)
+    peer.start(peers=[source])
     assert peer.wait_for("complete")["version"] == 1
+    peer.wait_for("complete", version=2)
+
+
+@pytest.mark.parametrize(("fetched", "first"), [(2_200_000, 1), (0, 2)])
+def test_a_version_that_is_mostly_fetched_is_finished_however_late_its_ledger_is_read(fleet, tmp_path, fetched, first):
+    records = write_random(tmp_path / "maps/records", 4_000_000)
+    source = fleet.source(records.parent)
+    peer = fleet.machine().start("--down", "2mbit" if fetched else "200kbit", peers=[source])
+    peer.wait_for("progress", lambda event: event["saved_bytes"] > fetched)
+    peer.stop()
+    write_random(records, 4_000_000, seed=2)
+    source.publish(records.parent)
+    (peer.state / "versions").chmod(0o300)  # until the news has come
+    peer.launch([*WITHOUT_OVERRIDE, *peer.command(peers=[source])])
+    peer.wait_for_log("no new version is taken for now")
+    peer.wait_for_log("connected to the fleet")
+    (peer.state / "versions").chmod(0o700)
+    source.publish(write_random(tmp_path / "orders", 1000), "orders")  # whose news makes it look at once
+    assert peer.wait_for("complete", name="maps")["version"] == first
     peer.wait_for("complete", version=2)
 
 
