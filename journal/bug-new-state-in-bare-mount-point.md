@@ -26,3 +26,14 @@ point and said `complete`. With the drive back, its progress had gone. And a ser
 folder exists only if it has records. **Cost:** two more `stat` calls for each call there, if it has a drive of its own.
 
 **Tests.** Two more in that file, which failed before. The sandbox is imitated with a bind mount.
+
+## Another drive in its place
+
+**Found by** a model reading the code. With another drive at the mount point, a running peer wrote its records there and said `complete`.
+
+**Cause.** Any mounted device passed.
+
+**Fix.** It must be the device of the start, or hold the same `identity` file, since a drive that is plugged in again gets a new number. **Cost:** after
+that, one small read for each call in the state folder. A blank drive is still filled at a start, and also while running if it holds OUT too.
+
+**Tests.** `..._on_another_drive_at_the_same_mount_point` failed before. `..._as_another_device` guards the drive's return.

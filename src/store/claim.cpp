@@ -167,6 +167,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   claim.show_running();
   // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
+  claim.drive_->note_identity();
   // An import may have another output folder than the peer, whose drive must not be forgotten.
   if (!config.only_name.empty() && DriveRecord::read(disk, config.state)) return claim;
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.

@@ -1,11 +1,14 @@
 #include "store/drive.hpp"
 
 #include "bundle/names.hpp"
+#include "disk/files.hpp"
 #include "store/paths.hpp"
 #include "store/records.hpp"
 
 namespace kestrel::store {
 namespace {
+
+constexpr std::uint64_t kIdentityFileBytesMax = 1 << 20;
 
 Result<std::uint64_t> device_of(disk::FileSystem& disk, const std::string& folder) {
   return KESTREL_TRY(disk.stat(disk::join(folder, "."))).device;  // the dot wakes an automounter
@@ -63,6 +66,7 @@ Drive::Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take
     : disk_(disk),
       state_(std::move(state)),
       state_mount_point_(DriveRecord::find(disk, state_, state_).value_or(DriveRecord{}).mount_point),
+      state_device_(state_mount_point_.empty() ? std::nullopt : mounted_at(disk, state_mount_point_)),
       record_(std::move(record)),
       take_(std::move(take)),
       follows_(!record_.mount_point.empty() && disk_.follows_outer_mount(record_.mount_point)) {}
@@ -138,8 +142,21 @@ Status Drive::attach() {
   return {};
 }
 
+Bytes Drive::read_identity() {
+  return disk::read_file(disk_, paths::identity(state_), kIdentityFileBytesMax).value_or(Bytes{});
+}
+
+// The peer's open lock keeps the first device's number from going to another. A drive that comes back gets a new one.
 Status Drive::check_state_is_mounted() {
-  if (state_mount_point_.empty() || mounted_at(disk_, state_mount_point_)) return {};
+  if (state_mount_point_.empty()) return {};
+  const std::optional<std::uint64_t> device = mounted_at(disk_, state_mount_point_);
+  if (device && (device == state_device_ || (!identity_.empty() && read_identity() == identity_))) return {};
+  if (device) {
+    return failure(Error::Kind::io,
+                   "another drive than the one that holds {} is mounted at {}. Mount that one, and the peer carries "
+                   "on by itself. If it is gone for good, start the peer again",
+                   bundle::shown(state_), bundle::shown(state_mount_point_));
+  }
   return failure(Error::Kind::io,
                  "the drive that holds {} is not mounted at {}. Mount it, and the peer carries on by itself",
                  bundle::shown(state_), bundle::shown(state_mount_point_));

@@ -3,7 +3,7 @@
 // When the folder's drive is unmounted, the same paths lead into the bare mount point, on the system's disk. The files
 // would seem to have been removed, and be fetched again. So while it is away, every call beneath the mount point fails.
 // Calls fail likewise while another peer has the folder, or while the path that was given leads elsewhere, and in the
-// state folder while a drive of its own is away.
+// state folder while a drive of its own is away, or another is in its place.
 #pragma once
 
 #include <functional>
@@ -43,6 +43,8 @@ class Drive final : public disk::FileSystem {
   Status attach();
   // Call now and then, to notice a changed link, a replaced lock, or a drive that only this process still has.
   void review();
+  // Call once the identity is saved, before any other thread uses this.
+  void note_identity() { identity_ = read_identity(); }
 
   Result<std::unique_ptr<disk::File>> open(const std::string& path, disk::Access access) override;
   Result<std::unique_ptr<disk::File>> open_beneath(const std::string& folder, const std::string& relative,
@@ -89,12 +91,15 @@ class Drive final : public disk::FileSystem {
   [[nodiscard]] bool attached_to(std::uint64_t device) const;
   std::optional<std::uint64_t> exchange_device(std::optional<std::uint64_t> device);
   Status check_given_path();
+  Bytes read_identity();
   Status check_state_is_mounted();
   Status check_not_left_behind();
   Status hold_if_workshop(const std::string& path, Status made);
 
   disk::FileSystem& disk_;
   std::string state_, state_mount_point_;
+  std::optional<std::uint64_t> state_device_;  // at the start
+  Bytes identity_;                             // the file, by which that drive is known as another device
   DriveRecord record_;
   Take take_;
   bool follows_;       // the drive was a sandbox's copy of an outer mount at the start

@@ -58,6 +58,44 @@ def test_a_running_peer_waits_for_the_drive_of_its_state_folder(fleet, tmp_path,
         assert [(it["version"], it["complete"]) for it in laptop.status()] == [(2, True)]
 
 
+def test_a_running_peer_keeps_no_records_on_another_drive_at_the_same_mount_point(fleet, tmp_path, monkeypatch):
+    skip_unless_able_to_mount()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    source, laptop = fleet.source(write_random(tmp_path / "v1", 100_000)), fleet.machine()
+    point = tmp_path / "drive"
+    laptop.state = point / "state"
+    with mounted("ext4", point):
+        laptop.start(peers=[source]).wait_for("complete")
+        with mounted("tmpfs", point):
+            source.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+            wait_until(lambda: "another drive" in laptop.log() or len(laptop.events("complete")) > 1)
+            assert [event["version"] for event in laptop.events("complete")] == [1]
+            assert not list(point.iterdir())
+        laptop.wait_for("complete", version=2)
+        laptop.stop()
+        assert [(it["version"], it["complete"]) for it in laptop.status()] == [(2, True)]
+
+
+def test_a_running_peer_knows_the_drive_of_its_state_folder_as_another_device(fleet, tmp_path, monkeypatch):
+    skip_unless_able_to_mount()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    source, laptop = fleet.source(write_random(tmp_path / "v1", 100_000)), fleet.machine()
+    point, parked = tmp_path / "drive", tmp_path / "parked"
+    laptop.state = point / "state"
+    parked.mkdir()
+    with mounted("ext4", point):
+        laptop.start(peers=[source]).wait_for("complete")
+        run("mount", "--bind", "--make-private", point, parked)
+        run("bindfs", "-o", "nonempty", parked, point)
+        try:
+            source.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+            laptop.wait_for("complete", version=2)
+            laptop.stop()
+        finally:
+            for place in (point, parked):
+                run("umount", "--lazy", place)
+
+
 def import_as_root_without_the_drive(fleet, tmp_path, peers_cache):
     """Gives what it printed on standard error."""
     stick, laptop = release(fleet.machine(), tmp_path, 1), fleet.machine()
