@@ -3,16 +3,20 @@
 #include <csignal>
 #include <thread>
 
+#include "bundle/names.hpp"
 #include "bundle/target.hpp"
 #include "cli/peer_word.hpp"
 #include "cli/text.hpp"
 #include "host/boot.hpp"
 #include "host/child.hpp"
+#include "host/share_guard.hpp"
 #include "host/system.hpp"
 #include "store/ledger.hpp"
 
 namespace kestrel::cli {
 namespace {
+
+using release::SteadyCopy;
 
 constexpr Duration kFirstPause = 2s, kPauseMax = 15min;
 constexpr Duration kOutlivedAfter = 10min;  // `shutdown -r` waits a minute
@@ -30,6 +34,17 @@ bool ended_by_a_stop(int code) {
 }
 
 void sleep_for(Duration pause) { std::this_thread::sleep_for(pause); }
+
+// A share that hangs must not hold up the commands of other bundles. The look is then left behind, with its own state.
+Status examine(SteadyCopy& copy, Status (SteadyCopy::*look)(disk::FileSystem&, const std::string&),
+               const std::string& top) {
+  const auto own = std::make_shared<std::pair<SteadyCopy, Status>>(copy, Status{});
+  const auto task = [own, look, top](disk::FileSystem& disk) { own->second = (own->first.*look)(disk, top); };
+  if (!host::while_it_answers(top, task))
+    return failure(Error::Kind::io, "{} does not answer: check its drive or share", bundle::shown(top));
+  copy = std::move(own->first);
+  return own->second;
+}
 
 }  // namespace
 
@@ -95,8 +110,7 @@ void CompletionHook::add_job(const bundle::SignedHead& head, const std::string& 
   jobs_.erase(head->name);
   if (head->withdrawn) return;
   const release::OnFlaws on_flaws = std::bind_front(tell_peer_of_flaws, state_, head.id());
-  const auto job =
-      std::make_shared<Job>(Job{.head = head, .path = path, .copy = {disk_, state_, head, sleep_for, on_flaws}});
+  const auto job = std::make_shared<Job>(Job{.head = head, .path = path, .copy = {state_, head, sleep_for, on_flaws}});
   jobs_.emplace(head->name, job);
   worker_.post([this, job] { take_turn(*job); });
 }
@@ -184,7 +198,7 @@ Result<int> CompletionHook::run_on_whole_copy(Job& job, std::optional<host::Disk
   std::string path = job.path;
   lock.unlock();
   if (path.empty()) path = KESTREL_TRY(store::read_ledger(disk_, state_, to_hex(job.head.id()))).path;
-  if (const Status whole = job.copy.prove(path); !whole) {
+  if (const Status whole = examine(job.copy, &SteadyCopy::prove, path); !whole) {
     lock.lock();
     job.flawed = true;
     return failure(Error::Kind::damaged, "it waits for a whole copy: {}", whole.error().message);
@@ -196,7 +210,7 @@ Result<int> CompletionHook::run_on_whole_copy(Job& job, std::optional<host::Disk
   if (!hold_.take(job.head)) return failure(Error::Kind::busy, "its files were replaced while they were being read");
   const int code = KESTREL_TRY(run(job, path));
   sync = std::move(watching);
-  const Status steady = code == 0 ? job.copy.check_unchanged(path) : Status{};
+  const Status steady = code == 0 ? examine(job.copy, &SteadyCopy::check_unchanged, path) : Status{};
   if (!steady) return failure(Error::Kind::damaged, "its run does not count: {}", steady.error().message);
   return code;
 }

@@ -19,39 +19,39 @@ Status as_status(const std::vector<Difference>& differences) {
 
 }  // namespace
 
-SteadyCopy::Marks SteadyCopy::marks(const std::string& top, const bundle::Tree& tree) {
+SteadyCopy::Marks SteadyCopy::marks(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree) {
   Marks all;
   const auto add = [](std::uint64_t& digest, std::uint64_t number, std::int64_t time_ns) {
     digest = Random::mix(Random::mix(digest + number) + static_cast<std::uint64_t>(time_ns));
   };
   for (std::uint32_t entry = 0; entry < tree.entries().size(); ++entry) {
     if (tree.entries()[entry].kind != bundle::Entry::Kind::file) continue;
-    const disk::Stat stat = disk_.stat(disk::join(top, tree.path(entry))).value_or(disk::Stat{});
+    const disk::Stat stat = disk.stat(disk::join(top, tree.path(entry))).value_or(disk::Stat{});
     add(all.written, stat.size, stat.modified_ns);
     add(all.touched, stat.inode, stat.changed_ns);
   }
   return all;
 }
 
-Status SteadyCopy::prove(const std::string& top, const bundle::Index& index) {
-  Marks now = marks(top, index.tree);
+Status SteadyCopy::prove(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+  Marks now = marks(disk, top, index.tree);
   for (int reads = 0; now != proven_; ++reads) {
     proven_.reset();
     if (reads == kReadsMax) return failure(Error::Kind::busy, "{} keeps being changed", bundle::shown(top));
-    KESTREL_TRY(as_status(compare(disk_, top, index, {}, {}, pause_, on_flaws_)));
-    proven_ = std::exchange(now, marks(top, index.tree));
+    KESTREL_TRY(as_status(compare(disk, top, index, {}, {}, pause_, on_flaws_)));
+    proven_ = std::exchange(now, marks(disk, top, index.tree));
   }
-  return as_status(compare_names(disk_, top, index));
+  return as_status(compare_names(disk, top, index));
 }
 
-Status SteadyCopy::prove(const std::string& top) {
+Status SteadyCopy::prove(disk::FileSystem& disk, const std::string& top) {
   proven_.reset();  // decay leaves no mark
-  return prove(top, KESTREL_TRY(store::read_index(disk_, state_, head_)));
+  return prove(disk, top, KESTREL_TRY(store::read_index(disk, state_, head_)));
 }
 
-Status SteadyCopy::check_unchanged(const std::string& top) {
-  const bundle::Index index = KESTREL_TRY(store::read_index(disk_, state_, head_));
-  if (proven_ && marks(top, index.tree).written == proven_->written) return prove(top, index);
+Status SteadyCopy::check_unchanged(disk::FileSystem& disk, const std::string& top) {
+  const bundle::Index index = KESTREL_TRY(store::read_index(disk, state_, head_));
+  if (proven_ && marks(disk, top, index.tree).written == proven_->written) return prove(disk, top, index);
   return failure(Error::Kind::damaged, "the files in {} have been changed or replaced", bundle::shown(top));
 }
 

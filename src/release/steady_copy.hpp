@@ -7,17 +7,13 @@ namespace kestrel::release {
 
 class SteadyCopy {
  public:
-  SteadyCopy(disk::FileSystem& disk, std::string state, bundle::SignedHead head, Pause pause, OnFlaws on_flaws)
-      : disk_(disk),
-        state_(std::move(state)),
-        head_(std::move(head)),
-        pause_(std::move(pause)),
-        on_flaws_(std::move(on_flaws)) {}
+  SteadyCopy(std::string state, bundle::SignedHead head, Pause pause, OnFlaws on_flaws)
+      : state_(std::move(state)), head_(std::move(head)), pause_(std::move(pause)), on_flaws_(std::move(on_flaws)) {}
 
   // Reads every byte at `top`. An extra file is no fault.
-  Status prove(const std::string& top);
+  Status prove(disk::FileSystem& disk, const std::string& top);
   // Fails if a file has been written since then, even with the right bytes.
-  Status check_unchanged(const std::string& top);
+  Status check_unchanged(disk::FileSystem& disk, const std::string& top);
 
  private:
   // Digests of what the disk says of all the files.
@@ -26,10 +22,9 @@ class SteadyCopy {
     std::uint64_t touched = 0;  // inodes and times of change, which another tree's links to them move too
     bool operator==(const Marks&) const = default;
   };
-  Marks marks(const std::string& top, const bundle::Tree& tree);
-  Status prove(const std::string& top, const bundle::Index& index);
+  Marks marks(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);
+  Status prove(disk::FileSystem& disk, const std::string& top, const bundle::Index& index);
 
-  disk::FileSystem& disk_;
   std::string state_;
   bundle::SignedHead head_;
   Pause pause_;

@@ -33,6 +33,26 @@ def test_other_bundles_are_served_and_the_hung_one_is_named_and_the_peer_still_s
     assert source.stop() == 0
 
 
+@pytest.mark.parametrize("hangs_during", ["first", "maps"])
+def test_the_check_of_a_hung_bundle_holds_up_no_other_hook(fleet, tmp_path, share, hangs_during):
+    office, away, gate = fleet.machine(), share.with_suffix(".away"), tmp_path / "gate"
+    hook = f"[ $KESTREL_NAME != {hangs_during} ] || until [ -e {gate} ]; do touch {gate}.reached; sleep 0.05; done"
+    office.publish(write_random(tmp_path / "first", 1000), "first")
+    office.start("--on-complete", hook, env=with_share(share)).wait_for("complete")
+    try:
+        office.publish(write_tree(share / "maps"))
+        office.wait_for("complete", name="maps")
+        wait_until(gate.with_suffix(".reached").exists)
+        away.touch()
+    finally:
+        gate.touch()
+    office.publish(write_random(tmp_path / "orders", 1000), "orders")
+    office.wait_for("hook", name="orders", exit_code=0)
+    assert "maps" not in [event["name"] for event in office.events("hook")]
+    away.unlink()
+    office.wait_for("hook", name="maps", exit_code=0)
+
+
 def test_a_child_that_waits_for_a_hung_read_still_fetches_other_bundles(fleet, tmp_path, share):
     source = fleet.source(write_tree(share / "maps", size=20_000_000), "--up", "1mbit", env=with_share(share))
     peer = fleet.machine().start(peers=[source])
