@@ -33,5 +33,10 @@ ahead of the rate was tried, and left it 2.5% over in 35 s. Upkeep may come in a
 crowd of 300 spent over a tenth of its cap on control traffic, the more the longer the burst. Why was not traced. With 3 to 10 s, a crowd
 was slow to get its copy from a source of 16 kbit/s. Under about 500 bit/s one datagram is more than 20 s allow, and still leaves.
 
+**An idle laptop that moved** kept the exemption for its pings and gossip, since only reports renewed it and idle members send none. With 24 members and
+outsiders who kept `--up 16kbit` full, it sent 5.5% too much (simulated). The link now pings each exempt member every 18 s, in place of the idle ping, and
+counts its upkeep unless the answer is quick. Simply letting the exemption run out would have put a whole site's gossip under a small cap. The cost: a move goes
+unnoticed for up to 18 s, and a lost ping costs the exemption for as long. The test is `SmallUp.HoldsForALaptopThatHasMovedAwayFromItsIdleSite`.
+
 **Still open.** A move to a link under 25 ms longer than the LAN cannot be told from a queue. That
 tester also holds that a site on a LAN of 70 ms loses a promise. It does: nothing tells that LAN from a metered link, and the cap wins.

@@ -42,7 +42,7 @@ Connection::Connection(Time now, const Agreement& agreement, Sender& sender, Han
 
 bool Connection::transmit(const Local& from, const Address& to, ByteView message) {
   std::array<std::uint8_t, kDatagramBytesMax> buffer;  // NOLINT(*-member-init): sealing writes all that is sent
-  return sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]), exempt_);
+  return sender_.send(from, to, session_.seal(message, buffer), channel_of(message[0]), exemption_.holds());
 }
 
 Bytes Connection::compose(Signal kind, std::uint64_t token, std::size_t datagram_bytes) {
@@ -93,7 +93,7 @@ std::optional<Connection::Arrival> Connection::receive(Time now, const Address& 
   }
   if (channel_of(opened->message[0]) != Channel::link) {
     arrival.message = opened->message;
-  } else if (const auto trouble = on_signal(opened->message)) {
+  } else if (const auto trouble = on_signal(now, opened->message)) {
     arrival.trouble = trouble;
   }
   // An address that has not proved itself gets no more bytes than came from it.
@@ -122,7 +122,7 @@ void Connection::on_heard(Time now) {
   ends_at_ = now + kSilenceMax;
 }
 
-std::optional<Trouble> Connection::on_signal(ByteView message) {
+std::optional<Trouble> Connection::on_signal(Time now, ByteView message) {
   Reader in(message);
   const auto kind = static_cast<Signal>(in.u8());
   const auto token = in.fixed<std::uint64_t>();
@@ -133,6 +133,8 @@ std::optional<Trouble> Connection::on_signal(ByteView message) {
   } else if (kind == Signal::ping) {
     signal(Signal::pong, token);
     if (token == kSizeToken && in.u8() == 1) return Trouble::narrow_path;  // which only the sender can find out
+  } else if (kind == Signal::pong && token == 0) {
+    exemption_.on_answer(now);
   } else if (kind == Signal::pong && move_ && token == move_->token) {
     remote_.address = move_->to;
     move_.reset();
@@ -178,7 +180,7 @@ void Connection::start_afresh(std::uint32_t round) {
 
 Time Connection::due() const {
   if (state_ == State::closing || state_ == State::ended) return signal_at_;
-  return std::min({signal_at_, ends_at_, size_check_.due()});
+  return std::min({signal_at_, ends_at_, size_check_.due(), exemption_.due()});
 }
 
 bool Connection::poll(Time now) {
@@ -190,6 +192,10 @@ bool Connection::poll(Time now) {
     return false;
   }
   if (now >= size_check_.due()) check_size(now);
+  if (now >= exemption_.due()) {
+    if (!passive_) signal(Signal::ping);
+    exemption_.on_asking(now);
+  }
   if (now < signal_at_) return false;
   ping(now);
   if (now < doubt_at_) return false;

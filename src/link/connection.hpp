@@ -1,6 +1,7 @@
 // One connection after its handshake: whether it lives, and where its other end is.
 #pragma once
 
+#include "link/exemption.hpp"
 #include "link/handshaker.hpp"
 #include "link/session.hpp"
 #include "link/size_check.hpp"
@@ -27,7 +28,7 @@ class Connection {
   std::optional<Arrival> receive(Time now, const Address& from, const Local& at, ByteSpan datagram);
   void close(Time now);
   void set_stopping() { stopping_ = true; }
-  void set_exempt(bool exempt) { exempt_ = exempt; }
+  void set_exempt(Time now, std::optional<Duration> rtt_limit) { exemption_.set(now, rtt_limit); }
   // Pings now, and not when the connection has been idle for a while.
   void check(Time now);
   // Its identity has turned up elsewhere: it ends soon unless it answers, and if it answers it is a clone.
@@ -73,7 +74,7 @@ class Connection {
   void signal_both_ways(Signal kind);
   static std::optional<std::uint64_t> validation_token(ByteView message);
   void on_heard(Time now);
-  std::optional<Trouble> on_signal(ByteView message);
+  std::optional<Trouble> on_signal(Time now, ByteView message);
   void validate(Time now, const Address& from, const Local& at);
   void check_size(Time now);
   void ping(Time now);
@@ -93,12 +94,12 @@ class Connection {
   Time doubt_at_ = kNever;  // the next dial that asks whether the other end still knows this connection
   Time armed_at_ = kNever;
   SizeCheck size_check_;
+  Exemption exemption_;
   std::unique_ptr<Move> move_;         // an address that has yet to prove that it receives
   std::uint16_t largest_arrived_ = 0;  // since the other end last asked
   State state_;
   std::uint8_t goodbyes_ = 0;
   bool ever_heard_ = false, challenged_ = false, doubting_ = false, passive_ = false, stopping_ = false;
-  bool exempt_ = false;  // from --up
 };
 
 }  // namespace kestrel::link

@@ -90,8 +90,11 @@ void Endpoint::set_stopping(ConnectionId connection) {
   if (Connection* found = find(connection)) found->set_stopping();
 }
 
-void Endpoint::set_exempt(ConnectionId connection, bool exempt) {
-  if (Connection* found = find(connection)) found->set_exempt(exempt);
+void Endpoint::set_exempt(Time now, ConnectionId connection, std::optional<Duration> rtt_limit) {
+  if (Connection* found = find(connection)) {
+    found->set_exempt(now, rtt_limit);
+    schedule(*found);
+  }
 }
 
 void Endpoint::set_passive(Time now, ConnectionId connection, bool passive) {

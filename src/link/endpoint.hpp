@@ -181,8 +181,8 @@ class Endpoint {
   void close(Time now, ConnectionId connection);
   // Has the goodbye say that this peer is stopping.
   void set_stopping(ConnectionId connection);
-  // While it is exempt, its upkeep does not count against --up.
-  void set_exempt(ConnectionId connection, bool exempt);
+  // Its upkeep does not count against --up for as long as pings are answered within `rtt_limit`. With none, it counts.
+  void set_exempt(Time now, ConnectionId connection, std::optional<Duration> rtt_limit);
   // A passive end answers pings but sends none, so the connection lasts only as long as the other end cares for it.
   void set_passive(Time now, ConnectionId connection, bool passive);
   // From within on_message, to use the connection as if it were new. Whatever the other end sent before this message,

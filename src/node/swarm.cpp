@@ -125,8 +125,11 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
   }
   const link::ConnectionId connection = neighbour.connection();
   site_.on_report(connection);
-  // An idle member gives no fresh proof, so its pings and gossip go by the latest round trip.
-  if (caps_.exempt_site) endpoint_.set_exempt(connection, site_.is_near(connection) && neighbour.path().was_local());
+  // An idle member sends no reports, so from here on the link sees for itself whether the round trips stay local.
+  if (caps_.exempt_site && caps_.up != rate::kUnlimited) {
+    const bool local = site_.is_near(connection) && neighbour.path().was_local();
+    endpoint_.set_exempt(now, connection, local ? std::optional(neighbour.path().local_rtt_limit()) : std::nullopt);
+  }
   fetcher_.on_report(now, connection, heard->report);
   for (const wire::Note& note : heard->notes) on_note(now, neighbour, note);
   malformed_ += uploader_.on_report(now, connection, heard->report);

@@ -31,7 +31,7 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   report_excess_ = excess;
   if (!echo || has_wrapped(*echo, now)) return;
   const Duration sample = age_of(*echo, now) + kStampUnit;
-  was_local_ = sample < std::min(kLocalRtt, rtt_min_ + kLocalGrowth);
+  was_local_ = sample < local_rtt_limit();
   if (was_local_ && now - local_at_ >= kLocalProofsApart) earlier_local_at_ = std::exchange(local_at_, now);
   rtt_min_ = std::min(rtt_min_, sample);
   // A pause makes a few samples huge, so the average is quick to fall and slow to rise.
@@ -56,6 +56,8 @@ double Path::on_data(Time now, Stamp stamp, double rate) {
   const double crossing = std::min(data_excess_min_ * unit, kPacketBytes / std::max(rate, 1.0));
   return excess * unit - crossing;
 }
+
+Duration Path::local_rtt_limit() const { return std::min(kLocalRtt, rtt_min_ + kLocalGrowth); }
 
 void Path::accept_as_base(double seconds) {
   const Duration shift = from_seconds(seconds);

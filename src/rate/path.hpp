@@ -42,6 +42,8 @@ class Path {
   }
   // Whether the latest round trip was that of a local network.
   [[nodiscard]] bool was_local() const { return was_local_; }
+  // A round trip is that if it is under this.
+  [[nodiscard]] Duration local_rtt_limit() const;
   // Whether is_local needs another round trip soon, if it is to hold.
   [[nodiscard]] bool needs_local_proof(Time now) const { return now - earlier_local_at_ > kLocalLasts / 3; }
   // Typical difference in delay between one data packet and the next, in seconds.

@@ -125,6 +125,24 @@ TEST(SmallUp, HoldsFromTheStartAmongManyHolders) {
   }
 }
 
+// Outsiders keep its cap full, so whatever it sends to the idle members without counting comes on top.
+TEST(SmallUp, HoldsForALaptopThatHasMovedAwayFromItsIdleSite) {
+  constexpr double kCap = 0.016;
+  Scenario scenario = flat_fleet(24, 0, 20, 200, 0);
+  for (HostSpec& host : scenario.hosts) host.link.delay_ms = 1, host.caps_exempt_site = true, host.up_cap_mbit = kCap;
+  scenario.sites.push_back({.name = "other"});
+  scenario.add_hosts(6, {.group = "far", .site = 1, .link = {.up_mbit = 20, .down_mbit = 20, .delay_ms = 200}});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(2min);
+  EXPECT_GT(most_mbit_out(fleet, 0), 1.02 * kCap);
+  fleet.apply({.action = Action::set, .for_s = 150, .hosts = {0}, .to = {{&LinkSpec::delay_ms, 40}}});
+  fleet.run_for(25s);
+  EXPECT_LE(most_mbit_out(fleet, 0), 1.02 * kCap);
+  fleet.run_for(1min);
+  EXPECT_GT(most_mbit_out(fleet, 0), 1.02 * kCap);
+}
+
 TEST(SmallUp, HoldsForASourceThatACrowdDials) {
   Scenario scenario = flat_fleet(1, 30, 2, 0.05);
   scenario.hosts[0].up_cap_mbit = 0.016;
