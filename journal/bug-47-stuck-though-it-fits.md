@@ -24,7 +24,16 @@ Neither may give up its progress, so once the room has gone nothing helps. It mu
   happens when another program fills the disk. The file outlasts a stop, and the next start gives it back.
 - **Rejected:** `fallocate` of the staged files themselves costs a call for each file, takes blocks that a reflink would not need, and leaves
   them with a version that is overtaken. To fetch one bundle at a time would make an urgent one wait.
-- **What cannot be fixed:** FAT, exFAT and other FUSE give no blocks ahead without writing them, so there both can still wait. And a program that
-  goes on filling the disk takes what is given back, just as it stops a single download.
+- **What cannot be fixed:** A program that goes on filling the disk takes what is given back, just as it stops a single download.
 - **Tests:** `tests/system/test_room.py`, of which three were seen failing. The fourth guards against a ballast that crowds the downloads out.
 - **Cost:** Other programs see the room go earlier. A stopped peer keeps it until its next start.
+
+## Where no blocks are given ahead
+
+FAT, exFAT, NTFS, FUSE and SMB had no ballast, so both bundles still waited there.
+
+- **Fix:** The ballast is written, four bytes of noise for each byte that is staged. Writing it at once would hold every bundle up for minutes.
+- **Test:** `..._with_no_blocks_ahead_when_the_room_for_both_is_taken`, on exFAT and NTFS through FUSE. It now waits for a third of the bytes before it
+  fills the disk. Both cases fail without the fix. FAT and SMB were not tried.
+- **Cost:** While two bundles are fetched to such a disk, up to the size of the smaller one is written once more, and again after each restart.
+  Until about an eighth of both has come, the ballast is not whole. FAT32 limits it to 4 GiB.

@@ -1,16 +1,21 @@
 #include "store/ballast.hpp"
 
+#include "base/random.hpp"
 #include "disk/files.hpp"
 
 namespace kestrel::store {
 
 std::uint64_t Ballast::measure() {
-  if (bytes_ != 0) bytes_ = disk_.stat(path_).value_or(disk::Stat{}).size;
+  if (bytes_ == 0) return 0;
+  const Result<disk::Stat> found = disk_.stat(path_);
+  bytes_ = found.value_or(disk::Stat{}).size;
+  if (!found && found.error().kind != Error::Kind::not_found) bytes_.reset();  // its drive may come later
   return bytes();
 }
 
 void Ballast::resize(std::uint64_t bytes) {
-  if (bytes == measure() || (bytes > 0 && !possible_)) return;
+  to_write_up_to_ = bytes > measure() && disk_.may_lack_modes(disk::parent_of(path_)) ? bytes : 0;
+  if (to_write_up_to_ > 0 || bytes == this->bytes() || (bytes > 0 && !possible_)) return;
   const Status changed = change(bytes);
   if (!changed && changed.error().kind == Error::Kind::bad_input) possible_ = false;
   if (!changed || bytes == 0) std::ignore = disk_.remove(path_);
@@ -18,10 +23,22 @@ void Ballast::resize(std::uint64_t bytes) {
   measure();
 }
 
+// Noise, which a disk that compresses cannot shrink.
+void Ballast::catch_up(std::uint64_t bytes_max) {
+  if (to_write_up_to_ == 0 || bytes_max == 0 || measure() >= to_write_up_to_) return;
+  Random random(bytes());
+  std::vector<std::uint64_t> noise(std::min(bytes_max, to_write_up_to_ - bytes()) / sizeof(std::uint64_t) + 1);
+  std::ranges::generate(noise, [&] { return random.next(); });
+  const ByteView view(reinterpret_cast<const std::uint8_t*>(noise.data()), noise.size() * sizeof(std::uint64_t));
+  const auto file = disk_.open(path_, disk::Access::create);
+  if (!file || !(*file)->write(bytes(), view)) to_write_up_to_ = 0;
+  bytes_.reset();
+  measure();
+}
+
 // It is cut short even before its removal, since some file systems free a removed file's blocks only later.
 Status Ballast::change(std::uint64_t bytes) {
   const Error refusal{Error::Kind::bad_input, "this file system gives no blocks ahead"};
-  if (disk_.may_lack_modes(disk::parent_of(path_))) return tl::unexpected(refusal);  // FAT would write them all
   const auto file = KESTREL_TRY(disk_.open(path_, disk::Access::create));
   if (bytes < this->bytes()) return file->resize(bytes);
   KESTREL_TRY(file->allocate(bytes));

@@ -1,6 +1,7 @@
 // A file that takes room on the output folder's disk, so that no other program can. It outlasts the process.
 //
-// Where the disk cannot or will not give blocks ahead of a write, it simply takes none. Not thread-safe.
+// FAT, FUSE and their kind give no blocks ahead of a write, so there it is written, a little at a time. Where any other
+// disk will not give them, it simply takes none. Not thread-safe.
 #pragma once
 
 #include <optional>
@@ -18,6 +19,8 @@ class Ballast {
   // As last measured or set.
   [[nodiscard]] std::uint64_t bytes() const { return bytes_.value_or(0); }
   void resize(std::uint64_t bytes);
+  // Writes up to that much of what `resize` has left to be written.
+  void catch_up(std::uint64_t bytes_max);
 
  private:
   Status change(std::uint64_t bytes);
@@ -25,6 +28,7 @@ class Ballast {
   disk::FileSystem& disk_;
   std::string path_;
   std::optional<std::uint64_t> bytes_;
+  std::uint64_t to_write_up_to_ = 0;
   bool possible_ = true;
 };
 

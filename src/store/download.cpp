@@ -292,7 +292,10 @@ Status Download::announce_complete(std::int64_t changed_ns) {
 Status Download::install() {
   Status switched = stager_.files().follow_move([&] { return installer_.install(); });
   watcher_.forget();
-  if (installed()) phase_ = switched ? Phase::verifying : Phase::installing;
+  if (installed()) {
+    phase_ = switched ? Phase::verifying : Phase::installing;
+    give_up_room();
+  }
   return switched;
 }
 

@@ -38,6 +38,7 @@ class Download final : public Holding {
 
   // Fails, with the bytes still needed, if the rest will not fit.
   Status check_space() { return linker_ ? Status{} : stager_.check_space(); }
+  void give_up_room() { stager_.give_up_room(); }
   // Whether the Node has been told which segments are held.
   [[nodiscard]] bool planned() const { return phase_ > Phase::planning; }
   // Durable or not.

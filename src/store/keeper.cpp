@@ -446,6 +446,9 @@ void Keeper::note(const Status& status) {
   // A full disk is best told as the bytes that are still needed.
   const Status room = status.error().kind == Error::Kind::no_space && download_ ? download_->check_space() : Status{};
   const Error& error = room ? status.error() : room.error();
+  // A version that this disk refuses, or that cannot even begin, must not stand in the way of other bundles.
+  const bool hopeless = error.kind == Error::Kind::bad_input || version_->ledger().saved_bytes == 0;
+  if (download_ && hopeless && error.kind != Error::Kind::no_space) download_->give_up_room();
   if (!problem_) retry_at_ = kNever;
   // A switch may be held by one file after another.
   const bool same = problem_ && problem_->kind == error.kind &&

@@ -9,6 +9,9 @@ namespace {
 constexpr std::uint64_t kRecordInodes = 16;
 // Added to what the user is asked to free, since the records grow a little before the next attempt.
 constexpr Need kSlack{.disk_bytes = 64 << 10, .inodes = 8};
+// A ballast that must be written grows by this much for each byte that is staged. It is whole once about an eighth of
+// two equal versions has come.
+constexpr std::uint64_t kBallastPace = 4;
 
 // For the ledgers, which are replaced by way of a second copy, and for the packet log. A small version needs little,
 // and may be the urgent one.
@@ -55,6 +58,11 @@ Need Room::reserved() const {
   return all;
 }
 
+bool Room::is_overbooked() {
+  const Result<disk::Space> free = space_with_ballast();
+  return free && reserved().disk_bytes > free->bytes;
+}
+
 void Room::refuse_all_over(std::uint64_t disk_bytes) {
   for (const auto& [reservation, share] : reserved_) {
     if (share.need.disk_bytes > disk_bytes) refused_.insert(reservation);
@@ -66,10 +74,7 @@ void Room::refuse_all_over(std::uint64_t disk_bytes) {
 void Room::fit_ballast() {
   if (closed_) return;
   // While the shares do not all fit, one of them is about to be refused, and would only waste what it was given.
-  if (ballast_.bytes() > 0) {
-    const Result<disk::Space> free = space_with_ballast();
-    if (free && reserved().disk_bytes > free->bytes) return;
-  }
+  if (ballast_.bytes() > 0 && is_overbooked()) return;
   std::vector<std::uint64_t> needs;
   for (const auto& [reservation, share] : reserved_) {
     if (share.need.disk_bytes > 0) needs.push_back(share.need.disk_bytes);
@@ -84,8 +89,9 @@ bool Room::holds_records() const {
   return state && out && state->device == out->device;
 }
 
-Room::Reservation::~Reservation() {
+void Room::Reservation::release() {
   const std::scoped_lock lock(room_.mutex_);
+  room_.expected_.erase(this);
   room_.refused_.erase(this);
   if (room_.reserved_.erase(this) > 0) room_.fit_ballast();
 }
@@ -93,18 +99,22 @@ Room::Reservation::~Reservation() {
 Status Room::Reservation::renew(const bundle::SignedHead& head, const Need& need, bool begun) {
   const bool for_records = !begun && room_.holds_records();
   const std::scoped_lock lock(room_.mutex_);
-  Status renewed = take(head, need, for_records);
+  Status renewed = take(head, need, begun, for_records);
   room_.fit_ballast();
   return renewed;
 }
 
-Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need, bool for_records) {
+Status Room::Reservation::take(const bundle::SignedHead& head, const Need& need, bool begun, bool for_records) {
   const std::string& out = room_.config_.out;
   const disk::Space free = KESTREL_TRY(room_.space_with_ballast());
-  std::erase_if(room_.reserved_, [&](const auto& entry) { return entry.second.version == head.id(); });
+  for (auto* shares : {&room_.reserved_, &room_.expected_})
+    std::erase_if(*shares, [&](const auto& entry) { return entry.second.version == head.id(); });
   room_.refuse_all_over(free.bytes);
   room_.refused_.insert(this);
   Need kept = room_.reserved();
+  for (const auto& [reservation, share] : room_.expected_) {
+    if (!begun && share.need.disk_bytes <= free.bytes) kept += share.need;
+  }
   if (for_records) kept += {0, bytes_for_records(kept.disk_bytes + need.disk_bytes), kRecordInodes};
 
   if (need.inodes > 0 && need.inodes + kept.inodes > free.inodes) {
@@ -139,17 +149,29 @@ void Room::Reservation::take_over(const VersionId& version) {
   room_.reserved_[this] = share;
 }
 
+void Room::Reservation::expect(const VersionId& version, std::uint64_t disk_bytes) {
+  const std::scoped_lock lock(room_.mutex_);
+  room_.expected_[this] = {version, {.disk_bytes = disk_bytes}};
+}
+
 Status Room::Reservation::use(std::uint64_t disk_bytes) {
   const std::scoped_lock lock(room_.mutex_);
-  if (room_.refused_.contains(this) && room_.refused_.size() + room_.reserved_.size() > 1) {
-    return failure(Error::Kind::no_space, "the room that is left in {} is kept for another bundle",
+  if (room_.refused_.contains(this)) {
+    return failure(Error::Kind::no_space, "the room that is left in {} is kept for a bundle that can finish in it",
                    bundle::shown(room_.config_.out));
   }
   if (const auto own = room_.reserved_.find(this); own != room_.reserved_.end()) {
     own->second.need.disk_bytes -= std::min(own->second.need.disk_bytes, disk_bytes);
   }
   if (room_.ballast_.bytes() > room_.reserved().disk_bytes) room_.fit_ballast();
+  if (!room_.closed_) room_.ballast_.catch_up(kBallastPace * disk_bytes);
   return {};
+}
+
+bool Room::Reservation::is_doubtful() {
+  const std::scoped_lock lock(room_.mutex_);
+  const auto own = room_.reserved_.find(this);
+  return own != room_.reserved_.end() && own->second.need.disk_bytes > 0 && room_.is_overbooked();
 }
 
 }  // namespace kestrel::store

@@ -49,7 +49,7 @@ class Room {
     explicit Reservation(Room& room) : room_(room) {}
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
-    ~Reservation();
+    ~Reservation() { release(); }
 
     // Takes the place of what was reserved for that version. If it does not fit, this reserves nothing, fails with
     // `no_space`, and says how much to free. A version that has not `begun` must leave room for the records, which then
@@ -57,11 +57,16 @@ class Room {
     Status renew(const bundle::SignedHead& head, const Need& need, bool begun);
     // Keeps the share of a version that is about to pause, until that renews it.
     void take_over(const VersionId& version);
-    // That much of it is about to be written. Fails with `no_space` if the room that is left is another version's.
+    // Keeps that much from versions that have not begun, until one that an earlier process began has renewed its share.
+    void expect(const VersionId& version, std::uint64_t disk_bytes);
+    void release();
+    // That much of it is about to be written. Fails with `no_space` if this version has been refused.
     Status use(std::uint64_t disk_bytes);
+    // Whether the shares no longer all fit, so that this one must be renewed before it is used.
+    bool is_doubtful();
 
    private:
-    Status take(const bundle::SignedHead& head, const Need& need, bool for_records);
+    Status take(const bundle::SignedHead& head, const Need& need, bool begun, bool for_records);
 
     Room& room_;
   };
@@ -73,9 +78,10 @@ class Room {
   };
 
   [[nodiscard]] bool holds_records() const;
-  // These four need the mutex.
+  // These five need the mutex.
   Result<disk::Space> space_with_ballast();
   [[nodiscard]] Need reserved() const;
+  bool is_overbooked();
   void refuse_all_over(std::uint64_t disk_bytes);
   void fit_ballast();
 
@@ -83,7 +89,7 @@ class Room {
   const Config& config_;
   std::atomic<std::uint64_t> shortages_ = 0;
   std::mutex mutex_;
-  std::map<const Reservation*, Share> reserved_;
+  std::map<const Reservation*, Share> reserved_, expected_;
   std::set<const Reservation*> refused_;
   Ballast ballast_;
   std::atomic<bool> closed_ = false;

@@ -110,6 +110,8 @@ void Stager::doubt(std::uint32_t segment) {
 
 Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
   if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
+  // What a version that cannot finish writes until its next commit may be all the room that a smaller one needs.
+  if (reservation_.is_doubtful()) KESTREL_TRY(check_space());
   KESTREL_TRY(reservation_.use(footprint_.disk_bytes_of(segment)));
   KESTREL_TRY(files_.write(segment, plain, origin));
   hold(segment);
@@ -228,15 +230,18 @@ void Stager::give_up_staging() {
   unsaved_ = true;
   measured_ = false;
   salvage_.reset();
-  std::ignore = reservation_.renew(ledger_.head, {}, true);
+  give_up_room();
 }
 
 Status Stager::reserve(bool begun) {
   Need need = footprint_.need(held_, salvage_);
-  Status reserved = reservation_.renew(ledger_.head, need, begun);
-  if (const std::uint64_t taken = reserved ? 0 : footprint_.taken_ahead(location_.top, held_); taken > 0) {
+  // A refusal ends the ballast, so it is not risked again once the files are known to take blocks ahead.
+  Status reserved = takes_ahead_ ? Status{} : reservation_.renew(ledger_.head, need, begun);
+  if (takes_ahead_ || !reserved) {
+    const std::uint64_t taken = footprint_.taken_ahead(location_.top, held_);
+    takes_ahead_ |= taken > 0;
     need.disk_bytes -= std::min(need.disk_bytes, taken);
-    reserved = reservation_.renew(ledger_.head, need, begun);
+    if (takes_ahead_) reserved = reservation_.renew(ledger_.head, need, begun);
   }
   KESTREL_TRY(std::move(reserved));
   measured_ = false;

@@ -60,6 +60,8 @@ class Stager {
   [[nodiscard]] bool copying() const { return salvage_ && (!planned_ || salvage_->local().count() > 0); }
   // By lost segment of an installed tree: the entries that made it fail.
   [[nodiscard]] const std::map<std::uint32_t, std::vector<std::uint32_t>>& blamed() const { return blamed_; }
+  // Until the next check of the space.
+  void give_up_room() { reservation_.release(); }
   TreeWriter& files() { return files_; }
 
  private:
@@ -86,6 +88,7 @@ class Stager {
   PacketLog packets_;
   Footprint footprint_;
   Room::Reservation reservation_;
+  bool takes_ahead_ = false;  // the staged files have had blocks beyond what was written, while room was short
   std::optional<Salvage> salvage_;
 
   Bitmap held_;

@@ -82,8 +82,11 @@ void Succession::choose(const Test& obtainable, const std::optional<VersionId>& 
 }
 
 void Succession::keep_room(const Ledger& next) {
-  if (paused_ == next.head.id()) return;
   const Ledger* target = keeper_.ledger();
+  resumed_room_.release();
+  if (target == nullptr && !next.whole() && next.saved_bytes > 0)
+    resumed_room_.expect(next.head.id(), next.head->total_bytes - next.decoded_bytes);
+  if (paused_ == next.head.id()) return;
   if (target == nullptr || !next.in_out() || !target->head.supersedes(next.head)) {
     paused_.reset();
     return paused_room_.reset();

@@ -44,7 +44,7 @@ class Succession {
   [[nodiscard]] bool is_target(const VersionId& version) const;
   // An installed version is open to be chosen again only by `mending`.
   void choose(const Test& obtainable, const std::optional<VersionId>& mending = std::nullopt);
-  // Comes before the target changes. An update that pauses for a repair keeps its room.
+  // Comes before the target changes. A download keeps its room over a restart, and over a pause for a repair.
   void keep_room(const Ledger& next);
   // Brings the records of the other versions into line with the target.
   Status record_others();
@@ -60,6 +60,7 @@ class Succession {
   std::optional<VersionId> mended_;  // the target, if it was installed already when it was chosen
   std::optional<VersionId> paused_;  // the update that has made way for it, until another version is the target
   std::optional<Room::Reservation> paused_room_;
+  Room::Reservation resumed_room_{context_.room};
   std::optional<Sentry> sentry_;
   std::optional<VersionId> watched_;  // it has no sentry if its index is lost
   bool unrecorded_ = false;           // the sentry's findings

@@ -58,6 +58,56 @@ TEST_F(Rooms, WhenAnotherProgramTakesTheRoomForOneTheOtherStillInstalls) {
   EXPECT_EQ(peer.completions, 1);
 }
 
+TEST_F(Rooms, AVersionThatCannotFinishLeavesWhatIsFreeToOneThatComesLater) {
+  const Release large = Release::make({{"", noise(6'000'000, 1)}}, 1, "large");
+  const Release small = Release::make({{"", noise(300'000, 2)}}, 1, "small");
+  peer.offer(large);
+  peer.run(2s);
+  leave_free(450'000);
+  peer.run(5s);
+  peer.offer(small);
+  EXPECT_TRUE(peer.complete(small));
+  leave_free(7'000'000);
+  EXPECT_TRUE(peer.complete(large));
+}
+
+TEST_F(Rooms, ARestartLeavesTheRoomToTheVersionThatHasBegun) {
+  const Release first = Release::make({{"", noise(2'000'000, 1)}}, 1, "triage");
+  const Release second = Release::make({{"", noise(2'000'000, 2)}}, 1, "maps");
+  leave_free(3'600'000);
+  peer.puts_left = first.blobs.size() / 3;
+  peer.offer(first);
+  peer.run(10s);
+  peer.offer(second);
+  peer.run(3s);
+  ASSERT_TRUE(peer.blocked);
+  peer.puts_left = SIZE_MAX;
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(first));
+  EXPECT_EQ(peer.progress(second).saved_bytes, 0);
+}
+
+TEST_F(Rooms, AnInstalledVersionKeepsNoneOfItsShare) {
+  Files files;
+  for (std::uint64_t i = 0; i < 200; ++i) files[fmt::format("{}/a", i)] = noise(10, i);
+  const Release first = Release::make(files, 1, "maps"), second = Release::make(files, 1, "triage");
+  peer.disk.options().inodes_max = 1000;
+  peer.offer(first);
+  ASSERT_TRUE(peer.complete(first));
+  peer.offer(second);
+  EXPECT_TRUE(peer.complete(second));
+}
+
+TEST(Room, AVersionThatIsRefusedWritesNothingThoughNoOtherHasAskedYet) {
+  Peer peer;
+  must(peer.start());
+  Room room(peer.disk, peer.config);
+  Room::Reservation alone(room);
+  peer.leave_free(2'100'000);
+  EXPECT_FALSE(alone.renew(folder_v1().head, {.disk_bytes = 5'000'000}, true));
+  EXPECT_FALSE(alone.use(200'000));
+}
+
 TEST(Room, WhatIsLeftGoesToTheVersionThatFitsWhicheverAsksFirst) {
   for (const bool small_first : {false, true}) {
     Peer peer;

@@ -5,8 +5,8 @@ import signal
 import subprocess
 
 import pytest
-from harness import expect, kestrel, known_bug, wait_until, write_random
-from mounted import mounted
+from harness import kestrel, wait_until, write_random
+from mounted import mounted, run
 from small_disk import SmallDisk
 
 
@@ -68,6 +68,38 @@ def test_two_bundles_that_just_fit_are_never_short_of_room(fleet, source):
         assert "full" not in laptop.log()
 
 
+def test_room_that_was_taken_is_found_again_on_a_drive_that_comes_late(fleet, source, tmp_path):
+    laptop, point, parked = fleet.machine(), tmp_path / "drive", tmp_path / "parked"
+    laptop.out = point / "out"
+    parked.mkdir()
+    with mounted("ext4", point):
+        write_random(point / "film", 8_000_000)
+        begin_both(laptop, laptop.command(peers=[source]))
+        laptop.stop()
+        assert (laptop.out / ".kestrel/room").exists()
+        run("mount", "--bind", point, parked)
+        run("umount", point)
+        try:
+            laptop.start(peers=[source])
+            laptop.wait_for_log("is not mounted")
+        finally:
+            run("mount", "--bind", parked, point)
+            run("umount", "--lazy", parked)
+        wait_until(lambda: len(laptop.events("complete")) == 2)
+        laptop.stop()
+        assert not (laptop.out / ".kestrel/room").exists()
+
+
+def test_a_bundle_that_the_disk_refuses_keeps_no_room(fleet, tmp_path):
+    write_random(tmp_path / "records/data", 35_000_000).chmod(0o640)
+    source, laptop = fleet.source(tmp_path / "records", name="records"), fleet.machine()
+    with mounted("exfat", laptop.out):
+        laptop.start(peers=[source]).wait_for_log("private")
+        source.publish(write_random(tmp_path / "triage/data", 35_000_000, seed=2).parent, "triage")
+        laptop.wait_for("complete", name="triage")
+        laptop.stop()
+
+
 def test_room_that_was_taken_is_given_back_when_both_are_withdrawn(fleet, source):
     laptop = fleet.machine()
     begin_both(laptop, laptop.command("--down", "8mbit", peers=[source]))
@@ -78,19 +110,23 @@ def test_room_that_was_taken_is_given_back_when_both_are_withdrawn(fleet, source
     wait_until(lambda: not (laptop.out / ".kestrel/room").exists())
 
 
-@known_bug("where no blocks can be taken ahead, two half-fetched bundles both wait when their room is taken")
-def test_one_of_two_bundles_finishes_on_exfat_when_the_room_for_both_is_taken(fleet, tmp_path):
+@pytest.mark.parametrize("kind", ["exfat", "ntfs"])
+def test_one_of_two_bundles_finishes_with_no_blocks_ahead_when_the_room_for_both_is_taken(fleet, tmp_path, kind):
     source, laptop = fleet.machine(), fleet.machine()
     for name in ("maps", "books"):
         for number in range(30):
             write_random(tmp_path / name / str(number), 200_000, f"{name} {number}")
         source.publish(tmp_path / name, name)
     source.start("--up", "5mbit")
-    with mounted("exfat", laptop.out):
+    with mounted(kind, laptop.out):
         begin_both(laptop, laptop.command(peers=[source]))
+        wait_until(lambda: sum(bundle["decoded_bytes"] for bundle in laptop.status()) > 4_000_000)
         laptop.stop()
+        assert not laptop.events("complete")
         subprocess.run(["sh", "-c", 'cat /dev/zero > "$0"', laptop.out / "film"], capture_output=True, check=False)
         laptop.start(peers=[source])
-        wait_until(lambda: laptop.events("complete") or laptop.log().count("is too full") >= 2)
+        laptop.wait_for("complete")
+        (laptop.out / "film").unlink()
+        wait_until(lambda: len(laptop.events("complete")) == 2)
         laptop.stop()
-    expect(laptop.events("complete"), "neither has room to finish")
+        assert not (laptop.out / ".kestrel/room").exists()
