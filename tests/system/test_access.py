@@ -3,6 +3,7 @@ was shut out. These tests need root."""
 
 import os
 import shutil
+import signal
 import stat
 import subprocess
 import tempfile
@@ -250,7 +251,9 @@ def test_files_that_a_chmod_of_the_whole_output_folder_made_executable_are_repai
     source, peer = fleet.source(write_random(tmp_path / "files/table", 1000).parent), fleet.machine()
     with mounted(kind, peer.out):
         peer.start(peers=[source]).wait_for("complete")
+        peer.process.send_signal(signal.SIGSTOP)  # or it may rename a file that chmod has just listed
         run("chmod", "-R", "755", peer.out)
+        peer.process.send_signal(signal.SIGCONT)
         wait_until(lambda: len(peer.events("complete")) > 1, "a repair")
         peer.verify()
         assert not (peer.out / "maps/table").stat().st_mode & stat.S_IXUSR

@@ -23,14 +23,18 @@ def test_a_source_notices_a_write_through_a_mapping_that_was_already_dirty(fleet
     source.publish(path)
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
         memory[0] ^= 0  # only the first write to a clean page moves the file's times
-        source.start()
-        wait_until(lambda: bytes_read(source) > 10_000_000)
-        source.process.send_signal(signal.SIGSTOP)
-        if bytes_read(source) >= len(memory):
-            pytest.skip("the peer had read it all before the write")
+        (trace := tmp_path / "trace").touch()
+        pause = ["-P", path, "-e", "trace=pread64", "-e", "inject=pread64:signal=STOP:when=10"]
+        source.launch(["strace", "-D", "-f", "-o", trace, *pause, *source.command()])
+        wait_until(lambda: "stopped by SIGSTOP" in trace.read_text())
+        assert 10_000_000 < bytes_read(source) < len(memory)
         memory[0] ^= 1
-        source.process.send_signal(signal.SIGCONT)
-        wait_until(lambda: source.events("complete") or "differs from what was signed" in source.log())
+
+        def has_judged():
+            source.process.send_signal(signal.SIGCONT)  # each of its threads stops at its own tenth read
+            return source.events("complete") or "differs from what was signed" in source.log()
+
+        wait_until(has_judged)
     path.unlink()
     assert not source.events("complete")
 
