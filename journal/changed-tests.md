@@ -215,3 +215,13 @@ rewritten expected failures on the program of d38963f, or of 8ed920d for the tes
 
 `test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches` has a reader use the log up after the kill. A stopper now keeps that reader out, so the test first removes it, as if the
 drive had no links. Its assertions are the same. `test_lone_logs.py` has the case with the stopper.
+
+## Tests that raced the peer
+
+Each failed in a run of the whole suite. No assertion on the product changed. Nobody but their author has checked these changes.
+
+| Test | The race | Now |
+|---|---|---|
+| `test_a_shared_file_that_is_set_aside_with_a_log_is_parted_from_the_installed_one` | It wrote a log where the peer rightly puts a stopper a moment later. With slow syncs, it also looked for the old tree before that had its name (5 of 12 runs) | It waits for the old tree, and renames the log into place |
+| `test_a_source_notices_a_write_through_a_mapping_that_was_already_dirty` | It was skipped, which fails in CI, if the peer had read all 200 MB before the test's signal | strace stops the peer at its tenth read, and the test asserts that over 10 MB, but not all, has been read. A first form hung in 5 of 16 runs, since strace counts each thread's reads apart |
+| `test_files_that_a_chmod_of_the_whole_output_folder_made_executable_are_repaired` | `chmod -R` failed on a temporary file that the peer had just renamed (2 of 60 runs with slow syncs) | The peer is paused during the `chmod` |
