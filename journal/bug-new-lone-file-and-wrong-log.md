@@ -6,6 +6,7 @@
 |---|---|---|
 | The peer was killed just after the exchange. A row that was committed to the new file while it was down was lost | At the start, any log with no writer was moved to the old file | A log moves only if it is just like the copy that was made before the switch |
 | With no fault of the peer, a reader got rows of both versions | For 50 ms and a sync, the new file had the old log beside it, and the lease stops only writers | The log's index is put by and a stopper takes its name, from before the exchange until the log has moved |
+| By a lead of the same model: the peer was held up in the switch for 45 s, and a row that was committed to the new file then was lost | The system had let that program through, and the peer took its log for the old file's | The gate asks whether its leases still stand |
 | A viewer read half of a transaction after a repair, in a folder too | The move took the journal of a program that had died from the viewer's path | The gate waits for the readers of a database with such a journal |
 
 **Tests.** `tests/system/test_lone_logs.py` and the last test of `test_database_readers.py`. All failed before, except that of the undone switch, which guards the fix itself.

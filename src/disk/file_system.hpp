@@ -100,6 +100,8 @@ class Barrier {
   [[nodiscard]] virtual bool holds(std::size_t file) const = 0;
   // Whether a program is waiting to write it.
   [[nodiscard]] virtual bool challenged(std::size_t file) = 0;
+  // Whether one has waited for so long that the system has let it through.
+  [[nodiscard]] virtual bool gave_way(std::size_t /*file*/) { return false; }
   // Those of these files that a program is seen to have open, although it held no lock on them when the barrier was
   // raised, or holds none now.
   [[nodiscard]] virtual std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) = 0;

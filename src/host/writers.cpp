@@ -16,6 +16,7 @@
 
 #include "host/fd.hpp"
 #include "host/open_files.hpp"
+#include "host/system.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -142,6 +143,13 @@ class Leases final : public disk::Barrier {
   [[nodiscard]] Writers found(std::size_t file) const override { return found_[file]; }
   [[nodiscard]] bool holds(std::size_t file) const override { return held_[file]; }
   bool challenged(std::size_t file) override { return held_[file] && ::fcntl(fds_[file], F_GETLEASE) == F_UNLCK; }
+
+  // A lease is listed until it ends.
+  bool gave_way(std::size_t file) override {
+    if (!challenged(file)) return false;
+    const auto details = read_input(fmt::format("/proc/self/fdinfo/{}", fds_[file]), 1 << 12);
+    return !details || details->find("LEASE") == std::string::npos;
+  }
 
   std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) override {
     std::shared_ptr<const OpenFiles> table;

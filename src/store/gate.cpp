@@ -170,7 +170,7 @@ Status Gate::part_programs(const Move& move, std::span<const Database> old_ones,
   for (const Database& database : behind.all_challenged()) place_stoppers(disk_, database.path);
   behind.keep_up(kGrace);
   Status kept = move.keep();
-  if (kept && move.finish) move.finish();
+  if (kept && move.finish) move.finish(!ahead.gave_way());
   for (const Database& database : behind.all_challenged()) std::ignore = force_stoppers(disk_, database.path);
   await_lifting(old_ones, std::move(behind), ahead);
   return kept;
@@ -227,7 +227,7 @@ Status Gate::move_guarded(const Move& move) {
     Status kept = late != nullptr ? Status{} : move.keep();
     look_for_straggler({});
     if (late == nullptr && kept) {
-      if (move.finish) move.finish();
+      if (move.finish) move.finish(!ahead.gave_way());
       if (unbarred_.empty()) return {};
       if (unbarred_.front().path == top_) std::ignore = add_stoppers(disk_, top_);  // where its old logs were
       await_lifting(unbarred_, std::move(behind), ahead);

@@ -16,8 +16,9 @@ class Gate {
  public:
   struct Move {
     std::function<Status()> there, back;
-    std::function<Status()> keep;     // makes `there` durable
-    std::function<void()> finish;     // optional: what must follow before a program opens the new databases
+    std::function<Status()> keep;  // makes `there` durable
+    // Optional: what must follow before a program opens the new databases. It is told whether that is still so.
+    std::function<void(bool barred)> finish;
     std::function<Status()> prepare;  // optional: what comes before each `there`, and need not be undone
   };
 

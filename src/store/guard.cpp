@@ -68,6 +68,13 @@ std::vector<Database> Guard::all_challenged() {
   return found;
 }
 
+bool Guard::gave_way() {
+  for (std::size_t at = 0; at < barred_.size(); ++at) {
+    if (barrier_->gave_way(at)) return true;
+  }
+  return false;
+}
+
 const Database* Guard::reader_to_come(const std::set<std::string>& paths, Duration time) {
   std::vector<std::size_t> files;
   for (std::size_t at = 0; at < barred_.size(); ++at) {

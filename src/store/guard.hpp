@@ -18,6 +18,7 @@ class Guard {
   // A database for which a program is waiting, or comes to wait within this time. Null if there is none.
   const Database* challenged(Duration time = {}, const std::set<std::string>& ignored = {});
   [[nodiscard]] std::vector<Database> all_challenged();
+  [[nodiscard]] bool gave_way();
   // One of these that a program has open, and has not begun to read even after this time. Null if there is none.
   const Database* reader_to_come(const std::set<std::string>& paths, Duration time);
 

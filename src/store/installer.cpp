@@ -140,11 +140,11 @@ Status Installer::install() {
     return synced;
   };
   // No program may find the old file's companions beside the new one. If this fails, settle() tries again.
-  const auto finish = [&]() -> Status {
+  const auto finish = [&](bool barred) -> Status {
     if (!lone_file) return {};
     close_workshop(context_);
     const std::string to = KESTREL_TRY(next_replaced_path(context_, ledger.head, repairs(ledger)));
-    return hand_over_logs(context_, ledger.head, to, true);
+    return hand_over_logs(context_, ledger.head, to, barred);
   };
   const auto there = [&] {
     if (lone_file) keep_from_log(context_, ledger.head);
@@ -157,7 +157,7 @@ Status Installer::install() {
     if (lone_file && moved) admit_to_log(context_, ledger.head);
     return moved;
   };
-  const Gate::Move in{there, back, keep, [&] { std::ignore = finish(); }, prepare};
+  const Gate::Move in{there, back, keep, [&](bool barred) { std::ignore = finish(barred); }, prepare};
   Status switched = pass_without_hook(context_, ledger.head, &location_, gate_, in);
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
   return switched;

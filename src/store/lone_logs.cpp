@@ -91,10 +91,11 @@ Status hand_over_logs(const Context& context, const bundle::SignedHead& successo
   // Earlier releases made neither a copy nor a mark.
   const bool had_log = KESTREL_TRY(disk::unfolded_log(context.disk, to)) ||
                        !KESTREL_TRY(exists(context.disk, paths::switching(context.config.out, successor)));
-  if (!barred && (!had_log || !KESTREL_TRY(own_log(context.disk, path)) || has_writer(context.disk, path))) return {};
+  const bool stopped = is_stopper(context.disk, path + "-shm");
+  if (!barred && (!had_log || !KESTREL_TRY(own_log(context.disk, path)))) return {};
+  if (!barred && !stopped && has_writer(context.disk, path)) return {};
   KESTREL_TRY(move_companions(context.disk, path, to));
-  return barred && had_log && is_stopper(context.disk, path + "-shm") ? remove_stopper(context.disk, path + "-shm")
-                                                                      : Status{};
+  return barred && had_log && stopped ? remove_stopper(context.disk, path + "-shm") : Status{};
 }
 
 Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {

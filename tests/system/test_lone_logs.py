@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing, contextmanager, suppress
 
 import pytest
-from databases import program, tampered
+from databases import Stayer, program, tampered
 from harness import wait_until
 from test_database_readers import reader_of, version_in
 from test_open_databases import Site
@@ -60,6 +60,18 @@ def test_a_log_that_is_begun_after_a_kill_stays_with_the_new_file(fleet):
     site.peer.wait_for_exit()
     commit_and_die(site.database, "new")
     site.start()
+    assert site.settled_rows() == {"old", "new"}
+
+
+def test_a_program_that_outwaits_the_lease_keeps_its_log(fleet):
+    site, rows = Site(fleet, lone=True), set()
+    with held_after_the_exchange(site, with_log=False):
+        late = Stayer(site.database, rows)
+        late.wait_until_open()  # when the system gives the lease up, after 45 s
+        late.commit("new")
+        late.process.kill()
+        late.close()
+    assert rows == {"new"}
     assert site.settled_rows() == {"old", "new"}
 
 
