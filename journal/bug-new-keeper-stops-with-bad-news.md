@@ -48,6 +48,8 @@ contacts (`TwoRelays`, in the same file). And an earlier release's laptop asks f
 tester's script shows that one. Such a laptop's repair is not handed on, which can give a false no go after a power cut.
 
 **Still open.** A laptop that loses power together with all that keep its card is on no list: `test_open_go.py` shows it.
+To hand on every first ready card was considered, and not tried. Each watcher would get every card twice, and it would be no cure: an anchor forgets a
+ready card after a day, or when that laptop connects.
 
 ## The repair of an earlier release's laptop
 

@@ -156,8 +156,10 @@ Time Witnesses::poll(Time now) {
   asked_at_ = now;
   for (const auto& [connection, known] : known_) {
     const bool for_itself = role_.enquires && (complete_ || (attested_.empty() && touch_.is_contact(connection)));
-    const bool may_publish = now < relays_until_ && !sole_publisher_ && touch_.is_anchor(connection);
-    if (for_itself || may_publish || (relays && touch_.is_contact(connection))) ask(now, connection, for_itself);
+    // The only publisher is asked as a way, but of several each is needed.
+    const bool may_share = !sole_publisher_ && touch_.is_anchor(connection) && !(known.word && known.word->publisher);
+    if (for_itself || (may_share && now < relays_until_) || (relays && touch_.is_contact(connection)))
+      ask(now, connection, for_itself);
   }
   if (checks) check_way(now);
   return now + kAskEvery;
