@@ -2,13 +2,14 @@
 
 **Found by** a model testing the store. The user stopped the peer, renamed the output folder or mounted its drive elsewhere, and gave the
 new path. A download began again from zero. An update sent the old version's signed files to `_aside`. After a kill just after the
-exchange, the replaced tree was written as the staged one, and a user's edit in it was lost.
+exchange, the replaced tree was written as the staged one, and a user's edit in it was lost. With a link left at the old path, the
+peer copied the staged tree onto itself, and waited on its own lease.
 
 **Cause.** The path in a ledger was taken for the folder's identity. The switch was judged at the old path, where nothing was, and the
 ledger's `switching` then vouched for a tree in the new folder that nobody had examined.
 
 **Fix.** `store::locate` runs before anything acts on a bundle's ledgers. If a version's staged tree or its dated files lie in the peer's
-folder, and no longer at the old path, the ledger takes the new path, and only then is the switch judged. A ledger about another folder
+folder, and no longer at the old path, or both paths lead to one folder, the ledger takes the new path, and only then is the switch judged. A ledger about another folder
 vouches for no tree here. In a copied folder, a tree that bears a version's dates is compared with that version's index.
 
 **Tests.** `ProofOfASwitch.WorkInTheOldTreeOutlastsTheMovingOfTheOutputFolder`, `Places.AMovedOutputFolderCostsNoProgress` and

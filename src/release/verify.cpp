@@ -11,8 +11,8 @@
 #include "disk/files.hpp"
 #include "release/select.hpp"
 #include "store/eviction.hpp"
-#include "store/likeness.hpp"
 #include "store/lone_logs.hpp"
+#include "store/past.hpp"
 #include "store/paths.hpp"
 #include "store/read_back.hpp"
 #include "store/report.hpp"
@@ -160,14 +160,19 @@ class Comparison {
 
 // As from a backup. Whatever else has taken the name since the withdrawal is the user's own.
 bool has_come_back(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status) {
-  if (!status.withdrawn) return false;
-  const bundle::SignedHead& head = status.withdrawn->head;
-  const std::string path = request.out.empty() ? status.withdrawn->path : disk::join(request.out, head->name);
+  const bundle::SignedHead& head = status.newest.head;
+  std::string out = request.out;
+  if (out.empty()) out = status.withdrawn ? disk::parent_of(status.withdrawn->path) : status.out;
+  if (out.empty()) return false;
+  const std::string path = disk::join(disk.resolve(out).value_or(out), head->name);
   const auto top = disk.stat(path);
   if (!top || top->kind == disk::Kind::link || !store::is_listed(disk, path).value_or(true)) return false;
-  const auto ledger = store::read_ledger(disk, request.state, to_hex(head.id()));
-  const auto index = store::read_index(disk, request.state, head);
-  return !ledger || !index || store::is_copy_of(disk, path, *ledger, *index, false);
+  const auto versions = store::read_versions(disk, request.state, request.publisher);
+  const auto withdrawal = store::read_ledger(disk, request.state, to_hex(head.id()));
+  if (!versions || !withdrawal) return true;
+  std::vector<const store::Ledger*> known;
+  for (const store::Ledger& ledger : versions->ledgers) known.push_back(&ledger);
+  return store::find_withdrawn_copy(disk, request.state, path, *withdrawal, known).has_value();
 }
 
 // Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come

@@ -3,7 +3,7 @@
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "store/installer.hpp"
-#include "store/likeness.hpp"
+#include "store/past.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/wishes.hpp"
@@ -27,6 +27,13 @@ Result<bool> is_listed(disk::FileSystem& disk, const std::string& path) {
   return std::ranges::count(entries, disk::name_of(path), &disk::Entry::name) > 0;
 }
 
+Error cannot_remove(const std::string& path) {
+  return {Error::Kind::bad_input,
+          fmt::format("{} has been withdrawn, but cannot be removed, since a seed, published files or the state folder "
+                      "lie in or around it: move them",
+                      bundle::shown(path))};
+}
+
 Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock)
     : lock(std::move(out_lock)),
       config(with_out(home.config, out)),
@@ -37,7 +44,7 @@ Eviction::Eviction(const Context& context, History& history) : context_(context)
 
 Result<Time> Eviction::step(Time now, const Ledger& target) {
   if (now < look_at_) return look_at_;
-  const std::vector<Suspect> withdrawn = suspects(target);
+  const std::vector<std::string> withdrawn = suspects(target);
   if (withdrawn.empty()) {
     visit_.reset();
     return kNever;
@@ -48,51 +55,49 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
   pruning_ = pruning_ && trees.prune_step(now, target, empty_, false).value_or(kNever) <= now;
   if (pruning_) return now;
   visit_.reset();
-  for (const Suspect& suspect : withdrawn) {
-    pruning_ = KESTREL_TRY(is_there(now, suspect, target)) && KESTREL_TRY(evict(suspect, target));
+  for (const std::string& path : withdrawn) {
+    const std::optional<Ledger> found = KESTREL_TRY(find_at(now, path, target));
+    pruning_ = found && KESTREL_TRY(evict(path, *found, target));
     if (pruning_) return now;
   }
   return look_at_ = now + kLookEvery;
 }
 
-std::vector<Eviction::Suspect> Eviction::suspects(const Ledger& target) const {
-  std::vector<Suspect> found;
+std::vector<std::string> Eviction::suspects(const Ledger& target) const {
+  std::vector<std::string> found;
   std::set<std::string> taken;
   if (target.in_out() || target.switching) taken.insert(target.path);
   for (const auto& version : history_.versions()) {
     const Ledger& ledger = version->ledger();
     if (ledger.in_out() && taken.insert(ledger.path).second && history_.withdrawn(ledger, target)) {
-      found.push_back({ledger, ledger.path});
+      found.push_back(ledger.path);
     }
   }
   std::string own = paths::installed(context_.config.out, target.head);
-  if (!found.empty() && !taken.contains(own)) found.push_back({found.front().ledger, std::move(own)});
+  const bool named = std::ranges::count(found, own) > 0;
+  if (target.head->withdrawn ? !named : !found.empty() && !taken.contains(own)) found.push_back(std::move(own));
   return found;
 }
 
-Result<bool> Eviction::is_there(Time now, const Suspect& suspect, const Ledger& target) {
-  const auto& [ledger, path] = suspect;
+Result<std::optional<Ledger>> Eviction::find_at(Time now, const std::string& path, const Ledger& target) {
   const auto top = context_.disk.stat(path);
-  if (!top) return means_absent(top.error()) ? Result<bool>(false) : tl::unexpected(top.error());
+  if (!top && means_absent(top.error())) return std::nullopt;
+  if (!top) return tl::unexpected(top.error());
   Cleared& cleared = cleared_[path];
-  if (cleared.digest == Proof::digest(*top) && now < cleared.until) return false;
-  if (top->kind != disk::Kind::link && context_.originals.in_the_way(path, false) != path &&
-      KESTREL_TRY(is_listed(context_.disk, path))) {
-    const auto index = history_.index_of(ledger);
-    if (!index || is_copy_of(context_.disk, path, ledger, *index, !target.head->withdrawn)) return true;
+  if (cleared.digest == Proof::digest(*top) && now < cleared.until) return std::nullopt;
+  // A later version is served from a seed or published files there, or else they hold up its install.
+  const bool left_to_target = !target.head->withdrawn && context_.originals.in_the_way(path, false) == path;
+  if (top->kind != disk::Kind::link && !left_to_target && KESTREL_TRY(is_listed(context_.disk, path))) {
+    std::vector<const Ledger*> known;
+    for (const auto& version : history_.versions()) known.push_back(&version->ledger());
+    if (auto found = find_withdrawn_copy(context_.disk, context_.config.state, path, target, known)) return found;
   }
   cleared = {Proof::digest(*top), now + kClearedFor};
-  return false;
+  return std::nullopt;
 }
 
-Result<bool> Eviction::evict(const Suspect& suspect, const Ledger& target) {
-  const auto& [ledger, path] = suspect;
-  if (!context_.originals.check_way(ledger.head, path, false)) {
-    return failure(Error::Kind::bad_input,
-                   "{} has been withdrawn, but cannot be removed, since a seed, published files or the state folder "
-                   "lie in or around it: move them",
-                   bundle::shown(path));
-  }
+Result<bool> Eviction::evict(const std::string& path, const Ledger& ledger, const Ledger& target) {
+  if (!context_.originals.check_way(ledger.head, path, false)) return tl::unexpected(cannot_remove(path));
   const std::string out = disk::parent_of(path);
   if (out == context_.config.out) {
     KESTREL_TRY(history_.settle_unless_full());

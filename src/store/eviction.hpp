@@ -12,6 +12,9 @@ namespace kestrel::store {
 // Whether something has exactly this name. Where letter case is ignored, the path may lead to another bundle.
 Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);
 
+// Why a withdrawal cannot take away what is at `path`.
+Error cannot_remove(const std::string& path);
+
 class Eviction {
  public:
   Eviction(const Context& context, History& history);
@@ -30,22 +33,19 @@ class Eviction {
     Context context;
     History history;
   };
-  struct Suspect {
-    const Ledger& ledger;
-    std::string path;
-  };
   // Something under a bundle's name that has been found not to be the withdrawn version.
   struct Cleared {
     std::uint64_t digest = 0;
     Time until = kLongAgo;
   };
 
-  // The last version to have been installed in each output folder, where that is withdrawn. The peer's own folder may
-  // have one whose record has since moved to another.
-  [[nodiscard]] std::vector<Suspect> suspects(const Ledger& target) const;
-  Result<bool> is_there(Time now, const Suspect& suspect, const Ledger& target);
+  // OUT/NAME in each output folder whose last version is withdrawn. The peer's own folder may have one whose record has
+  // since moved to another, or to the past.
+  [[nodiscard]] std::vector<std::string> suspects(const Ledger& target) const;
+  // The record of the withdrawn version that is there.
+  Result<std::optional<Ledger>> find_at(Time now, const std::string& path, const Ledger& target);
   // Returns whether it has been taken away.
-  Result<bool> evict(const Suspect& suspect, const Ledger& target);
+  Result<bool> evict(const std::string& path, const Ledger& ledger, const Ledger& target);
 
   const Context& context_;
   History& history_;

@@ -4,6 +4,7 @@
 #include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/likeness.hpp"
+#include "store/past.hpp"
 #include "store/paths.hpp"
 #include "store/switch_check.hpp"
 
@@ -219,15 +220,20 @@ Status History::settle_unless_full() {
 
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
-  KESTREL_TRY(settle_switch(context_, version.ledger()));
-  KESTREL_TRY(spare_work(version.ledger()));
-  KESTREL_TRY(unmark_switch(context_, version.head()));
-  if (may_foretell_switch(version.ledger())) {  // without its staged tree, such a ledger would seem to be installed
+  const Ledger& ledger = version.ledger();
+  KESTREL_TRY(settle_switch(context_, ledger));
+  KESTREL_TRY(spare_work(ledger));
+  KESTREL_TRY(unmark_switch(context_, ledger.head));
+  const bool seeded_out =
+      ledger.place == Place::seed && ledger.path == paths::installed(context_.config.out, ledger.head);
+  // A full disk must not hold it up.
+  if (ledger.in_out() || seeded_out) std::ignore = move_to_past(context_.disk, context_.config.state, ledger.head);
+  if (may_foretell_switch(ledger)) {  // without its staged tree, such a ledger would seem to be installed
     KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
     KESTREL_TRY(context_.disk.sync_folder(disk::parent_of(version.folder())));
   }
-  if (version.ledger().place == Place::staged) {
-    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, version.head())));
+  if (ledger.place == Place::staged) {
+    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
   }
   KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
   versions_.erase(versions_.begin() + static_cast<std::ptrdiff_t>(at));

@@ -8,14 +8,13 @@
 namespace kestrel::store {
 namespace {
 
-std::string pages_path(const std::string& folder) { return disk::join(folder, "pages"); }
 std::string packets_path(const std::string& folder) { return disk::join(folder, "page-packets"); }
 
 }  // namespace
 
 Result<StoredPages> read_pages(disk::FileSystem& disk, const std::string& state, const bundle::VersionId& version) {
   StoredPages stored;
-  const auto file = disk.open(pages_path(paths::version(state, version)), disk::Access::read);
+  const auto file = disk.open(paths::pages(paths::version(state, version)), disk::Access::read);
   if (!file && file.error().kind == Error::Kind::not_found) return stored;
   if (!file) return tl::unexpected(file.error());
   stored.sound = KESTREL_TRY(
@@ -36,7 +35,7 @@ Status save_pages(disk::FileSystem& disk, SavedVersion& version, const bundle::P
     for (std::size_t copy = 0; copy < copies; ++copy) KESTREL_TRY(file.write(copy * framed.size(), framed));
     return {};
   };
-  KESTREL_TRY(disk::replace_file(disk, pages_path(version.folder()), fill));
+  KESTREL_TRY(disk::replace_file(disk, paths::pages(version.folder()), fill));
   version.set_indexed(true);
   if (disk.stat(packets_path(version.folder()))) std::ignore = disk.remove(packets_path(version.folder()));
   return {};
@@ -50,7 +49,7 @@ std::optional<PagePackets> PagePackets::parse(ByteView body) {
 }
 
 void ArrivingPages::add_page(ByteView page) {
-  std::ignore = append(pages_path(version_.folder()), Records::Kind::page, page);
+  std::ignore = append(paths::pages(version_.folder()), Records::Kind::page, page);
 }
 
 void ArrivingPages::add_packets(const bundle::BlobRef& page, std::span<const code::Packet> packets) {

@@ -30,6 +30,11 @@ inline std::string version(const std::string& state, const bundle::VersionId& id
   return disk::join(versions(state), to_hex(id));
 }
 inline std::string ledger(const std::string& version_folder) { return disk::join(version_folder, "ledger"); }
+inline std::string pages(const std::string& version_folder) { return disk::join(version_folder, "pages"); }
+// It is laid out as a state folder is.
+inline std::string past(const std::string& state, const std::string& bundle_name) {
+  return disk::join(disk::join(state, "past"), bundle_name);
+}
 // An empty file, whose name says whose folder this is even when all that is written there has been destroyed.
 inline std::string label(const std::string& version_folder, const bundle::Head& head) {
   return disk::join(version_folder, fmt::format("{}{}{}", head.name, kLabelMark, head.number));

@@ -6,6 +6,15 @@
 
 namespace kestrel::store {
 
+namespace {
+
+// Any problem ends `complete`, but the path stays. An earlier release left that empty.
+bool has_been_carried_out(const Ledger& ledger) {
+  return ledger.place == Place::staged && (ledger.complete || !ledger.path.empty());
+}
+
+}  // namespace
+
 // Once it has been carried out, the name OUT/NAME alone is no reason to remove anything.
 Removal::Removal(const Context& context, Account& account, History& history, Eviction& eviction,
                  std::shared_ptr<const bundle::Index> empty)
@@ -14,10 +23,15 @@ Removal::Removal(const Context& context, Account& account, History& history, Evi
       history_(history),
       eviction_(eviction),
       empty_(std::move(empty)),
-      phase_(account.ledger().place == Place::staged && account.ledger().complete ? Phase::pruning
-                                                                                  : Phase::uninstalling) {
+      phase_(has_been_carried_out(account.ledger()) ? Phase::pruning : Phase::uninstalling) {
+  if (phase_ == Phase::pruning) note_carried_out();
   context.outputs.notify(Indexed{account.id()});
   context.outputs.notify(only_served(account.id(), *empty_, account.ledger().held));
+}
+
+// The path also tells `status` where to look for what was set aside.
+void Removal::note_carried_out() {
+  account_.set_place(Place::staged, paths::installed(context_.config.out, account_.ledger().head));
 }
 
 Status Removal::uninstall_bundle() {
@@ -25,7 +39,10 @@ Status Removal::uninstall_bundle() {
   KESTREL_TRY(history_.settle_unless_full());
   KESTREL_TRY(history_.drop_unfinished(ledger, nullptr, 0));
   const std::string target = paths::installed(context_.config.out, ledger.head);
-  const bool is_twin = KESTREL_TRY(exists(context_.disk, target)) && !KESTREL_TRY(is_listed(context_.disk, target));
+  const bool listed = KESTREL_TRY(is_listed(context_.disk, target));
+  const bool is_twin = !listed && KESTREL_TRY(exists(context_.disk, target));
+  // It may be of a version that this machine has never heard of.
+  if (listed && std::ranges::count(context_.config.seed_from, target) > 0) return tl::unexpected(cannot_remove(target));
   if (!is_twin && context_.originals.check_way(ledger.head, target, false)) {
     // A full disk must not hold it up.
     if (const auto old = history_.earlier(ledger))
@@ -60,8 +77,7 @@ Result<Time> Removal::step(Time now) {
   if (!look_at || *look_at <= now || phase_ == Phase::complete) return look_at;
   // A file that has a writer, or cannot be removed, is pruned later.
   if (history_.prune_step(now, account_.ledger(), empty_, false).value_or(kNever) <= now) return now;
-  // The path tells `status` where to look for what was set aside.
-  account_.set_place(Place::staged, paths::installed(context_.config.out, account_.ledger().head));
+  note_carried_out();
   account_.set_complete(true);
   KESTREL_TRY(account_.save());
   phase_ = Phase::complete;

@@ -24,6 +24,7 @@ class Removal final : public Holding {
  private:
   enum class Phase : std::uint8_t { uninstalling, pruning, complete };
 
+  void note_carried_out();
   Status uninstall_bundle();
 
   const Context& context_;

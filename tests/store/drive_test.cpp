@@ -121,6 +121,28 @@ TEST(Drive, ThatIsMinutesLateAfterAKillAtTheSwitchCostsNothing) {
   EXPECT_GT(foretold, 3);
 }
 
+TEST_F(Drives, AnOldWithdrawalIsNotCarriedOutAgainOnAUsersFolder) {
+  const Release withdrawal = Release::withdrawal(2);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(folder_v1()));
+  peer.offer(withdrawal);
+  ASSERT_TRUE(peer.complete(withdrawal));
+  peer.run(5s);
+  peer.stop();
+  peer.disk.put("/media/bundles/maps/mine", noise(100, 1));
+  peer.tolerated = {"", "mine"};
+  unmount();
+  must(peer.start());
+  peer.run(5s);
+  ASSERT_TRUE(peer.blocked);
+  peer.stop();
+  mount();
+  must(peer.start());
+  EXPECT_TRUE(peer.complete(withdrawal));
+  peer.run(5s);
+  EXPECT_TRUE(other.stat("/media/bundles/maps/mine"));
+}
+
 TEST_F(Drives, AFolderThatWasRemovedFromItsDriveIsFetchedAgain) {
   must(peer.start());
   ASSERT_TRUE(peer.complete(folder_v1()));

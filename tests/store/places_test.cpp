@@ -167,5 +167,18 @@ TEST(Places, AnUpdateOfAMovedOrCopiedOutputFolderSetsNothingAside) {
   }
 }
 
+TEST(Places, TheRecordsOfPastVersionsDoNotPileUp) {
+  std::deque<Release> releases;
+  Peer peer;
+  must(peer.start());
+  for (std::uint64_t number = 1; number <= 70; ++number) {
+    peer.offer(releases.emplace_back(Release::make({{"a", noise(100, number)}}, number)));
+    ASSERT_TRUE(peer.complete(releases.back()));
+    peer.run(3s);
+  }
+  EXPECT_EQ(peer.disk.files("/state/past").size(), 2 * 64);
+  EXPECT_TRUE(peer.disk.outside().stat("/state/past/maps/versions/" + to_hex(releases.at(67).head.id())));
+}
+
 }  // namespace
 }  // namespace kestrel::store

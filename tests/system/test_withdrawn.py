@@ -109,6 +109,48 @@ def test_a_withdrawal_that_a_seed_stands_in_the_way_of_is_not_called_done(source
     assert (seed / "other").exists()
 
 
+@pytest.mark.parametrize("served", [True, False], ids=["served", "never heard of"])
+def test_a_withdrawn_seed_under_the_bundles_name_is_not_called_gone(fleet, source, served):
+    peer = fleet.machine()
+    seed = write_tree(peer.out / "maps")
+    files = snapshot(seed)
+    if served:
+        peer.start("--seed-from", seed, peers=[source]).wait_for("complete")
+    withdraw(source)
+    source.wait_for("withdrawn")
+    if not served:
+        peer.start("--seed-from", seed, peers=[source])
+    peer.wait_for_log("cannot be removed")
+    wait_until(lambda: any(bundle["problem"] for bundle in peer.status()), "status to say why")
+    assert not peer.events("withdrawn")
+    kestrel("verify", *peer.places, code=1)
+    assert snapshot(seed) == files
+
+    seed.rename(peer.folder / "moved")
+    peer.wait_for("withdrawn")
+    assert snapshot(peer.folder / "moved") == files
+
+
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with dates", "without dates"])
+def test_an_older_withdrawn_version_does_not_return_from_a_backup(fleet, tmp_path, copy):
+    source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("complete")
+    backup = shutil.copytree(peer.out / "maps", tmp_path / "backup", copy_function=copy)
+    source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
+    peer.wait_for("complete", version=2)
+    withdraw(source)
+    peer.wait_for("withdrawn")
+    wait_until(lambda: not list(peer.state.glob("versions/*/maps@1")), "the first version's record to go")
+    peer.stop()
+    kestrel("verify", *peer.places)
+
+    backup.rename(peer.out / "maps")
+    kestrel("verify", *peer.places, code=1)
+    peer.start(peers=[source]).wait_for("withdrawn")
+    assert not (peer.out / "maps").exists()
+
+
 def test_a_stopped_publisher_with_withdrawn_files_is_not_complete(laptop, tmp_path):
     withdraw(laptop)
     laptop.publish(write_tree(tmp_path / "v3", seed=3))

@@ -1,0 +1,87 @@
+#include "store/past.hpp"
+
+#include "bundle/target.hpp"
+#include "store/likeness.hpp"
+#include "store/paths.hpp"
+
+namespace kestrel::store {
+namespace {
+
+// Of each bundle. The latest stays whatever its size.
+constexpr std::size_t kVersionsMax = 64;
+constexpr std::uint64_t kBytesMax = 32 << 20;
+
+std::vector<disk::Entry> entries_of(disk::FileSystem& disk, const std::string& folder) {
+  return disk.list(folder).value_or(std::vector<disk::Entry>{});
+}
+
+// Newest first.
+std::vector<Ledger> read_past(disk::FileSystem& disk, const std::string& past) {
+  std::vector<Ledger> ledgers;
+  for (const disk::Entry& folder : entries_of(disk, paths::versions(past))) {
+    if (auto ledger = read_saved_ledger(disk, past, folder.name, Unreadable::skip))
+      ledgers.push_back(std::move(*ledger));
+  }
+  std::ranges::sort(ledgers, &bundle::SignedHead::supersedes, &Ledger::head);
+  return ledgers;
+}
+
+Status forget_oldest(disk::FileSystem& disk, const std::string& past) {
+  std::set<std::string> kept;
+  std::uint64_t bytes = 0;
+  for (const Ledger& ledger : read_past(disk, past)) {
+    const std::string folder = paths::version(past, ledger.head.id());
+    for (const std::string& file : {paths::ledger(folder), paths::pages(folder)}) {
+      bytes += disk.stat(file).value_or(disk::Stat{}).size;
+    }
+    if (kept.empty() || (kept.size() < kVersionsMax && bytes <= kBytesMax)) kept.insert(folder);
+  }
+  for (const disk::Entry& entry : entries_of(disk, paths::versions(past))) {
+    const std::string folder = disk::join(paths::versions(past), entry.name);
+    if (!kept.contains(folder)) KESTREL_TRY(disk::remove_tree(disk, folder));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status move_to_past(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
+  const std::string past = paths::past(state, head->name), from = paths::version(state, head.id());
+  KESTREL_TRY(disk::make_private_folder(disk, disk::parent_of(past)));
+  KESTREL_TRY(disk::make_folders(disk, paths::versions(past)));
+  for (const disk::Entry& entry : entries_of(disk, from)) {
+    const std::string path = disk::join(from, entry.name);
+    if (path != paths::ledger(from) && path != paths::pages(from)) KESTREL_TRY(disk::remove_tree(disk, path));
+  }
+  KESTREL_TRY(disk::remove_tree(disk, paths::version(past, head.id())));
+  KESTREL_TRY(disk.rename(from, paths::version(past, head.id())));
+  KESTREL_TRY(disk.sync_folder(paths::versions(past)));
+  return forget_oldest(disk, past);
+}
+
+std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::string& state, const std::string& top,
+                                          const Ledger& target, std::vector<const Ledger*> known) {
+  const auto belongs = [&](const Ledger& ledger) {
+    return ledger.publisher == target.publisher && ledger.head->name == target.head->name;
+  };
+  known.push_back(&target);
+  const auto is_withdrawn = [&](const Ledger& ledger) {
+    const auto forbids = [&](const Ledger* it) { return belongs(*it) && bundle::withdraws(it->head, ledger.head); };
+    return belongs(ledger) && std::ranges::any_of(known, forbids);
+  };
+  const bool later_exists = !target.head->withdrawn;
+  for (const Ledger* ledger : known) {
+    if (!is_withdrawn(*ledger) || !(ledger->in_out() || (ledger->served_in_place() && ledger->path == top))) continue;
+    const auto index = read_index(disk, state, ledger->head);
+    if (!index || is_copy_of(disk, top, *ledger, *index, later_exists)) return *ledger;
+  }
+  const std::string past = paths::past(state, target.head->name);
+  for (Ledger& ledger : read_past(disk, past)) {
+    if (!is_withdrawn(ledger)) continue;
+    const auto index = read_index(disk, past, ledger.head);
+    if (index && is_copy_of(disk, top, ledger, *index, later_exists)) return std::move(ledger);
+  }
+  return std::nullopt;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,17 @@
+// Remembers the versions that OUT/NAME has had, so that a withdrawn one is known again when it comes back from a
+// backup. See docs/formats/state.md.
+#pragma once
+
+#include "store/ledger.hpp"
+
+namespace kestrel::store {
+
+// Moves a version's ledger and index out of paths::versions, and forgets the oldest others.
+Status move_to_past(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head);
+
+// The record of a withdrawn version of `target`'s bundle of which the tree at `top` is a copy. `known` are the ledgers
+// under paths::versions.
+std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::string& state, const std::string& top,
+                                          const Ledger& target, std::vector<const Ledger*> known);
+
+}  // namespace kestrel::store
