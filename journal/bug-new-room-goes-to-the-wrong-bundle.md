@@ -8,6 +8,7 @@
 | After a restart the bundle that had waited took the room, and the half-fetched one was stuck | Reservations are only in memory, and the first to ask won | A version that has begun keeps its missing bytes from those that have not, until it has reserved again |
 | With a drive that came late, the ballast stayed and counted as used | A failed look at it passed for its absence | Only a missing file does |
 | A private bundle that exFAT refuses kept a public one out | Each retry renewed its reservation | A version that the disk refuses, or that fails before it has saved anything, gives its share up |
+| One that was refused for a clash of letter case really took most of its size | Segments were written before and after the clash was found, and exFAT took the blocks before them | Names that may clash are made first, and a refused version writes nothing |
 | A complete bundle kept the inodes of its share | Only a later commit corrected the share, and a quick download has none | The install ends the share |
 
 **Tests.** In `tests/store/room_test.cpp`: `AVersionThatCannotFinishLeavesWhatIsFreeToOneThatComesLater`, `AVersionThatIsRefusedWritesNothing...`,
@@ -19,5 +20,7 @@ and `test_a_bundle_that_the_disk_refuses_keeps_no_room`. Each was seen to fail w
 **Rejected.** Making new versions wait until every older download has been planned would hold up an urgent bundle for minutes. A full reservation
 from the ledger's estimate could have refused another version that had begun too.
 
-**Limits.** The estimate after a restart is in bytes, so it leaves out inodes and the unused ends of small files' blocks. A clash of letter case is
-still found only when the second name is made, and what was staged until then stays on the disk.
+**Limits.** The estimate after a restart is in bytes, so it leaves out inodes and the unused ends of small files' blocks. A clash of letters outside
+ASCII is still found only by the survey, and what has been staged by then stays.
+
+**Wrong guess.** Dropping the segments that came after the refusal was not enough: in 7 of 10 runs some had been written before the survey's first step.

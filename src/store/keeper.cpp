@@ -81,7 +81,11 @@ void Keeper::take(const PutPage& request) {
 }
 
 void Keeper::take(const PutSegment& request) {
-  if (download_) return note(download_->put(request));
+  // A version that this disk refuses has no room. On FAT, one segment would take all the blocks before it.
+  const bool refused = staging() && problem_ && problem_->kind == Error::Kind::bad_input;
+  if (download_ && !refused) return note(download_->put(request));
+  if (refused && request.segment < download_->held().size() && !download_->held().test(request.segment))
+    context_.outputs.notify(Lost{request.version, {request.segment}});
   context_.outputs.notify(Stored{request.version, request.segment});
 }
 

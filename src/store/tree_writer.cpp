@@ -111,8 +111,24 @@ Status TreeWriter::prepare() {
   assert(ledger_.place == Place::staged);
   KESTREL_TRY(mark());
   KESTREL_TRY(survey_.visit_path(location_.top, 0));
+  if (ledger_.stamp_ns == 0 && context_.disk.may_lack_modes(location_.top)) KESTREL_TRY(make_names_that_may_clash());
   KESTREL_TRY(choose_stamp());
   dirty_ = dirty_ || !synced_once_;
+  return {};
+}
+
+// The survey would find a clash too, but only after the first segments have taken their room.
+Status TreeWriter::make_names_that_may_clash() {
+  const std::vector<Entry>& entries = index_.tree.entries();
+  std::map<std::pair<std::uint32_t, std::string>, std::uint32_t> seen;
+  for (std::uint32_t at = 1; at < entries.size(); ++at) {
+    std::string folded = entries[at].name;
+    for (char& letter : folded) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+    const auto [first, is_new] = seen.try_emplace({entries[at].parent, std::move(folded)}, at);
+    if (is_new) continue;
+    KESTREL_TRY(survey_.visit_path(location_.top, first->second));
+    return survey_.visit_path(location_.top, at);  // one pair shows whether this disk ignores letter case
+  }
   return {};
 }
 
