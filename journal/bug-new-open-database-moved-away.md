@@ -9,6 +9,9 @@ With no peer, that commit gets an error.
 
 **Fix.** While a database in WAL mode holds a switch, the gate keeps it open, and goes on waiting if it has been moved. The test is in `test_open_databases.py`, and failed before.
 
+That test then failed once in a loaded run of all tests. The gate let go of the file before each new look, so a move during the look went unseen. It now keeps the file
+until the look is over. `test_so_it_does_if_the_database_is_moved_just_as_the_peer_opens_it` failed in 6 of 6 runs before.
+
 **Cost.** Moving the folder away no longer ends the wait. Closing the program does.
 
 **Left.** A database that is moved while it holds nothing up, or while the peer is stopped. `test_open_switch.py` shows it. SQLite's manual counts renaming an open database among the ways to corrupt it.

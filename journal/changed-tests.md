@@ -225,3 +225,4 @@ Each failed in a run of the whole suite. No assertion on the product changed. No
 | `test_a_shared_file_that_is_set_aside_with_a_log_is_parted_from_the_installed_one` | It wrote a log where the peer rightly puts a stopper a moment later. With slow syncs, it also looked for the old tree before that had its name (5 of 12 runs) | It waits for the old tree, and renames the log into place |
 | `test_a_source_notices_a_write_through_a_mapping_that_was_already_dirty` | It was skipped, which fails in CI, if the peer had read all 200 MB before the test's signal | strace stops the peer at its tenth read, and the test asserts that over 10 MB, but not all, has been read. A first form hung in 5 of 16 runs, since strace counts each thread's reads apart |
 | `test_files_that_a_chmod_of_the_whole_output_folder_made_executable_are_repaired` | `chmod -R` failed on a temporary file that the peer had just renamed (2 of 60 runs with slow syncs) | The peer is paused during the `chmod` |
+| `test_a_bundle_on_exfat_is_there_throughout_an_update`, an expected failure, and its twin for an overlay | The first passed once when the test's looks were up to 0.6 s apart, since each rename was drawn out by only 0.5 s | Each is drawn out by 2 s, so a missing name is harder to overlook |

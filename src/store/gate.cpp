@@ -88,11 +88,16 @@ void Gate::note_logs(std::span<const Database> databases) {
 Status Gate::recheck() {
   const std::optional<Database> last = std::exchange(holder_, {});
   if (!last) return {};
-  // It may have been moved away since. Its program still goes by the old path.
-  if (holders_file_ && !disk_.stat(last->path) && holders_file_->writers() == disk::Writers::some) return hold(*last);
-  holders_file_.reset();
+  std::unique_ptr<disk::File> file = std::move(holders_file_);
   Guard guard = KESTREL_TRY(Guard::raise(disk_, {&*last, 1}, kGrace));
-  KESTREL_TRY(judge(guard));
+  const Status judged = judge(guard);
+  // It may have been moved away, even during that look. Its program still goes by the old path.
+  if (file && !disk_.stat(last->path) && file->writers() == disk::Writers::some) {
+    holders_file_ = std::move(file);
+    return hold(*last);
+  }
+  file.reset();
+  KESTREL_TRY(judged);
   note_logs({&*last, 1});
   return guard.reader_to_come(logged_, kGrace) != nullptr ? hold_for_reader(*last) : Status{};
 }

@@ -102,6 +102,20 @@ def test_an_update_goes_on_waiting_if_the_open_database_is_moved_away(fleet, lon
     site.peer.wait_for("complete", version=2)
 
 
+def test_so_it_does_if_the_database_is_moved_just_as_the_peer_opens_it(fleet):
+    site = Site(fleet, lone=True)
+    with program(site.database):
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "openat", "delay_enter=1s", site.database) as entered:
+            entered()
+            site.database.rename(fleet.folder / "kept")
+            trace = site.peer.folder / "trace"
+            wait_until(lambda: site.database.exists() or trace.read_text().count("ENOENT") > 8)
+        assert not site.database.exists()
+    site.peer.wait_for("complete", version=2)
+
+
 def test_a_repair_of_another_file_waits_too(fleet):
     site = Site(fleet)
     with program(site.database) as commit:

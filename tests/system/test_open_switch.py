@@ -131,7 +131,7 @@ def is_whole_throughout(source, peer, tree):
     def partial():
         return not all((peer.out / "maps" / path.name).exists() for path in tree.iterdir())
 
-    with tampered(peer, "rename", "delay_exit=500ms"):
+    with tampered(peer, "rename", "delay_exit=2s"):
         source.publish(tree)
         outcome = wait_until(lambda: "partial" * partial() or len(peer.events("complete")) > 1)
     peer.stop()
