@@ -153,7 +153,7 @@ class Run final : public Command, private host::Observer {
     const auto checked = host::within(store::kDiskPatience, [folders]() -> Status {
       host::PosixFileSystem own;
       store::probe(own, folders.out);
-      if (store::Claim::out_is_away(own, folders)) return {};  // a bare mount point is root's, and the peer must wait
+      if (store::Claim::waits_for_out(own, folders)) return {};
       return check_writable(own, folders.out, "--out");
     });
     if (!checked) config_.store.hung_out = host::locate_hung_folder(folders.out);

@@ -90,6 +90,18 @@ Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::
   return lock(disk, paths::workshop(out), disk::Access::create, "output");
 }
 
+// Whether a peer of this user's has run on both folders. It then waits for an output folder that has become read-only.
+bool has_used(disk::FileSystem& disk, const Config& config) {
+  const auto found = disk.stat(paths::lock(paths::workshop(config.out)));
+  return found && found->owner == disk.user().id && peer_has_run(disk, config.state);
+}
+
+// Every call in the folder fails with this error, which must not pass for the fault of one file.
+Result<std::unique_ptr<disk::File>> as_outage(Result<std::unique_ptr<disk::File>> taken) {
+  if (!taken && taken.error().kind == Error::Kind::denied) taken.error().kind = Error::Kind::io;
+  return taken;
+}
+
 // Its path could not be resolved at the start. If it leads elsewhere, neither its drive nor its neighbours are known.
 Result<std::unique_ptr<disk::File>> take_unseen_out(disk::FileSystem& disk, const std::string& out) {
   const std::string resolved = KESTREL_TRY(resolve_new(disk, out));
@@ -156,9 +168,12 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   if (drive) config.out = drive->out;
   claim.drive_ = std::make_unique<Drive>(disk, config.state, drive.value_or(DriveRecord{given_out, config.out, ""}),
                                          [&disk, out = config.out, unseen = hung.has_value()] {
-                                           return unseen ? take_unseen_out(disk, out) : take_out(disk, out);
+                                           return as_outage(unseen ? take_unseen_out(disk, out) : take_out(disk, out));
                                          });
-  if (!missing) KESTREL_TRY(claim.drive_->attach());
+  if (const Status attached = missing ? Status{} : claim.drive_->attach(); !attached) {
+    const bool waits = attached.error().kind == Error::Kind::io && config.only_name.empty() && has_used(disk, config);
+    if (!waits) return tl::unexpected(attached.error());
+  }
   KESTREL_TRY(make_own_folder(disk, config.state, paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(open_sign_of_life(disk, config.state));
@@ -176,9 +191,9 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   return claim;
 }
 
-bool Claim::out_is_away(disk::FileSystem& disk, const Config& config) {
+bool Claim::waits_for_out(disk::FileSystem& disk, const Config& config) {
   const Result<std::string> out = resolve_new(disk, config.out);
-  return out && DriveRecord::find_missing(disk, config.state, config.out, *out);
+  return has_used(disk, config) || (out && DriveRecord::find_missing(disk, config.state, config.out, *out));
 }
 
 void Claim::show_running() { shown_ = shown_ || running_->lock(); }

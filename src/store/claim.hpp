@@ -12,8 +12,8 @@ class Claim {
   // `busy` and changes nothing. An output folder whose drive is away is claimed once that is back.
   static Result<Claim> take(disk::FileSystem& disk, Config& config);
 
-  // Whether `take` would leave the output folder for later.
-  static bool out_is_away(disk::FileSystem& disk, const Config& config);
+  // Whether `take` would wait for an output folder that cannot be written, such as a bare mount point.
+  static bool waits_for_out(disk::FileSystem& disk, const Config& config);
 
   // What the peer must use from now on. It stays in place when the Claim moves.
   [[nodiscard]] disk::FileSystem& disk() const { return *drive_; }

@@ -194,3 +194,22 @@ def test_a_peer_with_its_own_mount_of_the_folder_lets_an_unmounted_drive_go(flee
         source.publish(write_tree(tmp_path / "v2", seed=2), "maps", "--allow-shrink")
         wait_until(lambda: len(laptop.events("complete")) > 1 or "is not mounted" in laptop.log())
         assert len(laptop.events("complete")) == 1, "version 2 is called complete, on the drive that was unmounted"
+
+
+def test_a_peer_starts_though_its_drive_has_become_read_only(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    peer = fleet.machine()
+    with SmallDisk(tmp_path / "drive", "32M") as drive:
+        peer.out = tmp_path / "drive/out"
+        command = [*drive.enter, *peer.command(peers=[source], listen="127.0.0.1:0")]
+        peer.launch(command)
+        peer.wait_for("complete")
+        peer.stop()
+        subprocess.run([*drive.enter, "mount", "-o", "remount,ro", tmp_path / "drive"], check=True)
+        peer.launch(command)
+        peer.wait_for_log("Read-only file system")
+        assert not peer.events("complete")
+        subprocess.run([*drive.enter, "mount", "-o", "remount,rw", tmp_path / "drive"], check=True)
+        peer.wait_for("complete")
+        assert not peer.events("discarded")
+        peer.stop()
