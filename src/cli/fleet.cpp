@@ -39,7 +39,7 @@ class ShowFleet final : public Command {
     options.flag("wait", wait_, "Keep watching until the answer is go. It needs --expect");
     options.value("timeout", "TIME", timeout_, parse_seconds, "Give up after this long, such as 30min");
     options.value("bundle", "NAME", goal_.bundle, parse_text, "Look at this bundle alone");
-    options.value("min-version", "NUMBER", goal_.version, parse_count, "Count no version below this one");
+    options.value("min-version", "NUMBER", goal_.version, parse_version_number, "Count no version below this one");
     options.value("forget", "TIME", goal_.forget_after, parse_seconds,
                   "Leave out peers that have been silent for longer, such as 48h");
     options.flag("all", all_, "List every site and peer");
@@ -181,6 +181,7 @@ class ShowFleet final : public Command {
   // What was published here counts from that moment, and not only once a peer has passed it on.
   Status read_state() {
     host::PosixFileSystem disk;
+    KESTREL_TRY(check_state_is_mounted(disk, state_));  // a bare mount point would pass for one that published nothing
     const auto report = store::read_report(disk, state_, publisher_);
     if (!report && report.error().kind == Error::Kind::not_found) return {};  // a machine that only watches
     if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here

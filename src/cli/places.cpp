@@ -65,8 +65,13 @@ Status check_writable(disk::FileSystem& disk, const std::string& folder, std::st
                  option);
 }
 
+Status check_state_is_mounted(disk::FileSystem& disk, const std::string& state) {
+  return check_state_drive(disk, state, caches_of_peers());
+}
+
 Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_peer) {
-  KESTREL_TRY(check_state_drive(disk, state, caches_of_peers()));
+  KESTREL_TRY(check_state_is_mounted(disk, state));
+  note_state_drive(disk, state, default_places().cache);
   // A new folder is root's own, unless it is made in one of the service's.
   const bool inherited = disk.stat(state) || belongs_to_service(disk, nearest_existing(disk, state));
   if (host::is_administrator() && inherited) {

@@ -21,4 +21,7 @@ Status check_writable(disk::FileSystem& disk, const std::string& folder, std::st
 // peer's umask too, and so does root on its own folder if it installs files `for_peer`.
 Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_peer = false);
 
+// Fails if the drive that has held the state folder is not mounted. It writes nothing.
+Status check_state_is_mounted(disk::FileSystem& disk, const std::string& state);
+
 }  // namespace kestrel::cli

@@ -24,6 +24,12 @@ std::string resolved(disk::FileSystem& disk, const std::string& path) {
   return disk::join(resolved(disk, parent), disk::name_of(path));
 }
 
+std::optional<host::Mount> drive_of(const std::string& path) {
+  const std::vector<host::Mount> mounts = host::without_self_binds(host::parse_mounts(host::read_mount_table()));
+  const host::Mount* holder = host::holder_of(mounts, path);
+  return holder != nullptr ? std::optional(*holder) : std::nullopt;
+}
+
 void put_up_sign(disk::FileSystem& disk, const std::string& cache) {
   const std::string sign = disk::join(kSignsFolder, std::string(kSignStart) + to_hex(crypto::sha256(as_bytes(cache))));
   if (disk.make_link(sign, cache)) std::ignore = disk.sync_folder(std::string(kSignsFolder));
@@ -60,9 +66,8 @@ Status check_state_drive(disk::FileSystem& disk, const std::string& state, const
   const auto is_records = [](const disk::Entry& entry) { return entry.name == store::paths::versions(""); };
   const bool exists =
       content ? std::ranges::any_of(*content, is_records) : disk.stat(disk::join(path, ".")).has_value();
-  const std::vector<host::Mount> mounts = host::without_self_binds(host::parse_mounts(host::read_mount_table()));
-  const host::Mount* holder = host::holder_of(mounts, path);
-  if (holder == nullptr) return {};
+  const std::optional<host::Mount> holder = drive_of(path);
+  if (!holder) return {};
   for (std::string folder = path; !exists && folder.size() > holder->point.size(); folder = disk::parent_of(folder)) {
     const std::optional<std::string> note = find_note(disk, folder, caches);
     if (!note) continue;
@@ -71,13 +76,17 @@ Status check_state_drive(disk::FileSystem& disk, const std::string& state, const
                    "remove {}",
                    bundle::shown(state), bundle::shown(folder), bundle::shown(*note));
   }
-  const std::string note = note_of(caches.front(), holder->point);
-  if (holder->point == "/" || holder->type == "tmpfs") return {};
+  return {};
+}
+
+void note_state_drive(disk::FileSystem& disk, const std::string& state, const std::string& cache) {
+  const std::optional<host::Mount> holder = drive_of(resolved(disk, state));
+  if (!holder || holder->point == "/" || holder->type == "tmpfs") return;
+  const std::string note = note_of(cache, holder->point);
   // A peer must run without a cache folder too.
   if (!disk.stat(note) && disk::make_folders(disk, disk::parent_of(note)))
     std::ignore = disk::replace_file(disk, note, as_bytes(holder->point));
-  if (disk.stat(note)) put_up_sign(disk, caches.front());
-  return {};
+  if (disk.stat(note)) put_up_sign(disk, cache);
 }
 
 }  // namespace kestrel::cli

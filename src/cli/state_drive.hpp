@@ -6,8 +6,11 @@
 
 namespace kestrel::cli {
 
-// Notes the drive that has `state`, in the first of `caches`. Fails if the state would begin afresh in or beneath the
-// bare mount point of a drive that is noted in any of them or, for root, in any other user's cache folder.
+// Fails if the state would begin afresh in or beneath the bare mount point of a drive that is noted in any of `caches`
+// or, for root, in any other user's cache folder.
 Status check_state_drive(disk::FileSystem& disk, const std::string& state, const std::vector<std::string>& caches);
+
+// Notes the drive that has `state`.
+void note_state_drive(disk::FileSystem& disk, const std::string& state, const std::string& cache);
 
 }  // namespace kestrel::cli

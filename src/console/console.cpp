@@ -34,8 +34,9 @@ Response metrics(std::string text) {
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = std::move(text)};
 }
 
-Result<std::uint32_t> whole_number(const std::string& name, std::string_view text) {
-  std::uint32_t number = 0;
+template <class Whole = std::uint32_t>
+Result<Whole> whole_number(const std::string& name, std::string_view text) {
+  Whole number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   if (error != std::errc{} || end != text.end())
     return failure(Error::Kind::bad_input, "'{}' takes a whole number.", name);
@@ -50,7 +51,7 @@ Status read_query(const Request& request, Goal& goal, Listing& listing) {
     } else if (name == "bundle") {
       goal.bundle = text;
     } else if (name == "version") {
-      goal.version = KESTREL_TRY(whole_number(name, text));
+      goal.version = KESTREL_TRY(whole_number<std::uint64_t>(name, text));
     } else if (name == "forget") {
       goal.forget_after = std::chrono::seconds(KESTREL_TRY(whole_number(name, text)));
     } else if (name == "limit") {

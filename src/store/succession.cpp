@@ -42,6 +42,7 @@ void Succession::add(std::vector<Ledger> found) {
 void Succession::tell_if_overtaken(const bundle::SignedHead& published) const {
   const Ledger& winner = newest();
   if (winner.place == Place::published || !winner.origin.empty()) return;
+  if (winner.head->ancestry.has(published.id())) return;  // whoever signed it knew this one, and meant to replace it
   context_.outputs.notify(Remark{fmt::format(
       "the fleet already has a version {} of {}, which wins over the version {} that was published here. To send "
       "those files after all, publish them again",

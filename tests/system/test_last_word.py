@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from harness import KESTREL, events_in, kestrel, wait_until, write_random
 from test_field import on_a_worse_machine
-from test_fleet import join, own_cache  # noqa: F401
+from test_fleet import get, join, own_cache  # noqa: F401
 
 
 @pytest.fixture
@@ -149,6 +149,23 @@ def test_a_publisher_that_was_off_for_many_versions_does_not_prevent_a_go(fleet,
 
 def test_a_version_that_is_only_asked_for_is_not_blamed_on_a_publication(fleet, edition):
     assert "publication_ignored" not in reasons(fleet.source(edition(1)), "--expect", "1", "--min-version", "5", code=1)
+
+
+def test_every_number_that_can_be_published_can_be_asked_for(fleet, edition):
+    office, number = fleet.machine(), 202701071200
+    office.publish(edition(1), "maps", "--number", number)
+    office.start("--http", "127.0.0.1:0").wait_for("complete")
+    assert reasons(office, "--expect", "1", "--min-version", number, "--wait", code=0) == []
+    assert "too_few" in reasons(office, "--expect", "1", "--min-version", number + 1, code=1)
+    for asked, verdict in (number, "go"), (number + 1, "no_go"):
+        query = f"fleet.json?expect=1&version={asked}"
+        wait_until(lambda query=query, verdict=verdict: json.loads(get(office, query))["verdict"] == verdict)
+
+
+def test_a_restored_publisher_is_not_told_to_publish_again_what_it_has_replaced_itself(restored):
+    office, laptop = restored
+    office.start(peers=[laptop]).wait_for("complete", version=3)
+    assert "publish them again" not in office.log()
 
 
 def test_a_spelling_that_was_withdrawn_cannot_come_back_beside_its_twin(fleet, edition):

@@ -34,6 +34,21 @@ def test_a_peer_does_not_start_afresh_in_the_bare_mount_point(fleet, tmp_path, m
 
 
 @pytest.mark.parametrize("state", ["state", "."])
+def test_there_is_no_go_while_the_drive_that_records_a_publication_is_away(fleet, tmp_path, monkeypatch, state):
+    skip_unless_able_to_mount()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    source, office, point = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine(), tmp_path / "drive"
+    office.state = point / state
+    question = ["fleet", *office.places[:6], "--peer", source.address, "--expect", "1"]
+    with mounted("ext4", point):
+        kestrel(*question, "--wait")
+        office.publish(write_random(tmp_path / "v2", 1000, seed=2), "maps", "--number", 2)
+        kestrel(*question, code=1)
+    point.mkdir(exist_ok=True)
+    assert "is not mounted" in kestrel(*question, "--wait", code=2).stderr
+
+
+@pytest.mark.parametrize("state", ["state", "."])
 def test_a_running_peer_waits_for_the_drive_of_its_state_folder(fleet, tmp_path, monkeypatch, state):
     skip_unless_able_to_mount()
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
