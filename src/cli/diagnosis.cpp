@@ -26,7 +26,8 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
     case Phase::disk_full:
       return "is stuck: the disk is full. It carries on by itself once there is room";
     case Phase::disk_error:
-      return "is stuck: the disk reports errors. It carries on by itself once writes work";
+      return "is stuck: it cannot be stored or installed, as an earlier line explains. Once that is mended, it carries "
+             "on";
     case Phase::bad_data:
       return fmt::format("is slowed by wrong data from a peer: {} failed the check, and will be fetched again",
                          counted(peer.segments_failed, "segment"));

@@ -47,6 +47,15 @@ def test_a_seed_of_the_next_version_updates_the_output_folder(fleet, tmp_path):
     assert peer.events("progress")[-1]["packets_received"] == 0
 
 
+def test_a_seed_in_the_way_of_an_update_is_not_blamed_on_the_disk(fleet, tmp_path):
+    source, peer = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
+    peer.start("--seed-from", write_tree(peer.out / "maps"), peers=[source]).wait_for("complete")
+    source.publish(write_tree(tmp_path / "v2", seed=2))
+    peer.wait_for_log("given as a seed")
+    wait_until(lambda: "is stuck: the disk" in peer.log() or "is stuck: it cannot be" in peer.log())
+    assert "is stuck: the disk" not in peer.log()
+
+
 def test_a_withdrawal_spares_a_users_work_and_the_name_can_return(fleet, tmp_path):
     source = fleet.source(write_tree(tmp_path / "v1"))
     peer = fleet.machine().start(peers=[source])
