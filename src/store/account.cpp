@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "store/page_file.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -94,12 +95,14 @@ Status Account::save() {
     saved_bytes_ = std::min(saved_bytes_, ledger_.saved_bytes);
     decoded_bytes_ = std::min(decoded_bytes_, ledger_.decoded_bytes);
   }
-  KESTREL_TRY(version_.save());
-  context_.stuck.clear(version_.head());
+  Status saved = version_.save();
+  if (saved) context_.stuck.clear(version_.head());
+  // A full disk may have taken one copy of the record, or have had these totals before. `status` then shows them.
+  if (!saved && !totals_are_durable(context_.disk, context_.config.state, ledger_)) return saved;
   saved_bytes_ = ledger_.saved_bytes;
   decoded_bytes_ = ledger_.decoded_bytes;
   repeat();
-  return {};
+  return saved;
 }
 
 void Account::repeat() { context_.outputs.notify(Progress{id(), saved_bytes_, decoded_bytes_}); }

@@ -60,6 +60,7 @@ Result<Time> Eviction::step(Time now, const Ledger& target) {
     pruning_ = found && KESTREL_TRY(evict(path, *found, target));
     if (pruning_) return now;
   }
+  Wishes(context_, target.head->name).save_refused();  // the removal may have made room
   return look_at_ = now + kLookEvery;
 }
 

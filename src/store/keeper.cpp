@@ -5,7 +5,6 @@
 #include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
-#include "store/report.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -214,9 +213,6 @@ Status Keeper::save_first() {
   account_->set_problem("");
   Status saved = account_->save();
   saved_ = saved.has_value();
-  if (!saved_ && totals_are_durable(context_.disk, context_.config.state, ledger)) {  // as on a full disk
-    context_.outputs.notify(Progress{head().id(), ledger.saved_bytes, ledger.decoded_bytes});
-  }
   return saved;
 }
 

@@ -1,5 +1,7 @@
 #include "store/wishes.hpp"
 
+#include <utility>
+
 #include "store/dates.hpp"
 #include "store/ledger.hpp"
 #include "store/paths.hpp"
@@ -150,7 +152,10 @@ Wishes::Copies Wishes::copies() const {
 
 Status Wishes::load(bool is_private) {
   now_ = KESTREL_TRY(Heritage::of(disk_, disk::parent_of(top_), Heritage::Kind::open));
-  if (const Copies found = copies(); unsaved_ || found != saved_) {
+  if (context_.unsaved_access) {
+    unsaved_ = true;
+    record_ = *context_.unsaved_access;
+  } else if (const Copies found = copies(); unsaved_ || found != saved_) {
     unsaved_ = true;
     record_ = {};
     const bool whole = KESTREL_TRY(read(path_));
@@ -223,7 +228,24 @@ Status Wishes::save() {
   KESTREL_TRY(write(spare_path_));
   unsaved_ = false;
   saved_ = copies();
+  context_.unsaved_access.reset();
   return {};
+}
+
+// The file's last block mostly has room when the disk has none. Of two records on one matter, the later counts.
+void Wishes::append_to_spare(ByteView framed) {
+  const auto file = disk_.open(spare_path_, disk::Access::write);
+  const auto before = file ? (*file)->stat() : tl::unexpected(file.error());
+  if (!before) return;
+  if (!(*file)->write(before->size, framed)) std::ignore = (*file)->resize(before->size);
+  std::ignore = (*file)->sync();
+}
+
+void Wishes::save_refused() {
+  if (!context_.unsaved_access) return;
+  record_ = *context_.unsaved_access;
+  unsaved_ = true;
+  std::ignore = save();
 }
 
 Wish Wishes::recorded(const std::string& relative) const {
@@ -276,7 +298,12 @@ Status Wishes::walk() {
 Status Wishes::note(bool is_private) {
   KESTREL_TRY(load(is_private));
   KESTREL_TRY(walk());
-  return save();
+  Status saved = save();
+  if (saved) return {};
+  const auto last = std::exchange(context_.unsaved_access, std::make_shared<const AccessRecord>(record_));
+  const Bytes framed = record_.framed();
+  if (saved.error().kind == Error::Kind::no_space && (!last || last->framed() != framed)) append_to_spare(framed);
+  return saved;
 }
 
 Status Wishes::note_switch(bool is_private, const std::string& staged, Heritage::Kind kind) {

@@ -33,9 +33,11 @@ class Wishes {
   };
   // For an entry of the bundle. `is_private` says that OUT/NAME is known to hold a private version.
   Result<Found> of(const std::string& relative, bool is_private);
-  // Durably remembers all that OUT/NAME shows.
+  // Durably remembers all that OUT/NAME shows. If the disk refuses that, the process remembers it until a save works.
   Status note(bool is_private);
-  // Likewise, and that the tree at `staged`, which is about to take its place, has been given `now(kind)`.
+  // Tries such a save.
+  void save_refused();
+  // Like `note`, and also that the tree at `staged`, which is about to take its place, has been given `now(kind)`.
   Status note_switch(bool is_private, const std::string& staged, Heritage::Kind kind);
   // What the installed tree was given, and what a new one gets. Valid after `of`.
   [[nodiscard]] const Heritage& then() const { return then_; }
@@ -53,6 +55,7 @@ class Wishes {
   [[nodiscard]] bool was_open_to_others(const std::string& relative, const disk::Stat& stat) const;
   Status walk();
   Status save();
+  void append_to_spare(ByteView framed);
   Result<Found> see(const std::string& relative, const disk::Stat& stat);
   [[nodiscard]] Wish recorded(const std::string& relative) const;
 

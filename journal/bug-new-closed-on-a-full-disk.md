@@ -1,0 +1,14 @@
+# A folder that was closed on a full disk came back open
+
+**Found by** a model that recorded fleets under faults.
+After `chmod 700` on a full disk, a withdrawal and a new publication, `OUT/NAME` had mode 755.
+
+**Cause.** The wish could not be saved. The withdrawal must not wait for room, so it removed the only place that showed the wish.
+
+**Fix.** A record that the disk refuses stays in the bundle's memory, where every later reader finds it, and a withdrawn bundle tries the save
+again every 2 s. It is also appended to the old record, whose last block mostly has room, so that it outlasts the process.
+
+**Test.** `test_what_was_closed_on_a_full_disk_stays_closed_after_a_withdrawal` in `tests/system/test_full_disk_records.py`. Both cases fail
+without the fix. A first draft filled only the state folder's disk and passed anyway, since the output folder has a copy of the record.
+
+**Left.** Wishes that do not fit in that block are lost if the peer also ends between the withdrawal and the first room.
