@@ -83,6 +83,11 @@ Status Berth::choose_way(const FleetKeys& fleet) {
   return {};
 }
 
+Status Berth::clear_unless_labelled() {
+  const auto label = disk_.stat(disk::join(folder_, kLabelFile));
+  return !label && label.error().kind == Error::Kind::not_found ? disk::remove_tree(disk_, folder_) : Status{};
+}
+
 // FAT cannot exchange two names, so the new export first gets another name that import takes.
 Status Berth::finish() {
   if (!beside_) return {};

@@ -21,6 +21,8 @@ class Berth {
   [[nodiscard]] const std::string& workplace() const { return beside_ ? spare_ : folder_; }
   // Once the workplace has its label.
   Status finish();
+  // Removes what a try that was given up has left, which import would name as cut short.
+  Status clear_unless_labelled();
 
  private:
   Status lock();

@@ -17,6 +17,7 @@ namespace {
 using bundle::shown;
 
 constexpr std::uint32_t kSegmentsPerBatch = 32;
+constexpr int kTriesMax = 3;
 constexpr std::uint64_t kSyncBytes = 128 << 20;   // so that a slow stick neither fills memory nor fakes the progress
 constexpr std::uint64_t kSpareBytes = 512 << 10;  // for folders and part-filled clusters
 
@@ -115,15 +116,32 @@ Result<std::unique_ptr<Berth>> write_contents(disk::FileSystem& disk, const Expo
   return berth;
 }
 
-Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const ExportRequest& request,
-                                            const store::BundleStatus& status) {
-  const store::VersionStatus version = KESTREL_TRY(choose_version(disk, status));
+Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const ExportRequest& request,
+                                             const store::VersionStatus& version) {
   const bundle::Index index = version.head->withdrawn
                                   ? KESTREL_TRY(bundle::build_empty()).index
                                   : KESTREL_TRY(store::read_index(disk, request.state, version.head));
   return write_contents(disk, request, version.head, index, [&](std::uint32_t segment) {
     return bundle::read_segment(disk, version.path, index, segment);
   });
+}
+
+// An update may replace the files while they are read. It then begins again, and `status` is that of the last try.
+Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const ExportRequest& request,
+                                            store::BundleStatus& status) {
+  const std::string name = status.newest.head->name;
+  for (int tries = 0; tries < kTriesMax; ++tries) {
+    const store::VersionStatus version = KESTREL_TRY(choose_version(disk, status));
+    auto written = write_version(disk, request, version);
+    if (written) return written;
+    const auto now = select(disk, request.state, request.fleet.publisher, name, request.words);
+    if (!now || now->bundles.empty()) return written;
+    const auto next = choose_version(disk, now->bundles.front());
+    if (!next || (next->head.id() == version.head.id() && next->path == version.path)) return written;
+    status = now->bundles.front();
+    if (const auto berth = Berth::take(disk, request, version.head)) KESTREL_TRY((*berth)->clear_unless_labelled());
+  }
+  return failure(Error::Kind::busy, "{} was updated each time while it was being exported: export it again", name);
 }
 
 // Reads it as an import would, but from the medium, and then writes the label that vouches for it.
@@ -186,7 +204,7 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
          fmt::format("{} is not exported: {}", record.name.empty() ? "A bundle" : record.name, record.problem)});
   }
   std::vector<std::unique_ptr<Berth>> all;
-  for (const store::BundleStatus& status : report.bundles) {
+  for (store::BundleStatus status : report.bundles) {
     auto written = write_newest(disk, request, status);
     if (!written) {
       outcome.failed.push_back(written.error());

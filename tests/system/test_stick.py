@@ -1,11 +1,13 @@
 """A stick is safe to lose, and one bad export on it stops only itself."""
 
 import os
+import signal
+import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
-from harness import kestrel, snapshot, write_random, write_tree
+from harness import KESTREL, kestrel, snapshot, wait_until, write_random, write_tree
 
 NOBODY = 65534
 
@@ -35,6 +37,34 @@ def test_outdated_and_cut_short_exports_are_named_and_stop_only_themselves(fleet
     (stick / "maps-v2.kestrel/head").unlink()
     assert "maps-v2.kestrel" in kestrel("import", stick, *laptop.places, code=1).stderr
     assert snapshot(laptop.out / "orders") == snapshot(tmp_path / "orders")
+
+
+def test_an_export_that_an_update_overtakes_writes_the_new_version(fleet, tmp_path):
+    source, laptop, stick = fleet.source(write_random(tmp_path / "v1", 9000)), fleet.machine(), tmp_path / "stick"
+    laptop.start(peers=[source]).wait_for("complete")
+    trace = tmp_path / "trace"
+    trace.touch()
+    stopped = [
+        "strace",
+        "-f",
+        "-o",
+        trace,
+        "-P",
+        stick / "maps-v1.kestrel.lock",
+        "-e",
+        "inject=flock:signal=STOP:when=1",
+    ]
+    with subprocess.Popen([*stopped, KESTREL, "export", stick, *laptop.places[:6]], start_new_session=True) as export:
+        try:
+            wait_until(lambda: "stopped by SIGSTOP" in trace.read_text(), "the export to have chosen its version")
+            source.publish(write_random(tmp_path / "v2", 8000, seed=2))
+            laptop.wait_for("complete", version=2)
+        finally:
+            os.killpg(export.pid, signal.SIGCONT)
+    assert export.returncode == 0
+    other = fleet.machine()
+    kestrel("import", stick, *other.places)
+    assert snapshot(other.out / "maps") == snapshot(tmp_path / "v2")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
