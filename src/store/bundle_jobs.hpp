@@ -49,6 +49,7 @@ class BundleJobs final : private Outputs {
   void tell_hang();
   void decline_reads();
   void note_target();
+  void note_drive();
   Time record_hang();
 
   const std::string name_;
@@ -68,6 +69,7 @@ class BundleJobs final : private Outputs {
   std::atomic<bool> reads_hung_ = false;
   std::mutex mutex_;
   bool work_hung_ = false;
+  bool drive_away_ = false;                 // only the work lane changes it
   std::string path_;                        // of its files, to name when they stop answering
   std::optional<bundle::SignedHead> head_;  // of the target
   std::optional<std::string> why_unlocated_;

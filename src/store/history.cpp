@@ -226,6 +226,8 @@ Status History::drop(std::size_t at) {
   KESTREL_TRY(unmark_switch(context_, ledger.head));
   const bool seeded_out =
       ledger.place == Place::seed && ledger.path == paths::installed(context_.config.out, ledger.head);
+  // A tree that a power cut brought back without its record would be taken for somebody's work.
+  if (ledger.in_out()) KESTREL_TRY(context_.disk.sync_folder(paths::workshop(context_.config.out)));
   // A full disk must not hold it up.
   if (ledger.in_out() || seeded_out) std::ignore = move_to_past(context_.disk, context_.config.state, ledger.head);
   if (may_foretell_switch(ledger)) {  // without its staged tree, such a ledger would seem to be installed

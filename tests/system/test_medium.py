@@ -6,10 +6,12 @@ import os
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 from pathlib import Path
 
 import pytest
+from databases import tampered
 from harness import KESTREL, PATIENCE_S, events_in, snapshot, wait_until, write_random
 
 
@@ -29,6 +31,12 @@ class Volume:
 
     def unmount(self):
         subprocess.run(["umount", "--lazy", self.folder], check=False)
+
+    def cut_power(self):
+        """Loses what is not synced. It must then be mounted again."""
+        fd = os.open(self.folder, os.O_RDONLY)
+        fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 2))  # EXT4_IOC_SHUTDOWN
+        os.close(fd)
 
     def decay(self, known_bytes):
         subprocess.run(["sync", "--file-system", self.folder], check=True)
@@ -222,6 +230,41 @@ def test_a_drive_that_is_away_is_waited_for(make_volume, fleet, tmp_path):
     volume.mount()
     laptop.wait_for("complete")
     assert laptop.events("progress")[-1]["packets_received"] == 0
+
+
+def test_a_peer_whose_drive_is_away_offers_nothing_until_it_is_back(make_volume, fleet, tmp_path):
+    volume, source = make_volume(), fleet.source(write_random(tmp_path / "maps", 3_000_000))
+    laptop, late = laptop_on(volume, fleet), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    source.stop()
+    laptop.stop()  # so that it has nothing in memory
+    laptop.start().wait_for("complete")
+    volume.unmount()
+    late.start(peers=[laptop])
+    wait_until(lambda: late.events("culprit") or any(e["phase"] == "no peer has it" for e in late.events("progress")))
+    assert late.events("culprit") == []
+    volume.mount()
+    late.wait_for("complete")
+
+
+def test_a_power_cut_brings_back_no_tree_whose_record_has_gone(make_volume, fleet, tmp_path):
+    volume, source = make_volume("commit=300", size=128 << 20), fleet.source(write_tiles(tmp_path / "v1", 3))
+    laptop = laptop_on(volume, fleet)
+    laptop.start(peers=[source]).wait_for("complete")
+    (first_record,) = (laptop.state / "versions").iterdir()
+    with tampered(laptop, "/^rename", "delay_exit=2s", first_record):
+        for version in (2, 3):
+            files = write_random(tmp_path / f"v{version}/other", 40_000, version).parent
+            source.publish(files, "maps", "--allow-shrink")
+            laptop.wait_for("complete", version=version)
+        wait_until(lambda: not first_record.exists(), "the end of the first version")
+        laptop.kill()
+    volume.cut_power()
+    wait_until(lambda: subprocess.run(["umount", volume.folder], check=False).returncode == 0, "the unmounting")
+    volume.mount()
+    laptop.start(peers=[source]).wait_for("complete", version=3)
+    wait_until(lambda: len(list(laptop.out.glob(".kestrel/*.old"))) == 1, "the pruning")
+    assert not (laptop.out / "_aside").exists()
 
 
 def test_a_peer_joins_only_once_its_identity_is_saved_and_tells_the_service_manager_why(make_volume, fleet):

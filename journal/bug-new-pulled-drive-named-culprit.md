@@ -1,0 +1,11 @@
+# A peer whose drive was pulled was named as a culprit
+
+**Found by** a model that recorded fleets under faults.
+Its neighbour said that it "offers data that it does not deliver".
+
+**Cause.** That was true. An offer ends when a check finds the segment lost, and no check can run without the drive.
+
+**Fix.** Once a read has failed and the output folder gives an I/O error, the bundle offers nothing, as it does while reads hang. The peer looks
+again every second.
+
+**Test.** `test_a_peer_whose_drive_is_away_offers_nothing_until_it_is_back` in `tests/system/test_medium.py`, which fails without the fix.
