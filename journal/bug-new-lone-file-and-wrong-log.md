@@ -18,3 +18,4 @@ A viewer of a database with a half-done transaction holds up the repair. It can 
 
 **Left.** A drive with no links has no such stopper, and a rollback journal has no index. There the old log still lies beside the new file for that moment, or after a kill in it until the peer runs.
 A reader of a rollback database gets an error then, but a writer applies the journal. The old rows are safe in the copy.
+Both forms have a test in `test_open_switch.py` that is expected to fail.

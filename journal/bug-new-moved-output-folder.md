@@ -16,6 +16,7 @@ vouches for no tree here. In a copied folder, a tree that bears a version's date
 `Places.AnUpdateOfAMovedOrCopiedOutputFolderSetsNothingAside`. Each fails without the fix.
 
 **Cost.** No format changed. A folder that was copied without its files' dates is still taken for another one: the files that the next
-update changes go to `_aside`.
+update changes go to `_aside`. `test_an_update_of_a_copy_without_dates_sets_no_signed_file_aside` in `test_open_places.py` is expected to fail.
+`History::describe` could know such a tree by its hashes. That was not tried, since its answer also decides which modes are the owner's wish.
 
 **Not taken.** A name for the folder, kept in `.kestrel`, would miss folders of earlier releases, and `mv OUT/* NEW`, which leaves it behind.

@@ -12,6 +12,7 @@
 
 **Not chosen.** Naming a whole series would cover a backup of any age. But a restored publisher continues its series, so a repeat that the fleet
 really ignored would get a go. A backup that is over 12 repeats old therefore still gives the false NO-GO, like one that is over 32 versions old.
+Both have a test in `test_open_go.py` that is expected to fail.
 
 ## The same files, signed twice
 

@@ -20,7 +20,11 @@ and `test_a_bundle_that_the_disk_refuses_keeps_no_room`. Each was seen to fail w
 **Rejected.** Making new versions wait until every older download has been planned would hold up an urgent bundle for minutes. A full reservation
 from the ledger's estimate could have refused another version that had begun too.
 
-**Limits.** The estimate after a restart is in bytes, so it leaves out inodes and the unused ends of small files' blocks. A clash of letters outside
-ASCII is still found only by the survey, and what has been staged by then stays.
+**Limits.** The estimate after a restart is in bytes, so it leaves out inodes and the unused ends of small files' blocks.
+`test_a_restart_leaves_the_room_to_a_download_of_many_small_files` in `test_open_places.py` shows that, and is expected to fail. A true figure
+needs the index, which is not read yet at that point.
+
+**Later.** Only ASCII letters were folded, so `été` beside `ÉTÉ` still took 45 MB of an exFAT drive. The store now uses `fold_case` too. That folds
+more than any one file system does, so up to 100 pairs are tried. The case "accented letter case" of the last test failed before.
 
 **Wrong guess.** Dropping the segments that came after the refusal was not enough: in 7 of 10 runs some had been written before the survey's first step.

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 
-#include "host/letter_case.hpp"
+#include "bundle/letter_case.hpp"
 #include "host/system.hpp"
 
 namespace kestrel::cli {
@@ -60,7 +60,7 @@ std::string_view trimmed(std::string_view text) {
   return first == std::string_view::npos ? "" : text.substr(first, text.find_last_not_of(kSpaces) + 1 - first);
 }
 
-std::string lower_case(std::string_view text) { return host::fold_case(text); }
+std::string lower_case(std::string_view text) { return bundle::fold_case(text); }
 
 Result<bool> parse_switch(std::string_view text) {
   const std::string word = lower_case(trimmed(text));

@@ -5,10 +5,10 @@
 #include <map>
 #include <set>
 
+#include "bundle/letter_case.hpp"
 #include "console/replaced.hpp"
 #include "console/targets.hpp"
 #include "console/versions.hpp"
-#include "host/letter_case.hpp"
 
 namespace kestrel::console {
 namespace {
@@ -240,7 +240,7 @@ Assessment assess(census::View view, const Goal& goal) {
   std::map<std::string, Tally> sites;
   for (const Peer& peer : all.peers) {
     add(all.fleet, peer);
-    add(sites[host::fold_case(peer.row.status.site)], peer);
+    add(sites[bundle::fold_case(peer.row.status.site)], peer);
     all.lacking += peer.lacking ? 1 : 0;
     ++all.states.at(static_cast<std::size_t>(peer.state));
   }

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "host/letter_case.hpp"
+#include "bundle/letter_case.hpp"
 
 namespace kestrel::console {
 namespace {
@@ -70,7 +70,7 @@ Json describe(const Site& site) {
 }
 
 std::string searchable(std::string_view text) {
-  std::string folded = host::fold_case(text);
+  std::string folded = bundle::fold_case(text);
   std::ranges::replace(folded, '_', ' ');
   return folded;
 }
@@ -79,7 +79,7 @@ bool is_listed(const Peer& peer, const Listing& listing) {
   const std::string sought = searchable(listing.search);
   const auto matches = [&](std::string_view text) { return searchable(text).find(sought) != std::string::npos; };
   const census::PeerStatus& status = peer.row.status;
-  if (listing.site && host::fold_case(status.site) != host::fold_case(*listing.site)) return false;
+  if (listing.site && bundle::fold_case(status.site) != bundle::fold_case(*listing.site)) return false;
   return listing.search.empty() || matches(status.name) || matches(status.site) || matches(name_of(peer.state)) ||
          (listing.search.size() >= 6 && to_hex(peer.row.id).starts_with(listing.search));
 }

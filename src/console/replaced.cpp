@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "host/letter_case.hpp"
+#include "bundle/letter_case.hpp"
 
 namespace kestrel::console {
 namespace {
@@ -55,7 +55,8 @@ std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
   std::map<std::uint64_t, std::vector<const census::Row*>> by_mark;
   std::map<std::uint64_t, std::map<const census::Row*, std::uint64_t>> boots_by_machine;
   for (const census::Row& row : rows) {
-    by_name[{row.status.name, host::fold_case(row.status.site)}].push_back(&row);  // earlier releases folded only ASCII
+    by_name[{row.status.name, bundle::fold_case(row.status.site)}].push_back(
+        &row);  // earlier releases folded only ASCII
     for (const std::uint64_t mark : row.status.marks) {
       if (const std::uint64_t boot = mark >> census::kMachineMarkBits; boot != 0) {
         boots_by_machine[mark - (boot << census::kMachineMarkBits)][&row] = boot;

@@ -3,6 +3,7 @@
 
 #include <cassert>
 
+#include "bundle/letter_case.hpp"
 #include "bundle/stream.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
@@ -119,15 +120,16 @@ Status TreeWriter::prepare() {
 
 // The survey would find a clash too, but only after the first segments have taken their room.
 Status TreeWriter::make_names_that_may_clash() {
+  constexpr std::uint32_t kClashesTriedMax = 100;
   const std::vector<Entry>& entries = index_.tree.entries();
   std::map<std::pair<std::uint32_t, std::string>, std::uint32_t> seen;
-  for (std::uint32_t at = 1; at < entries.size(); ++at) {
-    std::string folded = entries[at].name;
-    for (char& letter : folded) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-    const auto [first, is_new] = seen.try_emplace({entries[at].parent, std::move(folded)}, at);
+  // Each file system has its own idea of which letters are the same, so one pair does not settle it.
+  for (std::uint32_t at = 1, pairs = 0; at < entries.size() && pairs < kClashesTriedMax; ++at) {
+    const auto [first, is_new] = seen.try_emplace({entries[at].parent, bundle::fold_case(entries[at].name)}, at);
     if (is_new) continue;
     KESTREL_TRY(survey_.visit_path(location_.top, first->second));
-    return survey_.visit_path(location_.top, at);  // one pair shows whether this disk ignores letter case
+    KESTREL_TRY(survey_.visit_path(location_.top, at));
+    ++pairs;
   }
   return {};
 }

@@ -36,6 +36,20 @@ def test_a_restored_publisher_that_has_signed_nothing_since_prevents_no_go(fleet
     expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
 
 
+@known_bug("a publisher that is restored from a backup over 12 unchanged publications old prevents a go")
+def test_a_backup_from_before_many_unchanged_publications_prevents_no_go(fleet, cache, tmp_path):
+    source, restored = fleet.machine(), fleet.machine()
+    first = write_random(tmp_path / "v1", 100)
+    source.publish(first)
+    for repeat in range(15):
+        assert source.publish(first)["unchanged"]
+        if repeat == 0:
+            shutil.copytree(source.state, restored.state)
+    source.publish(write_random(tmp_path / "v2", 100, seed=2))
+    restored.start(peers=[source.start()]).wait_for("complete", version=2)
+    expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
+
+
 @known_bug("a machine that gets a new state folder, name, output folder and port with no reboot counts twice")
 def test_a_machine_that_changes_its_port_with_all_else_counts_once(fleet, lab, cache, tmp_path):
     expect(count_after_a_new_set_up(fleet, lab, tmp_path, "01", 7401) == 2, "its earlier copy counts too")

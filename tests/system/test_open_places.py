@@ -1,6 +1,12 @@
-"""Open bugs about the places that a version is served from. See the README's known issues."""
+"""Open bugs about the places that a version is served from or installed in. See the README's known issues."""
 
-from harness import expect, known_bug, write_random
+import shutil
+import subprocess
+
+from databases import tampered
+from harness import expect, known_bug, wait_until, write_random
+from small_disk import SmallDisk
+from test_versions import withdraw
 
 
 @known_bug("a version cannot be finished once its publisher has edited the files in place, if it has no snapshot")
@@ -15,3 +21,58 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     source.publish(records.parent)
     first = peer.start(peers=[source]).wait_for("complete")
     expect(first["version"] == 1, "what had crossed the link was wasted")
+
+
+@known_bug("a restored withdrawn version that shares no file with one that the peer remembers passes for the user's")
+def test_a_withdrawn_version_that_the_laptop_never_had_gets_no_go(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
+    first = fleet.machine().start(peers=[source])
+    first.wait_for("complete")
+    backup = shutil.copytree(first.out / "maps", tmp_path / "backup", copy_function=shutil.copy)
+    source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
+    first.wait_for("complete", version=2)
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete", version=2)
+    withdraw(source)
+    laptop.wait_for("withdrawn")
+    laptop.stop()
+    backup.rename(laptop.out / "maps")
+    laptop.start(peers=[source]).wait_for("withdrawn")
+    expect(not (laptop.out / "maps").exists(), "it calls the withdrawal done, with the first version in place")
+
+
+@known_bug("an output folder that was copied without its files' dates is taken for another one")
+def test_an_update_of_a_copy_without_dates_sets_no_signed_file_aside(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    laptop.stop()
+    laptop.out = shutil.copytree(laptop.out, laptop.folder / "copy", copy_function=shutil.copy)
+    source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
+    source.wait_for("complete", version=2)
+    laptop.start(peers=[source]).wait_for("complete", version=2)
+    source.publish(write_random(tmp_path / "v3/records", 300_000, 3).parent)
+    laptop.wait_for("complete", version=3)
+    wait_until(lambda: len(list(laptop.out.glob(".kestrel/*.old"))) < 2, "the first tree to go")
+    expect(not (laptop.out / "_aside").exists(), "a file that nobody has changed is set aside")
+
+
+@known_bug("the room that is kept over a restart leaves out the unused ends of small files' blocks")
+def test_a_restart_leaves_the_room_to_a_download_of_many_small_files(fleet, tmp_path):
+    for number in range(3000):
+        write_random(tmp_path / "forms" / str(number), 800, number)
+    source, laptop = fleet.source(tmp_path / "forms"), fleet.machine()
+    with SmallDisk(laptop.out, "20M") as disk:
+        laptop.launch([*disk.enter, *laptop.command("--down", "1mbit", peers=[source])])
+        laptop.wait_for("progress", lambda event: event["saved_bytes"] > 0)
+        laptop.stop()
+        source.publish(write_random(tmp_path / "film", 11_000_000), "film")
+        [staged] = disk.folder.glob(".kestrel/maps@" + "?" * 16)
+        after_a_line = ["sh", "-c", 'read line; exec "$@"', "-"]
+        laptop.launch([*after_a_line, *disk.enter, *laptop.command(peers=[source])], stdin=subprocess.PIPE)
+        with tampered(laptop, "%%stat", "delay_enter=100s", laptop.out / ".kestrel" / staged.name / "0"):
+            laptop.process.stdin.close()
+            wait_until(lambda: "too full for film" in laptop.log() or laptop.events("complete"))
+            taken = laptop.events("complete")
+        laptop.stop()
+    expect(not taken, "a later bundle has taken the room that the first one needs")

@@ -3,6 +3,7 @@
 import sqlite3
 import subprocess
 import sys
+from contextlib import closing, suppress
 
 from databases import program, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
@@ -37,6 +38,29 @@ def test_a_lone_database_on_exfat_is_never_read_with_the_old_log(fleet):
                     sound = is_shut_out_or_reads_no_note(reader)
         peer.stop()
     expect(sound, "it reads the new file with the old log")
+
+
+@known_bug(
+    "after a kill in its update, a bundle of one database has the journal that a dead program left for the old one"
+)
+def test_a_writer_does_not_apply_the_old_journal_to_a_new_lone_database(fleet):
+    site = Site(fleet, lone=True, journal="delete")
+    old = site.database.stat().st_ino
+    half = "c.execute('pragma cache_size=1'); c.executemany('insert into note values(?)', [['x' * 999]] * 999)"
+    script = f"import os, sqlite3, sys; c = sqlite3.connect(sys.argv[1]); {half}; os._exit(0)"
+    with program(site.database) as idle:
+        site.update()
+        site.wait_until_held()
+        subprocess.run([sys.executable, "-c", script, site.database], check=True)
+        with tampered(site.peer, "renameat2", "delay_exit=100s:when=1", site.database):
+            idle.process.kill()
+            wait_until(lambda: site.database.stat().st_ino != old)
+            site.peer.process.kill()
+    site.peer.wait_for_exit()
+    assert site.database.read_bytes() == site.signed.read_bytes()
+    with closing(sqlite3.connect(site.database)) as writer, suppress(sqlite3.Error):
+        writer.execute("select * from note")
+    expect(site.database.read_bytes() == site.signed.read_bytes(), "it has put the old file's pages into the new one")
 
 
 def is_shut_out_or_reads_no_note(connection):

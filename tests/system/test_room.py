@@ -90,13 +90,13 @@ def test_room_that_was_taken_is_found_again_on_a_drive_that_comes_late(fleet, so
         assert not (laptop.out / ".kestrel/room").exists()
 
 
-@pytest.mark.parametrize("reason", ["private", "letter case"])
+@pytest.mark.parametrize("reason", ["private", "letter case", "accented letter case"])
 def test_a_bundle_that_the_disk_refuses_keeps_no_room(fleet, tmp_path, reason):
-    data = write_random(tmp_path / "records/data", 45_000_000)
-    data.chmod(0o640) if reason == "private" else write_random(data.with_name("DATA"), 10)
+    data = write_random(tmp_path / "records" / ("été" if "accented" in reason else "data"), 45_000_000)
+    data.chmod(0o640) if reason == "private" else write_random(data.with_name(data.name.upper()), 10)
     source, laptop = fleet.source(tmp_path / "records", name="records"), fleet.machine()
     with mounted("exfat", laptop.out):
-        laptop.start(peers=[source]).wait_for_log(reason)
+        laptop.start(peers=[source]).wait_for_log(reason.removeprefix("accented "))
         source.publish(write_random(tmp_path / "triage/data", 45_000_000, seed=2).parent, "triage")
         laptop.wait_for("complete", name="triage")
         laptop.stop()

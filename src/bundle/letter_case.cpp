@@ -1,4 +1,4 @@
-#include "host/letter_case.hpp"
+#include "bundle/letter_case.hpp"
 
 #include <utf8proc.h>
 
@@ -8,7 +8,7 @@
 
 #include "base/bytes.hpp"
 
-namespace kestrel::host {
+namespace kestrel::bundle {
 
 std::string fold_case(std::string_view text) {
   // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): the library's options are flags
@@ -24,4 +24,4 @@ std::string fold_case(std::string_view text) {
   return lower;
 }
 
-}  // namespace kestrel::host
+}  // namespace kestrel::bundle

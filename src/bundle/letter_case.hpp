@@ -4,10 +4,10 @@
 #include <string>
 #include <string_view>
 
-namespace kestrel::host {
+namespace kestrel::bundle {
 
 // The same for texts that differ only in letter case, or in how an accent or a space is encoded. In one that is not
 // UTF-8, only ASCII letters change.
 std::string fold_case(std::string_view text);
 
-}  // namespace kestrel::host
+}  // namespace kestrel::bundle
