@@ -415,3 +415,11 @@ def test_a_relay_that_has_just_started_confirms_nothing_while_a_contacts_name_gi
     (tmp_path / "up").touch()
     give_it_time(laptop, 6)
     assert laptop.wait_for_exit() == 0
+
+
+def test_a_peer_ends_without_exit_handlers_since_it_has_threads_that_it_never_joins(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "maps", 1000)), fleet.machine()
+    laptop.start("--exit-when-complete", peers=[source], env={**os.environ, "LD_DEBUG": "files"})
+    assert laptop.wait_for_exit() == 0
+    assert "calling init: " in laptop.log()
+    assert "calling fini: " not in laptop.log()

@@ -1,3 +1,7 @@
+#include <cstdio>
+#include <cstdlib>
+#include <tuple>
+
 #include "cli/command_line.hpp"
 #include "crypto/library.hpp"
 #include "host/system.hpp"
@@ -5,5 +9,8 @@
 int main(int argc, char** argv) {
   kestrel::host::prepare_process();
   kestrel::crypto::ignore_system_configuration();
-  return static_cast<int>(kestrel::cli::run_command_line(argc, argv));
+  const auto code = static_cast<int>(kestrel::cli::run_command_line(argc, argv));
+  // Threads that may hang on a disk are never joined. They must not meet OpenSSL's exit handler, or a static's end.
+  std::ignore = std::fflush(nullptr);
+  std::_Exit(code);
 }
