@@ -93,6 +93,8 @@ The old bug needs an open in the moment of the switch. With the code from before
 
 **Cost.** A fork in each switch of a bundle with a database. Where a database in WAL mode has no lease, a connection gets an error for about 0.1 s of each update.
 
+A model testing the fix met that wait with 300 databases that had signed logs, under a limit of 1,024 open files. The wait stays, since the loss is worse. The peer now names the limit that would end it.
+
 **Not taken.** A child that shares the table of descriptors would keep the peer's port and lock from a quick restart. Undoing the move instead of placing stoppers fails with two programs.
 
 **Still open.** Peer and heir can be killed together in the millisecond of the exchange, while a program opens the database in it. Only something on the disk outlasts that, which

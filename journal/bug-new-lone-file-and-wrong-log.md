@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | The peer was killed just after the exchange. A row that was committed to the new file while it was down was lost | At the start, any log with no writer was moved to the old file | A log moves only if it is just like the copy that was made before the switch |
-| With no fault of the peer, a reader got rows of both versions | For 50 ms and a sync, the new file had the old log beside it, and the lease stops only writers | The log's index is put by and a stopper takes its name, from before the exchange until the log has moved |
+| With no fault of the peer, a reader got rows of both versions | For 50 ms and a sync, the new file had the old log beside it, and the lease stops only writers | Just before the exchange, the log is swapped for a stopper in one step. It goes to the old file from there, or back |
 | By a lead of the same model: the peer was held up in the switch for 45 s, and a row that was committed to the new file then was lost | The system had let that program through, and the peer took its log for the old file's | The gate asks whether its leases still stand |
 | A viewer read half of a transaction after a repair, in a folder too | The move took the journal of a program that had died from the viewer's path | The gate waits for the readers of a database with such a journal |
 
@@ -14,8 +14,13 @@
 **Cost.** If a program has left a log with content beside such a bundle, connections get an error during the switch, and after a kill in it until the peer runs.
 A viewer of a database with a half-done transaction holds up the repair. It can read nothing meanwhile anyway.
 
-**Not taken.** Putting the log itself into a stopper: that takes two renames each way, between which the old file has no log. A folder as the stopper of the index: a reader then builds its own.
+**What failed.** The first fix stopped only the log's index. A model testing it found a worse loss: a viewer opened the old log, got its error, and asked again later.
+It had kept the log, and built the new file's index from it, so that another program's commit vanished. The test now asks again on the same connection, and failed with that fix.
 
-**Left.** A drive with no links has no such stopper, and a rollback journal has no index. There the old log still lies beside the new file for that moment, or after a kill in it until the peer runs.
+**Not taken.** Putting the log into a folder that is the stopper: that takes two renames each way, between which the old file has no log.
+
+**Also.** Another bundle named `NAME-journal` was taken for a stray journal, and copied to `_aside`. A journal now counts only with its header.
+
+**Left.** A drive with no links or no exchange has no such swap, and a rollback journal gets none: SQLite takes a link that leads nowhere for no journal. There the old log still lies beside the new file for that moment, or after a kill in it until the peer runs.
 A reader of a rollback database gets an error then, but a writer applies the journal. The old rows are safe in the copy.
 Both forms have a test in `test_open_switch.py` that is expected to fail.

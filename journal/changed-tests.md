@@ -213,7 +213,7 @@ rewritten expected failures on the program of d38963f, or of 8ed920d for the tes
 | A restored laptop, an earlier release's private bundle, an edit in place | Each old case is a plain test, and a harder one is an expected failure |
 | Waits for the access record to change; the power cut that also kills the syncing child; the fuzzer's record; the matrix's mutation; moves | As strict |
 
-`test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches` has a reader use the log up after the kill. A stopper now keeps that reader out, so the test first removes it, as if the
+`test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches` has a reader use the log up after the kill. A stopper now keeps that reader out, so the test first puts the log back in its place, as if the
 drive had no links. Its assertions are the same. `test_lone_logs.py` has the case with the stopper.
 
 ## Tests that raced the peer

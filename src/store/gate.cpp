@@ -18,6 +18,7 @@ constexpr Duration kQuiet = 500ms;
 // It must be over before the system lets a waiting program through.
 constexpr Duration kPatience = 8s;
 constexpr int kTriesMax = 4;
+constexpr std::size_t kOpenFilesPerGuarded = 4;
 // An open is seldom held up. If they keep coming after the move, a program reaches the old tree by its working folder
 // or a mount. It is in no danger from the move, and it would never stop.
 constexpr int kStragglersMax = 2;
@@ -30,7 +31,7 @@ Gate::Gate(disk::FileSystem& disk, std::string top, std::string arriving, std::s
       arriving_(std::move(arriving)),
       leaving_(disk),
       coming_(disk),
-      guarded_max_(std::max<std::size_t>(open_files_max / 4, 1)) {}
+      guarded_max_(std::max<std::size_t>(open_files_max / kOpenFilesPerGuarded, 1)) {}
 
 std::span<const Database> Gate::batch_of(std::span<const Database> all, std::size_t first) const {
   return all.subspan(first, std::min(all.size() - first, guarded_max_));
@@ -144,13 +145,18 @@ Status Gate::stop_unbarred(std::span<const Database> old_ones, const Guard& behi
     if (exposed) unbarred_.push_back(database);
     if (!exposed || database.path == top_) {
       KESTREL_TRY(remove_stoppers(disk_, next));
-      if (exposed) KESTREL_TRY(add_stoppers(disk_, top_));  // the logs of a bundle of one file do not move
+      if (exposed) KESTREL_TRY(add_stopper(disk_, top_));  // the logs of a bundle of one file do not move
     } else if (disk_.stat(disk::parent_of(next)).value_or(disk::Stat{}).kind == disk::Kind::folder) {
       place_stoppers(disk_, next);
-      KESTREL_TRY(add_stoppers(disk_, next));
+      KESTREL_TRY(add_stopper(disk_, next));
       if (is_stopper(disk_, next + "-wal")) continue;
       KESTREL_TRY(remove_stoppers(disk_, next));  // a signed file has that name
-      return hold_in_doubt(database);
+      if (old_ones.size() <= guarded_max_) return hold_in_doubt(database);
+      return failure(
+          Error::Kind::denied,
+          "{} has {} databases, and the peer's limit on open files lets it guard only {} in an update. Raise "
+          "that limit to {}, or publish them without their -wal files",
+          bundle::shown(top_), old_ones.size(), guarded_max_, kOpenFilesPerGuarded * old_ones.size());
     }
   }
   return {};
@@ -234,7 +240,7 @@ Status Gate::move_guarded(const Move& move) {
     if (late == nullptr && kept) {
       if (move.finish) move.finish(!ahead.gave_way());
       if (unbarred_.empty()) return {};
-      if (unbarred_.front().path == top_) std::ignore = add_stoppers(disk_, top_);  // where its old logs were
+      if (unbarred_.front().path == top_) std::ignore = add_stopper(disk_, top_);  // where its old logs were
       await_lifting(unbarred_, std::move(behind), ahead);
       return {};
     }

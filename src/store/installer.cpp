@@ -77,6 +77,7 @@ Installer::Installer(const Context& context, Account& account, Location& locatio
 
 Status Installer::approach() {
   KESTREL_TRY(bring_back(context_, account_.ledger()));
+  KESTREL_TRY(admit_to_log(context_, account_.ledger().head));
   KESTREL_TRY(check_no_hook(context_, account_.ledger().head));
   return gate_.approach();
 }
@@ -149,12 +150,12 @@ Status Installer::install() {
   const auto there = [&] {
     if (lone_file) keep_from_log(context_, ledger.head);
     Status moved = move_in();
-    if (lone_file && !moved) admit_to_log(context_, ledger.head);
+    if (lone_file && !moved) std::ignore = admit_to_log(context_, ledger.head);
     return moved;
   };
   const auto back = [&] {
     Status moved = move_out();
-    if (lone_file && moved) admit_to_log(context_, ledger.head);
+    if (lone_file && moved) std::ignore = admit_to_log(context_, ledger.head);
     return moved;
   };
   const Gate::Move in{there, back, keep, [&](bool barred) { std::ignore = finish(barred); }, prepare};
@@ -197,7 +198,8 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
   const bool marked = KESTREL_TRY(exists(disk, paths::switching(out, ledger.head)));
   if (ledger.place != Place::installed) {
     KESTREL_TRY(bring_back(context, ledger));
-    if (!marked || (ledger.switching && ledger.path == paths::installed(out, ledger.head))) return {};
+    if (!marked || (ledger.switching && ledger.path == paths::installed(out, ledger.head)))
+      return admit_to_log(context, ledger.head);
     // This ledger knows nothing of the switch: it is about another folder, or the records have been lost or set back.
     KESTREL_TRY(retire(context, staged, ledger.head, repairs(ledger)));
   } else if (ledger.repair == Repair::linking && !marked) {

@@ -32,6 +32,19 @@ std::string copy_path(const Context& context, const bundle::SignedHead& successo
   return fmt::format("{}{}{}", paths::staged(context.config.out, successor), paths::kSavedLogSuffix, suffix);
 }
 
+std::string kept_path(const Context& context, const bundle::SignedHead& successor) {
+  return paths::staged(context.config.out, successor) + std::string(paths::kKeptLogSuffix);
+}
+
+// Gives the log that was swapped for a stopper to this database. The swap may have been cut short before it began.
+Status give_kept_log(const Context& context, const bundle::SignedHead& successor, const std::string& database) {
+  const std::string kept = kept_path(context, successor);
+  if (!KESTREL_TRY(exists(context.disk, kept))) return {};
+  KESTREL_TRY(is_stopper(context.disk, kept) ? context.disk.remove(kept)
+                                             : context.disk.rename(kept, database + "-wal"));
+  return context.disk.sync_folder(paths::workshop(context.config.out));
+}
+
 }  // namespace
 
 Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path) {
@@ -46,6 +59,7 @@ Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::st
 
 Status save_log(const Context& context, const bundle::SignedHead& successor) {
   disk::FileSystem& disk = context.disk;
+  KESTREL_TRY(admit_to_log(context, successor));              // before its copy goes
   for (const std::string_view suffix : kCompanionSuffixes) {  // of an earlier try
     if (!KESTREL_TRY(exists(disk, copy_path(context, successor, suffix)))) continue;
     KESTREL_TRY(disk.remove(copy_path(context, successor, suffix)));
@@ -61,23 +75,14 @@ Status save_log(const Context& context, const bundle::SignedHead& successor) {
                             disk::Access::create_private);
 }
 
-// The index is put by, since a reader may be using it.
 void keep_from_log(const Context& context, const bundle::SignedHead& successor) {
-  disk::FileSystem& disk = context.disk;
-  if (!disk.stat(copy_path(context, successor, "-wal"))) return;
-  const std::string path = paths::installed(context.config.out, successor), index = path + "-shm";
-  const disk::Stat found = disk.stat(index).value_or(disk::Stat{});
-  if (found.kind == disk::Kind::file && !is_signed(found))
-    std::ignore = disk.rename(index, copy_path(context, successor, "-shm"));
-  std::ignore = stop_index(disk, path);
+  if (!context.disk.stat(copy_path(context, successor, "-wal"))) return;
+  const std::string path = paths::installed(context.config.out, successor);
+  std::ignore = swap_for_stopper(context.disk, path, kept_path(context, successor));
 }
 
-void admit_to_log(const Context& context, const bundle::SignedHead& successor) {
-  disk::FileSystem& disk = context.disk;
-  if (!disk.stat(copy_path(context, successor, "-wal"))) return;
-  const std::string index = paths::installed(context.config.out, successor) + "-shm";
-  if (!disk.rename(copy_path(context, successor, "-shm"), index) && is_stopper(disk, index))
-    std::ignore = remove_stopper(disk, index);
+Status admit_to_log(const Context& context, const bundle::SignedHead& successor) {
+  return give_kept_log(context, successor, paths::installed(context.config.out, successor));
 }
 
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred) {
@@ -87,15 +92,16 @@ Status hand_over_logs(const Context& context, const bundle::SignedHead& successo
     KESTREL_TRY(context.disk.rename(copy, to + std::string(suffix)));
     KESTREL_TRY(context.disk.sync_folder(disk::parent_of(to)));
   }
+  KESTREL_TRY(give_kept_log(context, successor, to));
   const std::string path = paths::installed(context.config.out, successor);
   // Earlier releases made neither a copy nor a mark.
   const bool had_log = KESTREL_TRY(disk::unfolded_log(context.disk, to)) ||
                        !KESTREL_TRY(exists(context.disk, paths::switching(context.config.out, successor)));
-  const bool stopped = is_stopper(context.disk, path + "-shm");
-  if (!barred && (!had_log || !KESTREL_TRY(own_log(context.disk, path)))) return {};
-  if (!barred && !stopped && has_writer(context.disk, path)) return {};
+  const bool stopped = had_log && is_stopper(context.disk, path + "-wal");
+  if (!barred && !stopped && (!had_log || !KESTREL_TRY(own_log(context.disk, path)) || has_writer(context.disk, path)))
+    return {};
   KESTREL_TRY(move_companions(context.disk, path, to));
-  return barred && had_log && stopped ? remove_stopper(context.disk, path + "-shm") : Status{};
+  return barred && stopped ? remove_stopper(context.disk, path + "-wal") : Status{};
 }
 
 Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {

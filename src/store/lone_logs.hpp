@@ -12,10 +12,11 @@ Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::st
 // Before the switch to `successor`: keeps a copy of the installed file's log. After a crash, a program that opened the
 // new file might use the log itself up.
 Status save_log(const Context& context, const bundle::SignedHead& successor);
-// Around the switch, if that copy is of a write-ahead log: keeps every new connection from it, since it will lie beside
-// the wrong file for a moment. hand_over_logs ends that, or else `admit_to_log`.
+// Just before the switch, if that copy is of a write-ahead log: swaps the log for a stopper, where the disk allows. A
+// connection that opened it beside the new file would keep it, even after an error.
 void keep_from_log(const Context& context, const bundle::SignedHead& successor);
-void admit_to_log(const Context& context, const bundle::SignedHead& successor);
+// Durably undoes that, if the old file has the name after all.
+Status admit_to_log(const Context& context, const bundle::SignedHead& successor);
 // Gives the replaced file, which is about to be named `to`, that copy and its companions. `barred` says that no program
 // can have opened the new file yet. If one can, a log is taken for the old file's only if it is just like the copy.
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred);

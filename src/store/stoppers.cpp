@@ -71,16 +71,16 @@ Status force_stoppers(disk::FileSystem& disk, const std::string& database) {
   return {};
 }
 
-Status add_stoppers(disk::FileSystem& disk, const std::string& database) {
-  for (const std::string_view suffix : kCompanionSuffixes) {
-    const std::string path = database + std::string(suffix);
-    if (!disk.make_link(path, kTarget) && !disk.stat(path)) KESTREL_TRY(place_folder(disk, path));
-  }
-  return {};
+Status add_stopper(disk::FileSystem& disk, const std::string& database) {
+  const std::string path = database + "-wal";
+  return disk.make_link(path, kTarget) || disk.stat(path) ? Status{} : place_folder(disk, path);
 }
 
-Status stop_index(disk::FileSystem& disk, const std::string& database) {
-  return disk.make_link(database + "-shm", kTarget);
+Status swap_for_stopper(disk::FileSystem& disk, const std::string& database, const std::string& kept) {
+  KESTREL_TRY(disk.make_link(kept, kTarget));
+  Status swapped = disk.exchange(kept, database + "-wal");
+  if (!swapped) std::ignore = disk.remove(kept);
+  return swapped;
 }
 
 Status remove_stopper(disk::FileSystem& disk, const std::string& path) {
@@ -113,6 +113,7 @@ Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const
   if (stoppers_of(disk, database).empty()) return true;
   const std::string workshop = paths::workshop(disk::parent_of(top)), prefix = disk::name_of(top) + paths::kLabelMark;
   const auto is_written = [&](const disk::Entry& tree) {
+    if (tree.name.starts_with(prefix) && tree.name.ends_with(paths::kKeptLogSuffix)) return database == top;
     // Even a reader has the log and its index open for writing.
     return tree.name.starts_with(prefix) && principal_of(tree.name) == tree.name &&
            has_writer(disk, disk::join(workshop, tree.name) + database.substr(top.size()));

@@ -16,16 +16,16 @@ std::string stopped_by(const std::string& stopper);
 void place_stoppers(disk::FileSystem& disk, const std::string& database);
 // A file that is in the way is kept inside its stopper, and put back when that is removed.
 Status force_stoppers(disk::FileSystem& disk, const std::string& database);
-// Leaves out a name that is taken, and touches no file. So a program may be writing the database.
-Status add_stoppers(disk::FileSystem& disk, const std::string& database);
-// Only for the index of a write-ahead log, without which no connection can use that log. It needs links.
-Status stop_index(disk::FileSystem& disk, const std::string& database);
+// Only for the write-ahead log, and only if its name is free. It touches no file, so a program may be writing.
+Status add_stopper(disk::FileSystem& disk, const std::string& database);
+// In one step, which needs links and an exchange: a stopper takes the place of that log, which gets the name `kept`.
+Status swap_for_stopper(disk::FileSystem& disk, const std::string& database, const std::string& kept);
 Status remove_stopper(disk::FileSystem& disk, const std::string& path);
 // Durably.
 Status remove_stoppers(disk::FileSystem& disk, const std::string& database);
 
 // For a database at or beneath OUT/NAME, which is `top`. Removes its stoppers, unless a program can still write a file
-// that had its path. Returns whether it is now free of them.
+// that had its path, or its log has been swapped for one and is still kept. Returns whether it is now free of them.
 Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const std::string& database);
 
 }  // namespace kestrel::store

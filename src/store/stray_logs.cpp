@@ -24,7 +24,8 @@ Result<std::optional<std::string>> find_stray_log(disk::FileSystem& disk, const 
   const auto found = disk.stat(successor);
   if (found && (!is_stamped(*found) || found->modified_ns <= after_ns)) return std::nullopt;
   std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, successor));
-  if (log && !KESTREL_TRY(disk::may_hold_changes(disk, *log))) log.reset();  // a persistent journal that is idle
+  // A persistent journal may be idle, and another bundle may have such a name.
+  if (log && log->ends_with("-journal") && !disk::has_log_header(disk, *log).value_or(true)) log.reset();
   return log;
 }
 

@@ -1,11 +1,11 @@
 """The log of a bundle of one file cannot move with it, yet is never read with another version nor given to one."""
 
 import sqlite3
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
-from databases import Stayer, program, tampered
-from harness import wait_until
+from databases import Stayer, program, rows_under, tampered
+from harness import wait_until, write_random
 from test_database_readers import reader_of, version_in
 from test_open_databases import Site
 
@@ -14,12 +14,6 @@ def commit_and_die(database, text):
     with program(database) as commit:
         commit(text)
         commit.process.kill()
-
-
-def version_or_none(connection):
-    with connection as opened, suppress(sqlite3.Error):
-        return version_in(opened)
-    return None
 
 
 @contextmanager
@@ -36,21 +30,57 @@ def held_after_the_exchange(site, with_log):
 
 
 @pytest.mark.parametrize("killed", [False, True])
-def test_no_connection_gets_the_new_file_with_the_old_log(fleet, killed):
+def test_no_connection_gets_the_new_file_with_the_old_log_even_if_it_asks_again(fleet, killed):
     site = Site(fleet, lone=True)
-    with held_after_the_exchange(site, with_log=True):
-        with reader_of(site.database) as reader, suppress(sqlite3.OperationalError):
-            assert reader.execute("select * from note").fetchall() == []
+    with ExitStack() as later:
+        with held_after_the_exchange(site, with_log=True):
+            reader = later.enter_context(reader_of(site.database))
+            with suppress(sqlite3.OperationalError):
+                assert reader.execute("select * from note").fetchall() == []
+            if killed:
+                site.peer.process.kill()
         if killed:
+            site.peer.wait_for_exit()
+            site.start()
+        site.peer.wait_for("complete", version=2)
+        site.peer.stop()
+        assert version_in(reader) == 2
+        assert reader.execute("select * from note").fetchall() == []
+        with program(site.database) as commit:
+            commit("new")
+    assert rows_under(site.peer.out) == {"old", "new"}
+
+
+@pytest.mark.parametrize("overtaken", [False, True])
+def test_a_kill_between_the_swap_of_the_log_and_the_exchange_loses_no_row(fleet, overtaken):
+    site = Site(fleet, lone=True)
+    with program(site.database) as commit:
+        commit("old")
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "renameat2", "delay_enter=100s:when=1", site.database) as entered:
+            commit.process.kill()
+            entered()
             site.peer.process.kill()
-    if killed:
-        site.peer.wait_for_exit()
-        assert version_or_none(closing(sqlite3.connect(site.database))) is None
-        site.start()
-    site.peer.wait_for("complete", version=2)
-    assert version_or_none(reader_of(site.database)) == 2
+    site.peer.wait_for_exit()
+    with closing(sqlite3.connect(site.database)) as writer, pytest.raises(sqlite3.OperationalError):
+        writer.execute("insert into note values('without the log')")
+    if overtaken:
+        site.update()
+    site.start()
     assert site.settled_rows() == {"old"}
     assert site.database.read_bytes() == site.signed.read_bytes()
+
+
+def test_a_bundle_that_is_named_like_a_journal_is_not_taken_for_one(fleet):
+    site = Site(fleet, lone=True, journal="delete")
+    site.source.publish(write_random(fleet.folder / "diary", 1000), "maps-journal")
+    site.peer.wait_for("complete", name="maps-journal")
+    for _ in range(2):
+        site.update()
+        site.peer.wait_for("complete", name="maps", version=site.version)
+    site.peer.stop()
+    assert not list(site.peer.out.glob("_aside/*"))
 
 
 def test_a_log_that_is_begun_after_a_kill_stays_with_the_new_file(fleet):
@@ -75,7 +105,7 @@ def test_a_program_that_outwaits_the_lease_keeps_its_log(fleet):
     assert site.settled_rows() == {"old", "new"}
 
 
-def test_a_switch_that_is_undone_gives_the_log_and_its_index_back(fleet):
+def test_a_switch_that_is_undone_gives_the_log_back(fleet):
     site = Site(fleet, lone=True)
     site.peer.stop()
     commit_and_die(site.database, "old")
@@ -88,7 +118,6 @@ def test_a_switch_that_is_undone_gives_the_log_and_its_index_back(fleet):
         with tampered(site.peer, "renameat2", "error=EIO", site.database) as entered:
             commit.process.kill()
             entered("INJECTED")
-            wait_until(lambda: not (site.peer.out / "maps-shm").is_symlink())
             with program(site.database) as later:
                 later("later")
             assert reader.execute("select * from note").fetchall() == [("old",), ("held",), ("later",)]

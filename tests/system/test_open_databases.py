@@ -345,12 +345,13 @@ def test_a_lone_database_keeps_its_log_if_the_peer_is_killed_as_it_switches(flee
         commit("mine")
         site.update()
         wait_until(lambda: HELD in site.peer.log() or site.database.stat().st_ino != old)
-        with tampered(site.peer, "renameat2", "delay_exit=100s"):
+        with tampered(site.peer, "renameat2", "delay_exit=100s", site.database):
             commit.process.kill()
             wait_until(lambda: site.database.stat().st_ino != old)
             site.peer.process.kill()
     site.peer.wait_for_exit()
-    (site.peer.out / "maps-shm").unlink()  # the stopper, which a drive with no links lacks
+    # As on a drive with no links, where the log cannot be swapped for a stopper.
+    next(site.peer.out.glob(".kestrel/*.kept-wal")).rename(site.peer.out / "maps-wal")
     with closing(sqlite3.connect(site.database)) as reader, suppress(sqlite3.DatabaseError):
         reader.execute("select * from note").fetchall()
     assert not (site.peer.out / "maps-wal").exists(), "the reader has used the log up"

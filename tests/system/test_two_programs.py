@@ -173,7 +173,7 @@ def test_a_database_that_gets_no_lease_is_not_parted_from_its_log(fleet, request
         first.wait_until_open()
     with closing(first):
         wait_until(lambda: site.database.stat().st_ino != old and not has_log(site.database))
-        wait_until(site.database.with_name(site.database.name + "-shm").is_symlink)
+        wait_until(site.database.with_name(site.database.name + "-wal").is_symlink)
         check_both_programs(site, first, rows)
 
 
@@ -187,6 +187,17 @@ def test_a_database_with_no_lease_stays_if_a_signed_file_has_the_name_of_its_log
     site.database.rename(tmp_path / "mine")
     site.peer.wait_for("complete", version=2)
     assert snapshot(site.peer.out / "maps") == snapshot(site.top)
+
+
+def test_an_update_names_the_limit_that_keeps_it_from_guarding_databases_with_signed_logs(fleet):
+    for number in range(110):
+        make_database(fleet.folder / f"tree/a{number}")
+    site = Site(fleet, under=["prlimit", "--nofile=400"])
+    site.update(["-wal"])
+    site.peer.wait_for_log("Raise that limit to 444")
+    site.peer.stop()
+    site.under = ["prlimit", "--nofile=444"]
+    site.start().wait_for("complete", version=2)
 
 
 def test_a_kill_in_the_exchange_loses_no_row_with_a_rollback_journal(fleet):
