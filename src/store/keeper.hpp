@@ -43,6 +43,7 @@ class Keeper {
   Time prune(Time now);
   // Leaves only the few unfinished versions that are of most use.
   Status drop_unfinished();
+  [[nodiscard]] bool is_refused() const { return problem_ && problem_->kind == Error::Kind::bad_input; }
 
  private:
   enum class Stage { found, opened, indexing, holding, refused };

@@ -233,6 +233,7 @@ Time Succession::step(Time now) {
   const bool was_whole = keeper_.ledger()->whole();
   const std::size_t versions = history_.versions().size();
   Time next = std::min({keeper_.step(now), lender_.step(now, *keeper_.ledger()), record_at_});
+  if (keeper_.is_refused()) resumed_room_.release();
   // An update that is served in place after all does not renew its reservation.
   if (paused_ && is_target(*paused_) && keeper_.ledger()->served_in_place()) paused_room_.reset();
   if (keeper_.ledger()->whole() != was_whole && versions > 0) next = record_at_ = now;

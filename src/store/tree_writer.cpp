@@ -112,10 +112,20 @@ Status TreeWriter::prepare() {
   assert(ledger_.place == Place::staged);
   KESTREL_TRY(mark());
   KESTREL_TRY(survey_.visit_path(location_.top, 0));
+  if (ledger_.head->is_private && context_.disk.may_lack_modes(location_.top) &&
+      (KESTREL_TRY(context_.disk.stat(location_.top)).mode & Permit::kOthers) != 0)
+    KESTREL_TRY(close_top());
   if (ledger_.stamp_ns == 0 && context_.disk.may_lack_modes(location_.top)) KESTREL_TRY(make_names_that_may_clash());
   KESTREL_TRY(choose_stamp());
   dirty_ = dirty_ || !synced_once_;
   return {};
+}
+
+// The tree may have been moved here from a disk that has modes. This fails if there are none.
+Status TreeWriter::close_top() {
+  const bool is_file = index_.tree.entries().front().kind == Entry::Kind::file;
+  const auto file = is_file ? KESTREL_TRY(context_.disk.open(location_.top, disk::Access::read)) : nullptr;
+  return modes_.apply(KESTREL_TRY(modes_.wanted(0)), location_.top, file.get());
 }
 
 // The survey would find a clash too, but only after the first segments have taken their room.

@@ -69,6 +69,7 @@ class TreeWriter : private Survey::Visitor {
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
 
+  Status close_top();
   Status make_names_that_may_clash();
   Status choose_stamp();
   // Whether the file needs a later date than the one that it replaces, which is then what date_of gives.

@@ -31,9 +31,12 @@ void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
   const std::string& out = context.config.out;
   for (Ledger& ledger : ledgers) {
     if (!is_about_another_folder(context, ledger) || !lies_in(context, out, ledger)) continue;
+    // Its files may be open to all there. Copying it finds that out.
+    if (ledger.head->is_private && context.disk.may_lack_modes(out)) continue;
     const std::string from = ledger.path, former = disk::parent_of(from);
     if (!are_one_folder(context.disk, out, former) && lies_in(context, former, ledger)) continue;
     ledger.path = paths::installed(out, ledger.head);
+    ledger.complete = false;  // a version hands its dates on, so only reading shows which one this is
     if (!ledger.in_out()) continue;
     for (Ledger& replaced : ledgers) {
       if (replaced.in_out() && replaced.path == from && ledger.head.supersedes(replaced.head))
@@ -51,7 +54,11 @@ Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable u
     KESTREL_TRY(exists(context.disk, paths::workshop(context.config.out)));
     return {};
   };
-  KESTREL_TRY(check_out());
+  if (Status there = check_out(); !there) {
+    // What is published here needs no output folder, and has replaced the versions in doubt.
+    const Ledger& newest = *std::ranges::min_element(ledgers, &bundle::SignedHead::supersedes, &Ledger::head);
+    return newest.place == Place::published && std::ranges::none_of(ledgers, &Ledger::switching) ? Status{} : there;
+  }
   follow_moves(context, ledgers);
   for (auto ledger = ledgers.begin(); ledger != ledgers.end();) {
     const Status known = learn_switch(context.disk, context.config.state, *ledger);

@@ -1,0 +1,86 @@
+"""An output folder that is moved, changed or away gives no wrong answer, and holds up nothing that does not need it."""
+
+import shutil
+import subprocess
+
+import pytest
+from harness import kestrel, wait_until, write_random
+from mounted import mounted
+from small_disk import SmallDisk
+
+
+def begin(laptop, command):
+    laptop.launch(command)
+    laptop.wait_for("listening")
+    wait_until(lambda: any(bundle["decoded_bytes"] for bundle in laptop.status()))
+    laptop.stop()
+    assert not laptop.events("complete")
+
+
+def test_a_folder_with_an_older_version_is_not_taken_for_the_moved_newer_one(fleet, tmp_path):
+    write_random(tmp_path / "tree/same", 100_000)
+    source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 1000).parent), fleet.machine()
+    first = laptop.out
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    laptop.out = tmp_path / "second"
+    laptop.start(peers=[source]).wait_for("complete")
+    source.publish(write_random(tmp_path / "tree/doses", 1000, seed=2).parent)
+    laptop.wait_for("complete", version=2)
+    laptop.stop()
+    # As if the copy had kept the dates of the first folder's files.
+    shutil.copystat(laptop.out / "maps/same", first / "maps/same")
+    shutil.rmtree(laptop.out)
+    laptop.out = first
+    held = ["strace", "-fDo", "/dev/null", "-e", "trace=pread64", "-e", "inject=pread64:delay_enter=2s"]
+    laptop.launch([*held, "-P", first / "maps/same", "-P", first / "maps/doses", *laptop.command()])
+    shown = wait_until(lambda: next((s for s in laptop.status() if s["path"] != str(tmp_path / "second/maps")), None))
+    assert not shown["complete"]
+
+
+@pytest.mark.parametrize("whole", [True, False])
+def test_a_private_bundle_that_is_moved_to_a_drive_with_no_modes_is_refused(fleet, tmp_path, whole):
+    write_random(tmp_path / "tree/patients", 20_000_000).chmod(0o640)
+    source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    if whole:
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+    else:
+        begin(laptop, laptop.command("--link-rate", "4mbit", peers=[source]))
+    with mounted("exfat", tmp_path / "drive"):
+        subprocess.run(["mv", laptop.out, tmp_path / "drive/out"], capture_output=True, check=False)
+        laptop.out = tmp_path / "drive/out"
+        laptop.start(peers=[source])
+        wait_until(lambda: "has no modes" in laptop.log() or laptop.events("complete"))
+        laptop.stop()
+        assert not laptop.events("complete")
+        assert whole or laptop.status()[0]["decoded_bytes"] < 20_000_000
+
+
+@pytest.mark.parametrize("withdraws", [False, True])
+def test_a_publisher_serves_while_its_drive_is_away_though_it_once_had_another_folder(fleet, tmp_path, withdraws):
+    first, office, laptop = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine(), fleet.machine()
+    for machine in (office, laptop):
+        machine.start(peers=[first]).wait_for("complete")
+        machine.stop()
+    first.stop()
+    office.out = tmp_path / "drive/out"
+    with mounted("ext4", office.out.parent):
+        office.publish(write_random(tmp_path / "v2", 1000, seed=2))
+        office.start().wait_for("complete", version=2)
+        office.stop()
+    office.start()
+    if withdraws:
+        kestrel("withdraw", "maps", "--key", fleet.key, *office.places[:6])
+    laptop.start(peers=[office]).wait_for("withdrawn" if withdraws else "complete", version=2 + withdraws)
+
+
+def test_a_resumed_download_that_is_refused_keeps_no_room(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "maps/a", 20_000_000).parent), fleet.machine()
+    with SmallDisk(laptop.out, "60M") as disk:
+        begin(laptop, [*disk.enter, *laptop.command("--link-rate", "4mbit", peers=[source])])
+        shutil.copytree(tmp_path / "maps", disk.folder / "maps")
+        laptop.launch([*disk.enter, *laptop.command("--seed-from", laptop.out / "maps", peers=[source])])
+        wait_until(lambda: laptop.status()[0]["problem"])
+        source.publish(write_random(tmp_path / "books/a", 26_000_000, seed=2).parent, "books")
+        laptop.wait_for("complete", name="books")
