@@ -613,3 +613,9 @@ So the guess failed because the test's relays were weaker than real ones. The te
 **The shortfall.** Retrying a stale plan is wrong, since one unlucky mix can use up a dimension that a later group
 needed. But asking again, up to three times, would forgive a plan that is wrong in a few states. Each plan must now
 complete the rank by itself, in one of eight tries from the same state.
+
+## Round 34000
+
+At a9107c4, beside a run of all tests, it gave 52 of 54. The author of that commit read both histories, and the checker was not changed.
+In 34015 a hook failed as its peer stopped, and the version was replaced before the next start, so it was skipped as documented. In 34019 a peer reported its copy complete 0.09 s after its start, then
+removed it as withdrawn before the recorder looked. `status` had shown that copy as the newest, and complete. The `withdrawn` event came 1.03 s later, and the checker allows 1 s.
