@@ -12,3 +12,4 @@ again every 2 s. It is also appended to the old record, whose last block mostly 
 without the fix. A first draft filled only the state folder's disk and passed anyway, since the output folder has a copy of the record.
 
 **Left.** Wishes that do not fit in that block are lost if the peer also ends between the withdrawal and the first room.
+The third case of the test shows it every time, and is expected to fail. No fix has been tried for it.

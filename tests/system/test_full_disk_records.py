@@ -3,12 +3,15 @@
 import stat
 
 import pytest
-from harness import events_in, kestrel, wait_until, write_random
+from harness import events_in, expect, kestrel, known_bug, wait_until, write_random
 from small_disk import SmallDisk
 
 
 # The wishes for many files do not fit in the rest of the record's block, so only the running peer has them.
-@pytest.mark.parametrize(("files", "killed"), [(1, True), (200, False)])
+@pytest.mark.parametrize(
+    ("files", "killed"),
+    [(1, True), (200, False), pytest.param(200, True, marks=known_bug("wishes with no room end with the peer"))],
+)
 def test_what_was_closed_on_a_full_disk_stays_closed_after_a_withdrawal(fleet, tmp_path, files, killed):
     names = [f"the-notes-on-patient-{number}" for number in range(files)]
     for name in names:
@@ -36,9 +39,9 @@ def test_what_was_closed_on_a_full_disk_stays_closed_after_a_withdrawal(fleet, t
         laptop.wait_for("withdrawn")
         source.publish(tmp_path / "tree")
         laptop.wait_for("complete", version=3)
-        assert stat.S_IMODE(top.stat().st_mode) == 0o700
-        assert {stat.S_IMODE((top / name).stat().st_mode) for name in names} == {0o400}
+        modes = stat.S_IMODE(top.stat().st_mode), {stat.S_IMODE((top / name).stat().st_mode) for name in names}
         laptop.stop()
+        expect(modes == (0o700, {0o400}), modes)
 
 
 def test_progress_keeps_up_with_a_ledger_that_a_full_disk_has_taken_in_part(fleet, tmp_path):
