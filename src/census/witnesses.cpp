@@ -37,8 +37,10 @@ void Witnesses::set_own(const PeerStatus& status) {
   const bool was_complete = complete_;
   own_ = status.digest;
   published_here_.clear();
+  // A withdrawn bundle is nobody's, so any publisher speaks for it.
   for (const ListedHead& head : status.list ? std::span(status.list->heads()) : std::span<const ListedHead>{})
-    published_here_.push_back(status.publisher && !status.published_elsewhere.contains(head.bundle));
+    published_here_.push_back(status.publisher &&
+                              (head.withdrawn || !status.published_elsewhere.contains(head.bundle)));
   publisher_ = status.publisher;
   sole_publisher_ = status.publisher && !status.has_colleagues;
   complete_ = !published_here_.empty() && std::ranges::all_of(status.holdings, &Holding::verified);
@@ -97,19 +99,25 @@ Testimony::Dates Witnesses::dates(Time now, std::uint64_t stamp) const {
     if (known.word->publisher || touch_.is_contact(connection) || std::ranges::count(ways, connection) > 0)
       source_at = std::max(source_at, known.source_at);
   }
-  return {stamp, age_ms(now, source_at), runs_of(now, publishers_at(now))};
+  return {stamp, age_ms(now, source_at), runs_of(now, added_up(&Known::publishers_at, now))};
 }
 
-std::vector<Time> Witnesses::publishers_at(Time now) const {
+std::vector<Time> Witnesses::added_up(RunTimes Known::*runs, Time own_at) const {
   std::vector<Time> times;
   times.reserve(published_here_.size());
-  for (const bool here : published_here_) times.push_back(here ? now : kLongAgo);
+  for (const bool here : published_here_) times.push_back(here ? own_at : kLongAgo);
   for (const auto& [connection, known] : known_) {
     if (!known.word || known.word->learning || known.word->digest != own_) continue;
     for (std::uint32_t place = 0; place < times.size(); ++place)
-      times[place] = std::max(times[place], std::prev(known.publishers_at.upper_bound(place))->second);
+      times[place] = std::max(times[place], std::prev((known.*runs).upper_bound(place))->second);
   }
   return times;
+}
+
+Time Witnesses::all_at(const Known& known, RunTimes Known::*runs, Time own_at) const {
+  const auto [oldest, latest] = std::ranges::minmax(std::views::values(known.*runs));
+  // Other neighbours, or this peer itself, may have the word of the publishers that this one lacks.
+  return oldest < latest && known.word && known.word->digest == own_ ? earliest(added_up(runs, own_at)) : oldest;
 }
 
 void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony) {
@@ -121,22 +129,25 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
     // Ages count from the question, since the answer may have been held up for any time.
     const Time asked_at = started_at_ + std::chrono::milliseconds(dates->stamp);
     const auto date_of = [&](auto age) { return age ? asked_at - std::chrono::milliseconds(*age) : kLongAgo; };
-    // One of several publishers speaks for itself only to those who have chosen it.
-    const bool published_all = dates->publishers.size() == 1 && dates->publishers[0].age_ms == 0U;
-    known.source_at = published_all && touch_.is_contact(from) ? asked_at : date_of(dates->source_age_ms);
+    known.source_at = date_of(dates->source_age_ms);
     known.publishers_at.clear();
-    for (const auto& [first, age] : dates->publishers) known.publishers_at[first] = date_of(age);
+    known.chosen_at.clear();
+    // One of several publishers speaks for itself only to those who have chosen it.
+    const Time chosen_at = touch_.is_contact(from) ? asked_at : kLongAgo;
+    for (const auto& [first, age] : dates->publishers) {
+      known.publishers_at[first] = date_of(age);
+      known.chosen_at[first] = age == 0U ? chosen_at : kLongAgo;
+    }
   } else {
     if (known.word && known.word->dates) return;
     known.source_at = testimony.publisher ? std::max(neighbours_.added_at(from), now - patience(from)) : kLongAgo;
     known.publishers_at = {{0, known.source_at}};
+    known.chosen_at = {{0, kLongAgo}};
   }
   known.word = testimony;
   known.word_at = now;
-  const auto [oldest, latest] = std::ranges::minmax(std::views::values(known.publishers_at));
-  // Other neighbours, or this peer itself, may have the word of the publishers that this one lacks.
-  const bool adds_up = oldest < latest && testimony.digest == own_;
-  known.all_publishers_at = adds_up ? earliest(publishers_at(now)) : oldest;
+  known.all_publishers_at = all_at(known, &Known::publishers_at, now);
+  known.source_at = std::max(known.source_at, all_at(known, &Known::chosen_at, role_.enquires ? now : kLongAgo));
   const Time vouched_at = role_.has_contacts ? known.source_at : known.all_publishers_at;
   if (!role_.enquires || !is_witness(from, known, testimony) || vouched_at < started_at_) return;
   if (attested_.size() == kAttestedMax) attested_.clear();

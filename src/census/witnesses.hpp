@@ -7,8 +7,9 @@
 // contacts, any neighbour stands in for one, once the publisher of each head has given that list.
 //
 // What a witness only remembers counts for nothing. Its list must have been given by a *source*, which is the only
-// publisher or a first contact with nobody further to ask, since this peer started. So a peer that is asked asks
-// those through which it is in touch, who do the same, and each says how old the source's word is.
+// publisher, first contacts that have published all the heads between them, or a first contact with nobody further to
+// ask, since this peer started. So a peer that is asked asks those through which it is in touch, who do the same, and
+// each says how old the source's word is.
 #pragma once
 
 #include <map>
@@ -55,19 +56,23 @@ class Witnesses {
   [[nodiscard]] Currency currency(Time now) const;
 
  private:
+  using RunTimes = std::map<std::uint32_t, Time>;  // by the first place of each run of heads
   struct Known {
     bool met_blank = false;  // this peer knew of no bundle then
     std::optional<Testimony> word;
     Time word_at = kLongAgo;
     // These had the word's list then, or later.
     Time source_at = kLongAgo, all_publishers_at = kLongAgo;
-    std::map<std::uint32_t, Time> publishers_at;  // by the first place of each run of heads
+    RunTimes publishers_at;
+    RunTimes chosen_at;  // only for what it has published itself, and only if it is a first contact
   };
 
   void ask(Time now, link::ConnectionId connection, bool relay);
   [[nodiscard]] Testimony::Dates dates(Time now, std::uint64_t stamp) const;
   // For each head of this peer's list, when its publisher last had that list.
-  [[nodiscard]] std::vector<Time> publishers_at(Time now) const;
+  [[nodiscard]] std::vector<Time> added_up(RunTimes Known::*runs, Time own_at) const;
+  // When the publishers of all the heads had that neighbour's list. `own_at` stands for what was published here.
+  [[nodiscard]] Time all_at(const Known& known, RunTimes Known::*runs, Time own_at) const;
   [[nodiscard]] std::vector<link::Address> absent_contacts() const;
   void check_way(Time now);
   // Whether its latest testimony shows that no news is held up behind it.

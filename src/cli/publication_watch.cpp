@@ -8,7 +8,18 @@ namespace kestrel::cli {
 PublicationWatch::PublicationWatch(std::string state, const crypto::PublicKey& publisher, Screen& screen,
                                    Deliver deliver)
     : state_(std::move(state)), publisher_(publisher), screen_(screen), deliver_(std::move(deliver)) {
-  deliver_({store::read_publications(disk_, state_, publisher_), store::read_all_heard(disk_, state_, publisher_)});
+  inferred_ = store::infer_publications(disk_, state_, publisher_);
+  deliver_({with_inferred(store::read_publications(disk_, state_, publisher_)),
+            store::read_all_heard(disk_, state_, publisher_)});
+}
+
+// Once a name has had a record, its ledger no longer stands in for one.
+std::vector<store::Publication> PublicationWatch::with_inferred(std::vector<store::Publication> recorded) {
+  std::erase_if(inferred_, [&](const store::Publication& each) {
+    return std::ranges::count(recorded, each.bundle, &store::Publication::bundle) > 0;
+  });
+  recorded.insert(recorded.end(), inferred_.begin(), inferred_.end());
+  return recorded;
 }
 
 bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
@@ -81,7 +92,7 @@ void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
   }
   any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);
-  deliver_({std::move(publications), std::move(joinings)});
+  deliver_({with_inferred(std::move(publications)), std::move(joinings)});
 }
 
 }  // namespace kestrel::cli

@@ -21,6 +21,7 @@ class PublicationWatch {
   bool on_tick(const node::NodeStatus& peer);
 
  private:
+  std::vector<store::Publication> with_inferred(std::vector<store::Publication> recorded);
   bool has_folder_changed();
   void reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
 
@@ -31,6 +32,7 @@ class PublicationWatch {
   std::vector<bundle::VersionId> heads_;      // at the last tick, sorted
   std::vector<bundle::Repeat> repeats_;       // at the last tick
   std::vector<bundle::VersionId> warned_of_;  // for the worker alone
+  std::vector<store::Publication> inferred_;  // likewise
   disk::Stat folder_;                         // likewise
   Time read_until_ = kLongAgo;                // likewise
   std::atomic<bool> any_ignored_ = false;     // by the records as last read

@@ -51,22 +51,28 @@ RunningPeer* Lineage::peer() const {
 
 std::optional<bundle::VersionId> Lineage::last_signed_here() const {
   const auto last = store::read_publication(disk_, request_.state, request_.name);
-  return last && !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
+  // Release 0.1.0 kept no record but the ledger.
+  if (!last)
+    return recorded_ && recorded_->newest.was_published_here() ? std::optional(recorded_->newest.head.id())
+                                                               : std::nullopt;
+  return !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
 }
 
 bundle::Ancestry Lineage::next_ancestry() const {
   std::vector<Mark> repeats, passed;
   if (const auto id = last_signed_here()) passed.push_back(mark_of(*id));
+  const auto last = store::read_publication(disk_, request_.state, request_.name);
+  const std::optional<bundle::Repeat> latest = last ? last->repeat() : std::nullopt;
   for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
     if (repeat.version != mark_of(newest_->id())) continue;
     repeats.push_back(repeat.mark());
     if (repeat.earlier() != repeat.mark()) passed.push_back(repeat.earlier());
+    if (latest && repeat.series == latest->series && repeat.serial < latest->serial) passed.push_back(repeat.mark());
   }
-  const auto last = store::read_publication(disk_, request_.state, request_.name);
-  if (const auto repeat = last ? last->repeat() : std::nullopt) {
-    passed.push_back(repeat->earlier());
-    for (const Mark& own : own_repeats(*repeat)) {
-      if (repeat->version == mark_of(newest_->id())) repeats.push_back(own);
+  if (latest) {
+    passed.push_back(latest->earlier());
+    for (const Mark& own : own_repeats(*latest)) {
+      if (latest->version == mark_of(newest_->id())) repeats.push_back(own);
       passed.push_back(own);
     }
   }

@@ -93,7 +93,7 @@ bool Publication::is_replaced_by(const bundle::Head& head) const {
 
 bool Publication::ignored_for(const bundle::SignedHead& newest) const {
   const bool same = newest->root.hash == content_hash && (kind == Kind::unknown || kind == kind_of(*newest));
-  return damaged || (newest->number >= number && !same && !replaced && !is_replaced_by(*newest));
+  return damaged || (!inferred && newest->number >= number && !same && !replaced && !is_replaced_by(*newest));
 }
 
 std::optional<bundle::Repeat> Publication::joining(const bundle::SignedHead& newest) const {
@@ -219,6 +219,16 @@ std::vector<Publication> read_publications(disk::FileSystem& disk, const std::st
     auto publication = bundle::check_bundle_name(name) ? read_publication(disk, state, name) : std::nullopt;
     if (!publication || (!publication->damaged && publication->publisher != publisher)) continue;
     publications.push_back(std::move(*publication));
+  }
+  return publications;
+}
+
+std::vector<Publication> infer_publications(disk::FileSystem& disk, const std::string& state,
+                                            const crypto::PublicKey& publisher) {
+  std::vector<Publication> publications;
+  for (const BundleStatus& known : read_bundles(disk, state, publisher).value_or(std::vector<BundleStatus>{})) {
+    if (known.newest.was_published_here())
+      publications.emplace_back(Publication::of(publisher, known.newest.head)).inferred = true;
   }
   return publications;
 }

@@ -28,6 +28,7 @@ struct Publication {
   // Not in the record.
   bool replaced = false;  // this peer has seen a head that replaces it
   bool damaged = false;   // nothing is known of it but the name
+  bool inferred = false;  // from a ledger, for lack of a record. It never counts as ignored
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
   static std::optional<Publication> parse(ByteView record);
@@ -80,6 +81,9 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
 // Leaves out what was signed for another fleet.
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher);
+// What the ledgers show to have been published here, of the newest versions. Release 0.1.0 kept no other record.
+std::vector<Publication> infer_publications(disk::FileSystem& disk, const std::string& state,
+                                            const crypto::PublicKey& publisher);
 // Deleting this file accepts the fleet's version.
 std::string publication_path(const std::string& state, const std::string& bundle);
 

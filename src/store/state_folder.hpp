@@ -25,6 +25,8 @@ struct VersionStatus {
   std::string modified;   // which installed files a program has changed, if the peer leaves them so
   bool waiting = false;   // the head is known, but this is not the version that the peer fetches
   std::string origin;     // where it was published from on this machine, if it was
+
+  [[nodiscard]] bool was_published_here() const { return place == Place::published || !origin.empty(); }
 };
 
 struct BundleStatus {

@@ -1,0 +1,76 @@
+"""Whose word gives `--exit-when-complete` its 0, as bundles are upgraded, withdrawn and shared between publishers."""
+
+import shutil
+
+import pytest
+from harness import expect, kestrel, known_bug, wait_until, write_random
+from test_exits import EXIT, camp, office, remember  # noqa: F401
+from test_fleet import join
+from test_go import dead_contact  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def exit_beside(fleet, neighbour, first_contact):
+    remember(laptop := fleet.machine(), neighbour)
+    return laptop.start(EXIT, peers=[first_contact]).wait_for_exit()
+
+
+@pytest.mark.parametrize("publishes_again", [False, True])
+def test_the_only_publisher_confirms_without_the_records_that_0_1_0_lacked(
+    fleet, office, dead_contact, tmp_path, publishes_again
+):
+    office.stop()
+    shutil.rmtree(office.state / "publications")
+    if publishes_again:
+        office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    assert exit_beside(fleet, office.start(), dead_contact) == 0
+
+
+def test_the_only_publisher_confirms_after_many_unchanged_publications(fleet, office, dead_contact, tmp_path):
+    office.publish(tmp_path / "v1")
+    wait_until((office.state / "publications/maps.heard").exists, "the record of the repeat")
+    office.stop()
+    for _ in range(14):
+        office.publish(tmp_path / "v1")
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    assert exit_beside(fleet, office.start(), dead_contact) == 0
+
+
+def test_a_withdrawn_bundle_needs_no_word_from_the_machine_that_withdrew_it(fleet, office, camp):
+    kestrel("withdraw", "notes", "--key", fleet.key, *camp.places[:6])
+    camp.start(peers=[office])
+    office.wait_for("withdrawn")
+    camp.stop()
+    remember(laptop := fleet.machine(), office)
+    assert laptop.start(EXIT).wait_for_exit() == 0
+
+
+def test_two_publishers_that_are_both_first_contacts_confirm_together(fleet, office, camp):
+    office.stop()
+    camp.start(peers=[office])
+    office.start(peers=[camp], listen=office.address)
+    assert fleet.machine().start(EXIT, peers=[office, camp]).wait_for_exit() == 0
+
+
+@known_bug("the only publisher passes for one of several once it has gone on from an older backup")
+def test_the_only_publisher_confirms_after_a_restore(fleet, office, dead_contact, tmp_path):
+    record = office.state / "publications/maps.last"
+    backup = record.read_bytes()
+    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    office.stop()
+    record.write_bytes(backup)
+    office.publish(write_random(tmp_path / "v3", 100_000, seed=3))
+    expect(exit_beside(fleet, office.start(), dead_contact) == 0, "it gave 1 beside the only publisher")
+
+
+@known_bug("a machine that took a bundle over under an earlier release passes for the only publisher")
+def test_a_second_publisher_of_an_earlier_release_does_not_confirm(fleet, office, dead_contact, tmp_path):
+    second = join(fleet, office, "second")
+    second.wait_for("complete")
+    second.stop()
+    office.stop()
+    # With the office's record it signs a head that has no handovers, as earlier releases did.
+    shutil.copytree(office.state / "publications", second.state / "publications", dirs_exist_ok=True)
+    second.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    expect(exit_beside(fleet, second.start(), dead_contact) == 1, "it gave 0 on a second publisher's word")
