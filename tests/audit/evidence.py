@@ -39,12 +39,14 @@ class History:
         """On the same machine."""
         return [r for r in self.of(*kinds) if r["machine"] == record["machine"] and r["at"] > record["at"]]
 
-    def withdrawn_at(self, claim: Record) -> list[float]:
+    def withdrawn_at(self, claim: Record, *, removed: bool = False) -> list[float]:
         """When its machine logged a real withdrawal of that version. No event says so if the name is in use again."""
         name, number = claim["name"], claim["version"]
         if not any(end["name"] == name and end["version"] > number for end in self.of("withdrawal")):
             return []
-        words = (f"version {number} of {name} has been withdrawn", f"a withdrawn version of {name} stays installed")
+        words = [f"version {number} of {name} has been withdrawn"]
+        if not removed:
+            words.append(f"a withdrawn version of {name} stays installed")
         return [log["at"] for log in self.after(claim, "log") if any(it in log["text"] for it in words)]
 
     def published(self, name: str) -> list[Record]:

@@ -176,6 +176,7 @@ LATER = [record("published", "office", **version(number), snapshot=TWO) for numb
 NAP = [record("pause"), record("resume")]
 CLEAN_RESTART = [record("signal", signal="SIGTERM"), record("exit", code=0), record("start")]
 REMOVED = record("log", text="version 2 of maps has been withdrawn, so it is removed")
+STAYS = record("log", text="a withdrawn version of maps stays installed for now")
 WITHDRAWN = record("withdrawn", name="maps", version=3)
 NO_SEED = [damage(".", "delete", "source") | {"top": "/seed"}, record("start"), record("exit", code=2)]
 
@@ -380,6 +381,7 @@ CASES = [
     ),
     ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [ENDED, complete({}), REMOVED | {"at": 5.1}]),
     ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [complete({}), REMOVED | {"at": 3.1}]),
+    ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [ENDED, complete({}), STAYS | {"at": 4.9}]),
     (
         "hooks_follow_completions",
         [HOOKED, ENDED, complete(TWO), *hook("begins", "fails"), REMOVED, *[LISTENING] * 9],
