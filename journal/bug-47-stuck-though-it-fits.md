@@ -37,3 +37,4 @@ FAT, exFAT, NTFS, FUSE and SMB had no ballast, so both bundles still waited ther
   fills the disk. Both cases fail without the fix. FAT and SMB were not tried.
 - **Cost:** While two bundles are fetched to such a disk, up to the size of the smaller one is written once more, and again after each restart.
   Until about an eighth of both has come, the ballast is not whole. FAT32 limits it to 4 GiB.
+- **Still open:** If the disk is filled before that, both bundles still wait. `test_open_places.py` shows it.

@@ -218,7 +218,7 @@ drive had no links. Its assertions are the same. `test_lone_logs.py` has the cas
 
 ## Tests that raced the peer
 
-Each failed in a run of the whole suite. No assertion on the product changed. Nobody but their author has checked these changes.
+Each failed in a run of the whole suite. No assertion on the product changed. The next section has their check.
 
 | Test | The race | Now |
 |---|---|---|
@@ -226,3 +226,30 @@ Each failed in a run of the whole suite. No assertion on the product changed. No
 | `test_a_source_notices_a_write_through_a_mapping_that_was_already_dirty` | It was skipped, which fails in CI, if the peer had read all 200 MB before the test's signal | strace stops the peer at its tenth read, and the test asserts that over 10 MB, but not all, has been read. A first form hung in 5 of 16 runs, since strace counts each thread's reads apart |
 | `test_files_that_a_chmod_of_the_whole_output_folder_made_executable_are_repaired` | `chmod -R` failed on a temporary file that the peer had just renamed (2 of 60 runs with slow syncs) | The peer is paused during the `chmod` |
 | `test_a_bundle_on_exfat_is_there_throughout_an_update`, an expected failure, and its twin for an overlay | The first passed once when the test's looks were up to 0.6 s apart, since each rename was drawn out by only 0.5 s | Each is drawn out by 2 s, so a missing name is harder to overlook |
+
+## A full check from 8ed920d to e953d8a
+
+The verdicts are model-labelled, by a model that wrote none of these changes. It read every altered test, checker and harness in `tests` and `sim`. Nobody else has checked what it restored.
+
+| Test | How it was weaker | Now |
+|---|---|---|
+| Two bundles on exFAT whose room is taken | It became a plain test, but fills the disk only after a third has come. That form fails before its fix. The old form still fails, in 3 of 3 runs | The early case is an expected failure and a known issue again. Its bundles are larger and its link slower, so that load cannot make it pass. It showed the bug in 10 of 10 runs |
+| The audit's checker, on an overtaken withdrawal | It excused an empty snapshot also if the log said that the withdrawn version stays installed | Only the line about its removal does. The new case of `test_checker.py` failed before. No history was recorded again |
+| No connection gets a lone database with the old log | It gained a reader that asks again, but lost the new connection after the kill, and the comparison with the signed file | Both are back, and passed 10 of 10 runs |
+
+| Change that was run | Verdict |
+|---|---|
+| A lone database keeps its log after a kill | As strict. Both new forms lose the row on a mutant that drops the log's copy. Before a9107c4, the row was also kept with the stopper left in place |
+| A shared file that is set aside with a log | As strict: it fails on a mutant that parts no file |
+| A write through a dirty mapping | As strict, and never skipped. The program from before eb7d276 reads in smaller pieces, so there it fails on its count of bytes, and on the wrong `complete` if stopped at the 200th read. Neither form notices if only `expose_mapped_writes` is emptied today |
+| A kill in the exchange; a database with no lease | Stricter: they count rows, and all seven cases fail before their fix. The second now waits for a stopper before it commits. The old form, which does not, passes too, also with the peer held just after the exchange |
+| A mostly fetched version whose ledger is read late | As strict: it fails before its fix, and the old form passes with each of its ten delays. Its sibling no longer pauses the source, which is stricter |
+| The publisher of one bundle does not vouch for another | Stricter: it has a second asker, and both cases fail before their fix |
+
+| Change that was only read | Verdict |
+|---|---|
+| The checker's other new excuses | Wider, as the manual demands: a withdrawn version's command is skipped, and an import waits for an open database. The limits of time are the same |
+| Each worker's own mounts and loopback | As strict. No assertion changed, and no test was found that needs the machine's own network or shared mounts |
+| The simulator's store opens the first head that it is told to remember; its barrier says whether it has leases | As strict. The first is what the real store does |
+| The peer is paused during `chmod -R` | The same assertions. It no longer meets a half-done `chmod`, which was chance |
+| Renames drawn out by 2 s; an undone switch that is not waited for; the longest head; added cases and moved helpers | As strict or stricter |

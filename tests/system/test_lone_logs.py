@@ -41,9 +41,12 @@ def test_no_connection_gets_the_new_file_with_the_old_log_even_if_it_asks_again(
                 site.peer.process.kill()
         if killed:
             site.peer.wait_for_exit()
+            with closing(sqlite3.connect(site.database)) as writer, pytest.raises(sqlite3.Error):
+                version_in(writer)
             site.start()
         site.peer.wait_for("complete", version=2)
         site.peer.stop()
+        assert site.database.read_bytes() == site.signed.read_bytes()
         assert version_in(reader) == 2
         assert reader.execute("select * from note").fetchall() == []
         with program(site.database) as commit:

@@ -5,7 +5,9 @@ import subprocess
 
 from databases import tampered
 from harness import expect, known_bug, wait_until, write_random
+from mounted import mounted
 from small_disk import SmallDisk
+from test_room import begin_both
 from test_versions import withdraw
 
 
@@ -76,3 +78,21 @@ def test_a_restart_leaves_the_room_to_a_download_of_many_small_files(fleet, tmp_
             taken = laptop.events("complete")
         laptop.stop()
     expect(not taken, "a later bundle has taken the room that the first one needs")
+
+
+@known_bug("where no blocks can be taken ahead, two bundles that have only just begun both wait if their room is taken")
+def test_one_of_two_bundles_finishes_on_exfat_when_the_room_for_both_is_taken_early(fleet, tmp_path):
+    source, laptop = fleet.machine(), fleet.machine()
+    for name in ("maps", "books"):
+        for number in range(30):
+            write_random(tmp_path / name / str(number), 600_000, f"{name} {number}")
+        source.publish(tmp_path / name, name)
+    source.start("--up", "2mbit")  # the first eighth takes 18 s, so the stop falls in it even on a busy machine
+    with mounted("exfat", laptop.out):
+        begin_both(laptop, laptop.command(peers=[source]))
+        laptop.stop()
+        subprocess.run(["sh", "-c", 'cat /dev/zero > "$0"', laptop.out / "film"], capture_output=True, check=False)
+        laptop.start(peers=[source])
+        wait_until(lambda: laptop.events("complete") or laptop.log().count("is too full") >= 2)
+        laptop.stop()
+    expect(laptop.events("complete"), "neither has room to finish")
