@@ -6,6 +6,7 @@
 #include "cli/screen.hpp"
 #include "cli/stick_report.hpp"
 #include "cli/text.hpp"
+#include "host/lock_holder.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/system.hpp"
 
@@ -32,8 +33,10 @@ class Import final : public Command {
     request_.fleet = {fleet.publisher, fleet.secret};
     host::PosixFileSystem disk;
     // A desktop mounts a stick where only its user and root may go.
+    host::Fd current_mark;  // it holds the locks of a peer, and has no control socket
     request_.opened = [&]() -> Status {
       KESTREL_TRY(enter_state(disk, request_.state, true));
+      current_mark = host::mark_as_current(request_.state);
       return check_writable(disk, request_.out, "--out");
     };
     Screen screen(json_);

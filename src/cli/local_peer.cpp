@@ -71,6 +71,17 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
   return failure(Error::Kind::busy, "the peer has not taken up {}", bundle::shown(top));
 }
 
+// The first release has neither the socket nor the mark.
+Status LocalPeer::check_is_current() {
+  host::PosixFileSystem disk;
+  if (answers_ || soon([&] { return !host::lacks_current_mark(state_) || !store::peer_is_running(disk, state_); })) {
+    return {};
+  }
+  return failure(Error::Kind::busy,
+                 "the peer on this machine does not answer, and seems to be of an earlier release, which would not "
+                 "take up a new version. Restart the peer, and then run this command again");
+}
+
 // One that is starting or stopping has no socket for a moment.
 Status LocalPeer::check_answers_or_sees_the_same(const std::string& top) {
   host::PosixFileSystem disk;

@@ -15,6 +15,9 @@ class LocalPeer final : public release::RunningPeer {
   std::vector<bundle::Repeat> exchange(const std::string& name, std::span<const bundle::Repeat> own) override;
   Status serve_from(const bundle::SignedHead& head, const std::string& top) override;
 
+  // Fails if it may be of a release that cannot read what this one records, and so would vouch for the old version.
+  Status check_is_current();
+
   // The peer may be another user, or have other mounts, than this command. Fails too if that leaves it in doubt.
   Status check_can_read(const release::Input& input);
 

@@ -69,7 +69,7 @@ Status Signing::enter_state() {
   KESTREL_TRY(cli::enter_state(disk, request.state));
   request.peer = find_peer();
   request.find_peer = [this] { return find_peer(); };
-  return {};
+  return peer ? peer->check_is_current() : Status{};
 }
 
 LocalPeer* Signing::find_peer() {
@@ -106,6 +106,9 @@ Exit Signing::report(Screen& screen, const std::string& event, const release::Pu
   } else if (serving) {
     screen.say(fmt::format("The peer on this machine is serving it now{}.",
                            confirmed.alone ? ", but is not in touch with any other machine" : ""));
+  } else if (const Status current = peer ? peer->check_is_current() : Status{}; !current) {  // it has started since
+    screen.warn(current.error().message);
+    return Exit::incomplete;
   } else if (peer) {
     screen.warn(
         "it is on record, but the peer on this machine has not confirmed that it serves it: see kestrel status");

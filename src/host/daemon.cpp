@@ -1,4 +1,5 @@
 #include "host/daemon.hpp"
+#include "host/lock_holder.hpp"
 
 #include <unistd.h>
 
@@ -59,6 +60,7 @@ void Daemon::open_lan(const crypto::Secret& fleet_secret) {
 }
 
 void Daemon::open_control() {
+  current_mark_ = mark_as_current(state_);
   auto server = control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this)));
   if (server) {
     control_ = std::move(*server);

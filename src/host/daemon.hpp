@@ -86,6 +86,7 @@ class Daemon final : private node::Ports {
   Cadence cadence_;
   Resolver resolver_;
   std::optional<Lan> lan_;
+  Fd current_mark_;
   std::unique_ptr<StoreThreads> store_;
   Worker saver_;                              // ends first, while the store has the state folder locked
   std::unique_ptr<control::Server> control_;  // likewise

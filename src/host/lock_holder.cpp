@@ -1,5 +1,6 @@
 #include "host/lock_holder.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -66,6 +67,21 @@ bool lock_holder_sees_the_same(const std::string& path) {
   return !holders.empty() && std::ranges::all_of(holders, [](const std::string& process) {
     return rights_of(process) == rights_of("self") && has_the_same_mounts(process);
   });
+}
+
+Fd mark_as_current(const std::string& state) {
+  Fd folder(::open(state.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct flock whole {};
+  whole.l_type = F_RDLCK;
+  if (folder) ::fcntl(folder.get(), F_OFD_SETLK, &whole);
+  return folder;
+}
+
+bool lacks_current_mark(const std::string& state) {
+  const Fd folder(::open(state.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct flock whole {};
+  whole.l_type = F_WRLCK;
+  return folder && ::fcntl(folder.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type == F_UNLCK;
 }
 
 }  // namespace kestrel::host

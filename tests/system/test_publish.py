@@ -185,3 +185,16 @@ def test_a_publication_that_loses_to_one_heard_a_moment_later_is_no_success(flee
                 status = rivals_status if any(machine.state.glob("versions/*/ledger")) else bytes([1, 1, 0, 0])
                 line.sendall(status if line.makefile("rb").read()[1] == 0 else bytes([1, 0]))
     assert "the fleet will ignore this, since it has another maps v5" in command.result().stderr
+
+
+def test_nothing_is_signed_beside_a_peer_of_the_first_release(fleet, tmp_path):
+    """That peer holds these two locks, has no control socket, and cannot read today's records."""
+    machine = fleet.machine()
+    machine.publish(write_random(tmp_path / "v1", 1000))
+    newer = write_random(tmp_path / "v2", 1000, seed=2)
+    with (machine.state / "lock").open("w") as lock, (machine.state / "running").open("w") as running:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        fcntl.flock(running, fcntl.LOCK_EX)
+        assert "Restart the peer" in publish(machine, newer, code=2).stderr
+        assert "Restart the peer" in kestrel("withdraw", "maps", *machine.places[:6], code=2).stderr
+    assert machine.publish(newer)["version"] == 2
