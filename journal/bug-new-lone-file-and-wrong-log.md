@@ -17,6 +17,10 @@ A viewer of a database with a half-done transaction holds up the repair. It can 
 **What failed.** The first fix stopped only the log's index. A model testing it found a worse loss: a viewer opened the old log, got its error, and asked again later.
 It had kept the log, and built the new file's index from it, so that another program's commit vanished. The test now asks again on the same connection, and failed with that fix.
 
+A model testing the swap found that the log was put back after a kill even if the user had removed the database, or had removed the stopper and written on. It now goes back only over its
+stopper, and else to `_aside` by itself, so its rows are then in no database. That model also found an older fault: a file that took a free name lay beside the log of one that had been removed. That log is now moved first.
+With the state folder lost after such a kill, the log is still set aside with the wrong file as well as the right one. An earlier build deletes a log that is kept.
+
 **Not taken.** Putting the log into a folder that is the stopper: that takes two renames each way, between which the old file has no log.
 
 **Also.** Another bundle named `NAME-journal` was taken for a stray journal, and copied to `_aside`. A journal now counts only with its header.

@@ -133,7 +133,11 @@ Status Installer::install() {
   const auto found = context_.disk.stat(ledger.path);
   if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
   const bool lone_file = found && found->kind == disk::Kind::file;
-  const auto prepare = [&] { return lone_file ? save_log(context_, ledger.head) : Status{}; };
+  const auto prepare = [&] {
+    if (lone_file) return save_log(context_, ledger.head);
+    const bool brings_file = context_.disk.stat(location_.top).value_or(disk::Stat{}).kind == disk::Kind::file;
+    return brings_file ? clear_orphaned_log(context_, ledger.head) : Status{};
+  };
   // A sync that has failed cannot just be repeated: the names must change again. So the gate then undoes the move.
   const auto keep = [&] {
     Status synced = context_.disk.sync_folder(context_.config.out);

@@ -4,8 +4,10 @@
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
 #include "store/installer.hpp"
+#include "store/modes.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
+#include "store/replaced.hpp"
 #include "store/sharing.hpp"
 #include "store/stoppers.hpp"
 
@@ -82,7 +84,23 @@ void keep_from_log(const Context& context, const bundle::SignedHead& successor) 
 }
 
 Status admit_to_log(const Context& context, const bundle::SignedHead& successor) {
-  return give_kept_log(context, successor, paths::installed(context.config.out, successor));
+  disk::FileSystem& disk = context.disk;
+  const std::string path = paths::installed(context.config.out, successor), kept = kept_path(context, successor);
+  if (!KESTREL_TRY(exists(disk, kept))) return {};
+  if (is_stopper(disk, kept) || (KESTREL_TRY(exists(disk, path)) && is_stopper(disk, path + "-wal")))
+    return give_kept_log(context, successor, path);
+  // The file may have been written without it, or is gone. So it is set aside by itself.
+  if (is_stopper(disk, path + "-wal")) KESTREL_TRY(remove_stopper(disk, path + "-wal"));
+  const std::string retired = KESTREL_TRY(next_replaced_path(context, successor, false));
+  KESTREL_TRY(disk.rename(kept, retired));
+  return disk.sync_folder(paths::workshop(context.config.out));
+}
+
+Status clear_orphaned_log(const Context& context, const bundle::SignedHead& successor) {
+  const std::string path = paths::installed(context.config.out, successor);
+  if (KESTREL_TRY(exists(context.disk, path)) || !KESTREL_TRY(own_log(context.disk, path))) return {};
+  close_workshop(context);
+  return move_companions(context.disk, path, KESTREL_TRY(next_replaced_path(context, successor, false)));
 }
 
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred) {

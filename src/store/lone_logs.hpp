@@ -17,6 +17,8 @@ Status save_log(const Context& context, const bundle::SignedHead& successor);
 void keep_from_log(const Context& context, const bundle::SignedHead& successor);
 // Durably undoes that, if the old file has the name after all.
 Status admit_to_log(const Context& context, const bundle::SignedHead& successor);
+// Before a file takes a name that is free: sets aside the log that a removed file has left there.
+Status clear_orphaned_log(const Context& context, const bundle::SignedHead& successor);
 // Gives the replaced file, which is about to be named `to`, that copy and its companions. `barred` says that no program
 // can have opened the new file yet. If one can, a log is taken for the old file's only if it is just like the copy.
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred);

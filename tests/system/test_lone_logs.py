@@ -54,9 +54,7 @@ def test_no_connection_gets_the_new_file_with_the_old_log_even_if_it_asks_again(
     assert rows_under(site.peer.out) == {"old", "new"}
 
 
-@pytest.mark.parametrize("overtaken", [False, True])
-def test_a_kill_between_the_swap_of_the_log_and_the_exchange_loses_no_row(fleet, overtaken):
-    site = Site(fleet, lone=True)
+def kill_between_the_swap_and_the_exchange(site):
     with program(site.database) as commit:
         commit("old")
         site.update()
@@ -66,6 +64,48 @@ def test_a_kill_between_the_swap_of_the_log_and_the_exchange_loses_no_row(fleet,
             entered()
             site.peer.process.kill()
     site.peer.wait_for_exit()
+
+
+def is_kept_aside(site, content):
+    return any(path.is_file() and path.read_bytes() == content for path in site.peer.out.glob("_aside/*/*"))
+
+
+def test_a_log_is_not_put_back_over_what_was_written_without_it(fleet):
+    site = Site(fleet, lone=True)
+    kill_between_the_swap_and_the_exchange(site)
+    log = next(site.peer.out.glob(".kestrel/*.kept-wal")).read_bytes()
+    (site.peer.out / "maps-wal").unlink()
+    with program(site.database) as commit:
+        commit("new")
+    site.start()
+    wait_until(lambda: is_kept_aside(site, log))
+    assert site.settled_rows() == {"new"}
+
+
+@pytest.mark.parametrize("swapped", [False, True])
+def test_a_new_file_never_lies_beside_the_log_of_one_that_was_removed(fleet, swapped):
+    site = Site(fleet, lone=True)
+    if swapped:
+        kill_between_the_swap_and_the_exchange(site)
+    else:
+        site.peer.stop()
+        commit_and_die(site.database, "old")
+        site.update()
+    log = (next(site.peer.out.glob(".kestrel/*.kept-wal")) if swapped else site.peer.out / "maps-wal").read_bytes()
+    site.database.unlink()
+    site.under = ["strace", "-fDo", "/dev/null", "-e", "trace=rename", "-e", "inject=rename:delay_exit=1s"]
+    site.under += ["-P", site.database]
+    site.start()
+    wait_until(site.database.exists)
+    assert not (site.peer.out / "maps-wal").exists()
+    site.peer.wait_for("complete", version=2)
+    wait_until(lambda: is_kept_aside(site, log))
+
+
+@pytest.mark.parametrize("overtaken", [False, True])
+def test_a_kill_between_the_swap_of_the_log_and_the_exchange_loses_no_row(fleet, overtaken):
+    site = Site(fleet, lone=True)
+    kill_between_the_swap_and_the_exchange(site)
     with closing(sqlite3.connect(site.database)) as writer, pytest.raises(sqlite3.OperationalError):
         writer.execute("insert into note values('without the log')")
     if overtaken:
