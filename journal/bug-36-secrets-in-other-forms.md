@@ -30,7 +30,8 @@ signature, nor an archive that an image holds in fragments. [A later fix](bug-ne
 
 **Snapshots in a qcow2 image** were not searched, so a key that had been deleted from the present disk was signed. Each snapshot's disk is now read after the
 present one. It is read whole, since an archive can lie partly in shared clusters, so each snapshot costs as much time as its disk. The form
-`snapshot in a qcow2` failed before.
+`snapshot in a qcow2` failed before. A model testing that fix measured 15 s for 100 snapshots, and a made-up image with 4,000 was refused as unpacking
+to too much. To skip shared clusters would miss such an archive, so the cost stays, and the manual states the limit.
 
 **Fragments, tried.** A decoder could look for a deflate block in the later fragment, and start there. In 200 trials with a block that began just before
 the key, it saw the key 91 times: in the others, some digits referred to the unknown earlier bytes. It would have to try every bit of an image, and
