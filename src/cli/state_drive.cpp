@@ -17,11 +17,23 @@ std::string note_of(const std::string& cache, const std::string& mount_point) {
   return disk::join(disk::join(cache, "drives"), to_hex(crypto::sha256(as_bytes(mount_point))));
 }
 
-// As far as it exists.
-std::string resolved(disk::FileSystem& disk, const std::string& path) {
+constexpr int kLinksMax = 40;  // as in Linux
+
+// Where the path would lead if its missing folders were there, also through a link that now leads nowhere.
+// NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path and `links_left`
+std::string resolved(disk::FileSystem& disk, const std::string& path, int& links_left) {
   const std::string parent = disk::parent_of(path);
   if (auto found = disk.resolve(path); found || parent == path) return found.value_or(path);
-  return disk::join(resolved(disk, parent), disk::name_of(path));
+  const std::string folder = resolved(disk, parent, links_left), name = disk::name_of(path);
+  if (name == "." || name == "..") return name == "." ? folder : disk::parent_of(folder);
+  const Result<std::string> target = disk.read_link(disk::join(folder, name));
+  if (!target || --links_left < 0) return disk::join(folder, name);
+  return resolved(disk, target->starts_with('/') ? *target : disk::join(folder, *target), links_left);
+}
+
+std::string resolved(disk::FileSystem& disk, const std::string& path) {
+  int links_left = kLinksMax;
+  return resolved(disk, path, links_left);
 }
 
 std::optional<host::Mount> drive_of(const std::string& path) {

@@ -48,6 +48,23 @@ def test_there_is_no_go_while_the_drive_that_records_a_publication_is_away(fleet
     assert "is not mounted" in kestrel(*question, "--wait", code=2).stderr
 
 
+@pytest.mark.parametrize("target", ["{}/drive/lib", "drive/lib", "drive/../drive/./lib/", "other/lib"])
+def test_nor_is_there_one_if_a_link_leads_to_that_drive(fleet, tmp_path, monkeypatch, target):
+    skip_unless_able_to_mount()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    source, office, point = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine(), tmp_path / "drive"
+    (tmp_path / "link").symlink_to(target.format(tmp_path))
+    (tmp_path / "other").symlink_to("drive")
+    office.state = tmp_path / "link/state"
+    question = ["fleet", *office.places[:6], "--peer", source.address, "--expect", "1", "--wait"]
+    with mounted("ext4", point):
+        (point / "lib").mkdir()
+        kestrel(*question)
+        office.publish(write_random(tmp_path / "v2", 1000, seed=2), "maps", "--number", 2)
+    point.mkdir(exist_ok=True)
+    assert "is not mounted" in kestrel(*question, code=2).stderr
+
+
 @pytest.mark.parametrize("state", ["state", "."])
 def test_a_running_peer_waits_for_the_drive_of_its_state_folder(fleet, tmp_path, monkeypatch, state):
     skip_unless_able_to_mount()
