@@ -32,6 +32,7 @@ class Export final : public Command {
     Screen screen(json_);
     request_.parallel = host::parallel_for;
     request_.words = ask_peer(request_.state);
+    request_.on_flaws = std::bind_front(tell_peer_of_flaws, request_.state);
     request_.entropy = host::random_secret();
     request_.writing = screen.progress_bar("Writing");
     request_.checking = screen.progress_bar("Reading back");

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "cli/hook_records.hpp"
 #include "host/clock.hpp"
 #include "store/switch_lock.hpp"
 
@@ -23,10 +24,12 @@ class HookHold final : public store::SwitchLock {
     held_ = {head->name, host::now() + kLongest};
     return true;
   }
-  // For a command that is running already. Before the store opens.
-  void take_over(const std::string& name) {
+  // For a command that has outlived its peer. Before the store opens.
+  void take_over(const HookRecords& records) {
     const std::scoped_lock lock(mutex_);
-    held_ = {name, host::now() + kLongest};
+    for (const auto& [name, attempts] : records.all_attempts()) {
+      if (attempts.still_runs()) held_ = {name, host::now() + kLongest};
+    }
   }
   // Returns whether the store has kept away since the last `take`.
   bool release() {

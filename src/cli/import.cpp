@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
+#include "cli/hook_hold.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
 #include "cli/stick_report.hpp"
@@ -34,8 +35,11 @@ class Import final : public Command {
     host::PosixFileSystem disk;
     // A desktop mounts a stick where only its user and root may go.
     host::Fd current_mark;  // it holds the locks of a peer, and has no control socket
+    const auto hold = std::make_shared<HookHold>();
+    request_.switch_lock = hold;
     request_.opened = [&]() -> Status {
       KESTREL_TRY(enter_state(disk, request_.state, true));
+      hold->take_over(HookRecords(disk, request_.state));
       current_mark = host::mark_as_current(request_.state);
       return check_writable(disk, request_.out, "--out");
     };

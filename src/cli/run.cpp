@@ -108,9 +108,7 @@ class Run final : public Command, private host::Observer {
     config_.node.has_hook = !hook_command_.empty();
     if (config_.node.has_hook) {
       config_.store.switch_lock = hold_;
-      for (const auto& [bundle, attempts] : HookRecords(disk_, config_.store.state).all_attempts()) {
-        if (attempts.still_runs()) hold_->take_over(bundle);
-      }
+      hold_->take_over(HookRecords(disk_, config_.store.state));
     }
     config_.node.witness_role = {exit_when_complete_, !config_.contacts.empty(), count_stored_bundles()};
     if (http_) KESTREL_TRY(check_http(*http_));

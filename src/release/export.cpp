@@ -122,7 +122,9 @@ Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const Expor
                                   ? KESTREL_TRY(bundle::build_empty()).index
                                   : KESTREL_TRY(store::read_index(disk, request.state, version.head));
   return write_contents(disk, request, version.head, index, [&](std::uint32_t segment) {
-    return bundle::read_segment(disk, version.path, index, segment);
+    Result<SharedBytes> plain = bundle::read_segment(disk, version.path, index, segment);
+    if (!plain && request.on_flaws) request.on_flaws(version.head.id(), {segment});
+    return plain;
   });
 }
 

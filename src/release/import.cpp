@@ -104,6 +104,7 @@ class Importer {
                          .fresh_identity = request_.fresh_identity,
                          .only_name = parcel_.head()->name};
     config.open_files_max = request_.open_files_max;
+    config.switch_lock = request_.switch_lock;
     std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_), std::back_inserter(config.seed_from));
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
     if (known_ && known_->head.supersedes(parcel_.head())) {

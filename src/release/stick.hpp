@@ -8,6 +8,7 @@
 #include "disk/file_system.hpp"
 #include "release/label.hpp"
 #include "store/report.hpp"
+#include "store/switch_lock.hpp"
 
 namespace kestrel::release {
 
@@ -20,6 +21,8 @@ struct ExportRequest {
   bundle::ParallelFor parallel;
   bundle::OnProgress writing, checking;  // each starts again for each bundle
   std::vector<store::PeerWord> words;
+  // Is told, on any thread, of segments of this machine's copy that could not be read as signed. May be empty.
+  std::function<void(const bundle::VersionId&, std::vector<std::uint32_t>)> on_flaws;
 };
 
 struct ImportRequest {
@@ -34,7 +37,8 @@ struct ImportRequest {
   std::function<void(const bundle::Head& head, std::uint64_t bytes, const std::string& reason)> discarded;
   // Told what the peer would have logged, such as the names of a user's files that are set aside. May be empty.
   std::function<void(const std::string& message)> remark;
-  std::vector<std::string> seeds;  // the peer's, which are never changed
+  std::vector<std::string> seeds;                  // the peer's, which are never changed
+  std::shared_ptr<store::SwitchLock> switch_lock;  // as for store::Config
   // Called once the exports are open and before anything is written, so that the caller can drop root. May be empty.
   std::function<Status()> opened;
 };

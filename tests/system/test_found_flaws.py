@@ -1,4 +1,4 @@
-"""What `verify` or a hook's check finds on the disk counts, whatever the records and the files' times say."""
+"""What `verify`, `export` or a hook's check finds on the disk counts, whatever the records and the files' times say."""
 
 import shutil
 import subprocess
@@ -34,6 +34,21 @@ def test_a_running_peer_mends_what_verify_has_found(decaying):
     source.start(peers=[laptop])
     wait_until(lambda: laptop.status()[0]["complete"])
     laptop.verify()
+
+
+def test_a_running_peer_mends_what_export_has_found(decaying, tmp_path):
+    source, laptop, decay = decaying
+    laptop.start(peers=[source]).wait_for("complete")
+    source.stop()
+    let_the_first_patrol_pass()
+    decay()
+    subprocess.run(["dd", f"if={laptop.out}/maps/app", "iflag=nocache", "count=0"], check=True)
+    export = ["export", tmp_path / "stick", *laptop.places[:6]]
+    assert "differs from what was signed" in kestrel(*export, code=1).stderr
+    wait_until(lambda: not laptop.status()[0]["complete"])
+    source.start(peers=[laptop])
+    wait_until(lambda: laptop.status()[0]["complete"])
+    kestrel(*export)
 
 
 def test_a_hook_is_not_tried_again_on_a_copy_that_has_decayed_since(decaying, tmp_path):

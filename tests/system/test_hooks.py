@@ -1,13 +1,14 @@
 """A hook runs alone, on one whole, verified version, and only that counts as its success."""
 
 import os
+import select
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from databases import tampered
-from harness import kestrel, snapshot, wait_until, write_random
+from harness import PATIENCE_S, kestrel, snapshot, wait_until, write_random
 from small_disk import SmallDisk
 
 
@@ -172,6 +173,27 @@ def test_a_command_that_outlives_its_peer_is_waited_for(fleet, office, tmp_path,
     gate.touch()
     laptop.wait_for("hook", exit_code=0)
     assert lines(steps) == ["begins", "ends"] * 2
+
+
+def test_an_import_leaves_the_files_to_a_command_that_outlives_its_peer(fleet, office, tmp_path, gate):
+    running = tmp_path / "running"
+    laptop = fleet.machine().start("--on-complete", f"echo $$ > {running}; {until(gate)}", peers=[office])
+    wait_until(lambda: lines(running))
+    before = snapshot(laptop.out / "maps")
+    laptop.kill()
+    office.publish(write_random(tmp_path / "later", 300_000, seed=9), "maps", "--allow-shrink")
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+
+    assert (
+        "--on-complete command is still using" in kestrel("import", tmp_path / "stick", *laptop.places, code=2).stderr
+    )
+    assert snapshot(laptop.out / "maps") == before
+    command = os.pidfd_open(int(running.read_text()))
+    gate.touch()
+    select.select([command], [], [], PATIENCE_S)
+    os.close(command)
+    kestrel("import", tmp_path / "stick", *laptop.places)
+    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "later")
 
 
 def test_a_stranger_is_not_taken_for_the_command_where_proc_is_an_outer_namespaces(fleet, office, tmp_path):
