@@ -11,5 +11,10 @@ again every 2 s. It is also appended to the old record, whose last block mostly 
 **Test.** `test_what_was_closed_on_a_full_disk_stays_closed_after_a_withdrawal` in `tests/system/test_full_disk_records.py`. Both cases fail
 without the fix. A first draft filled only the state folder's disk and passed anyway, since the output folder has a copy of the record.
 
-**Left.** Wishes that do not fit in that block are lost if the peer also ends between the withdrawal and the first room.
-The third case of the test shows it every time, and is expected to fail. No fix has been tried for it.
+**Wishes that do not fit in that block** were still lost if the peer ended between the withdrawal and the first room. The peer now reads its
+record back, and leaves an empty mark if a wish is missing. A process that finds the mark and no tree closes all of the next version, and says so.
+The third case of the test failed without this. `test_more_is_closed_than_was_wished_only_while_nothing_shows_the_wishes` shows that the mark ends.
+
+**Cost.** In that case the owner must open again what others are to read. A disk that refuses even an empty file gets no mark.
+
+**Not taken.** Keeping the withdrawn tree until there is room would make a withdrawal wait. Room set aside for every entry is 60 MB for a million files.

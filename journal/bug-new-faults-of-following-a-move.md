@@ -12,6 +12,13 @@
 
 **Tests.** `tests/system/test_moved_out.py`.
 
-**Cost.** A private bundle that is moved to a FUSE or NTFS drive that does have modes is copied again there.
+**Later,** a model ran the leads that a reading of these fixes had given. Each new test is in the same file, and failed before its fix.
 
-**Left.** By reading: a publisher that was killed in a switch of its own copy still waits for the drive.
+| Lead | What it showed | Fix |
+|---|---|---|
+| A private bundle is moved to a FUSE drive that has modes | All its progress was discarded, as "damaged or missing" | It is followed if its top and the peer's lock are as closed as the peer left them |
+| A kill in a switch, then a new `--out`, and the former folder may not be read | After a minute the version was left out. The peer went back to the one before, and `status` failed | The version counts as staged there, and its loss is announced |
+| A kill or an update while an edited, moved copy is being read again | No fault in 12 runs: both edits reached `_aside` each time | None |
+
+**Open.** A publisher that was killed in a switch of its own copy waits for its absent drive, and says so. Its test is expected to fail. No fix was
+written: serving before the switch is judged would let every later step act on a ledger that may name the wrong tree, which risks work to save a wait.

@@ -11,4 +11,6 @@
 **Test.** `test_progress_keeps_up_with_a_ledger_that_a_full_disk_has_taken_in_part` in `tests/system/test_full_disk_records.py`, which fails
 without the fix.
 
-**Left.** While the peer's own syncs fail, it cannot show that anything is durable, and `progress` may still lag.
+**While the peer's own syncs fail,** `progress` may still lag. Both figures are then true: `status` syncs the ledger itself, and `progress`
+counts what the peer has synced. Neither fell over a kill or a power cut, so nothing was changed.
+`test_what_status_shows_while_the_peers_syncs_fail_outlasts_a_power_cut` in `tests/system/test_medium.py` holds that.

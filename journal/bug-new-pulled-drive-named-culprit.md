@@ -9,3 +9,8 @@ Its neighbour said that it "offers data that it does not deliver".
 again every second.
 
 **Test.** `test_a_peer_whose_drive_is_away_offers_nothing_until_it_is_back` in `tests/system/test_medium.py`, which fails without the fix.
+
+**Later.** A model testing the store showed the same with a drive that fails but stays mounted, since the cache still answers for the output
+folder. So did a folder that the peer may not enter. The peer now tries to open the very files whose read has failed, for as long as the version is blocked.
+All four cases of `test_a_peer_that_cannot_open_its_files_offers_nothing_until_it_can` failed before. The cost is that one closed folder
+stops the offer of the whole bundle.

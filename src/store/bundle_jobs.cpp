@@ -84,28 +84,27 @@ Time BundleJobs::serve(Time now) {
 
 Time BundleJobs::work(Time now) {
   if (!take_found(now)) return lanes_.closing.load() ? kNever : now + kLocateAgainAfter;
-  const std::vector<Server::Doubt> doubts = server_.take_doubts();
-  for (const Server::Doubt& doubt : doubts) versions_.doubt(doubt);
+  for (const Server::Doubt& doubt : server_.take_doubts()) {
+    versions_.doubt(doubt);
+    if (versions_.is_target(doubt.version)) failed_read_ = doubt;
+  }
   note_target();
-  if (!doubts.empty() || drive_away_) note_drive();
+  if (failed_read_) note_reach();
   const std::optional<Pruning> closing = lanes_.closing;
   if (versions_.ready() && (closing || requests_in_a_row_++ < kRequestsInARowMax) && handle_request()) return now;
   requests_in_a_row_ = 0;
   if (closing && work_.empty()) return versions_.close_step(now, *closing) ? now : kNever;
   const Time next = versions_.step(now);
-  return work_.empty() ? std::min(next, drive_away_ ? now + kLocateAgainAfter : kNever) : now;
+  return work_.empty() ? std::min(next, out_of_reach_ ? now + kLocateAgainAfter : kNever) : now;
 }
 
-// No doubt can be settled without the drive. A peer that went on offering its files would be named as a culprit.
-void BundleJobs::note_drive() {
-  const std::string& out = context_.config.out;
-  const auto fails = [&] {
-    const auto found = context_.disk.stat(out);
-    return !found && found.error().kind == Error::Kind::io;
-  };
-  const bool away = (versions_.path() + '/').starts_with(out + '/') && fails();
+// A blocked target settles no doubt. If it went on offering files that it cannot open, it would be named as a culprit.
+void BundleJobs::note_reach() {
+  const bool blocked = versions_.is_blocked();
+  const bool lost = blocked && versions_.is_target(failed_read_->version) && server_.is_out_of_reach(*failed_read_);
+  if (blocked && !lost) failed_read_.reset();
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(drive_away_, away) != away) tell_hang();
+  if (std::exchange(out_of_reach_, lost) != lost) tell_hang();
 }
 
 bool BundleJobs::take_found(Time now) {
@@ -166,7 +165,7 @@ void BundleJobs::on_hang(Lane lane, bool hung) {
 }
 
 void BundleJobs::tell_hang() {
-  Hung notice{.name = name_, .reason = why_unlocated_, .serves = !reads_hung_ && !drive_away_};
+  Hung notice{.name = name_, .reason = why_unlocated_, .serves = !reads_hung_ && !out_of_reach_};
   if (reads_hung_ || work_hung_) {
     notice.reason = fmt::format(
         "{} is stuck, since a call to the disk does not return: check the drive or share that "

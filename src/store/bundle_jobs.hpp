@@ -49,7 +49,7 @@ class BundleJobs final : private Outputs {
   void tell_hang();
   void decline_reads();
   void note_target();
-  void note_drive();
+  void note_reach();
   Time record_hang();
 
   const std::string name_;
@@ -59,6 +59,7 @@ class BundleJobs final : private Outputs {
   const Context context_;
   Succession versions_;  // the work lane's own
   int requests_in_a_row_ = 0;
+  std::optional<Server::Doubt> failed_read_;  // the last one
   std::vector<Ledger> unlocated_;
   Time unlocated_since_ = kNever;
 
@@ -69,7 +70,7 @@ class BundleJobs final : private Outputs {
   std::atomic<bool> reads_hung_ = false;
   std::mutex mutex_;
   bool work_hung_ = false;
-  bool drive_away_ = false;                 // only the work lane changes it
+  bool out_of_reach_ = false;               // its files. Only the work lane changes it
   std::string path_;                        // of its files, to name when they stop answering
   std::optional<bundle::SignedHead> head_;  // of the target
   std::optional<std::string> why_unlocated_;

@@ -43,6 +43,8 @@ class Keeper {
   Time prune(Time now);
   // Leaves only the few unfinished versions that are of most use.
   Status drop_unfinished();
+  // Until a retry works, it checks no segment.
+  [[nodiscard]] bool is_blocked() const { return problem_.has_value(); }
   [[nodiscard]] bool is_refused() const { return problem_ && problem_->kind == Error::Kind::bad_input; }
 
  private:

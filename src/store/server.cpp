@@ -74,6 +74,18 @@ std::vector<Server::Doubt> Server::take_doubts() {
   return std::exchange(doubts_, {});
 }
 
+bool Server::is_out_of_reach(const Doubt& doubt) {
+  const std::shared_ptr<Location> location = find(doubt.version);
+  if (!location) return false;
+  const auto fails = [index = location->index, top = location->top, segment = doubt.segment](disk::FileSystem& disk) {
+    return std::ranges::any_of(index->slices(segment), [&](const bundle::Slice& slice) {
+      const auto file = bundle::open_entry(disk, top, index->tree, slice.entry, disk::Access::read);
+      return !file && (file.error().kind == Error::Kind::io || file.error().kind == Error::Kind::denied);
+    });
+  };
+  return guarded(location->guard, disk_, location->top, fails).value_or(false);
+}
+
 SharedBytes Server::read(Location& location, std::uint32_t segment) {
   const bundle::Segment& wanted = location.index->segments[segment];
   auto plain = std::make_shared<Bytes>(wanted.plain.bytes);

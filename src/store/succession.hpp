@@ -21,12 +21,14 @@ class Succession {
   [[nodiscard]] std::string path() const { return keeper_.path(); }
   // Null if there is no target.
   [[nodiscard]] const Ledger* target() const { return keeper_.ledger(); }
+  [[nodiscard]] bool is_target(const VersionId& version) const;
 
   // Whether requests can be handled. The target's Opened goes first.
   [[nodiscard]] bool ready() const { return keeper_.ready(); }
   // False if the request needs the target, is about another version, and so has not been answered.
   bool handle(const Request& request);
   void doubt(const Server::Doubt& doubt);
+  [[nodiscard]] bool is_blocked() const { return keeper_.is_blocked(); }
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
@@ -41,7 +43,6 @@ class Succession {
   void serve_from(const ServeFrom& request);
   [[nodiscard]] std::vector<const Ledger*> ledgers() const;
   [[nodiscard]] const Ledger& newest() const;
-  [[nodiscard]] bool is_target(const VersionId& version) const;
   // An installed version is open to be chosen again only by `mending`.
   void choose(const Test& obtainable, const std::optional<VersionId>& mending = std::nullopt);
   // Comes before the target changes. A download keeps its room over a restart, and over a pause for a repair.

@@ -11,7 +11,8 @@
 namespace kestrel::store {
 
 // Takes ledgers as they were saved, and brings their paths and switches up to date. Call it again after a failure. With
-// `skip`, a version whose files cannot be examined is left out, but an output folder that is away is still a failure.
+// `skip`, a version whose switch cannot be examined is left out, or counts as staged if it lies in another folder. An
+// output folder that is away is still a failure.
 Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable unreadable);
 
 }  // namespace kestrel::store

@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "bundle/names.hpp"
 #include "store/dates.hpp"
+#include "store/installer.hpp"
 #include "store/ledger.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
@@ -129,21 +131,28 @@ Wishes::Wishes(const Context& context, const std::string& bundle_name)
       disk_(context.disk),
       top_(disk::join(context.config.out, bundle_name)),
       path_(path_in(paths::workshop(context.config.out), bundle_name)),
-      spare_path_(path_in(context.config.state, bundle_name)) {}
+      spare_path_(path_in(context.config.state, bundle_name)),
+      mark_path_(disk::join(context.config.state, "unsaved-access@" + bundle_name)) {}
 
 // Adds a file to the record, and returns whether it is whole.
-Result<bool> Wishes::read(const std::string& path) {
+Result<bool> Wishes::read(const std::string& path, AccessRecord& record) const {
   const auto file = disk_.open(path, disk::Access::read);
   if (!file) return means_absent(file.error()) ? Result<bool>(false) : tl::unexpected(file.error());
   AccessRecord found;
   const auto visit = [&](std::uint64_t /*offset*/, ByteView body) { found.parse(body); };
   const bool sound = KESTREL_TRY(Records(Records::Kind::access).scan(**file, Unreadable::skip, visit));
   if (!sound || !found.heritage) {  // it may have lost a wish, so it opens nothing
-    record_.wishes.merge(found.wishes);
+    record.wishes.merge(found.wishes);
     return false;
   }
-  record_ = std::move(found);
+  record = std::move(found);
   return true;
+}
+
+Result<bool> Wishes::read_copies(AccessRecord& record) const {
+  const bool whole = KESTREL_TRY(read(path_, record));
+  if (!whole) KESTREL_TRY(read(spare_path_, record));
+  return whole;
 }
 
 Wishes::Copies Wishes::copies() const {
@@ -158,8 +167,7 @@ Status Wishes::load(bool is_private) {
   } else if (const Copies found = copies(); unsaved_ || found != saved_) {
     unsaved_ = true;
     record_ = {};
-    const bool whole = KESTREL_TRY(read(path_));
-    if (!whole) KESTREL_TRY(read(spare_path_));
+    const bool whole = KESTREL_TRY(read_copies(record_));
     unsaved_ = (!whole && !record_.is_plain()) || found.back() == disk::Stat{};
     saved_ = found;
   }
@@ -167,6 +175,12 @@ Status Wishes::load(bool is_private) {
   const auto top = disk_.stat(top_);
   if (!top && top.error().kind == Error::Kind::io) return tl::unexpected(top.error());
   top_inode_ = top ? std::optional(top->inode) : std::nullopt;
+  if (top) {
+    record_.closes_all = false;
+    unsaved_ = unsaved_ || disk_.stat(mark_path_);
+  } else if (!context_.unsaved_access) {
+    record_.closes_all = KESTREL_TRY(exists(disk_, mark_path_));
+  }
   if (record_.outgoing && top && top->inode != record_.outgoing->first) {  // the number may be used again
     record_.outgoing.reset();
     unsaved_ = true;
@@ -226,6 +240,10 @@ Status Wishes::save() {
     KESTREL_TRY(disk_.sync_folder(disk::parent_of(path_)));
   }
   KESTREL_TRY(write(spare_path_));
+  if (!record_.closes_all && disk_.stat(mark_path_)) {
+    KESTREL_TRY(disk_.remove(mark_path_));
+    KESTREL_TRY(disk_.sync_folder(context_.config.state));
+  }
   unsaved_ = false;
   saved_ = copies();
   context_.unsaved_access.reset();
@@ -241,6 +259,18 @@ void Wishes::append_to_spare(ByteView framed) {
   std::ignore = (*file)->sync();
 }
 
+// The mark is empty, and so needs no block.
+void Wishes::mark_if_unsaved() {
+  AccessRecord stored;
+  std::ignore = read_copies(stored);
+  const auto is_stored = [&](const auto& wish) {
+    const auto found = stored.wishes.find(wish.first);
+    return found != stored.wishes.end() && found->second == wish.second;
+  };
+  if (std::ranges::all_of(record_.wishes, is_stored)) return;
+  if (disk_.open(mark_path_, disk::Access::create)) std::ignore = disk_.sync_folder(context_.config.state);
+}
+
 void Wishes::save_refused() {
   if (!context_.unsaved_access) return;
   record_ = *context_.unsaved_access;
@@ -250,7 +280,9 @@ void Wishes::save_refused() {
 
 Wish Wishes::recorded(const std::string& relative) const {
   const auto found = record_.wishes.find(relative);
-  return found == record_.wishes.end() ? Wish{} : found->second;
+  Wish wish = found == record_.wishes.end() ? Wish{} : found->second;
+  if (record_.closes_all) wish.closed = Permit::kAll;
+  return wish;
 }
 
 Result<Wishes::Found> Wishes::see(const std::string& relative, const disk::Stat& stat) {
@@ -303,6 +335,7 @@ Status Wishes::note(bool is_private) {
   const auto last = std::exchange(context_.unsaved_access, std::make_shared<const AccessRecord>(record_));
   const Bytes framed = record_.framed();
   if (saved.error().kind == Error::Kind::no_space && (!last || last->framed() != framed)) append_to_spare(framed);
+  mark_if_unsaved();
   return saved;
 }
 
@@ -318,7 +351,14 @@ Status Wishes::note_switch(bool is_private, const std::string& staged, Heritage:
   unsaved_ = unsaved_ || record_.heritage != next || record_.outgoing != outgoing;
   record_.heritage = next;
   record_.outgoing = std::move(outgoing);
-  return save();
+  KESTREL_TRY(save());
+  if (record_.closes_all && !std::exchange(told_of_closing_, true)) {
+    context_.outputs.notify(
+        Remark{fmt::format("{} is installed closed to all other users, since the disk was too full to record what had "
+                           "been closed in it. Open again what they are to read",
+                           bundle::shown(top_))});
+  }
+  return {};
 }
 
 }  // namespace kestrel::store

@@ -15,6 +15,7 @@ struct AccessRecord {
   std::optional<Heritage> heritage;                            // of the newest tree
   std::optional<std::pair<std::uint64_t, Heritage>> outgoing;  // of the tree that it replaces, by its top's inode
   std::map<std::string, Wish> wishes;                          // only those that ask for something
+  bool closes_all = false;  // wishes were lost, and no tree shows them. A mark of its own says so
 
   // Whether losing it could neither let anybody in nor shut a reader out.
   [[nodiscard]] bool is_plain() const;
@@ -33,7 +34,8 @@ class Wishes {
   };
   // For an entry of the bundle. `is_private` says that OUT/NAME is known to hold a private version.
   Result<Found> of(const std::string& relative, bool is_private);
-  // Durably remembers all that OUT/NAME shows. If the disk refuses that, the process remembers it until a save works.
+  // Durably remembers all that OUT/NAME shows. If the disk refuses that, the process remembers it until a save works,
+  // and leaves a mark. A later process that finds the mark and no tree closes all of the next one.
   Status note(bool is_private);
   // Tries such a save.
   void save_refused();
@@ -49,13 +51,16 @@ class Wishes {
   using Copies = std::array<disk::Stat, 2>;
   [[nodiscard]] Copies copies() const;
   Status load(bool is_private);
-  Result<bool> read(const std::string& path);
+  Result<bool> read(const std::string& path, AccessRecord& record) const;
+  // Returns whether the copy beside the tree is whole.
+  Result<bool> read_copies(AccessRecord& record) const;
   // A private tree with no record does not show whether the owner had closed it to others too. These look for a sign.
   Status find_past();
   [[nodiscard]] bool was_open_to_others(const std::string& relative, const disk::Stat& stat) const;
   Status walk();
   Status save();
   void append_to_spare(ByteView framed);
+  void mark_if_unsaved();
   Result<Found> see(const std::string& relative, const disk::Stat& stat);
   [[nodiscard]] Wish recorded(const std::string& relative) const;
 
@@ -63,12 +68,13 @@ class Wishes {
   disk::FileSystem& disk_;
   std::string top_;
   std::string path_, spare_path_;  // beside the tree, unless it is plain, and in the state folder
+  std::string mark_path_;
   std::optional<std::uint64_t> top_inode_;
   Heritage then_, now_;
   bool loaded_ = false, unsaved_ = true;
   bool guessed_ = false;  // no record says what the tree was given
   std::optional<std::string> replaced_top_;
-  bool is_first_version_ = false;
+  bool is_first_version_ = false, told_of_closing_ = false;
   AccessRecord record_;
   Copies saved_;  // when they last said the same as `record_`
 };

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from databases import tampered
-from harness import KESTREL, PATIENCE_S, events_in, snapshot, wait_until, write_random
+from harness import KESTREL, PATIENCE_S, WITHOUT_OVERRIDE, events_in, snapshot, wait_until, write_random
 
 
 class Volume:
@@ -245,6 +245,45 @@ def test_a_peer_whose_drive_is_away_offers_nothing_until_it_is_back(make_volume,
     assert late.events("culprit") == []
     volume.mount()
     late.wait_for("complete")
+
+
+@pytest.mark.parametrize("fault", ["the drive fails", ".", "maps", "maps/north"])
+def test_a_peer_that_cannot_open_its_files_offers_nothing_until_it_can(make_volume, fleet, tmp_path, fault):
+    volume, source = make_volume(), fleet.source(write_random(tmp_path / "maps/north/a", 3_000_000).parents[1])
+    laptop, late = laptop_on(volume, fleet), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    source.stop()
+    laptop.stop()  # so that it has nothing in memory
+    laptop.launch([*WITHOUT_OVERRIDE, *laptop.command()])
+    laptop.wait_for("complete")
+    volume.cut_power() if fault == "the drive fails" else (laptop.out / fault).chmod(0)
+    laptop.wait_for("progress", phase="disk error")
+    late.start(peers=[laptop.wait_for("listening")["address"]])
+    wait_until(lambda: late.events("culprit") or any(e["phase"] == "no peer has it" for e in late.events("progress")))
+    assert late.events("culprit") == []
+    if fault != "the drive fails":
+        (laptop.out / fault).chmod(0o755)
+        late.wait_for("complete")
+
+
+def test_what_status_shows_while_the_peers_syncs_fail_outlasts_a_power_cut(make_volume, fleet, tmp_path):
+    volume = make_volume("commit=300", size=128 << 20)
+    source = fleet.source(write_random(tmp_path / "maps", 30_000_000))
+    laptop = laptop_on(volume, fleet, with_state=True)
+    laptop.start("--down", "2Mbit", peers=[source]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    with tampered(laptop, "fsync,fdatasync,syncfs", "error=EIO") as entered:
+        entered("INJECTED")
+        laptop.wait_for("progress", phase="disk error")
+        told, shown = laptop.events("progress")[-1], laptop.status()[0]
+        volume.cut_power()
+        laptop.kill()
+    source.stop()
+    wait_until(lambda: subprocess.run(["umount", volume.folder], check=False).returncode == 0, "the unmounting")
+    volume.mount()
+    after = laptop.start().wait_for("progress")
+    laptop.stop()
+    for total in ("saved_bytes", "decoded_bytes"):
+        assert told[total] <= shown[total] <= after[total]
 
 
 def test_a_power_cut_brings_back_no_tree_whose_record_has_gone(make_volume, fleet, tmp_path):

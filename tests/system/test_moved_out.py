@@ -4,7 +4,8 @@ import shutil
 import subprocess
 
 import pytest
-from harness import kestrel, wait_until, write_random
+from databases import tampered
+from harness import WITHOUT_OVERRIDE, expect, kestrel, known_bug, wait_until, write_random
 from mounted import mounted
 from small_disk import SmallDisk
 
@@ -15,6 +16,15 @@ def begin(laptop, command):
     wait_until(lambda: any(bundle["decoded_bytes"] for bundle in laptop.status()))
     laptop.stop()
     assert not laptop.events("complete")
+
+
+def kill_in_switch(machine, publisher, files):
+    """Publishes them, and kills that machine just after they have taken their place."""
+    with tampered(machine, "renameat2", "delay_exit=100s", machine.out / "maps"):
+        publisher.publish(files)
+        wait_until(lambda: (machine.out / "maps/a").read_bytes() == (files / "a").read_bytes(), "the switch")
+        machine.process.kill()
+    machine.wait_for_exit()
 
 
 def test_a_folder_with_an_older_version_is_not_taken_for_the_moved_newer_one(fleet, tmp_path):
@@ -57,6 +67,27 @@ def test_a_private_bundle_that_is_moved_to_a_drive_with_no_modes_is_refused(flee
         assert whole or laptop.status()[0]["decoded_bytes"] < 20_000_000
 
 
+@pytest.mark.parametrize("whole", [True, False])
+def test_a_private_bundle_that_is_moved_to_a_fuse_drive_with_modes_keeps_its_progress(fleet, tmp_path, whole):
+    write_random(tmp_path / "tree/patients", 20_000_000).chmod(0o640)
+    source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    if whole:
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+    else:
+        begin(laptop, laptop.command("--link-rate", "4mbit", peers=[source]))
+    source.stop()
+    with mounted("bindfs", tmp_path / "drive"):
+        subprocess.run(["mv", laptop.out, tmp_path / "drive/out"], check=True)
+        laptop.out = tmp_path / "drive/out"
+        laptop.start().wait_for("progress", lambda event: event["phase"] != "checking files")
+        if whole:
+            wait_until(lambda: laptop.events("complete") or laptop.events("discarded"))
+        laptop.stop()
+        assert not laptop.events("discarded")
+        assert "is copied to the new output folder" not in laptop.log()
+
+
 @pytest.mark.parametrize("withdraws", [False, True])
 def test_a_publisher_serves_while_its_drive_is_away_though_it_once_had_another_folder(fleet, tmp_path, withdraws):
     first, office, laptop = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine(), fleet.machine()
@@ -73,6 +104,32 @@ def test_a_publisher_serves_while_its_drive_is_away_though_it_once_had_another_f
     if withdraws:
         kestrel("withdraw", "maps", "--key", fleet.key, *office.places[:6])
     laptop.start(peers=[office]).wait_for("withdrawn" if withdraws else "complete", version=2 + withdraws)
+
+
+@known_bug("a publisher that was killed in the switch of its own copy serves nothing while its output drive is away")
+def test_a_publisher_that_was_killed_in_a_switch_serves_while_its_drive_is_away(fleet, tmp_path):
+    first, office = fleet.source(write_random(tmp_path / "v1/a", 1000).parent), fleet.machine()
+    office.out = tmp_path / "drive/out"
+    with mounted("ext4", office.out.parent):
+        office.start(peers=[first]).wait_for("complete")
+        first.stop()
+        kill_in_switch(office, office, write_random(tmp_path / "v2/a", 1000, seed=2).parent)
+    laptop = fleet.machine().start(peers=[office.start()])
+    wait_until(lambda: laptop.events("complete") or "maps is stuck: the drive" in office.log())
+    expect("maps is stuck: the drive" not in office.log(), "it waits for the drive")
+
+
+def test_a_switch_in_a_former_folder_that_cannot_be_read_takes_the_peer_to_no_older_version(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "v1/a", 1000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    kill_in_switch(laptop, source, write_random(tmp_path / "v2/a", 1000, seed=2).parent)
+    source.stop()
+    laptop.out.chmod(0)
+    laptop.out = tmp_path / "new"
+    laptop.launch([*WITHOUT_OVERRIDE, *laptop.command()])
+    assert laptop.wait_for("discarded")["version"] == 2  # after a minute
+    source.start(peers=[laptop.wait_for("listening")["address"]])
+    laptop.wait_for("complete", version=2)
 
 
 def test_a_resumed_download_that_is_refused_keeps_no_room(fleet, tmp_path):
