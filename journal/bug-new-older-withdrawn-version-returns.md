@@ -15,4 +15,4 @@ since the pruner compares the tree with the last version.
 
 **Limit.** A version is not known again if it has no file in common with a remembered one: it is older than those, an earlier release
 deleted its record, or this machine never had it. Nothing then tells it from a folder of the user's, which must stay.
-`test_a_withdrawn_version_that_the_laptop_never_had_gets_no_go` in `test_open_places.py` shows that, and is expected to fail.
+Such a tree [prevents a go](bug-new-unknown-withdrawn-version-gets-a-go.md).

@@ -49,15 +49,14 @@ The test is `test_a_second_publisher_of_a_bundle_does_not_confirm_without_a_firs
 
 ## False ones that these fixes made
 
-**Found by** a model testing the exit codes. All but the last two points are fixed, with tests in `tests/system/test_confirmers.py`.
+**Found by** a model testing the exit codes. All but the last point are fixed, with tests in `tests/system/test_confirmers.py`.
 
 - Release 0.1.0 kept no record of a publication, so its publisher took its own version for a colleague's. A ledger that says "published here" now stands in.
 - Only a machine's last 12 repeats were known as its own, so an older one that its peer had stored became a handover. The series now shows whose it is.
-- With no first contacts, a withdrawn bundle needed the word of the machine that withdrew it. Any publisher now speaks for it. The cost is that a
-  bundle which that machine has brought back unheard is missed, like one with a new name.
+- With no first contacts, a withdrawn bundle needed the word of the machine that withdrew it. Letting any publisher speak for it gave a
+  [wrong 0](bug-new-exit-0-without-a-bundle-that-came-back.md), and was undone.
 - Two publishers that named each other were no source, even for a laptop that listed both. The words of first contacts about their own heads now add up.
   Adding up any publishers' words was rejected, since a relay would again confirm on a second publisher's word.
 - **Open.** A publisher that goes on from an older backup passes for one of several.
-- **Open.** A handover under an earlier release left no trace in the heads, so the second publisher passes for the only one and can give a wrong 0.
 
-No fix was tried for those two. A head does not say which machine signed it, so each looks just like a case that needs the opposite answer.
+No fix was tried for that. A head does not say which machine signed it, so it looks just like a case that needs the opposite answer.

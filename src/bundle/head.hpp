@@ -39,6 +39,8 @@ struct BlobRef {
 struct Ancestry {
   using Mark = std::array<std::uint8_t, 4>;
   static Mark mark_of(const VersionId& id) { return Reader(id).array<sizeof(Mark)>(); }
+  // Stands among the handovers for machines that may have signed earlier versions, and have left no mark.
+  static constexpr Mark kUnknownHands{0xff, 0xff, 0xff, 0xff};
 
   std::vector<Mark> marks;      // of the version before this one, of the one before that, and so on
   std::vector<Mark> handovers;  // of the last that each other machine published or repeated, however long ago
@@ -67,6 +69,10 @@ struct Head {
   Ancestry ancestry;
   std::uint64_t unseen_up_to = 0;  // the publisher passed numbers up to this unseen, and one may be a withdrawal
   std::uint64_t salt = 0;          // random, so that a version which is signed again is not its own ancestor
+
+  // Earlier releases, whose heads have no salt, did not record them.
+  [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }
+  [[nodiscard]] bool may_have_changed_hands() const { return may_omit_handovers() || !ancestry.handovers.empty(); }
 };
 
 // A bundle's name is also a file name on every peer: letters, digits, '.', '_' and '-', from a letter or digit.

@@ -37,10 +37,8 @@ void Witnesses::set_own(const PeerStatus& status) {
   const bool was_complete = complete_;
   own_ = status.digest;
   published_here_.clear();
-  // A withdrawn bundle is nobody's, so any publisher speaks for it.
   for (const ListedHead& head : status.list ? std::span(status.list->heads()) : std::span<const ListedHead>{})
-    published_here_.push_back(status.publisher &&
-                              (head.withdrawn || !status.published_elsewhere.contains(head.bundle)));
+    published_here_.push_back(status.publisher && !status.published_elsewhere.contains(head.bundle));
   publisher_ = status.publisher;
   sole_publisher_ = status.publisher && !status.has_colleagues;
   complete_ = !published_here_.empty() && std::ranges::all_of(status.holdings, &Holding::verified);

@@ -71,15 +71,15 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
   return failure(Error::Kind::busy, "the peer has not taken up {}", bundle::shown(top));
 }
 
-// The first release has neither the socket nor the mark.
+// No earlier release has the mark, or answers that request.
 Status LocalPeer::check_is_current() {
   host::PosixFileSystem disk;
-  if (answers_ || soon([&] { return !host::lacks_current_mark(state_) || !store::peer_is_running(disk, state_); })) {
-    return {};
-  }
+  if (answers_ && control::ask(state_, control::ExchangeRepeats{name_}, kAnswerPatience)) return {};
+  if (soon([&] { return host::has_current_mark(state_) || !store::peer_is_running(disk, state_); })) return {};
   return failure(Error::Kind::busy,
-                 "the peer on this machine does not answer, and seems to be of an earlier release, which would not "
-                 "take up a new version. Restart the peer, and then run this command again");
+                 "the peer on this machine seems to be of an earlier release, which cannot read what this one records. "
+                 "Restart the peer, and then run this command again. If that does not help, give this command the same "
+                 "--state path as the peer");
 }
 
 // One that is starting or stopping has no socket for a moment.

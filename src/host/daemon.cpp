@@ -24,6 +24,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
   config.store.fresh_identity = random_secret();
   config.store.open_files_max = static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX));
+  daemon->current_mark_ = mark_as_current(daemon->state_);  // before the store takes the peer's locks
   daemon->store_ = KESTREL_TRY(StoreThreads::start(std::make_shared<PosixFileSystem>(), config.store, on_notice));
 
   config.node.link.identity = daemon->store_->store().identity();
@@ -60,7 +61,7 @@ void Daemon::open_lan(const crypto::Secret& fleet_secret) {
 }
 
 void Daemon::open_control() {
-  current_mark_ = mark_as_current(state_);
+  if (!current_mark_) current_mark_ = mark_as_current(state_);  // the store may have made the folder
   auto server = control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this)));
   if (server) {
     control_ = std::move(*server);

@@ -77,11 +77,11 @@ Fd mark_as_current(const std::string& state) {
   return folder;
 }
 
-bool lacks_current_mark(const std::string& state) {
+bool has_current_mark(const std::string& state) {
   const Fd folder(::open(state.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   struct flock whole {};
   whole.l_type = F_WRLCK;
-  return folder && ::fcntl(folder.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type == F_UNLCK;
+  return folder && ::fcntl(folder.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
 }
 
 }  // namespace kestrel::host

@@ -14,6 +14,7 @@ bool lock_holder_sees_the_same(const std::string& path);
 // A read lock on the state folder, which shows that its holder reads today's records. It needs no room on the disk,
 // and nothing can stand in its way, since a folder cannot be locked for writing. It ends with the descriptor.
 Fd mark_as_current(const std::string& state);
-bool lacks_current_mark(const std::string& state);
+// False if that is not known.
+bool has_current_mark(const std::string& state);
 
 }  // namespace kestrel::host

@@ -48,7 +48,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
     const bool is_own = published != publications_.end() && published->second.id == bundle.head.id();
     status.publisher |= is_own;
     if (!is_own) status.published_elsewhere.insert(bundle.head->name);
-    status.has_colleagues |= !is_own || published->second.signed_elsewhere || !bundle.head->ancestry.handovers.empty();
+    status.has_colleagues |= !is_own || published->second.signed_elsewhere || bundle.head->may_have_changed_hands();
     if (newest.verified || !bundle.sound || bundle.sound->id() == bundle.head.id()) continue;
     older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle = obstacle(*bundle.sound);
   }

@@ -164,6 +164,9 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
     head.floor = (*newest_)->floor;
     head.ancestry = next_ancestry();
   }
+  const bool hands_unknown = newest_ ? (*newest_)->may_omit_handovers() : head.number > 1;
+  if (hands_unknown && head.ancestry.handovers.size() < bundle::kHandoversMax)
+    head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
   head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
   if (head.withdrawn) head.floor = head.number;
   return head;
@@ -201,7 +204,11 @@ Status Lineage::reaffirm() {
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
   KESTREL_TRY(store::note_publication(disk_, request_.state, store::Publication::of(publisher, head), [&] {
-    return store::record_publication(disk_, request_.state, publisher, head, index, top);
+    const Status recorded = store::record_publication(disk_, request_.state, publisher, head, index, top);
+    // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
+    const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
+                         newest_->supersedes(head);
+    return dropped ? Status{} : recorded;
   }));
   // A running peer removes it with that version, once nobody fetches that.
   if (recorded_ && peer() == nullptr) store::drop_snapshot(disk_, request_.state, recorded_->newest.head);

@@ -158,21 +158,25 @@ class Comparison {
   std::vector<std::uint32_t> flawed_;  // segments
 };
 
-// As from a backup. Whatever else has taken the name since the withdrawal is the user's own.
-bool has_come_back(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status) {
+constexpr std::string_view kStillHere = "it has been withdrawn, and its files are still here";
+
+// They may have come back from a backup.
+Status check_files_are_gone(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status) {
   const bundle::SignedHead& head = status.newest.head;
   std::string out = request.out;
   if (out.empty()) out = status.withdrawn ? disk::parent_of(status.withdrawn->path) : status.out;
-  if (out.empty()) return false;
+  if (out.empty()) return {};
   const std::string path = disk::join(disk.resolve(out).value_or(out), head->name);
   const auto top = disk.stat(path);
-  if (!top || top->kind == disk::Kind::link || !store::is_listed(disk, path).value_or(true)) return false;
+  if (!top || top->kind == disk::Kind::link || !store::is_listed(disk, path).value_or(true)) return {};
   const auto versions = store::read_versions(disk, request.state, request.publisher);
   const auto withdrawal = store::read_ledger(disk, request.state, to_hex(head.id()));
-  if (!versions || !withdrawal) return true;
+  if (!versions || !withdrawal) return failure(Error::Kind::exists, kStillHere);
   std::vector<const store::Ledger*> known;
   for (const store::Ledger& ledger : versions->ledgers) known.push_back(&ledger);
-  return store::find_withdrawn_copy(disk, request.state, path, *withdrawal, known).has_value();
+  if (store::find_withdrawn_copy(disk, request.state, path, *withdrawal, known))
+    return failure(Error::Kind::exists, kStillHere);
+  return store::check_is_users_own(disk, request.state, path, *withdrawal, known);
 }
 
 // Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come
@@ -182,10 +186,11 @@ struct Subject {
   std::optional<store::VersionStatus> version;  // that the files should be, if there are any
   std::string path;
   std::optional<std::uint64_t> inode;
+  Status gone;  // of a withdrawal that has been carried out
 
   Subject(disk::FileSystem& disk, const VerifyRequest& request, const store::BundleStatus& status)
       : newest(status.newest), version(newest.place == Place::staged ? status.installed : newest) {
-    if (newest.head->withdrawn && newest.complete) newest.complete = !has_come_back(disk, request, status);
+    if (newest.head->withdrawn && newest.complete) gone = check_files_are_gone(disk, request, status);
     if (!version || newest.head->withdrawn) return;
     // Programs read what has the name in the output folder, even if the peer serves the version from elsewhere.
     const std::string in_out = disk::join(request.out, version->head->name);
@@ -226,7 +231,8 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   const bundle::SignedHead& head = subject.path.empty() ? newest.head : subject.version->head;
   Verdict verdict{.head = *head, .path = subject.path};
   if (head->withdrawn) {
-    if (!newest.complete) verdict.problem = "it has been withdrawn, and its files are still here";
+    if (!newest.complete) verdict.problem = kStillHere;
+    if (!subject.gone) verdict.problem = subject.gone.error().message;
   } else if (newest.place == Place::staged && !newest.origin.empty() &&
              newest.decoded_bytes == newest.head->total_bytes) {
     verdict.problem =

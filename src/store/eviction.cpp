@@ -92,6 +92,8 @@ Result<std::optional<Ledger>> Eviction::find_at(Time now, const std::string& pat
     std::vector<const Ledger*> known;
     for (const auto& version : history_.versions()) known.push_back(&version->ledger());
     if (auto found = find_withdrawn_copy(context_.disk, context_.config.state, path, target, known)) return found;
+    if (target.head->withdrawn && path == paths::installed(context_.config.out, target.head))
+      KESTREL_TRY(check_is_users_own(context_.disk, context_.config.state, path, target, known));
   }
   cleared = {Proof::digest(*top), now + kClearedFor};
   return std::nullopt;

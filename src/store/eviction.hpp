@@ -2,7 +2,8 @@
 // withdrawal only through a later head's floor, hear of it with another output folder, or get the files back from a
 // backup.
 //
-// The name alone proves nothing, since whatever else takes it after a withdrawal is the user's own.
+// The name alone proves nothing, since the user may take it after a withdrawal. What cannot be told from a withdrawn
+// version stays too, but the withdrawal does not count as carried out.
 #pragma once
 
 #include "store/history.hpp"

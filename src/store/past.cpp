@@ -1,5 +1,6 @@
 #include "store/past.hpp"
 
+#include "bundle/names.hpp"
 #include "bundle/target.hpp"
 #include "store/likeness.hpp"
 #include "store/paths.hpp"
@@ -43,6 +44,44 @@ Status forget_oldest(disk::FileSystem& disk, const std::string& past) {
   return {};
 }
 
+bool of_same_bundle(const Ledger& one, const Ledger& other) {
+  return one.publisher == other.publisher && one.head->name == other.head->name;
+}
+
+bool remembers_all_before(disk::FileSystem& disk, const std::string& state, const Ledger& withdrawal,
+                          std::span<const Ledger* const> known) {
+  std::set<std::uint64_t> numbers;
+  std::vector<bundle::Ancestry::Mark> unknown = withdrawal.head->ancestry.marks;
+  const auto note = [&](const Ledger& ledger) {
+    if (!of_same_bundle(ledger, withdrawal) || ledger.head->number >= withdrawal.head->number) return;
+    numbers.insert(ledger.head->number);
+    std::erase(unknown, bundle::Ancestry::mark_of(ledger.head.id()));
+  };
+  for (const Ledger* ledger : known) {
+    if (ledger->in_out()) note(*ledger);
+  }
+  const std::string past = paths::past(state, withdrawal.head->name);
+  for (const Ledger& ledger : read_past(disk, past)) {
+    if (read_index(disk, past, ledger.head)) note(ledger);
+  }
+  return unknown.empty() && numbers.size() + 1 == withdrawal.head->number;
+}
+
+// Programs that miss their data often leave an empty file or folder in its place.
+bool may_hold_bytes(disk::FileSystem& disk, const std::string& top) {
+  for (std::vector<std::string> left{top}; !left.empty();) {
+    const std::string path = std::move(left.back());
+    left.pop_back();
+    const Result<disk::Stat> found = disk.stat(path);
+    if (!found || (found->kind == disk::Kind::file && found->size > 0)) return true;
+    if (found->kind != disk::Kind::folder) continue;
+    const auto entries = disk.list(path);
+    if (!entries) return true;
+    for (const disk::Entry& entry : *entries) left.push_back(disk::join(path, entry.name));
+  }
+  return false;
+}
+
 }  // namespace
 
 Status move_to_past(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
@@ -61,9 +100,7 @@ Status move_to_past(disk::FileSystem& disk, const std::string& state, const bund
 
 std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::string& state, const std::string& top,
                                           const Ledger& target, std::vector<const Ledger*> known) {
-  const auto belongs = [&](const Ledger& ledger) {
-    return ledger.publisher == target.publisher && ledger.head->name == target.head->name;
-  };
+  const auto belongs = [&](const Ledger& ledger) { return of_same_bundle(ledger, target); };
   known.push_back(&target);
   const auto is_withdrawn = [&](const Ledger& ledger) {
     const auto forbids = [&](const Ledger* it) { return belongs(*it) && bundle::withdraws(it->head, ledger.head); };
@@ -82,6 +119,16 @@ std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::str
     if (index && is_copy_of(disk, top, ledger, *index, later_exists)) return std::move(ledger);
   }
   return std::nullopt;
+}
+
+Status check_is_users_own(disk::FileSystem& disk, const std::string& state, const std::string& top,
+                          const Ledger& withdrawal, std::span<const Ledger* const> known) {
+  const bool holds_state = paths::within(disk.resolve(state).value_or(state), top);  // so nothing was installed there
+  if (holds_state || !may_hold_bytes(disk, top) || remembers_all_before(disk, state, withdrawal, known)) return {};
+  return failure(Error::Kind::bad_input,
+                 "{} may be a withdrawn version of which this machine has no record: delete it, or give it another "
+                 "name if it is your own",
+                 bundle::shown(top));
 }
 
 }  // namespace kestrel::store

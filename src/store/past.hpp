@@ -14,4 +14,9 @@ Status move_to_past(disk::FileSystem& disk, const std::string& state, const bund
 std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::string& state, const std::string& top,
                                           const Ledger& target, std::vector<const Ledger*> known);
 
+// For a tree under a withdrawn bundle's name in which that has found no copy. Fails if it may yet be one, of a version
+// that this machine does not remember.
+Status check_is_users_own(disk::FileSystem& disk, const std::string& state, const std::string& top,
+                          const Ledger& withdrawal, std::span<const Ledger* const> known);
+
 }  // namespace kestrel::store

@@ -69,6 +69,7 @@ std::optional<Publication> Publication::parse(ByteView record) {
                           .id = in.array<sizeof(bundle::VersionId)>(),
                           .content_hash = in.array<sizeof(crypto::Hash)>(),
                           .repeated = in.varint(1) == 1};
+  publication.signed_elsewhere = publication.repeated;  // format 1 does not say
   if (first_line == kFirstLine) {
     publication.kind = static_cast<Kind>(in.varint(static_cast<std::uint8_t>(Kind::withdrawal)));
     for (std::uint64_t* field : {&publication.series, &publication.serial, &publication.salt}) *field = in.varint();

@@ -17,6 +17,7 @@ class Publishers : public Office, private RunningPeer {
     next.state = state;
     next.number = number;
     next.peer = this;
+    next.salt = ++salt_;
     return must(publish(disk, next)).signed_head.value();
   }
   store::Publication last(const std::string& state) { return store::read_publication(disk, state, "kit").value(); }

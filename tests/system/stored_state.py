@@ -76,5 +76,22 @@ def store(name=None):
                 stored.add(HOME / folder, folder, filter=worth_storing)
 
 
+def store_takeovers(name):
+    """Two machines that have fetched the office's first version. One has signed a second, and one has repeated it."""
+    with fleet_at_home() as (fleet, office, _):
+        for file in (fleet.file, fleet.key):
+            file.write_text(WARNING + file.read_text())
+        office.publish(HOME / "files/finished")
+        office.start()
+        for role, options in (("signer", ["--number", "2"]), ("repeater", [])):
+            machine = fleet.machine(role).start(peers=[office])
+            machine.wait_for("complete")
+            machine.stop()
+            machine.publish(HOME / "files/finished", "maps", *options)
+        with tarfile.open(STATES / f"{name}-takeovers.tar.gz", "x:gz") as stored:
+            for folder in ("keys", "signer/state", "signer/out", "repeater/state", "repeater/out"):
+                stored.add(HOME / folder, folder, filter=worth_storing)
+
+
 if __name__ == "__main__":
     store(*sys.argv[1:])

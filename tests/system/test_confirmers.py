@@ -3,10 +3,11 @@
 import shutil
 
 import pytest
-from harness import expect, kestrel, known_bug, wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random, write_tree
+from stored_state import STATES, fleet_at_home, restore
 from test_exits import EXIT, camp, office, remember  # noqa: F401
-from test_fleet import join
 from test_go import dead_contact  # noqa: F401
+from test_versions import withdraw
 
 # ruff: noqa: F811
 
@@ -37,12 +38,16 @@ def test_the_only_publisher_confirms_after_many_unchanged_publications(fleet, of
     assert exit_beside(fleet, office.start(), dead_contact) == 0
 
 
-def test_a_withdrawn_bundle_needs_no_word_from_the_machine_that_withdrew_it(fleet, office, camp):
-    kestrel("withdraw", "notes", "--key", fleet.key, *camp.places[:6])
+def test_a_withdrawn_bundle_needs_the_word_of_the_last_machine_that_withdrew_it(fleet, office, camp, tmp_path):
+    withdraw(camp, "notes")
     camp.start(peers=[office])
     office.wait_for("withdrawn")
     camp.stop()
+    camp.publish(tmp_path / "notes", "notes")
     remember(laptop := fleet.machine(), office)
+    assert laptop.start(EXIT).wait_for_exit() == 1, "it gave 0 without the bundle that has come back"
+
+    withdraw(office, "notes")  # as when the camp has left for good
     assert laptop.start(EXIT).wait_for_exit() == 0
 
 
@@ -64,13 +69,22 @@ def test_the_only_publisher_confirms_after_a_restore(fleet, office, dead_contact
     expect(exit_beside(fleet, office.start(), dead_contact) == 0, "it gave 1 beside the only publisher")
 
 
-@known_bug("a machine that took a bundle over under an earlier release passes for the only publisher")
-def test_a_second_publisher_of_an_earlier_release_does_not_confirm(fleet, office, dead_contact, tmp_path):
-    second = join(fleet, office, "second")
-    second.wait_for("complete")
-    second.stop()
-    office.stop()
-    # With the office's record it signs a head that has no handovers, as earlier releases did.
-    shutil.copytree(office.state / "publications", second.state / "publications", dirs_exist_ok=True)
-    second.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    expect(exit_beside(fleet, second.start(), dead_contact) == 1, "it gave 0 on a second publisher's word")
+@pytest.mark.parametrize("role", ["signer", "repeater"])
+@pytest.mark.parametrize("publications", [0, 2])
+def test_a_second_publisher_of_an_earlier_release_confirms_only_as_a_first_contact(
+    dead_contact, tmp_path, role, publications
+):
+    with fleet_at_home() as (fleet, _, _):
+        second = fleet.machine(role)
+        restore(STATES / "0.1.0+087e4df-takeovers.tar.gz")
+        for seed in range(publications):
+            second.publish(write_tree(tmp_path / f"later{seed}", 10_000, seed + 2))
+        assert exit_beside(fleet, second.start(), dead_contact) == 1, "it gave 0 on a second publisher's word"
+        assert exit_beside(fleet, second, second) == 0
+
+
+def test_a_blank_machine_that_took_a_bundle_over_confirms_only_as_a_first_contact(fleet, dead_contact, tmp_path):
+    standby = fleet.machine()
+    standby.publish(write_random(tmp_path / "v5", 1000), "maps", "--number", "5")
+    assert exit_beside(fleet, standby.start(), dead_contact) == 1, "it gave 0 on a second publisher's word"
+    assert exit_beside(fleet, standby, standby) == 0

@@ -8,7 +8,6 @@ from harness import expect, known_bug, wait_until, write_random
 from mounted import mounted
 from small_disk import SmallDisk
 from test_room import begin_both
-from test_versions import withdraw
 
 
 @known_bug("a version cannot be finished once its publisher has edited the files in place, if it has no snapshot")
@@ -23,24 +22,6 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     source.publish(records.parent)
     first = peer.start(peers=[source]).wait_for("complete")
     expect(first["version"] == 1, "what had crossed the link was wasted")
-
-
-@known_bug("a restored withdrawn version that shares no file with one that the peer remembers passes for the user's")
-def test_a_withdrawn_version_that_the_laptop_never_had_gets_no_go(fleet, tmp_path):
-    source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
-    first = fleet.machine().start(peers=[source])
-    first.wait_for("complete")
-    backup = shutil.copytree(first.out / "maps", tmp_path / "backup", copy_function=shutil.copy)
-    source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
-    first.wait_for("complete", version=2)
-    laptop = fleet.machine().start(peers=[source])
-    laptop.wait_for("complete", version=2)
-    withdraw(source)
-    laptop.wait_for("withdrawn")
-    laptop.stop()
-    backup.rename(laptop.out / "maps")
-    laptop.start(peers=[source]).wait_for("withdrawn")
-    expect(not (laptop.out / "maps").exists(), "it calls the withdrawal done, with the first version in place")
 
 
 @known_bug("an output folder that was copied without its files' dates is taken for another one")

@@ -15,7 +15,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
-from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
+from harness import KESTREL, events_in, kestrel, snapshot, wait_until, write_random, write_tree
 
 NOBODY = 65534
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -198,3 +198,73 @@ def test_nothing_is_signed_beside_a_peer_of_the_first_release(fleet, tmp_path):
         assert "Restart the peer" in publish(machine, newer, code=2).stderr
         assert "Restart the peer" in kestrel("withdraw", "maps", *machine.places[:6], code=2).stderr
     assert machine.publish(newer)["version"] == 2
+
+
+def test_nothing_is_signed_beside_a_peer_that_answers_as_an_earlier_release(fleet, tmp_path, monkeypatch):
+    """A stand-in for it, which gives its status and refuses the kinds of request that came later."""
+    machine = fleet.machine()
+    machine.state.mkdir()
+    monkeypatch.chdir(fleet.folder)  # a socket's path must be short
+    answers = {0: bytes([1, 1, 0, 0]), 1: bytes([1, 0]), 2: bytes([1, 0])}
+    with (machine.state / "running").open("w") as lock, socket.socket(socket.AF_UNIX) as listener:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        listener.bind(f"{machine.folder.name}/state/control")
+        listener.listen()
+        listener.settimeout(0.05)
+        command = ThreadPoolExecutor().submit(publish, machine, write_random(tmp_path / "v1", 1000), code=2)
+        while not command.done():
+            with suppress(TimeoutError), listener.accept()[0] as line:
+                line.sendall(answers.get(line.makefile("rb").read()[1], bytes([1, 255, 0, 2]) + b"no"))
+    assert "Restart the peer" in command.result().stderr
+
+
+def test_a_peer_does_not_pass_for_this_release_where_that_cannot_be_checked(fleet, tmp_path):
+    machine = fleet.machine()
+    machine.state.mkdir()
+    no_locks = ["strace", "-f", "-o", "/dev/null", "-P", str(machine.state), "-e", "inject=fcntl:error=ENOLCK"]
+    with (machine.state / "running").open("w") as running:
+        fcntl.flock(running, fcntl.LOCK_EX)
+        command = ["publish", write_random(tmp_path / "v1", 1000), "--name", "maps", *machine.places[:6]]
+        assert "Restart the peer" in kestrel(*command, code=2, under=no_locks).stderr
+
+
+def stopping_after(call, trace, *options):
+    return ["strace", "-D", "-f", "-o", trace, *options, "-e", f"trace={call}", "-e", f"inject={call}:signal=SIGSTOP"]
+
+
+def test_a_peer_that_is_frozen_as_it_starts_is_not_taken_for_an_earlier_release(fleet, tmp_path):
+    machine, trace = fleet.machine(), tmp_path / "trace"
+    machine.publish(write_random(tmp_path / "v1", 1000))
+    trace.touch()
+    machine.launch([*stopping_after("flock", trace, "-P", machine.state / "running"), *machine.command()])
+    wait_until(lambda: "stopped by SIGSTOP" in trace.read_text(), "the peer to take its locks")
+    assert machine.status()[0]["running"]
+    assert machine.publish(write_random(tmp_path / "v2", 1000, seed=2))["version"] == 2
+
+
+def test_a_publication_whose_record_the_peer_drops_at_once_counts_as_ignored(fleet, tmp_path):
+    rival, machine, command, trace = fleet.machine(), fleet.machine().start(), fleet.machine(), tmp_path / "trace"
+    rival.publish(write_random(tmp_path / "rival", 1000), "maps", "--number", "5")
+    trace.touch()
+    ours = write_random(tmp_path / "ours", 1000, seed=2)
+    line = [KESTREL, "publish", ours, "--name", "maps", "--json", *machine.places[:6]]
+    command.launch([*stopping_after("/^rename", trace), *line])
+
+    def run_until_renamed(name):
+        """To the stop that follows the rename to that name."""
+        while True:
+            wait_until(lambda: "stopped by SIGSTOP" in trace.read_text().rpartition("rename")[2])
+            if f'{name}"' in (seen := trace.read_text()):
+                return
+            command.process.send_signal(signal.SIGCONT)
+            wait_until(lambda seen=seen: trace.read_text().count("rename") > seen.count("rename"))
+
+    run_until_renamed("maps.next")
+    rival.start(peers=[machine])
+    machine.wait_for("complete", version=5)
+    run_until_renamed("/ledger")
+    wait_until(lambda: len(list(machine.state.glob("versions/*"))) == 1, "the peer to drop the record")
+    wait_until(lambda: command.process.send_signal(signal.SIGCONT) or command.process.poll() is not None, "its end")
+    assert command.wait_for_exit() == 1
+    assert "the fleet will ignore this" in command.log()
+    machine.wait_for_log("There is no go until you publish")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
+from test_fleet import ask_json
 from test_versions import withdraw
 
 
@@ -168,3 +169,45 @@ def test_status_lists_a_users_folder_that_a_withdrawal_set_aside(fleet, source):
     peer.stop()
     assert peer.status()[0]["aside"] == str(mine.parent)
     assert peer.status()[0]["aside_folders"] == 1
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_a_withdrawn_version_that_the_laptop_never_had_gets_no_go(fleet, tmp_path, running):
+    source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
+    source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
+    source.wait_for("complete", version=2)
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete", version=2)
+    source.publish(write_random(tmp_path / "notes", 1000), "notes")
+    withdraw(source)
+    laptop.wait_for("withdrawn")
+    ask_json(fleet, source, "--expect", "2", "--wait")
+    if not running:
+        laptop.stop()
+    copy = shutil.copytree(tmp_path / "v1", tmp_path / "backup").rename(laptop.out / "maps")
+    if not running:
+        assert "may be a withdrawn version" in laptop.verify(code=1).stdout
+        laptop.start(peers=[source])
+    wait_until(lambda: "may be a withdrawn version" in (laptop.status()[0]["problem"] or ""), "status to say why")
+    assert not laptop.status()[0]["complete"]
+    laptop.wait_for("complete", name="notes")
+    wait_until(lambda: ask_json(fleet, source, "--expect", "9", code=1)["verified"] == 1, "the fleet to hear of it")
+    assert snapshot(copy) == snapshot(tmp_path / "v1"), "it may be the user's own"
+
+    (copy / "records").write_bytes(b"")
+    wait_until(lambda: laptop.status()[0]["complete"], "a tree with no data to pass")
+    laptop.verify()
+
+
+def test_a_seed_that_an_earlier_release_passed_over_is_not_called_gone(fleet, source):
+    """That release left the withdrawal's record as it is here, and none of the seed."""
+    withdraw(source)
+    source.wait_for("withdrawn")
+    peer = fleet.machine().start(peers=[source])
+    peer.wait_for("withdrawn")
+    peer.stop()
+    files = snapshot(seed := write_tree(peer.out / "maps"))
+    peer.verify(code=1)
+    peer.start("--seed-from", seed, peers=[source]).wait_for_log("may be a withdrawn version")
+    assert not peer.events("withdrawn")
+    assert snapshot(seed) == files
