@@ -25,6 +25,22 @@ With the state folder lost after such a kill, the log is still set aside with th
 
 **Also.** Another bundle named `NAME-journal` was taken for a stray journal, and copied to `_aside`. A journal now counts only with its header.
 
-**Left.** A drive with no links or no exchange has no such swap, and a rollback journal gets none: SQLite takes a link that leads nowhere for no journal. There the old log still lies beside the new file for that moment, or after a kill in it until the peer runs.
-A reader of a rollback database gets an error then, but a writer applies the journal. The old rows are safe in the copy.
-Both forms have a test in `test_open_switch.py` that is expected to fail.
+## Later
+
+| How it showed | Found by | Cause | Fix |
+|---|---|---|---|
+| On exFAT a reader got the new file with the old log | The author of the swap | The swap needs links and an exchange | There the name is free for a moment anyway. The log makes way for a stopper in that moment, and comes back before its file |
+| After a kill, a writer applied the old journal to the new file | The same | SQLite takes a link that leads nowhere for no journal | A journal is swapped too, for a link to the workshop |
+| A user removed the stopper after a kill, and the kept log's rows were in no database | A model testing the swap | The old file stayed stopped until the peer ran, and the log then went aside alone | The heir puts the log back at once. Failing that, it goes aside with a copy of its file, if that has not been written |
+| With the state lost, or another `--out` in between, the log went aside with the new file | The same, and its fixer | Whatever had the staged name passed for the old file | The log's copy bears the date of its file |
+| With the state lost, a later version or a withdrawal waited for good | A model testing the store | Only the kept log's own version looked for it | Each switch first ends the forgotten ones |
+
+**Tests.** `tests/system/test_lone_logs.py`. Each row has a case that failed before.
+
+**Cost.** A connection also gets an error during such a switch on exFAT, and with a journal. On exFAT the name is then missing for one more sync.
+
+**Not taken.** A copy of the database before each swap. It would be made while programs wait, after any death of a program, and a full disk would leave the gap as it is.
+Taking the old file away first, on every drive: a program would make an empty database under the free name.
+
+**Still open.** Peer and heir both end between the swap and the exchange, the user removes the stopper, and a program then writes the file itself. The pages that the log
+builds on are gone by then. `test_open_switch.py` shows it. And where the state is lost, the new file may still get a copy of the log, in a folder named `with-later-log`.

@@ -114,7 +114,7 @@ class FileSystem;
 // See File::appoint_heir. It is dismissed when this is destroyed.
 class Heir {
  public:
-  using Will = std::function<void(FileSystem&, std::size_t file)>;
+  using Will = std::function<void(FileSystem&)>;
   virtual ~Heir() = default;
 };
 
@@ -170,8 +170,8 @@ class File {
   // that long instead, and has a writer if one comes or goes.
   virtual std::unique_ptr<Barrier> bar_writers(std::span<File* const> files, Duration patience) = 0;
   // For `files`, of which this is one, and at each of which a barrier holds for as long as the heir lasts. If this
-  // process is killed, their programs go on waiting until `will` has been called for each file that has one. It may use
-  // only these files and the file system that it is given. Null if there can be no heir.
+  // process is killed, their programs go on waiting until `will` has been called, at once and after kOpenGrace. It may
+  // use only these files, their barriers and the file system that it is given. Null if there can be no heir.
   virtual std::unique_ptr<Heir> appoint_heir(std::span<File* const> /*files*/, const Heir::Will& /*will*/) {
     return nullptr;
   }

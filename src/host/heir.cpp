@@ -1,6 +1,5 @@
 #include "host/heir.hpp"
 
-#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -47,7 +46,7 @@ void outlive(pid_t parent, std::span<const int> kept) {
 
 }  // namespace
 
-std::unique_ptr<disk::Heir> appoint_heir(const std::vector<int>& leases, const std::function<void(std::size_t)>& will) {
+std::unique_ptr<disk::Heir> appoint_heir(const std::vector<int>& leases, const std::function<void()>& will) {
   std::vector<int> kept = leases;
   std::ranges::sort(kept);
   const pid_t parent = ::getpid(), child = ::fork();
@@ -55,9 +54,7 @@ std::unique_ptr<disk::Heir> appoint_heir(const std::vector<int>& leases, const s
   outlive(parent, kept);
   for (const Duration pause : {Duration{}, disk::kOpenGrace}) {
     std::this_thread::sleep_for(pause);
-    for (std::size_t file = 0; file < leases.size(); ++file) {
-      if (::fcntl(leases[file], F_GETLEASE) == F_UNLCK) will(file);
-    }
+    will();
   }
   ::_exit(0);
 }

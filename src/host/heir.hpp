@@ -9,6 +9,6 @@
 namespace kestrel::host {
 
 // As disk::File::appoint_heir. `will` runs in a copy of this process that has no other thread or descriptor.
-std::unique_ptr<disk::Heir> appoint_heir(const std::vector<int>& leases, const std::function<void(std::size_t)>& will);
+std::unique_ptr<disk::Heir> appoint_heir(const std::vector<int>& leases, const std::function<void()>& will);
 
 }  // namespace kestrel::host

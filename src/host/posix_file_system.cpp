@@ -150,7 +150,7 @@ class PosixFile final : public disk::File {
   }
   std::unique_ptr<disk::Heir> appoint_heir(std::span<File* const> files, const disk::Heir::Will& will) override {
     PosixFileSystem unshared;  // no other thread can have locked it
-    return host::appoint_heir(descriptors_of(files), [&](std::size_t file) { will(unshared, file); });
+    return host::appoint_heir(descriptors_of(files), [&] { will(unshared); });
   }
 
   void expose_mapped_writes(std::uint64_t offset, std::uint64_t size) override {

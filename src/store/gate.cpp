@@ -221,7 +221,8 @@ Status Gate::move_guarded(const Move& move) {
     Guard behind = KESTREL_TRY(Guard::raise(disk_, batch_of(old_ones), tries == 1 ? 2 * kGrace : kQuiet));
     KESTREL_TRY(judge(behind));
     note_logs(old_ones);
-    behind.insure(ahead, [&](const Database& next) { return predecessor_of(next); });
+    const auto path_of = [&](const Database& next) { return predecessor_of(next); };
+    behind.insure(ahead, path_of, logged_, move.mend);
     KESTREL_TRY(stop_unbarred(old_ones, behind));
     if (move.prepare) KESTREL_TRY(move.prepare());
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);

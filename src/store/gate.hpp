@@ -20,6 +20,7 @@ class Gate {
     // Optional: what must follow before a program opens the new databases. It is told whether that is still so.
     std::function<void(bool barred)> finish;
     std::function<Status()> prepare;  // optional: what comes before each `there`, and need not be undone
+    disk::Heir::Will mend;  // optional: what the heir does, if this process is killed at any point of the move
   };
 
   // `arriving` is a free name in the workshop, or that of the tree which is to take the name `top`.

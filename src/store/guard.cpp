@@ -89,20 +89,35 @@ const Database* Guard::reader_to_come(const std::set<std::string>& paths, Durati
   return nullptr;
 }
 
-void Guard::insure(const Guard& other, const std::function<std::string(const Database&)>& path_of) {
+void Guard::insure(const Guard& other, const std::function<std::string(const Database&)>& path_of,
+                   const std::set<std::string>& logged, const disk::Heir::Will& first) {
+  struct Lease {
+    disk::Barrier* barrier;
+    std::size_t at;
+    std::string path;
+    bool logged;
+  };
   std::vector<disk::File*> files;
-  std::vector<std::string> paths;
+  std::vector<Lease> leases;
   for (const Guard* guard : std::array<const Guard*, 2>{this, &other}) {
     for (std::size_t at = 0; at < guard->barred_.size(); ++at) {
       if (!guard->barrier_->holds(at)) continue;
+      const Database& database = guard->barred_[at];
       files.push_back(guard->files_[at].get());
-      paths.push_back(guard == this ? barred_[at].path : path_of(guard->barred_[at]));
+      leases.push_back({guard->barrier_.get(), at, guard == this ? database.path : path_of(database),
+                        logged.contains(database.path)});
     }
   }
   if (files.empty()) return;
-  heir_ = files.front()->appoint_heir(files, [&](disk::FileSystem& disk, std::size_t at) {
-    const Result<disk::Stat> found = files[at]->stat(), named = disk.stat(paths[at]);
-    if (!found || !named || found->inode != named->inode) std::ignore = force_stoppers(disk, paths[at]);
+  heir_ = files.front()->appoint_heir(files, [&](disk::FileSystem& disk) {
+    if (first) first(disk);
+    for (std::size_t file = 0; file < files.size(); ++file) {
+      const Lease& lease = leases[file];
+      const Result<disk::Stat> found = files[file]->stat(), named = disk.stat(lease.path);
+      if (found && named && found->inode == named->inode) continue;
+      if (lease.barrier->challenged(lease.at) || (lease.logged && !lease.barrier->with_new_readers({lease.at}).empty()))
+        std::ignore = force_stoppers(disk, lease.path);
+    }
   });
 }
 

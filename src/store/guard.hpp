@@ -23,8 +23,10 @@ class Guard {
   const Database* reader_to_come(const std::set<std::string>& paths, Duration time);
 
   // If this process is killed while this guard stands, a program that waits here or at `other` gets stoppers, unless
-  // the path that it used still means its file. `path_of` gives that path for a database of the other guard.
-  void insure(const Guard& other, const std::function<std::string(const Database&)>& path_of);
+  // the path that it used still means its file. So does one that has yet to read a database of `logged`. `path_of`
+  // gives that path for a database of the other guard. `first` is optional, and is done before.
+  void insure(const Guard& other, const std::function<std::string(const Database&)>& path_of,
+              const std::set<std::string>& logged, const disk::Heir::Will& first);
 
   void keep_up(Duration time);
   // Lets the waiting programs through.

@@ -6,6 +6,7 @@
 #include "store/likeness.hpp"
 #include "store/past.hpp"
 #include "store/paths.hpp"
+#include "store/stoppers.hpp"
 #include "store/switch_check.hpp"
 
 namespace kestrel::store {
@@ -374,7 +375,7 @@ Status History::sweep(const Ledger& newest) {
     if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
     // For a moment after an exchange, the replaced tree has the staged one's name.
     const bool has_staged_name = entry.name.find('.', name.size()) == std::string::npos;
-    if (!has_staged_name && !path.ends_with(paths::kLeavingSuffix) && !path.ends_with(paths::kKeptLogSuffix)) {
+    if (!has_staged_name && !path.ends_with(paths::kLeavingSuffix) && !is_kept_log(path)) {
       // The last move that such a memo or mark was for may not be durable yet.
       if (path.ends_with(paths::kAsideMemoSuffix) || path.ends_with(paths::kSwitchingSuffix)) {
         KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));

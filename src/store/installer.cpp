@@ -38,17 +38,20 @@ Status pass_without_hook(const Context& context, const bundle::SignedHead& head,
   return passed;
 }
 
-// `damaged` says that the tree at `from` is a damaged copy of `successor` itself.
-Status retire(const Context& context, const std::string& from, const bundle::SignedHead& successor, bool damaged) {
+// `damaged` says that the tree at `from` is a damaged copy of `successor` itself. `staged` is the staged name in the
+// switch that replaced it.
+Status retire(const Context& context, const std::string& from, const std::string& staged,
+              const bundle::SignedHead& successor, bool damaged) {
   const auto found = context.disk.stat(from);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   close_workshop(context);
+  if (found->kind == disk::Kind::file && from == staged) KESTREL_TRY(admit_by_date(context, successor, staged));
   const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged));
   for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
     KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
   }
   const bool barred = from == paths::installed(context.config.out, successor);
-  if (found->kind == disk::Kind::file) KESTREL_TRY(hand_over_logs(context, successor, to, barred));
+  if (found->kind == disk::Kind::file) KESTREL_TRY(hand_over_logs(context, successor, staged, to, barred));
   KESTREL_TRY(move_tree(context.disk, from, to));
   return context.disk.sync_folder(paths::workshop(context.config.out));
 }
@@ -59,9 +62,23 @@ bool repairs(const Ledger& ledger) { return ledger.repair == Repair::staging; }
 Status bring_back(const Context& context, const Ledger& ledger) {
   const std::string leaving = paths::leaving(context.config.out, ledger.head);
   if (!KESTREL_TRY(exists(context.disk, leaving))) return {};
-  Status back = move_tree(context.disk, leaving, paths::installed(context.config.out, ledger.head));
+  const std::string staged = paths::staged(context.config.out, ledger.head);
+  const std::string path = paths::installed(context.config.out, ledger.head);
+  if (!KESTREL_TRY(exists(context.disk, path))) KESTREL_TRY(put_log_back(context.disk, staged, path));
+  Status back = move_tree(context.disk, leaving, path);
   if (back || back.error().kind != Error::Kind::exists) return back;
-  return retire(context, leaving, ledger.head, repairs(ledger));
+  return retire(context, leaving, staged, ledger.head, repairs(ledger));
+}
+
+// A kept log holds OUT/NAME, even if the records of its switch have been lost. `own` is a staged name to leave alone.
+Status end_forgotten_switches(const Context& context, const bundle::SignedHead& head, const std::string& own = "") {
+  for (const std::string& staged : KESTREL_TRY(list_kept_logs(context, head->name))) {
+    if (staged == own) continue;
+    KESTREL_TRY(retire(context, staged + std::string(paths::kLeavingSuffix), staged, head, false));
+    KESTREL_TRY(retire(context, staged, staged, head, false));
+    KESTREL_TRY(admit_to_log(context, head, staged));
+  }
+  return {};
 }
 
 }  // namespace
@@ -77,7 +94,9 @@ Installer::Installer(const Context& context, Account& account, Location& locatio
 
 Status Installer::approach() {
   KESTREL_TRY(bring_back(context_, account_.ledger()));
-  KESTREL_TRY(admit_to_log(context_, account_.ledger().head));
+  const std::string staged = paths::staged(context_.config.out, account_.ledger().head);
+  KESTREL_TRY(admit_to_log(context_, account_.ledger().head, staged));
+  KESTREL_TRY(end_forgotten_switches(context_, account_.ledger().head, staged));
   KESTREL_TRY(check_no_hook(context_, account_.ledger().head));
   return gate_.approach();
 }
@@ -100,6 +119,7 @@ Status Installer::move_in() {
 
   // This file system cannot exchange. The name is missing for a moment, and never a mix of both.
   Status moved = move_tree(context_.disk, ledger.path, paths::leaving(context_.config.out, ledger.head));
+  if (moved) keep_from_log_meanwhile(context_.disk, paths::staged(context_.config.out, ledger.head), ledger.path);
   if (moved) moved = context_.disk.sync_folder(context_.config.out);
   if (moved && context_.disk.stat(ledger.path)) {
     moved = failure(Error::Kind::busy, "a program has just made {} anew", bundle::shown(ledger.path));
@@ -133,6 +153,7 @@ Status Installer::install() {
   const auto found = context_.disk.stat(ledger.path);
   if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
   const bool lone_file = found && found->kind == disk::Kind::file;
+  const std::string staged = paths::staged(context_.config.out, ledger.head);
   const auto prepare = [&] {
     if (lone_file) return save_log(context_, ledger.head);
     const bool brings_file = context_.disk.stat(location_.top).value_or(disk::Stat{}).kind == disk::Kind::file;
@@ -149,20 +170,25 @@ Status Installer::install() {
     if (!lone_file) return {};
     close_workshop(context_);
     const std::string to = KESTREL_TRY(next_replaced_path(context_, ledger.head, repairs(ledger)));
-    return hand_over_logs(context_, ledger.head, to, barred);
+    return hand_over_logs(context_, ledger.head, staged, to, barred);
   };
   const auto there = [&] {
-    if (lone_file) keep_from_log(context_, ledger.head);
+    if (lone_file) keep_from_log(context_.disk, staged, ledger.path);
     Status moved = move_in();
-    if (lone_file && !moved) std::ignore = admit_to_log(context_, ledger.head);
+    if (lone_file && !moved) std::ignore = admit_to_log(context_, ledger.head, staged);
     return moved;
   };
   const auto back = [&] {
     Status moved = move_out();
-    if (lone_file && moved) std::ignore = admit_to_log(context_, ledger.head);
+    if (lone_file && moved) std::ignore = admit_to_log(context_, ledger.head, staged);
     return moved;
   };
-  const Gate::Move in{there, back, keep, [&](bool barred) { std::ignore = finish(barred); }, prepare};
+  // Whoever found the old file stopped would be tempted to remove the stopper.
+  const auto mend = [&](disk::FileSystem& disk) {
+    const auto named = disk.stat(ledger.path);
+    if (lone_file && named && named->inode == found->inode) std::ignore = put_log_back(disk, staged, ledger.path);
+  };
+  const Gate::Move in{there, back, keep, [&](bool barred) { std::ignore = finish(barred); }, prepare, mend};
   Status switched = pass_without_hook(context_, ledger.head, &location_, gate_, in);
   if (location_.top == ledger.path) account_.set_place(Place::installed, location_.top);
   return switched;
@@ -203,16 +229,16 @@ Status settle_switch(const Context& context, const Ledger& ledger) {
   if (ledger.place != Place::installed) {
     KESTREL_TRY(bring_back(context, ledger));
     if (!marked || (ledger.switching && ledger.path == paths::installed(out, ledger.head)))
-      return admit_to_log(context, ledger.head);
+      return admit_to_log(context, ledger.head, staged);
     // This ledger knows nothing of the switch: it is about another folder, or the records have been lost or set back.
-    KESTREL_TRY(retire(context, staged, ledger.head, repairs(ledger)));
+    KESTREL_TRY(retire(context, staged, staged, ledger.head, repairs(ledger)));
   } else if (ledger.repair == Repair::linking && !marked) {
     KESTREL_TRY(disk::remove_tree(disk, staged));
     return disk.sync_folder(paths::workshop(out));
   } else if (KESTREL_TRY(exists(disk, staged)) || KESTREL_TRY(exists(disk, leaving))) {
     KESTREL_TRY(disk.sync_folder(out));
-    KESTREL_TRY(retire(context, staged, ledger.head, repairs(ledger)));
-    KESTREL_TRY(retire(context, leaving, ledger.head, repairs(ledger)));
+    KESTREL_TRY(retire(context, staged, staged, ledger.head, repairs(ledger)));
+    KESTREL_TRY(retire(context, leaving, staged, ledger.head, repairs(ledger)));
   }
   return unmark_switch(context, ledger.head);
 }
@@ -236,6 +262,7 @@ Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& 
 Status uninstall(const Context& context, const bundle::SignedHead& successor) {
   const std::string top = paths::installed(context.config.out, successor);
   KESTREL_TRY(check_no_hook(context, successor));
+  KESTREL_TRY(end_forgotten_switches(context, successor));
   Gate gate = gate_for(context, successor);
   KESTREL_TRY(gate.approach());
   const auto back = [&]() -> Status {
@@ -244,7 +271,9 @@ Status uninstall(const Context& context, const bundle::SignedHead& successor) {
     KESTREL_TRY(move_tree(context.disk, trees.back().top, top));
     return move_companions(context.disk, trees.back().top, top);
   };
-  const Gate::Move away{[&] { return retire(context, top, successor, false); }, back, [] { return Status{}; }};
+  const Gate::Move away{
+      [&] { return retire(context, top, paths::staged(context.config.out, successor), successor, false); }, back,
+      [] { return Status{}; }};
   KESTREL_TRY(pass_without_hook(context, successor, nullptr, gate, away));
   return context.disk.sync_folder(context.config.out);
 }

@@ -30,21 +30,65 @@ Result<bool> same_bytes(disk::FileSystem& disk, const std::string& first, const 
 // A date proves less than a log's header: tar keeps whole seconds, and half of those look like the store's.
 bool is_signed(const disk::Stat& file) { return is_stamped(file) && !coarsely_dated(file); }
 
-std::string copy_path(const Context& context, const bundle::SignedHead& successor, std::string_view suffix) {
-  return fmt::format("{}{}{}", paths::staged(context.config.out, successor), paths::kSavedLogSuffix, suffix);
+constexpr std::array<std::string_view, 2> kLogSuffixes{"-wal", "-journal"};
+
+std::string copy_path(const std::string& staged, std::string_view suffix) {
+  return fmt::format("{}{}{}", staged, paths::kSavedLogSuffix, suffix);
 }
 
-std::string kept_path(const Context& context, const bundle::SignedHead& successor) {
-  return paths::staged(context.config.out, successor) + std::string(paths::kKeptLogSuffix);
+std::string kept_path(const std::string& staged, std::string_view suffix) {
+  return fmt::format("{}{}{}", staged, paths::kKeptLogSuffix, suffix);
+}
+
+// Whether there is a copy of this file's log, and nobody has written the file since that was made.
+bool fits_copy(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
+  return std::ranges::any_of(kLogSuffixes, [&](std::string_view suffix) {
+    const auto copy = disk.stat(copy_path(staged, suffix));
+    const auto file = copy ? disk.stat(path) : copy;
+    return file && file->kind == disk::Kind::file && file->modified_ns == copy->modified_ns;
+  });
+}
+
+Status drop_copy(disk::FileSystem& disk, const std::string& staged) {
+  for (const std::string_view suffix : kLogSuffixes) {
+    if (!KESTREL_TRY(exists(disk, copy_path(staged, suffix)))) continue;
+    KESTREL_TRY(disk.remove(copy_path(staged, suffix)));
+    KESTREL_TRY(disk.sync_folder(disk::parent_of(staged)));
+  }
+  return {};
 }
 
 // Gives the log that was swapped for a stopper to this database. The swap may have been cut short before it began.
-Status give_kept_log(const Context& context, const bundle::SignedHead& successor, const std::string& database) {
-  const std::string kept = kept_path(context, successor);
-  if (!KESTREL_TRY(exists(context.disk, kept))) return {};
-  KESTREL_TRY(is_stopper(context.disk, kept) ? context.disk.remove(kept)
-                                             : context.disk.rename(kept, database + "-wal"));
-  return context.disk.sync_folder(paths::workshop(context.config.out));
+Status give_kept_log(disk::FileSystem& disk, const std::string& staged, std::string_view suffix,
+                     const std::string& database) {
+  const std::string kept = kept_path(staged, suffix);
+  if (!KESTREL_TRY(exists(disk, kept))) return {};
+  KESTREL_TRY(is_stopper(disk, kept) ? disk.remove(kept) : disk.rename(kept, database + std::string(suffix)));
+  return disk.sync_folder(disk::parent_of(staged));
+}
+
+// Programs may have begun another log by now. So this one goes with a copy of its file, or by itself if that has been
+// written or removed.
+Status set_kept_log_aside(const Context& context, const bundle::SignedHead& successor, const std::string& staged,
+                          std::string_view suffix) {
+  disk::FileSystem& disk = context.disk;
+  const std::string path = paths::installed(context.config.out, successor), log = path + std::string(suffix);
+  if (is_stopper(disk, log)) KESTREL_TRY(remove_stopper(disk, log));
+  const std::string retired = KESTREL_TRY(next_replaced_path(context, successor, false));
+  if (fits_copy(disk, staged, path)) {
+    const std::string spare = staged + std::string(paths::kCopySuffix);
+    KESTREL_TRY(disk::remove_tree(disk, spare));
+    Status copied = copy_file(disk, path, spare);
+    if (copied && fits_copy(disk, staged, path)) {
+      KESTREL_TRY(disk.rename(spare, retired));
+      KESTREL_TRY(disk.sync_folder(disk::parent_of(staged)));
+      return give_kept_log(disk, staged, suffix, retired);
+    }
+    std::ignore = disk.remove(spare);
+    KESTREL_TRY(std::move(copied));
+  }
+  KESTREL_TRY(disk.rename(kept_path(staged, suffix), retired));
+  return disk.sync_folder(disk::parent_of(staged));
 }
 
 }  // namespace
@@ -61,39 +105,81 @@ Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::st
 
 Status save_log(const Context& context, const bundle::SignedHead& successor) {
   disk::FileSystem& disk = context.disk;
-  KESTREL_TRY(admit_to_log(context, successor));              // before its copy goes
-  for (const std::string_view suffix : kCompanionSuffixes) {  // of an earlier try
-    if (!KESTREL_TRY(exists(disk, copy_path(context, successor, suffix)))) continue;
-    KESTREL_TRY(disk.remove(copy_path(context, successor, suffix)));
-    KESTREL_TRY(disk.sync_folder(paths::workshop(context.config.out)));
-  }
+  const std::string staged = paths::staged(context.config.out, successor);
+  KESTREL_TRY(admit_to_log(context, successor, staged));
+  KESTREL_TRY(drop_copy(disk, staged));  // of an earlier try
   const std::string path = paths::installed(context.config.out, successor);
   const std::optional<std::string> log = KESTREL_TRY(own_log(disk, path));
   if (!log) return {};
   const auto original = KESTREL_TRY(disk.open(*log, disk::Access::read));
   const std::uint64_t size = KESTREL_TRY(original->stat()).size;
-  const auto fill = [&](disk::File& copy) { return copy_range(*original, copy, 0, size); };
-  return disk::replace_file(disk, copy_path(context, successor, log->substr(path.size())), fill,
-                            disk::Access::create_private);
+  const std::int64_t date = KESTREL_TRY(disk.stat(path)).modified_ns;
+  const auto fill = [&](disk::File& copy) {
+    Status copied = copy_range(*original, copy, 0, size);
+    if (copied) std::ignore = copy.set_modified(date);
+    return copied;
+  };
+  return disk::replace_file(disk, copy_path(staged, log->substr(path.size())), fill, disk::Access::create_private);
 }
 
-void keep_from_log(const Context& context, const bundle::SignedHead& successor) {
-  if (!context.disk.stat(copy_path(context, successor, "-wal"))) return;
-  const std::string path = paths::installed(context.config.out, successor);
-  std::ignore = swap_for_stopper(context.disk, path, kept_path(context, successor));
+void keep_from_log(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
+  for (const std::string_view suffix : kLogSuffixes) {
+    if (disk.stat(copy_path(staged, suffix)))
+      std::ignore = swap_for_stopper(disk, path + std::string(suffix), kept_path(staged, suffix));
+  }
 }
 
-Status admit_to_log(const Context& context, const bundle::SignedHead& successor) {
+void keep_from_log_meanwhile(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
+  for (const std::string_view suffix : kLogSuffixes) {
+    if (disk.stat(copy_path(staged, suffix)) && !exists(disk, kept_path(staged, suffix)).value_or(true))
+      std::ignore = move_for_stopper(disk, path + std::string(suffix), kept_path(staged, suffix));
+  }
+}
+
+Status put_log_back(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
+  for (const std::string_view suffix : kLogSuffixes) {
+    const std::string kept = kept_path(staged, suffix), log = path + std::string(suffix);
+    if (!KESTREL_TRY(exists(disk, kept))) continue;
+    if (!is_stopper(disk, kept)) {
+      if (!is_stopper(disk, log)) continue;
+      if (KESTREL_TRY(disk.stat(log)).kind == disk::Kind::folder) KESTREL_TRY(remove_stopper(disk, log));
+    }
+    KESTREL_TRY(give_kept_log(disk, staged, suffix, path));
+  }
+  return {};
+}
+
+Status admit_to_log(const Context& context, const bundle::SignedHead& successor, const std::string& staged) {
   disk::FileSystem& disk = context.disk;
-  const std::string path = paths::installed(context.config.out, successor), kept = kept_path(context, successor);
-  if (!KESTREL_TRY(exists(disk, kept))) return {};
-  if (is_stopper(disk, kept) || (KESTREL_TRY(exists(disk, path)) && is_stopper(disk, path + "-wal")))
-    return give_kept_log(context, successor, path);
-  // The file may have been written without it, or is gone. So it is set aside by itself.
-  if (is_stopper(disk, path + "-wal")) KESTREL_TRY(remove_stopper(disk, path + "-wal"));
-  const std::string retired = KESTREL_TRY(next_replaced_path(context, successor, false));
-  KESTREL_TRY(disk.rename(kept, retired));
-  return disk.sync_folder(paths::workshop(context.config.out));
+  const std::string path = paths::installed(context.config.out, successor);
+  for (const std::string_view suffix : kLogSuffixes) {
+    const std::string kept = kept_path(staged, suffix);
+    if (!KESTREL_TRY(exists(disk, kept))) continue;
+    if (is_stopper(disk, kept) || KESTREL_TRY(exists(disk, path))) KESTREL_TRY(put_log_back(disk, staged, path));
+    if (KESTREL_TRY(exists(disk, kept))) KESTREL_TRY(set_kept_log_aside(context, successor, staged, suffix));
+  }
+  return {};
+}
+
+Status admit_by_date(const Context& context, const bundle::SignedHead& successor, const std::string& staged) {
+  disk::FileSystem& disk = context.disk;
+  if (!fits_copy(disk, staged, paths::installed(context.config.out, successor)) || fits_copy(disk, staged, staged) ||
+      KESTREL_TRY(exists(disk, staged + std::string(paths::kLeavingSuffix))))
+    return {};
+  KESTREL_TRY(admit_to_log(context, successor, staged));
+  return drop_copy(disk, staged);
+}
+
+Result<std::vector<std::string>> list_kept_logs(const Context& context, const std::string& bundle_name) {
+  const std::string workshop = paths::workshop(context.config.out);
+  const auto entries = context.disk.list(workshop);
+  if (!entries && !means_absent(entries.error())) return tl::unexpected(entries.error());
+  std::vector<std::string> names;
+  for (const disk::Entry& entry : entries.value_or(std::vector<disk::Entry>{})) {
+    if (entry.name.starts_with(bundle_name + paths::kLabelMark) && is_kept_log(entry.name))
+      names.push_back(disk::join(workshop, entry.name.substr(0, entry.name.rfind('.'))));
+  }
+  return names;
 }
 
 Status clear_orphaned_log(const Context& context, const bundle::SignedHead& successor) {
@@ -103,23 +189,25 @@ Status clear_orphaned_log(const Context& context, const bundle::SignedHead& succ
   return move_companions(context.disk, path, KESTREL_TRY(next_replaced_path(context, successor, false)));
 }
 
-Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred) {
-  for (const std::string_view suffix : kCompanionSuffixes) {
-    const std::string copy = copy_path(context, successor, suffix);
-    if (!KESTREL_TRY(exists(context.disk, copy))) continue;
-    KESTREL_TRY(context.disk.rename(copy, to + std::string(suffix)));
-    KESTREL_TRY(context.disk.sync_folder(disk::parent_of(to)));
+Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& staged,
+                      const std::string& to, bool barred) {
+  disk::FileSystem& disk = context.disk;
+  for (const std::string_view suffix : kLogSuffixes) {
+    if (KESTREL_TRY(exists(disk, copy_path(staged, suffix)))) {
+      KESTREL_TRY(disk.rename(copy_path(staged, suffix), to + std::string(suffix)));
+      KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
+    }
+    KESTREL_TRY(give_kept_log(disk, staged, suffix, to));
   }
-  KESTREL_TRY(give_kept_log(context, successor, to));
   const std::string path = paths::installed(context.config.out, successor);
+  const std::optional<std::string> given = KESTREL_TRY(disk::unfolded_log(disk, to));
   // Earlier releases made neither a copy nor a mark.
-  const bool had_log = KESTREL_TRY(disk::unfolded_log(context.disk, to)) ||
-                       !KESTREL_TRY(exists(context.disk, paths::switching(context.config.out, successor)));
-  const bool stopped = had_log && is_stopper(context.disk, path + "-wal");
-  if (!barred && !stopped && (!had_log || !KESTREL_TRY(own_log(context.disk, path)) || has_writer(context.disk, path)))
-    return {};
-  KESTREL_TRY(move_companions(context.disk, path, to));
-  return barred && stopped ? remove_stopper(context.disk, path + "-wal") : Status{};
+  const bool had_log = given || !KESTREL_TRY(exists(disk, staged + std::string(paths::kSwitchingSuffix)));
+  const std::string log = path + (given ? given->substr(to.size()) : "-wal");
+  const bool stopped = had_log && is_stopper(disk, log);
+  if (!barred && !stopped && (!had_log || !KESTREL_TRY(own_log(disk, path)) || has_writer(disk, path))) return {};
+  KESTREL_TRY(move_companions(disk, path, to));
+  return barred && stopped ? remove_stopper(disk, log) : Status{};
 }
 
 Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {

@@ -9,19 +9,32 @@ namespace kestrel::store {
 // The log with content beside this file, unless that is another bundle or a text.
 Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path);
 
-// Before the switch to `successor`: keeps a copy of the installed file's log. After a crash, a program that opened the
-// new file might use the log itself up.
+// Before the switch to `successor`: keeps a copy of the installed file's log, with that file's date. After a crash, a
+// program that opened the new file might use the log itself up.
 Status save_log(const Context& context, const bundle::SignedHead& successor);
-// Just before the switch, if that copy is of a write-ahead log: swaps the log for a stopper, where the disk allows. A
-// connection that opened it beside the new file would keep it, even after an error.
-void keep_from_log(const Context& context, const bundle::SignedHead& successor);
-// Durably undoes that, if the old file has the name after all.
-Status admit_to_log(const Context& context, const bundle::SignedHead& successor);
+
+// Below, `staged` is the staged name of the successor, by which the copy and the kept log go, and `path` is OUT/NAME.
+
+// Just before the switch, if there is such a copy: swaps the log for a stopper, where the disk allows. A connection
+// that opened it beside the new file would keep it, even after an error.
+void keep_from_log(disk::FileSystem& disk, const std::string& staged, const std::string& path);
+// Where that has failed: does the same in several steps, while no file has the name.
+void keep_from_log_meanwhile(disk::FileSystem& disk, const std::string& staged, const std::string& path);
+// Durably undoes either, unless somebody has removed the stopper. The old file must have the name, or be about to.
+Status put_log_back(disk::FileSystem& disk, const std::string& staged, const std::string& path);
+// Durably puts it back, or else sets it aside, if the switch has not been made.
+Status admit_to_log(const Context& context, const bundle::SignedHead& successor, const std::string& staged);
+// The records may be lost, or about another folder. So this does that if the dates show no switch, and drops the copy.
+Status admit_by_date(const Context& context, const bundle::SignedHead& successor, const std::string& staged);
+// The staged names of a bundle that have a kept log.
+Result<std::vector<std::string>> list_kept_logs(const Context& context, const std::string& bundle_name);
+
 // Before a file takes a name that is free: sets aside the log that a removed file has left there.
 Status clear_orphaned_log(const Context& context, const bundle::SignedHead& successor);
 // Gives the replaced file, which is about to be named `to`, that copy and its companions. `barred` says that no program
 // can have opened the new file yet. If one can, a log is taken for the old file's only if it is just like the copy.
-Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& to, bool barred);
+Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& staged,
+                      const std::string& to, bool barred);
 
 // Leaves them if `to` has another log already.
 Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to);

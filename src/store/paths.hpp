@@ -9,7 +9,7 @@ namespace kestrel::store::paths {
 constexpr char kLabelMark = '@';
 constexpr std::string_view kLeavingSuffix = ".leaving";
 constexpr std::string_view kSwitchingSuffix = ".switching";
-constexpr std::string_view kSavedLogSuffix = ".saved", kKeptLogSuffix = ".kept-wal";
+constexpr std::string_view kSavedLogSuffix = ".saved", kKeptLogSuffix = ".kept";
 constexpr std::string_view kBootMemoSuffix = ".boot";
 constexpr std::string_view kClosedMemoSuffix = ".closed";
 constexpr std::string_view kAsideMemoSuffix = ".aside";

@@ -106,6 +106,11 @@ bool Pruner::needs_stoppers(const std::string& relative) {
   return stat && looks_encrypted(disk_, path, stat->size) && has_newer_name(relative, *stat);
 }
 
+bool Pruner::has_stopped_reader(const std::string& path) {
+  const std::string old(principal_of(path));
+  return paths::within(old, tree_.top) && stops_reader(disk_, newer_.front().top + old.substr(tree_.top.size()), old);
+}
+
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   digests_[entry] = Proof::digest(stat);
   if (has_newer_name(index_.tree.path(entry), stat)) {
@@ -197,7 +202,7 @@ bool Pruner::is_in_newest(const bundle::Slice& slice) {
 Status Pruner::set_aside(const std::string& path) {
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  if (store::in_use(disk_, path)) {
+  if (store::in_use(disk_, path) || has_stopped_reader(path)) {
     wait_for(path);
     return {};
   }
@@ -282,10 +287,10 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
 
   // A program that still has the old files open may write at any time, and may have since they were checked.
   // On FUSE a writer shows only on the name that it opened.
-  const bool goes = !is_file ? disk_.read_link(path) == signed_entry.target
-                    : shared
-                        ? has_newer_name(relative, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
-                        : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path);
+  const bool goes =
+      !is_file ? disk_.read_link(path) == signed_entry.target
+      : shared ? has_newer_name(relative, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
+               : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path) && !has_stopped_reader(path);
   if (!goes) wait_for(path);
   const bool left_aside = !trouble_ || !in_use_.empty();
   if (!goes || (is_file && left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};

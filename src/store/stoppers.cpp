@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "disk/database_log.hpp"
 #include "store/dates.hpp"
+#include "store/guard.hpp"
 #include "store/in_use.hpp"
 #include "store/paths.hpp"
 
@@ -10,6 +12,8 @@ namespace kestrel::store {
 namespace {
 
 constexpr const char* kTarget = ".kestrel-stopper/log";
+// SQLite takes a link that leads nowhere for no journal, and reads on. One that leads to the workshop stops it.
+constexpr const char* kJournalTarget = ".kestrel/.";
 // Of a stopper that is a folder: its mark, which is also added to its name while it is made or removed, and its load.
 constexpr const char *kMark = ".kestrel-stopper", *kDisplaced = "displaced";
 
@@ -55,7 +59,8 @@ bool is_stopper(disk::FileSystem& disk, const std::string& path) {
   if (stopped_by(path) == name_for(path)) return false;
   const disk::Kind kind = disk.stat(path).value_or(disk::Stat{}).kind;
   if (kind == disk::Kind::folder) return path.ends_with(kMark) || disk.stat(disk::join(path, kMark)).has_value();
-  return kind == disk::Kind::link && disk.read_link(path).value_or("") == kTarget;
+  const std::string target = kind == disk::Kind::link ? disk.read_link(path).value_or("") : "";
+  return target == kTarget || target == kJournalTarget;
 }
 
 void place_stoppers(disk::FileSystem& disk, const std::string& database) {
@@ -76,11 +81,20 @@ Status add_stopper(disk::FileSystem& disk, const std::string& database) {
   return disk.make_link(path, kTarget) || disk.stat(path) ? Status{} : place_folder(disk, path);
 }
 
-Status swap_for_stopper(disk::FileSystem& disk, const std::string& database, const std::string& kept) {
-  KESTREL_TRY(disk.make_link(kept, kTarget));
-  Status swapped = disk.exchange(kept, database + "-wal");
+Status swap_for_stopper(disk::FileSystem& disk, const std::string& log, const std::string& kept) {
+  KESTREL_TRY(disk.make_link(kept, log.ends_with("-journal") ? kJournalTarget : kTarget));
+  Status swapped = disk.exchange(kept, log);
   if (!swapped) std::ignore = disk.remove(kept);
   return swapped;
+}
+
+Status move_for_stopper(disk::FileSystem& disk, const std::string& log, const std::string& kept) {
+  KESTREL_TRY(disk.rename(log, kept));
+  return place_folder(disk, log);
+}
+
+bool is_kept_log(std::string_view name) {
+  return principal_of(name) != name && principal_of(name).ends_with(paths::kKeptLogSuffix);
 }
 
 Status remove_stopper(disk::FileSystem& disk, const std::string& path) {
@@ -109,17 +123,24 @@ Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
   return stoppers.empty() ? Status{} : disk.sync_folder(disk::parent_of(database));
 }
 
+bool stops_reader(disk::FileSystem& disk, const std::string& database, const std::string& old) {
+  if (!is_stopper(disk, database + "-wal") || disk::journal_of(disk, old) != disk::Journal::write_ahead) return false;
+  auto guard = Guard::raise(disk, std::array{Database{old, true}});
+  return guard && guard->reader_to_come({old}, {}) != nullptr;
+}
+
 Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const std::string& database) {
   if (stoppers_of(disk, database).empty()) return true;
   const std::string workshop = paths::workshop(disk::parent_of(top)), prefix = disk::name_of(top) + paths::kLabelMark;
-  const auto is_written = [&](const disk::Entry& tree) {
-    if (tree.name.starts_with(prefix) && tree.name.ends_with(paths::kKeptLogSuffix)) return database == top;
+  const auto is_used = [&](const disk::Entry& tree) {
+    if (tree.name.starts_with(prefix) && is_kept_log(tree.name)) return database == top;
+    const std::string twin = disk::join(workshop, tree.name) + database.substr(top.size());
     // Even a reader has the log and its index open for writing.
     return tree.name.starts_with(prefix) && principal_of(tree.name) == tree.name &&
-           has_writer(disk, disk::join(workshop, tree.name) + database.substr(top.size()));
+           (has_writer(disk, twin) || stops_reader(disk, database, twin));
   };
   const auto trees = disk.list(workshop);
-  if (!trees || std::ranges::any_of(*trees, is_written)) return false;
+  if (!trees || std::ranges::any_of(*trees, is_used)) return false;
   KESTREL_TRY(remove_stoppers(disk, database));
   return true;
 }

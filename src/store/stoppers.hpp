@@ -18,14 +18,21 @@ void place_stoppers(disk::FileSystem& disk, const std::string& database);
 Status force_stoppers(disk::FileSystem& disk, const std::string& database);
 // Only for the write-ahead log, and only if its name is free. It touches no file, so a program may be writing.
 Status add_stopper(disk::FileSystem& disk, const std::string& database);
-// In one step, which needs links and an exchange: a stopper takes the place of that log, which gets the name `kept`.
-Status swap_for_stopper(disk::FileSystem& disk, const std::string& database, const std::string& kept);
+// For a bundle of one file: a stopper takes the place of its log, which gets the name `kept`. The first does that in
+// one step, which needs links and an exchange. For the second, the database must be out of its place.
+Status swap_for_stopper(disk::FileSystem& disk, const std::string& log, const std::string& kept);
+Status move_for_stopper(disk::FileSystem& disk, const std::string& log, const std::string& kept);
+// Whether a name in the workshop is such a `kept`.
+bool is_kept_log(std::string_view name);
 Status remove_stopper(disk::FileSystem& disk, const std::string& path);
 // Durably.
 Status remove_stoppers(disk::FileSystem& disk, const std::string& database);
 
+// Whether the stoppers of `database` are all that keeps a reader of `old`, which had that path, from the wrong log.
+bool stops_reader(disk::FileSystem& disk, const std::string& database, const std::string& old);
 // For a database at or beneath OUT/NAME, which is `top`. Removes its stoppers, unless a program can still write a file
-// that had its path, or its log has been swapped for one and is still kept. Returns whether it is now free of them.
+// that had its path or seek that file's log, or its own log has been swapped for one and is still kept. Returns whether
+// it is now free of them.
 Result<bool> lift_stoppers(disk::FileSystem& disk, const std::string& top, const std::string& database);
 
 }  // namespace kestrel::store

@@ -1,6 +1,8 @@
 """SQLite databases in a bundle, programs that write to them, and where their rows end up."""
 
+import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -90,6 +92,13 @@ def rows_under(folder):
                 if database.execute("pragma integrity_check").fetchall() == [("ok",)]:
                     rows |= {text for (text,) in database.execute("select text from note")}
     return rows
+
+
+def kill_children(peer):
+    """Among them is the heir, which would otherwise finish what a kill of the peer cuts short."""
+    for children in Path(f"/proc/{peer.process.pid}/task").glob("*/children"):
+        for child in children.read_text().split():
+            os.kill(int(child), signal.SIGKILL)
 
 
 @contextmanager

@@ -3,12 +3,12 @@
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 
 import pytest
-from databases import program, tampered
+from databases import Stayer, program, tampered
 from harness import wait_until
-from test_open_databases import Site
+from test_open_databases import HELD, Site
 
 WITHOUT_LOG = "open without its log"
 
@@ -55,6 +55,43 @@ def test_a_reader_that_connects_at_the_moment_of_the_switch_sees_one_version(fle
             site.wait_until_held(why=WITHOUT_LOG)
             assert version_in(reader) == 1
             assert_it_keeps_the_first_version(site, reader)
+
+
+@pytest.mark.parametrize("lone", [False, True])
+@pytest.mark.parametrize("edited", [False, True])
+def test_a_reader_that_comes_as_the_peer_switches_and_is_killed_reads_one_version(fleet, lone, edited):
+    site = Site(fleet, lone)
+    old = site.database.stat().st_ino
+    with program(site.database) as commit:
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "renameat2", "delay_enter=4s:delay_exit=100s", site.peer.out / "maps") as entered:
+            if edited:  # so that the old file is due to leave for _aside
+                commit("old")
+            commit.process.stdin.close()
+            entered("EXCHANGE")
+            reader = sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)
+            wait_until(lambda: site.database.stat().st_ino != old, "the exchange")
+            site.peer.process.kill()
+    site.peer.wait_for_exit()
+
+    def check_beside_a_writer():
+        with closing(Stayer(site.database, set())) as writer:
+            writer.wait_until_open()
+            writer.commit("new" * 3000)  # the file grows, so its first page goes to the log
+            with suppress(sqlite3.OperationalError):
+                assert version_in(reader) == 1
+
+    with closing(reader):
+        check_beside_a_writer()
+        site.start().wait_for_log(HELD)
+        check_beside_a_writer()
+        assert not site.peer.status()[0]["complete"]
+    site.peer.wait_for("complete", version=2)
+    with program(site.database) as commit:
+        commit("late")
+    site.update()
+    assert site.settled_rows() == {"late"} | ({"old"} if edited else set())
 
 
 @pytest.mark.parametrize("next_journal", ["delete", "wal"])

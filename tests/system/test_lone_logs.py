@@ -1,13 +1,17 @@
 """The log of a bundle of one file cannot move with it, yet is never read with another version nor given to one."""
 
+import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
-from databases import Stayer, program, rows_under, tampered
-from harness import wait_until, write_random
+from databases import Stayer, kill_children, program, rows_under, tampered
+from harness import kestrel, wait_until, write_random
+from mounted import mounted
 from test_database_readers import reader_of, version_in
-from test_open_databases import Site
+from test_open_databases import Site, version_of
 
 
 def commit_and_die(database, text):
@@ -54,7 +58,7 @@ def test_no_connection_gets_the_new_file_with_the_old_log_even_if_it_asks_again(
     assert rows_under(site.peer.out) == {"old", "new"}
 
 
-def kill_between_the_swap_and_the_exchange(site):
+def kill_between_the_swap_and_the_exchange(site, with_heir=True):
     with program(site.database) as commit:
         commit("old")
         site.update()
@@ -62,12 +66,141 @@ def kill_between_the_swap_and_the_exchange(site):
         with tampered(site.peer, "renameat2", "delay_enter=100s:when=1", site.database) as entered:
             commit.process.kill()
             entered()
+            if with_heir:
+                kill_children(site.peer)
             site.peer.process.kill()
     site.peer.wait_for_exit()
 
 
 def is_kept_aside(site, content):
     return any(path.is_file() and path.read_bytes() == content for path in site.peer.out.glob("_aside/*/*"))
+
+
+def test_a_peer_that_is_killed_before_the_exchange_leaves_the_old_file_with_its_log(fleet):
+    site = Site(fleet, lone=True)
+    kill_between_the_swap_and_the_exchange(site, with_heir=False)
+    with program(site.database) as commit:  # which waits until the heir has ended
+        assert not (site.peer.out / "maps-wal").is_symlink()
+        commit("new")
+    site.start()
+    assert site.settled_rows() == {"old", "new"}
+
+
+@pytest.mark.parametrize("other_log", [False, True])
+def test_a_log_whose_stopper_was_removed_is_set_aside_with_its_file(fleet, other_log):
+    site = Site(fleet, lone=True)
+    kill_between_the_swap_and_the_exchange(site)
+    (site.peer.out / "maps-wal").unlink()
+    if other_log:
+        commit_and_die(site.database, "new")
+    site.start()
+    assert site.settled_rows() == {"old"} | ({"new"} if other_log else set())
+
+
+def versions_with_logs(out):
+    """Of the files that were set aside with a log as their own. A folder named `with-later-log` holds only a guess."""
+    return [version_of(log.with_name("maps")) for log in out.glob("_aside/*/maps-wal")]
+
+
+@pytest.mark.parametrize("exchanged", [False, True])
+@pytest.mark.parametrize("then", ["nothing", "update", "withdrawal"])
+def test_a_kept_log_finds_its_file_though_the_state_folder_is_lost(fleet, exchanged, then):
+    site = Site(fleet, lone=True)
+    if exchanged:
+        with held_after_the_exchange(site, with_log=True):
+            site.peer.process.kill()
+        site.peer.wait_for_exit()
+    else:
+        kill_between_the_swap_and_the_exchange(site)
+    shutil.rmtree(site.peer.state)
+    if then == "update":
+        site.update()
+        site.source.wait_for("complete", version=3)
+    if then == "withdrawal":
+        kestrel("withdraw", "maps", "--key", fleet.key, *site.source.places[:6])
+    site.start()
+    if then != "withdrawal":
+        site.peer.wait_for("complete", version=site.version)
+    wait_until(lambda: list(site.peer.out.glob("_aside/*/maps-wal")))
+    site.peer.stop()
+    assert rows_under(site.peer.out) == {"old"}
+    assert versions_with_logs(site.peer.out) == [1]
+
+
+@pytest.mark.parametrize("with_heir", [False, True])
+def test_a_log_finds_its_file_though_the_peer_has_used_another_output_folder_meanwhile(fleet, with_heir):
+    site = Site(fleet, lone=True)
+    kill_between_the_swap_and_the_exchange(site, with_heir)
+    first, site.peer.out = site.peer.out, site.peer.folder / "other"
+    site.start().wait_for("complete", version=2)
+    site.peer.stop()
+    site.peer.out = first
+    site.start()
+    wait_until(lambda: versions_with_logs(first))
+    assert site.settled_rows() == {"old"}
+    assert versions_with_logs(first) == [1]
+
+
+def die_in_a_transaction(database):
+    half = "c.execute('pragma cache_size=1'); c.executemany('insert into note values(?)', [['x' * 999]] * 999)"
+    script = f"import os, sqlite3, sys; c = sqlite3.connect(sys.argv[1]); {half}; os._exit(0)"
+    subprocess.run([sys.executable, "-c", script, database], check=True)
+
+
+@pytest.mark.parametrize("exchanged", [False, True])
+def test_a_writer_applies_the_old_journal_to_the_old_file_alone(fleet, exchanged):
+    site = Site(fleet, lone=True, journal="delete")
+    old = site.database.stat().st_ino
+    with program(site.database) as idle:
+        idle("old")
+        site.update()
+        site.wait_until_held()
+        die_in_a_transaction(site.database)
+        delay = "delay_exit" if exchanged else "delay_enter"
+        with tampered(site.peer, "renameat2", f"{delay}=100s:when=1", site.database) as entered:
+            idle.process.kill()
+            wait_until(lambda: site.database.stat().st_ino != old) if exchanged else entered()
+            kill_children(site.peer)
+            site.peer.process.kill()
+    site.peer.wait_for_exit()
+    before = site.database.read_bytes()
+    with closing(sqlite3.connect(site.database)) as writer, pytest.raises(sqlite3.OperationalError):
+        writer.execute("select * from note")
+    assert site.database.read_bytes() == before
+    site.start()
+    assert site.settled_rows() == {"old"}
+    assert site.database.read_bytes() == site.signed.read_bytes()
+    assert [path.name for path in site.peer.out.glob("maps*")] == ["maps"]
+
+
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+@pytest.mark.parametrize("moment", ["old file has left", "log has left", "new file has come"])
+def test_on_exfat_the_new_file_never_lies_beside_the_old_log(fleet, journal, moment):
+    peer = fleet.machine()
+    with mounted("exfat", peer.out):
+        site = Site(fleet, lone=True, journal=journal, peer=peer)
+        log = peer.out / ("maps-wal" if journal == "wal" else "maps-journal")
+        with program(site.database) as commit:
+            commit("old")
+            site.update()
+            site.wait_until_held()
+            if journal == "delete":
+                die_in_a_transaction(site.database)
+            reached = {
+                "old file has left": lambda: not site.database.exists(),
+                "log has left": lambda: not log.is_file(),
+                "new file has come": lambda: version_of(site.database) == 2,
+            }
+            with tampered(peer, "rename,renameat", "delay_exit=1s"):
+                commit.process.kill()
+                wait_until(reached[moment])
+                peer.process.kill()
+        peer.wait_for_exit()
+        assert not (version_of(site.database) == 2 and log.is_file())
+        site.start()
+        assert site.settled_rows() == {"old"}
+        assert site.database.read_bytes() == site.signed.read_bytes()
+        assert not log.exists()
 
 
 def test_a_log_is_not_put_back_over_what_was_written_without_it(fleet):

@@ -11,7 +11,7 @@ from contextlib import closing, nullcontext, suppress
 
 import pytest
 from databases import make_database, program, rows_under, tampered
-from harness import events_in, expect, kestrel, known_bug, snapshot, wait_until, write_random
+from harness import events_in, kestrel, snapshot, wait_until, write_random
 from mounted import BLIND, WITHOUT_LEASES, mounted
 
 SWITCHES = int(os.environ.get("KESTREL_SWITCHES", "15"))
@@ -162,24 +162,6 @@ def test_a_reader_and_a_writer_of_another_file_hold_nothing_up(fleet):
         reader.execute("select * from note").fetchall()
         site.update()
         site.peer.wait_for("complete", version=2)
-
-
-@known_bug(
-    "a reader that comes just before the switch is left with the new file's log if the peer is killed just after"
-)
-def test_a_reader_that_comes_as_the_peer_switches_and_is_killed_reads_one_version(fleet):
-    site = Site(fleet)
-    old = site.database.stat().st_ino
-    with tampered(site.peer, "renameat2", "delay_enter=4s:delay_exit=4s", site.peer.out / "maps") as entered:
-        site.update()
-        entered("EXCHANGE")
-        reader = sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)
-        wait_until(lambda: site.database.stat().st_ino != old, "the exchange")
-        site.peer.kill()
-    with closing(reader), closing(sqlite3.connect(site.database, isolation_level=None)) as writer:
-        writer.execute("create table later(text)")
-        (version,) = reader.execute("pragma user_version").fetchone()
-    expect(version == 1, "the file of version 1 is read with the log of version 2")
 
 
 def ran_apart(request, tmp_path):

@@ -3,13 +3,14 @@
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, suppress
+from contextlib import closing
 
-from databases import program, tampered
+from databases import kill_children, program, tampered
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
 from test_database_readers import WITHOUT_LOG, reader_of, version_in
 from test_hidden_writers import another_users_old_file
+from test_lone_logs import kill_between_the_swap_and_the_exchange
 from test_open_databases import HELD, Site
 from test_two_programs import has_log, killed_in_the_exchange
 
@@ -22,52 +23,34 @@ def test_a_program_that_waits_at_the_switch_begins_no_log_though_the_peer_and_it
         expect(not (rows and has_log(site.database)), "the old file's log lies beside the new one")
 
 
-@known_bug("on a drive with no links, a bundle of one database has the old version's log for a moment of its update")
-def test_a_lone_database_on_exfat_is_never_read_with_the_old_log(fleet):
-    peer = fleet.machine()
-    with mounted("exfat", peer.out):
-        site = Site(fleet, lone=True, peer=peer)
-        with program(site.database) as commit:
-            commit("old")
-            site.update()
-            site.wait_until_held()
-            with tampered(peer, "rename,renameat", "delay_enter=100s", peer.out / "maps-wal") as entered:
-                commit.process.kill()
-                entered("maps-wal")
-                with reader_of(site.database) as reader:
-                    sound = is_shut_out_or_reads_no_note(reader)
-        peer.stop()
-    expect(sound, "it reads the new file with the old log")
-
-
-@known_bug(
-    "after a kill in its update, a bundle of one database has the journal that a dead program left for the old one"
-)
-def test_a_writer_does_not_apply_the_old_journal_to_a_new_lone_database(fleet):
-    site = Site(fleet, lone=True, journal="delete")
+@known_bug("a kill of all the peer's processes after the exchange leaves a late reader with the new file's log")
+def test_a_reader_that_comes_at_the_switch_reads_one_version_though_the_peer_and_its_heir_are_killed(fleet):
+    site = Site(fleet)
     old = site.database.stat().st_ino
-    half = "c.execute('pragma cache_size=1'); c.executemany('insert into note values(?)', [['x' * 999]] * 999)"
-    script = f"import os, sqlite3, sys; c = sqlite3.connect(sys.argv[1]); {half}; os._exit(0)"
-    with program(site.database) as idle:
+    with tampered(site.peer, "renameat2", "delay_enter=4s:delay_exit=100s", site.peer.out / "maps") as entered:
         site.update()
-        site.wait_until_held()
-        subprocess.run([sys.executable, "-c", script, site.database], check=True)
-        with tampered(site.peer, "renameat2", "delay_exit=100s:when=1", site.database):
-            idle.process.kill()
-            wait_until(lambda: site.database.stat().st_ino != old)
-            site.peer.process.kill()
+        entered("EXCHANGE")
+        reader = sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)
+        wait_until(lambda: site.database.stat().st_ino != old, "the exchange")
+        kill_children(site.peer)
+        site.peer.process.kill()
     site.peer.wait_for_exit()
-    assert site.database.read_bytes() == site.signed.read_bytes()
-    with closing(sqlite3.connect(site.database)) as writer, suppress(sqlite3.Error):
-        writer.execute("select * from note")
-    expect(site.database.read_bytes() == site.signed.read_bytes(), "it has put the old file's pages into the new one")
+    with closing(reader), program(site.database) as commit:
+        commit("new" * 3000)
+        version = version_in(reader)
+    expect(version == 1, "the file of version 1 is read with the log of version 2")
 
 
-def is_shut_out_or_reads_no_note(connection):
-    try:
-        return not connection.execute("select * from note").fetchall()
-    except sqlite3.DatabaseError as error:
-        return isinstance(error, sqlite3.OperationalError)
+@known_bug("a log that was swapped for a stopper fits no file once the old one has been written without it")
+def test_a_lone_database_keeps_its_rows_though_it_is_written_without_its_stopped_log(fleet):
+    site = Site(fleet, lone=True)
+    kill_between_the_swap_and_the_exchange(site)
+    (site.peer.out / "maps-wal").unlink()
+    with program(site.database) as commit:
+        commit("new")
+    site.start().wait_for("complete", version=2)
+    wait_until(lambda: not list(site.peer.out.glob(".kestrel/*.kept-wal")))
+    expect(site.settled_rows() == {"old", "new"}, "the rows of the kept log are in no database")
 
 
 @known_bug("the peer does not know of a program whose database was moved away before it held anything up")

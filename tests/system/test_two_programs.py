@@ -2,13 +2,12 @@
 
 import os
 import re
-import signal
 import subprocess
 from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import pytest
-from databases import Stayer, make_database, rows_under, tampered
+from databases import Stayer, kill_children, make_database, rows_under, tampered
 from harness import KESTREL, kestrel, snapshot, wait_until
 from mounted import WITHOUT_LEASES, mounted
 from test_open_databases import Site, ran_apart
@@ -131,9 +130,8 @@ def killed_in_the_exchange(site, rows, companions=(), with_children=False):
         first = Stayer(site.database, rows)
         wait_until(lambda: waits_at_a_lease(first.process))
         wait_until(lambda: site.database.stat().st_ino != old)
-        for children in Path(f"/proc/{site.peer.process.pid}/task").glob("*/children") if with_children else ():
-            for child in children.read_text().split():
-                os.kill(int(child), signal.SIGKILL)
+        if with_children:
+            kill_children(site.peer)
         site.peer.process.kill()
     site.peer.wait_for_exit()
     first.wait_until_open()
