@@ -18,3 +18,7 @@ The third case of the test failed without this. `test_more_is_closed_than_was_wi
 **Cost.** In that case the owner must open again what others are to read. A disk that refuses even an empty file gets no mark.
 
 **Not taken.** Keeping the withdrawn tree until there is room would make a withdrawal wait. Room set aside for every entry is 60 MB for a million files.
+
+**A wish that was given up** stayed on record, as a model testing the store showed: a group whose access was taken back on a full disk got the
+next private version. Only the remaining wishes were appended. Now the differences are, with an empty wish for each that has ended.
+`test_a_group_that_lost_its_access_on_a_full_disk_does_not_get_it_back` failed before.

@@ -16,7 +16,9 @@
 
 | Lead | What it showed | Fix |
 |---|---|---|
-| A private bundle is moved to a FUSE drive that has modes | All its progress was discarded, as "damaged or missing" | It is followed if its top and the peer's lock are as closed as the peer left them |
+| A private bundle is moved to a FUSE drive that has modes | All its progress was discarded, as "damaged or missing" | Every move is followed. The refusal now comes where an installed copy is taken up |
+| An exFAT drive takes the very place of the folder, as a model testing the store showed | The private bundle counted as complete, and was open to all | The same. It is refused if the peer cannot close its own lock there |
+| The folder is renamed on its drive, and the drive is late, as that model showed too | The peer filled the bare mount point, and forgot the drive | Any folder beneath the recorded mount point waits for the drive |
 | A kill in a switch, then a new `--out`, and the former folder may not be read | After a minute the version was left out. The peer went back to the one before, and `status` failed | The version counts as staged there, and its loss is announced |
 | A kill or an update while an edited, moved copy is being read again | No fault in 12 runs: both edits reached `_aside` each time | None |
 

@@ -143,6 +143,10 @@ Result<Time> Download::take_turns(Time now) {
 }
 
 Status Download::prepare() {
+  if (installed() && ledger_.head->is_private && lets_others_in(context_.disk, context_.config.out)) {
+    withdraw_completion();
+    return has_no_modes(ledger_.head, ledger_.path);
+  }
   KESTREL_TRY(installed() ? installer_.settle() : stager_.prepare());
   if (phase_ == Phase::preparing) phase_ = installed() ? Phase::verifying : Phase::staging;
   return {};

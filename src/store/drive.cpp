@@ -48,7 +48,11 @@ std::optional<DriveRecord> DriveRecord::find_missing(disk::FileSystem& disk, con
   std::optional<DriveRecord> record = read(disk, state);
   if (!record || mounted_at(disk, record->mount_point)) return std::nullopt;
   const bool dangling = given_out == record->given_out && !disk.resolve(given_out);
-  return out == record->out || dangling ? record : std::nullopt;
+  if (out == record->out || dangling) return record;
+  if (!paths::within(out, record->mount_point)) return std::nullopt;
+  const std::optional<DriveRecord> other = find(disk, given_out, out);
+  if (other && paths::within(other->mount_point, record->mount_point)) return std::nullopt;
+  return DriveRecord{given_out, out, record->mount_point};
 }
 
 Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record) {

@@ -24,7 +24,7 @@ struct DriveRecord {
   static std::optional<DriveRecord> parse(ByteView body);
   // Of the drive that has `out` now. Nothing if that is the system's own disk.
   static std::optional<DriveRecord> find(disk::FileSystem& disk, const std::string& given_out, const std::string& out);
-  // Of the drive that had this output folder at the last start, if it is not mounted now.
+  // Of the drive that the last start used, if this output folder would lie on it and it is not mounted now.
   static std::optional<DriveRecord> find_missing(disk::FileSystem& disk, const std::string& state,
                                                  const std::string& given_out, const std::string& out);
   static std::optional<DriveRecord> read(disk::FileSystem& disk, const std::string& state);

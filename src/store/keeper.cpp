@@ -5,6 +5,7 @@
 #include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
+#include "store/wishes.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -128,7 +129,16 @@ Time Keeper::step(Time now) {
   // The head that forbids a version must be on record before that version's files go.
   const bool recorded = saved_ || problem_ || version_->ledger().place == Place::published;
   const Time evict_at = head()->withdrawn || !recorded ? kNever : evict(now);
-  return evict_at <= now ? now : std::min(evict_at, pursue(now));
+  return evict_at <= now ? now : std::min({evict_at, pursue(now), note_unwatched_wishes(now)});
+}
+
+// No survey goes over the installed tree while its version is blocked, or while a repair of it is staged.
+Time Keeper::note_unwatched_wishes(Time now) {
+  if (!download_ || !version_->ledger().in_out() || (!problem_ && !staging())) return kNever;
+  if (download_->install_unsynced()) return kNever;  // the old tree is to come back, and the record must still know it
+  if (now < note_wishes_at_) return note_wishes_at_;
+  std::ignore = Wishes(context_, head()->name).note(head()->is_private);
+  return note_wishes_at_ = now + download_->survey_pause();
 }
 
 Time Keeper::evict(Time now) {
@@ -305,6 +315,7 @@ Status Keeper::download() {
     if (ledger.place != Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
     KESTREL_TRY(history_.clear_staged_name(ledger));
     KESTREL_TRY(drop_unfinished());
+    note_former_wishes();
   }
   const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
   std::vector<bundle::LocalCopy> copies;
@@ -329,6 +340,14 @@ Status Keeper::download() {
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
   download_.emplace(feed_ ? feed_->context() : context_, *account_, location_, std::move(copies), std::move(earlier));
   return {};
+}
+
+// The owner may have closed files there while the peer was stopped. A move that has begun is past that.
+void Keeper::note_former_wishes() {
+  const Ledger& ledger = version_->ledger();
+  const bool moving = ledger.place == Place::staged && ledger.proven_ns != 0;
+  const Ledger* last = ledger.in_out() ? &ledger : moving ? nullptr : history_.installed_before(head());
+  if (last != nullptr) std::ignore = Wishes(context_, head()->name).note_former(last->path, last->head->is_private);
 }
 
 void Keeper::move_out_folder() {

@@ -77,6 +77,9 @@ class Keeper {
   std::optional<std::string> find_difference(const std::string& top, Place place);
   // The ledger is about another output folder than the peer's.
   void move_out_folder();
+  void note_former_wishes();
+  // Returns when to come back.
+  Time note_unwatched_wishes(Time now);
   void start_over();
   std::shared_ptr<Location> offer(const std::string& top, const std::string& origin = "");
   [[nodiscard]] Status check_way(bool installed) const;
@@ -114,7 +117,7 @@ class Keeper {
   std::shared_ptr<Location> location_;
   bool out_checked_ = false;
   bool copy_owed_ = false;  // OUT/NAME has been seen
-  Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo;
+  Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo, note_wishes_at_ = kLongAgo;
   std::string eviction_problem_;  // the last one told
 
   std::optional<Error> problem_;

@@ -32,6 +32,23 @@ std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int6
   return disk.stat(path).value_or(*found).changed_ns;
 }
 
+// A tree cannot tell, since its owner may have opened it. The peer's lock can.
+bool lets_others_in(disk::FileSystem& disk, const std::string& out) {
+  if (!disk.may_lack_modes(out)) return false;
+  const std::string path = paths::lock(paths::workshop(out));
+  const auto is_open = [&] { return (disk.stat(path).value_or(disk::Stat{}).mode & 0077) != 0; };
+  if (!is_open()) return false;
+  if (const auto lock = disk.open(path, disk::Access::read)) std::ignore = (*lock)->set_mode(0600);
+  return is_open();
+}
+
+Status has_no_modes(const bundle::SignedHead& head, const std::string& path) {
+  return failure(Error::Kind::bad_input,
+                 "{} is private, and the file system of {} has no modes to keep other users out: use an output "
+                 "folder on another file system",
+                 head->name, bundle::shown(path));
+}
+
 void close_workshop(const Context& context) {
   const std::string workshop = paths::workshop(context.config.out);
   const auto found = context.disk.stat(workshop);
@@ -194,12 +211,7 @@ Status Modes::apply(Wanted access, const std::string& path, disk::File* file) {
                    "use an output folder on another",
                    bundle::shown(path));
   }
-  if (head_->is_private) {
-    return failure(Error::Kind::bad_input,
-                   "{} is private, and the file system of {} has no modes to keep other users out: use an output "
-                   "folder on another file system",
-                   head_->name, bundle::shown(path));
-  }
+  if (head_->is_private) return has_no_modes(head_, path);
   modes_work_ = false;
   return {};
 }

@@ -17,6 +17,10 @@ bool mode_passes(disk::FileSystem& disk, const std::string& out, const bundle::E
 // the last call returned.
 std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int64_t tried_ns);
 
+// Whether the file system of that output folder has no modes to keep others out. A tree may have been moved there.
+bool lets_others_in(disk::FileSystem& disk, const std::string& out);
+Status has_no_modes(const bundle::SignedHead& head, const std::string& path);
+
 // Keeps other users away from staged and replaced trees, whose modes do not follow a chmod of the installed one. A
 // program or a container that has a replaced folder open needs no way through the workshop.
 void close_workshop(const Context& context);

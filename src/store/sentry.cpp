@@ -2,6 +2,8 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "store/paths.hpp"
+#include "store/wishes.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -42,7 +44,9 @@ Time Sentry::step(Time now) {
 Result<Time> Sentry::look(Time now) {
   Proof& proof = scrubber_.proof();
   if (now >= scrubber_.survey_at()) {
-    if (KESTREL_TRY(watcher_.step())) scrubber_.end_survey(now + watcher_.pause());
+    if (!KESTREL_TRY(watcher_.step())) return now;
+    scrubber_.end_survey(now + watcher_.pause());
+    note_wishes();
     return now;
   }
   if (!proof.has_suspects()) {
@@ -60,6 +64,13 @@ Result<Time> Sentry::look(Time now) {
   }
   right_.set(segment, !wrong_.contains(segment));
   return now;
+}
+
+// What is closed now may be removed before the switch.
+void Sentry::note_wishes() {
+  if (watcher_.touched_ns() == wishes_noted_ns_ || location_.top != paths::installed(context_.config.out, head_))
+    return;
+  if (Wishes(context_, head_->name).note(head_->is_private)) wishes_noted_ns_ = watcher_.touched_ns();
 }
 
 std::string Sentry::find_problem() const {

@@ -27,23 +27,10 @@ bool are_one_folder(disk::FileSystem& disk, const std::string& out, const std::s
   return first && second && first->device == second->device && first->inode == second->inode;
 }
 
-// Where modes hold, the peer's lock and a private tree are as closed as the peer left them.
-bool seems_to_lack_modes(const Context& context, const Ledger& ledger) {
-  const std::string& out = context.config.out;
-  const auto shows = [&](const std::string& path, std::uint32_t bits) {
-    return (context.disk.stat(path).value_or(disk::Stat{}).mode & bits) != 0;
-  };
-  return context.disk.may_lack_modes(out) &&
-         (shows(paths::lock(paths::workshop(out)), 0177) || shows(paths::staged(out, ledger.head), 0007) ||
-          (ledger.in_out() && shows(paths::installed(out, ledger.head), 0007)));
-}
-
 void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
   const std::string& out = context.config.out;
   for (Ledger& ledger : ledgers) {
     if (!is_about_another_folder(context, ledger) || !lies_in(context, out, ledger)) continue;
-    // Its files may be open to all there. Copying it finds that out.
-    if (ledger.head->is_private && seems_to_lack_modes(context, ledger)) continue;
     const std::string from = ledger.path, former = disk::parent_of(from);
     if (!are_one_folder(context.disk, out, former) && lies_in(context, former, ledger)) continue;
     ledger.path = paths::installed(out, ledger.head);

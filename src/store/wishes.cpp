@@ -6,6 +6,7 @@
 #include "store/dates.hpp"
 #include "store/installer.hpp"
 #include "store/ledger.hpp"
+#include "store/modes.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/records.hpp"
@@ -117,7 +118,9 @@ void AccessRecord::parse(ByteView body) {
   const auto kind = static_cast<Body>(in.varint(static_cast<std::uint8_t>(Body::outgoing)));
   if (kind == Body::wish) {
     const std::string relative(as_text(in.sized()));
-    if (Wish wish = read_wish(in); in.done()) wishes[relative] = std::move(wish);
+    Wish wish = read_wish(in);
+    if (in.done()) wishes.erase(relative);
+    if (in.done() && wish != Wish{}) wishes.emplace(relative, std::move(wish));
   } else if (kind == Body::heritage) {
     if (Heritage given = read_heritage(in); in.done()) heritage = std::move(given);
   } else {
@@ -251,7 +254,15 @@ Status Wishes::save() {
 }
 
 // The file's last block mostly has room when the disk has none. Of two records on one matter, the later counts.
-void Wishes::append_to_spare(ByteView framed) {
+void Wishes::append_to_spare() {
+  AccessRecord stored, news = record_;
+  std::ignore = read(spare_path_, stored);
+  for (const auto& [relative, wish] : stored.wishes) {
+    const auto now = news.wishes.try_emplace(relative).first;  // an empty wish ends one that has been given up
+    if (now->second == wish) news.wishes.erase(now);
+  }
+  if (news.wishes.empty() && news.heritage == stored.heritage) return;
+  const Bytes framed = news.framed();
   const auto file = disk_.open(spare_path_, disk::Access::write);
   const auto before = file ? (*file)->stat() : tl::unexpected(file.error());
   if (!before) return;
@@ -263,11 +274,7 @@ void Wishes::append_to_spare(ByteView framed) {
 void Wishes::mark_if_unsaved() {
   AccessRecord stored;
   std::ignore = read_copies(stored);
-  const auto is_stored = [&](const auto& wish) {
-    const auto found = stored.wishes.find(wish.first);
-    return found != stored.wishes.end() && found->second == wish.second;
-  };
-  if (std::ranges::all_of(record_.wishes, is_stored)) return;
+  if (stored.wishes == record_.wishes) return;
   if (disk_.open(mark_path_, disk::Access::create)) std::ignore = disk_.sync_folder(context_.config.state);
 }
 
@@ -328,15 +335,21 @@ Status Wishes::walk() {
 }
 
 Status Wishes::note(bool is_private) {
+  if (is_private && lets_others_in(disk_, disk::parent_of(top_))) return {};  // it shows nobody's wishes there
   KESTREL_TRY(load(is_private));
   KESTREL_TRY(walk());
   Status saved = save();
   if (saved) return {};
-  const auto last = std::exchange(context_.unsaved_access, std::make_shared<const AccessRecord>(record_));
-  const Bytes framed = record_.framed();
-  if (saved.error().kind == Error::Kind::no_space && (!last || last->framed() != framed)) append_to_spare(framed);
+  context_.unsaved_access = std::make_shared<const AccessRecord>(record_);
+  if (saved.error().kind == Error::Kind::no_space) append_to_spare();
   mark_if_unsaved();
   return saved;
+}
+
+Status Wishes::note_former(const std::string& top, bool is_private) && {
+  if (KESTREL_TRY(exists(disk_, top_)) || !KESTREL_TRY(exists(disk_, top))) return {};
+  top_ = top;
+  return note(is_private);
 }
 
 Status Wishes::note_switch(bool is_private, const std::string& staged, Heritage::Kind kind) {

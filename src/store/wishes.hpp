@@ -37,6 +37,8 @@ class Wishes {
   // Durably remembers all that OUT/NAME shows. If the disk refuses that, the process remembers it until a save works,
   // and leaves a mark. A later process that finds the mark and no tree closes all of the next one.
   Status note(bool is_private);
+  // The same for the tree that was last installed, if that lies at `top` in a former output folder.
+  Status note_former(const std::string& top, bool is_private) &&;
   // Tries such a save.
   void save_refused();
   // Like `note`, and also that the tree at `staged`, which is about to take its place, has been given `now(kind)`.
@@ -59,7 +61,7 @@ class Wishes {
   [[nodiscard]] bool was_open_to_others(const std::string& relative, const disk::Stat& stat) const;
   Status walk();
   Status save();
-  void append_to_spare(ByteView framed);
+  void append_to_spare();
   void mark_if_unsaved();
   Result<Found> see(const std::string& relative, const disk::Stat& stat);
   [[nodiscard]] Wish recorded(const std::string& relative) const;

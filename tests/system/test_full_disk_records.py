@@ -1,5 +1,6 @@
 """What the peer knows is not forgotten or contradicted because the disk is too full for its records."""
 
+import os
 import stat
 
 import pytest
@@ -90,6 +91,36 @@ def test_more_is_closed_than_was_wished_only_while_nothing_shows_the_wishes(flee
         withdraw()
         assert modes_of(5) == [0o755, 0o444]
         laptop.stop()
+
+
+def test_a_group_that_lost_its_access_on_a_full_disk_does_not_get_it_back(fleet, tmp_path):
+    patients = write_random(tmp_path / "patients", 0)
+    patients.chmod(0o640)
+    source, laptop = fleet.source(patients), fleet.machine()
+    laptop.state, laptop.out = tmp_path / "disk/state", tmp_path / "disk/out"
+    with SmallDisk(tmp_path / "disk") as disk:
+        top, record = disk.folder / "out/maps", disk.folder / "state/access/maps.record"
+        command = [*disk.enter, *laptop.command(peers=[source])]
+        laptop.launch(command)
+        laptop.wait_for("complete")
+        before = record.read_bytes()
+        os.chown(top, -1, 5000)
+        wait_until(lambda: record.read_bytes() != before, "the record")
+        laptop.stop()
+        os.chown(top, -1, os.getegid())
+        (disk.folder / "out/.kestrel/access/maps.record").unlink()  # whose removal would make room
+        disk.fill()
+        kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
+        laptop.launch(command)
+        wait_until(lambda: not top.exists(), "the removal")
+        laptop.kill()
+        disk.free()
+        laptop.launch(command)
+        laptop.wait_for("withdrawn")
+        source.publish(patients)
+        laptop.wait_for("complete", version=3)
+        laptop.stop()
+        assert (top.stat().st_gid, stat.S_IMODE(top.stat().st_mode)) == (os.getegid(), 0o440)
 
 
 def test_progress_keeps_up_with_a_ledger_that_a_full_disk_has_taken_in_part(fleet, tmp_path):

@@ -67,6 +67,56 @@ def test_a_private_bundle_that_is_moved_to_a_drive_with_no_modes_is_refused(flee
         assert whole or laptop.status()[0]["decoded_bytes"] < 20_000_000
 
 
+def test_a_private_bundle_is_refused_on_a_drive_with_no_modes_that_takes_its_folders_place(fleet, tmp_path):
+    write_random(tmp_path / "tree/patients", 1000).chmod(0o640)
+    source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    laptop.out = tmp_path / "drive/out"
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    old = laptop.out.rename(tmp_path / "old")
+    with mounted("exfat", tmp_path / "drive"):
+        subprocess.run(["mv", old, laptop.out], capture_output=True, check=False)
+        laptop.start(peers=[source])
+        wait_until(lambda: "has no modes" in (laptop.status()[0]["problem"] or "") or laptop.events("complete"))
+        laptop.stop()
+        assert not laptop.events("complete")
+        assert not laptop.status()[0]["complete"]
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_what_was_closed_while_the_peer_was_stopped_is_closed_in_a_new_output_folder(fleet, tmp_path, version):
+    write_random(tmp_path / "tree/public", 1000)
+    source, laptop = fleet.source(write_random(tmp_path / "tree/patients", 1000, seed=2).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    if version == 2:
+        source.publish(write_random(tmp_path / "tree/film", 20_000_000).parent)
+        source.wait_for("complete", version=2)
+        laptop.start("--down", "2mbit", peers=[source]).wait_for("progress", lambda e: e["saved_bytes"], version=2)
+        laptop.stop()
+    (laptop.out / "maps/patients").chmod(0o400)
+    laptop.out = tmp_path / "new"
+    laptop.start(peers=[source]).wait_for("complete", version=version)
+    assert [(laptop.out / "maps" / name).stat().st_mode & 0o777 for name in ("patients", "public")] == [0o400, 0o444]
+
+
+def test_a_late_drive_is_waited_for_though_the_folder_on_it_has_been_renamed(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/a", 1000).parent), fleet.machine()
+    drive = tmp_path / "drive"
+    laptop.out = drive / "out"
+    with mounted("bindfs", drive):
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        laptop.out = laptop.out.rename(drive / "renamed")
+    laptop.start(peers=[source])
+    wait_until(lambda: "is not mounted" in laptop.log() or laptop.events("complete"))
+    assert list(drive.iterdir()) == []
+    with mounted("bindfs", drive):
+        laptop.wait_for("complete")
+        laptop.stop()
+    assert laptop.events("progress")[-1]["packets_received"] == 0
+
+
 @pytest.mark.parametrize("whole", [True, False])
 def test_a_private_bundle_that_is_moved_to_a_fuse_drive_with_modes_keeps_its_progress(fleet, tmp_path, whole):
     write_random(tmp_path / "tree/patients", 20_000_000).chmod(0o640)
