@@ -50,9 +50,13 @@ Status retire(const Context& context, const std::string& from, const std::string
   for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
     KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
   }
-  const bool barred = from == paths::installed(context.config.out, successor);
-  if (found->kind == disk::Kind::file) KESTREL_TRY(hand_over_logs(context, successor, staged, to, barred));
-  KESTREL_TRY(move_tree(context.disk, from, to));
+  const bool is_file = found->kind == disk::Kind::file;
+  if (is_file && from == paths::installed(context.config.out, successor)) {
+    KESTREL_TRY(move_with_log(context.disk, from, to));
+  } else {
+    if (is_file) KESTREL_TRY(hand_over_logs(context, successor, staged, to, false));
+    KESTREL_TRY(move_tree(context.disk, from, to));
+  }
   return context.disk.sync_folder(paths::workshop(context.config.out));
 }
 
@@ -68,6 +72,16 @@ Status bring_back(const Context& context, const Ledger& ledger) {
   Status back = move_tree(context.disk, leaving, path);
   if (back || back.error().kind != Error::Kind::exists) return back;
   return retire(context, leaving, staged, ledger.head, repairs(ledger));
+}
+
+// Ends a withdrawal that was cut short between a file and its log.
+Status send_log_after(const Context& context, const bundle::SignedHead& withdrawal) {
+  const std::string path = paths::installed(context.config.out, withdrawal);
+  if (KESTREL_TRY(exists(context.disk, path))) return {};
+  const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context, withdrawal->name));
+  if (trees.empty() || !trees.back().replaced_by(context.config.out, withdrawal)) return {};
+  const bool is_file = context.disk.stat(trees.back().top).value_or(disk::Stat{}).kind == disk::Kind::file;
+  return is_file ? move_companions(context.disk, path, trees.back().top) : Status{};
 }
 
 // A kept log holds OUT/NAME, even if the records of its switch have been lost. `own` is a staged name to leave alone.
@@ -263,13 +277,15 @@ Status uninstall(const Context& context, const bundle::SignedHead& successor) {
   const std::string top = paths::installed(context.config.out, successor);
   KESTREL_TRY(check_no_hook(context, successor));
   KESTREL_TRY(end_forgotten_switches(context, successor));
+  KESTREL_TRY(send_log_after(context, successor));
   Gate gate = gate_for(context, successor);
   KESTREL_TRY(gate.approach());
   const auto back = [&]() -> Status {
     const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context, successor->name));
     if (trees.empty()) return {};
-    KESTREL_TRY(move_tree(context.disk, trees.back().top, top));
-    return move_companions(context.disk, trees.back().top, top);
+    const std::string& old = trees.back().top;
+    if (!KESTREL_TRY(exists(context.disk, top))) KESTREL_TRY(move_companions(context.disk, old, top));
+    return move_tree(context.disk, old, top);
   };
   const Gate::Move away{
       [&] { return retire(context, top, paths::staged(context.config.out, successor), successor, false); }, back,

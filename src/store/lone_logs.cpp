@@ -40,6 +40,19 @@ std::string kept_path(const std::string& staged, std::string_view suffix) {
   return fmt::format("{}{}{}", staged, paths::kKeptLogSuffix, suffix);
 }
 
+// The copy gets the date of the log's file, which is at `path`.
+Status copy_log(disk::FileSystem& disk, const std::string& path, const std::string& log, const std::string& to) {
+  const auto original = KESTREL_TRY(disk.open(log, disk::Access::read));
+  const std::uint64_t size = KESTREL_TRY(original->stat()).size;
+  const std::int64_t date = KESTREL_TRY(disk.stat(path)).modified_ns;
+  const auto fill = [&](disk::File& copy) {
+    Status copied = copy_range(*original, copy, 0, size);
+    if (copied) std::ignore = copy.set_modified(date);
+    return copied;
+  };
+  return disk::replace_file(disk, to, fill, disk::Access::create_private);
+}
+
 // Whether there is a copy of this file's log, and nobody has written the file since that was made.
 bool fits_copy(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
   return std::ranges::any_of(kLogSuffixes, [&](std::string_view suffix) {
@@ -110,16 +123,7 @@ Status save_log(const Context& context, const bundle::SignedHead& successor) {
   KESTREL_TRY(drop_copy(disk, staged));  // of an earlier try
   const std::string path = paths::installed(context.config.out, successor);
   const std::optional<std::string> log = KESTREL_TRY(own_log(disk, path));
-  if (!log) return {};
-  const auto original = KESTREL_TRY(disk.open(*log, disk::Access::read));
-  const std::uint64_t size = KESTREL_TRY(original->stat()).size;
-  const std::int64_t date = KESTREL_TRY(disk.stat(path)).modified_ns;
-  const auto fill = [&](disk::File& copy) {
-    Status copied = copy_range(*original, copy, 0, size);
-    if (copied) std::ignore = copy.set_modified(date);
-    return copied;
-  };
-  return disk::replace_file(disk, copy_path(staged, log->substr(path.size())), fill, disk::Access::create_private);
+  return log ? copy_log(disk, path, *log, copy_path(staged, log->substr(path.size()))) : Status{};
 }
 
 void keep_from_log(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
@@ -186,7 +190,26 @@ Status clear_orphaned_log(const Context& context, const bundle::SignedHead& succ
   const std::string path = paths::installed(context.config.out, successor);
   if (KESTREL_TRY(exists(context.disk, path)) || !KESTREL_TRY(own_log(context.disk, path))) return {};
   close_workshop(context);
-  return move_companions(context.disk, path, KESTREL_TRY(next_replaced_path(context, successor, false)));
+  const std::string to = KESTREL_TRY(next_replaced_path(context, successor, false));
+  KESTREL_TRY(close_to_files(context.disk, to));
+  return move_companions(context.disk, path, to);
+}
+
+Status move_with_log(disk::FileSystem& disk, const std::string& path, const std::string& to) {
+  const std::optional<std::string> log = KESTREL_TRY(own_log(disk, path));
+  if (!log) {
+    KESTREL_TRY(move_companions(disk, path, to));
+    return disk.rename(path, to);
+  }
+  // After a crash the file may be written on, and the copy fit it no more.
+  const std::string copy = to + log->substr(path.size());
+  Status moved = close_to_files(disk, to);
+  if (moved) moved = copy_log(disk, path, *log, copy);
+  if (moved || moved.error().kind == Error::Kind::no_space) moved = disk.rename(path, to);
+  if (!moved) std::ignore = disk.remove(copy);
+  KESTREL_TRY(std::move(moved));
+  KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
+  return move_companions(disk, path, to);
 }
 
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& staged,

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "store/in_use.hpp"
+#include "store/installer.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -16,6 +17,15 @@ bool take_number(std::string_view& text, std::uint64_t& number) {
   const auto [end, error] = std::from_chars(text.begin() + 1, text.end(), number);
   text = {end, text.end()};
   return error == std::errc{};
+}
+
+std::string aside_memo(const std::string& top) { return top + std::string(paths::kAsideMemoSuffix); }
+
+// Companions may have gone ahead of their file. With that memo, it is the file that has gone ahead, to _aside.
+Result<bool> awaits_file(disk::FileSystem& disk, const std::string& top) {
+  if (KESTREL_TRY(exists(disk, top)) || KESTREL_TRY(exists(disk, aside_memo(top)))) return false;
+  return std::ranges::any_of(kCompanionSuffixes,
+                             [&](std::string_view suffix) { return disk.stat(top + std::string(suffix)).has_value(); });
 }
 
 }  // namespace
@@ -49,10 +59,20 @@ Result<std::vector<Replaced>> list_replaced(const Context& context, const std::s
 
 Result<std::string> next_replaced_path(const Context& context, const bundle::SignedHead& successor, bool damaged) {
   const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context, successor->name));
-  // Companions that went ahead of their file wait for it under the last serial.
-  const std::uint64_t serial = trees.empty() ? 0 : trees.back().serial + (context.disk.stat(trees.back().top) ? 1 : 0);
-  return fmt::format("{}.{}{}", paths::staged(context.config.out, successor), serial,
-                     damaged ? kDamagedSuffix : kOldSuffix);
+  disk::FileSystem& disk = context.disk;
+  for (const Replaced& tree : trees) {
+    if (tree.replaced_by(context.config.out, successor) && KESTREL_TRY(awaits_file(disk, tree.top))) return tree.top;
+  }
+  for (std::uint64_t serial = trees.empty() ? 0 : trees.back().serial + 1;; ++serial) {
+    std::string top = fmt::format("{}.{}{}", paths::staged(context.config.out, successor), serial,
+                                  damaged ? kDamagedSuffix : kOldSuffix);
+    if (!KESTREL_TRY(exists(disk, aside_memo(top)))) return top;
+  }
+}
+
+Status close_to_files(disk::FileSystem& disk, const std::string& top) {
+  KESTREL_TRY(disk.open(aside_memo(top), disk::Access::create));
+  return disk.sync_folder(disk::parent_of(top));
 }
 
 }  // namespace kestrel::store

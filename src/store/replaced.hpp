@@ -15,6 +15,9 @@ struct Replaced {
 
 // Oldest first.
 Result<std::vector<Replaced>> list_replaced(const Context& context, const std::string& bundle_name);
+// A new name, or the one under which companions are waiting for their file.
 Result<std::string> next_replaced_path(const Context& context, const bundle::SignedHead& successor, bool damaged);
+// Durably sees to it that this name is not given out again while companions lie there.
+Status close_to_files(disk::FileSystem& disk, const std::string& top);
 
 }  // namespace kestrel::store

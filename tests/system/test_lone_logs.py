@@ -7,11 +7,11 @@ import sys
 from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
-from databases import Stayer, kill_children, program, rows_under, tampered
+from databases import Stayer, kill_children, make_database, program, rows_under, tampered
 from harness import kestrel, wait_until, write_random
 from mounted import mounted
 from test_database_readers import reader_of, version_in
-from test_open_databases import Site, version_of
+from test_open_databases import HELD, Site, version_of
 
 
 def commit_and_die(database, text):
@@ -139,6 +139,69 @@ def test_a_log_finds_its_file_though_the_peer_has_used_another_output_folder_mea
     wait_until(lambda: versions_with_logs(first))
     assert site.settled_rows() == {"old"}
     assert versions_with_logs(first) == [1]
+
+
+@pytest.mark.parametrize("moves", [1, 2, 3])
+@pytest.mark.parametrize("made_anew", [False, True])
+def test_a_kill_in_a_withdrawal_never_leaves_the_file_without_its_log(fleet, moves, made_anew):
+    site, rows = Site(fleet, lone=True), {"old"}
+
+    def places():
+        return {path for path in site.peer.out.rglob("maps*") if path.name.endswith(("maps", "-wal", ".old"))}
+
+    with program(site.database) as commit:
+        commit("old")
+        kestrel("withdraw", "maps", "--key", fleet.key, *site.source.places[:6])
+        site.peer.wait_for_log(HELD)
+        with tampered(site.peer, "rename,renameat,renameat2", "delay_exit=1s"):
+            seen = [places()]
+            commit.process.kill()
+            for _ in range(moves):
+                seen.append(wait_until(lambda: (now := places()) != seen[-1] and now))
+            site.peer.process.kill()
+    site.peer.wait_for_exit()
+    if site.database.exists():
+        with program(site.database) as commit:
+            commit("new")
+        rows.add("new")
+    elif made_anew:
+        make_database(site.database)
+    site.start().wait_for("withdrawn")
+    site.peer.stop()
+    assert rows_under(site.peer.out / "_aside") == rows
+    assert not list(site.peer.out.glob("maps*"))
+
+
+def test_a_log_whose_file_has_gone_aside_is_not_given_to_the_next_one(fleet):
+    site = Site(fleet, lone=True)
+    with program(site.database) as commit:
+        commit("old")
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "rename,renameat,renameat2", "delay_exit=1s"):
+            commit.process.kill()
+            wait_until((site.peer.out / "_aside/maps-1/maps").exists)
+            site.peer.process.kill()
+    site.peer.wait_for_exit()
+    shutil.rmtree(site.peer.state)
+    site.start()
+    wait_until(lambda: versions_with_logs(site.peer.out))
+    assert site.settled_rows() == {"old"}
+    assert versions_with_logs(site.peer.out) == [1]
+
+
+def test_a_replaced_file_gets_a_new_name_beside_the_log_of_a_removed_one(fleet):
+    site = Site(fleet, lone=True)
+    site.update()
+    site.peer.wait_for("complete", version=2)
+    [old] = wait_until(lambda: list(site.peer.out.glob(".kestrel/*.old")))
+    site.peer.stop()
+    shutil.rmtree(site.peer.state)  # so version 2 is installed once more
+    orphan = write_random(old.with_name(old.name.replace(old.name[5:21], "f" * 16) + "-wal"), 1000)
+    with old.open("ab"), orphan.open("ab"):  # which keeps both from being pruned
+        site.start().wait_for("complete", version=2)
+        site.update()
+        site.peer.wait_for("complete", version=3)
 
 
 def die_in_a_transaction(database):
