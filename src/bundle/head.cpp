@@ -195,6 +195,8 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   return made;
 }
 
+bool SignedHead::has_first_format() const { return bytes_.at(kMagic.size()) == 1; }
+
 bool SignedHead::has_later_format(ByteView bytes) { return decode(before_signature(bytes)).later; }
 
 Result<SignedHead> SignedHead::parse(ByteView bytes, const crypto::PublicKey& publisher) {

@@ -90,6 +90,8 @@ class SignedHead {
   const Head& operator*() const { return head_; }
   [[nodiscard]] const VersionId& id() const { return id_; }
   [[nodiscard]] ByteView bytes() const { return bytes_; }
+  // Only release 0.1.0 signed those.
+  [[nodiscard]] bool has_first_format() const;
   // For two heads of one name, so that the whole fleet picks the same one: the higher number wins, then one that is not
   // empty, which an unmounted drive is, and then the higher id.
   [[nodiscard]] bool supersedes(const SignedHead& other) const {

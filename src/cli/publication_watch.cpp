@@ -82,13 +82,21 @@ void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
   std::vector<bundle::VersionId> confirmed;
   for (const bundle::SignedHead& head : overriding) {
     const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
-    if (own == publications.end() || !own->ignored_for(head)) continue;
+    if (own == publications.end() || own->lost || !own->ignored_for(head)) continue;
     confirmed.push_back(head.id());
     if (std::ranges::count(warned_of_, head.id()) > 0) continue;
     screen_.warn(
         fmt::format("{}. Nothing shows that its {} came later. There is no go until you publish or withdraw again, or "
                     "delete {} to accept the fleet's version",
                     own->complaint(), version_text(*head), store::publication_path(state_, head->name)));
+  }
+  for (const store::Publication& own : publications) {
+    if (!own.lost || overriding.empty()) continue;
+    confirmed.push_back(own.id);
+    if (std::ranges::count(warned_of_, own.id) > 0) continue;
+    screen_.warn(
+        fmt::format("{}. There is no go until another peer has it, or you publish or withdraw again, or delete {}",
+                    own.complaint(), store::publication_path(state_, own.bundle)));
   }
   any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);

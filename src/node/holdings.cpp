@@ -31,6 +31,11 @@ void Holdings::set_publications(const std::vector<store::Publication>& publicati
 census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {
   const auto last = publications_.find(head->name);
   if (last != publications_.end() && last->second.ignored_for(head)) return census::Obstacle::publication_ignored;
+  // A bundle of which no version is left has no status of its own to say so.
+  for (const auto& [name, own] : publications_) {
+    if (own.lost && std::ranges::count(heads_, name, &census::ListedHead::bundle) == 0)
+      return census::Obstacle::publication_ignored;
+  }
   if (!has_hook_ || head->withdrawn) return census::Obstacle::none;
   const auto hook = hooks_.find(head->name);
   const bool ended = hook != hooks_.end() && hook->second.version == head.id();

@@ -50,12 +50,9 @@ RunningPeer* Lineage::peer() const {
 }
 
 std::optional<bundle::VersionId> Lineage::last_signed_here() const {
-  const auto last = store::read_publication(disk_, request_.state, request_.name);
-  // Release 0.1.0 kept no record but the ledger.
-  if (!last)
-    return recorded_ && recorded_->newest.was_published_here() ? std::optional(recorded_->newest.head.id())
-                                                               : std::nullopt;
-  return !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
+  auto last = store::read_publication(disk_, request_.state, request_.name);
+  if (!last && recorded_) last = store::Publication::infer(crypto::public_key(request_.key), recorded_->newest);
+  return last && !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
 }
 
 bundle::Ancestry Lineage::next_ancestry() const {

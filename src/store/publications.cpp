@@ -4,7 +4,7 @@
 
 #include "disk/files.hpp"
 #include "store/paths.hpp"
-#include "store/state_folder.hpp"
+#include "store/versions.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -52,10 +52,29 @@ std::optional<Publication> read_file(disk::FileSystem& disk, const std::string& 
   return publication && publication->bundle == bundle ? publication : Publication{.bundle = bundle, .damaged = true};
 }
 
+void mark_lost(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+               std::vector<Publication>& publications) {
+  if (publications.empty()) return;
+  const Result<Versions> versions = read_versions(disk, state, publisher);
+  for (Publication& own : publications) {
+    const auto reaches = [&](const Ledger& it) { return it.head->name == own.bundle && it.head->number >= own.number; };
+    own.lost = versions && !own.damaged && !own.replaced && std::ranges::none_of(versions->ledgers, reaches);
+  }
+}
+
 }  // namespace
 
 Publication Publication::of(const crypto::PublicKey& publisher, const bundle::SignedHead& head) {
   return {publisher, head->name, head->number, head->total_bytes, head.id(), head->root.hash, kind_of(*head)};
+}
+
+std::optional<Publication> Publication::infer(const crypto::PublicKey& publisher, const VersionStatus& version) {
+  if (!version.was_published_here()) return std::nullopt;
+  Publication publication = of(publisher, version.head);
+  publication.inferred = true;
+  // An unchanged publication leaves the same ledger, and every later release has kept a record of what it signed.
+  publication.signed_elsewhere = !version.head.has_first_format();
+  return publication;
 }
 
 std::optional<Publication> Publication::parse(ByteView record) {
@@ -93,6 +112,7 @@ bool Publication::is_replaced_by(const bundle::Head& head) const {
 }
 
 bool Publication::ignored_for(const bundle::SignedHead& newest) const {
+  if (lost && newest->number < number) return true;
   const bool same = newest->root.hash == content_hash && (kind == Kind::unknown || kind == kind_of(*newest));
   return damaged || (!inferred && newest->number >= number && !same && !replaced && !is_replaced_by(*newest));
 }
@@ -109,6 +129,7 @@ std::optional<bundle::Repeat> Publication::joining(const bundle::SignedHead& new
 
 std::string Publication::complaint() const {
   if (damaged) return "the record of what was last published here is damaged, so the fleet may have ignored it";
+  if (lost) return fmt::format("the records of {} v{}, which was signed here, are damaged or gone", bundle, number);
   return fmt::format("the fleet ignored v{} as it was {} here", number,
                      kind == Kind::withdrawal ? "withdrawn" : "published");
 }
@@ -221,6 +242,7 @@ std::vector<Publication> read_publications(disk::FileSystem& disk, const std::st
     if (!publication || (!publication->damaged && publication->publisher != publisher)) continue;
     publications.push_back(std::move(*publication));
   }
+  mark_lost(disk, state, publisher, publications);
   return publications;
 }
 
@@ -228,8 +250,7 @@ std::vector<Publication> infer_publications(disk::FileSystem& disk, const std::s
                                             const crypto::PublicKey& publisher) {
   std::vector<Publication> publications;
   for (const BundleStatus& known : read_bundles(disk, state, publisher).value_or(std::vector<BundleStatus>{})) {
-    if (known.newest.was_published_here())
-      publications.emplace_back(Publication::of(publisher, known.newest.head)).inferred = true;
+    if (auto publication = Publication::infer(publisher, known.newest)) publications.push_back(std::move(*publication));
   }
   return publications;
 }

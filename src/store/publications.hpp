@@ -10,6 +10,7 @@
 #include "bundle/head.hpp"
 #include "bundle/repeats.hpp"
 #include "disk/file_system.hpp"
+#include "store/state_folder.hpp"
 
 namespace kestrel::store {
 
@@ -29,8 +30,10 @@ struct Publication {
   bool replaced = false;  // this peer has seen a head that replaces it
   bool damaged = false;   // nothing is known of it but the name
   bool inferred = false;  // from a ledger, for lack of a record. It never counts as ignored
+  bool lost = false;      // no ledger has its number or a later one. Only read_publications() says so
 
   static Publication of(const crypto::PublicKey& publisher, const bundle::SignedHead& head);
+  static std::optional<Publication> infer(const crypto::PublicKey& publisher, const VersionStatus& version);
   static std::optional<Publication> parse(ByteView record);
 
   [[nodiscard]] std::optional<bundle::Repeat> repeat() const;

@@ -6,6 +6,7 @@ import pytest
 from harness import expect, known_bug, wait_until, write_random, write_tree
 from stored_state import STATES, fleet_at_home, restore
 from test_exits import EXIT, camp, office, remember  # noqa: F401
+from test_fleet import ask_json, join
 from test_go import dead_contact  # noqa: F401
 from test_versions import withdraw
 
@@ -18,14 +19,43 @@ def exit_beside(fleet, neighbour, first_contact):
 
 
 @pytest.mark.parametrize("publishes_again", [False, True])
-def test_the_only_publisher_confirms_without_the_records_that_0_1_0_lacked(
+def test_the_only_publisher_confirms_without_the_records_that_0_1_0_lacked(dead_contact, tmp_path, publishes_again):
+    with fleet_at_home() as (fleet, office, _):
+        restore(STATES / "0.1.0.tar.gz")
+        if publishes_again:
+            office.publish(write_tree(tmp_path / "v2", 10_000, seed=2), "finished")
+        assert exit_beside(fleet, office.start(), dead_contact) == 0
+
+
+@pytest.mark.parametrize("publishes_again", [False, True])
+def test_a_second_publisher_whose_record_was_deleted_does_not_pass_for_the_only_one(
     fleet, office, dead_contact, tmp_path, publishes_again
 ):
+    second = join(fleet, office, "second", "--seed-from", tmp_path / "v1")
+    second.wait_for("complete")
+    second.stop()
     office.stop()
-    shutil.rmtree(office.state / "publications")
+    second.publish(tmp_path / "v1")
+    shutil.rmtree(second.state / "publications")
     if publishes_again:
-        office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    assert exit_beside(fleet, office.start(), dead_contact) == 0
+        second.publish(write_random(tmp_path / "v2", 100_000, seed=2))
+    assert exit_beside(fleet, second.start(), dead_contact) == 1, "it gave 0 on a second publisher's word"
+
+
+@pytest.mark.parametrize("name", ["maps", "notes"])
+def test_a_publisher_that_has_lost_the_ledger_of_its_last_version_prevents_a_go(fleet, office, tmp_path, name):
+    laptop = join(fleet, office, "laptop")
+    laptop.wait_for("complete")
+    office.stop()
+    version = office.publish(newer := write_random(tmp_path / "newer", 100_000, seed=2), name)["version"]
+    [ledger] = [label.with_name("ledger") for label in office.state.glob(f"versions/*/{name}@{version}")]
+    ledger.write_bytes(bytes(ledger.stat().st_size))
+    assert office.start(EXIT, peers=[laptop]).wait_for_exit() == 1
+    office.start(peers=[laptop]).wait_for_log(f"the records of {name} v{version}, which was signed here")
+    wait_until(lambda: "publication_ignored" in ask_json(fleet, laptop, "--expect", "9", code=1)["reasons"])
+
+    laptop.wait_for("complete", name=name, version=office.publish(newer, name)["version"])
+    ask_json(fleet, laptop, "--expect", "2", "--wait")
 
 
 def test_the_only_publisher_confirms_after_many_unchanged_publications(fleet, office, dead_contact, tmp_path):
