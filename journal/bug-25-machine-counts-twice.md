@@ -51,3 +51,25 @@ counts it, but a machine that is set up twice in its first boot would then count
 
 **The restored image** was thought through again. One byte for each of the last 64 runs would show most forks, but only moves the limit. To doubt every run
 that a card does not name would end the false go, and give a false no go to each laptop that was seen unfinished and has since been started hourly for a few days.
+
+## A backup of hard links, and a recent image
+
+**Found by** reading, and then shown with real peers. Each credited a laptop with a lost copy, if both dates were wrong.
+
+- A backup made by `cp -al` keeps the very file, with its time of birth, so it passed the seal. A start now cuts the old seal short, in place, if that has a second name.
+- We had thought that an image had to be over four starts old. Two were enough: the earlier card named another run under the restored run's count, and nobody
+  looked. Such counts now give no order.
+
+The tests are the cases `linked` and `imaged lately` of `test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_are_wrong`, which failed before.
+The fixture in `card_test.cpp` gave each card a made-up run before it, which now reads as a restore. By default it names none.
+
+**An older image stays open.** We built the rule that a saved card is ordered only by a card that names its run. The false go ended, and both cases of
+`test_a_laptop_that_restarted_often_since_it_was_seen_unfinished_counts` failed, in which nothing at all goes wrong. So it was dropped. In both histories the watcher
+holds an unfinished run 2 and a finished run 8, with the same order of dates. They differ only in which run 2 came before run 8, and a card of fixed size
+cannot say that of every earlier run. The watcher's time since its boot would correct its date only until its next boot.
+
+**A machine that is set up anew** within one boot has no fix while the peers of one machine each count. The expected failure and the case `01-7401-3` of
+`test_a_machine_with_all_new_folders_is_known_by_its_card_and_port` take the very same steps, and want 2 and 3. Only the operator knows whether the first peer is meant to run again.
+
+**Laptops that share a name** could be told apart by their built-in cards. But a spare that takes over a dead laptop's name has another card too, and would then count twice.
+That trades a false alarm for a false go, so it was not built.

@@ -187,7 +187,12 @@ std::optional<bool> dated_later(const Card& card, const Card& other) {
 std::optional<bool> counted_later(const Card& card, const Card& other) {
   const std::uint32_t count = card.run >> kRandomRunBits, other_count = other.run >> kRandomRunBits;
   if (count == 0 || other_count == 0 || count == other_count || card.series != other.series) return std::nullopt;
-  return (count + kStartsCycle - other_count) % kStartsCycle <= kStartsCycle / 2;
+  const std::uint32_t ahead = (count + kStartsCycle - other_count) % kStartsCycle;
+  const bool is_ahead = ahead <= kStartsCycle / 2;
+  const Card &higher = is_ahead ? card : other, &lower = is_ahead ? other : card;
+  // If it remembers another run under that count, the count was set back between the two.
+  const bool should_remember = std::min(ahead, kStartsCycle - ahead) <= higher.earlier_runs.size();
+  return should_remember && !higher.follows(lower.run) ? std::nullopt : std::optional(is_ahead);
 }
 
 bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography) {

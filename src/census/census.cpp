@@ -270,7 +270,10 @@ View Census::view(Time now) const {
             .settled = watching_ && watching_->settled && !was_paused(now),
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
   view.refused = watching_ && !view.reached && has_live_neighbour(now);
-  for (Row& row : view.rows) row.status.list = lists_.find(row.status.digest.hash);
+  if (watching_) view.twins = roster_.twins(now, trees_.at(watching_->watch).table());
+  for (std::vector<Row>* rows : {&view.rows, &view.twins}) {
+    for (Row& row : *rows) row.status.list = lists_.find(row.status.digest.hash);
+  }
   return view;
 }
 

@@ -83,6 +83,8 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
     known.heard_at = std::max(known.heard_at, heard_at);
     if (card->serial == known.serial && !entry.gone_since) known.pulse = entry.pulse;
   }
+  if (origin == Origin::roll_call && !same_run && known.present_at == now) known.overlapped_at = now;
+  if (now - known.overlapped_at < kPresentFor && entry.gone_since > known.departed.gone_since) known.departed = entry;
   if (entry.gone_since) return;
   if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
   known.present_at = now;
@@ -132,6 +134,30 @@ std::vector<Row> Roster::rows(Time now) const {
       for (const Rival& rival : known.rivals) doubt_copies(card->status, *rival.card);
       rows.push_back({id, std::move(card->status), unheard_for(now, known), known.last_rate});
     }
+  }
+  return rows;
+}
+
+std::vector<Row> Roster::twins(Time now, const Table& table) const {
+  std::vector<Row> rows;
+  const auto add = [&](Card card, const Bytes& pulse, const Known& known) {
+    apply_pulse(pulse, card.status);
+    rows.push_back({card.id, std::move(card.status), unheard_for(now, known), known.last_rate, true});
+  };
+  for (const Table::Cell& cell : table.cells()) {
+    auto card = cell.entry.card ? Card::parse(*cell.entry.card) : std::nullopt;
+    if (!card || !known_.contains(card->id)) continue;
+    const Known& known = known_.at(card->id);
+    if (card->run != known.run || card->serial > known.serial) add(std::move(*card), cell.entry.pulse, known);
+  }
+  // A clone may only be between two parents, so like any peer it stays until it is silent.
+  for (const auto& [id, known] : known_) {
+    if (known.departed.gone_since <= now - kSilentAfter || unheard_for(now, known) > 0s) continue;
+    const Card heard = Card::parse(*known.card).value_or(Card{});
+    Card gone = Card::parse(*known.departed.card).value_or(Card{});
+    const bool names_its_runs = heard.started_ms > 0;  // an earlier release does not
+    if (gone.run != heard.run && names_its_runs && !heard.follows(gone.run))
+      add(std::move(gone), known.departed.pulse, known);
   }
   return rows;
 }

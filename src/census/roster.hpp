@@ -21,6 +21,9 @@ class Roster {
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;
+  // The other runs of peers that are heard now. Either a state folder was cloned and both machines run, or a peer has
+  // just restarted and some branch in that table has not yet missed the run before. Nothing tells these apart.
+  [[nodiscard]] std::vector<Row> twins(Time now, const Table& table) const;
   [[nodiscard]] ListsNeeded lists_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
@@ -52,6 +55,8 @@ class Roster {
     bool dated_by_calendar = false;  // restored, and not heard since
     bool only_saved = true;          // restored, and nobody has spoken for it since
     std::vector<Rival> rivals;       // until the peer is heard again, only copies that they have too count
+    Time overlapped_at = kLongAgo;   // when one roll call last found two of its runs
+    Entry departed;                  // the last of those that a branch has lost
   };
   enum class Origin : std::uint8_t { news, roll_call, saved };
 

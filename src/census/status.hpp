@@ -91,15 +91,17 @@ struct Row {
   PeerStatus status;
   Duration unheard_for{};
   double last_bytes_per_second = 0;  // at which this watcher last saw it receive
+  bool twin = false;                 // another row has this id
 
   [[nodiscard]] bool silent() const { return unheard_for >= kSilentAfter; }
 };
 
 struct View {
-  std::vector<Row> rows;  // every peer ever heard of, in order of id
-  bool settled = false;   // the first wave of answers has passed
-  bool reached = false;   // at least one neighbour is answering
-  bool refused = false;   // none is, though some are connected
+  std::vector<Row> rows;   // every peer ever heard of, in order of id
+  bool settled = false;    // the first wave of answers has passed
+  bool reached = false;    // at least one neighbour is answering
+  bool refused = false;    // none is, though some are connected
+  std::vector<Row> twins;  // see Roster::twins
 };
 
 }  // namespace kestrel::census

@@ -40,6 +40,7 @@ class Tree {
   void close(Time now);
 
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
+  [[nodiscard]] const Table& table() const { return table_; }
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
   // Whether nearly all the entries that are to come are here.
   [[nodiscard]] bool caught_up(Time now) const;

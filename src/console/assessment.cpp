@@ -35,6 +35,15 @@ Peer assess_peer(census::Row row, bool replaced, const Targets& targets) {
   return {std::move(row), state, tally, lacking};
 }
 
+// Runs that have one identity count once, and only if all are ready.
+void keep_worst_twins(std::vector<Peer>& peers) {
+  std::ranges::sort(peers, {}, [](const Peer& peer) {
+    return std::tie(peer.row.id, peer.state, peer.tally.progress, peer.row.status.name);
+  });
+  const auto others = std::ranges::unique(peers, {}, [](const Peer& peer) { return peer.row.id; });
+  peers.erase(others.begin(), others.end());
+}
+
 void mark_slow_links(std::vector<Peer>& peers) {
   std::vector<double> rates;
   std::size_t verified = 0, seen_finishing = 0;
@@ -218,6 +227,7 @@ std::string words_for(State state) {
 }
 
 Assessment assess(census::View view, const Goal& goal) {
+  std::ranges::move(view.twins, std::back_inserter(view.rows));
   std::erase_if(view.rows, [&](const census::Row& row) { return row.silent() && row.unheard_for > goal.forget_after; });
   const std::set<link::PeerId> replaced = find_replaced(view.rows);
   const std::vector<Version> versions = list_versions(view.rows, replaced, goal);
@@ -232,6 +242,7 @@ Assessment assess(census::View view, const Goal& goal) {
     const bool is_replaced = replaced.contains(row.id);
     all.peers.push_back(assess_peer(std::move(row), is_replaced, targets));
   }
+  keep_worst_twins(all.peers);
   mark_slow_links(all.peers);
   std::ranges::sort(all.peers, {}, [](const Peer& peer) {
     return std::tie(peer.state, peer.tally.progress, peer.row.status.site, peer.row.status.name, peer.row.id);

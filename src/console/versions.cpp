@@ -58,7 +58,7 @@ std::vector<Version> list_versions(const std::vector<census::Row>& rows, const s
   std::map<census::SharedList, Unlisted> lists;
   for (const census::Row& row : rows) {
     const census::PeerStatus& status = row.status;
-    const bool counts = !replaced.contains(row.id);
+    const bool counts = !row.twin && !replaced.contains(row.id);
     for (const census::Holding& holding : status.holdings) count.add(holding, counts ? 1 : 0);
     if (status.unlisted == 0 || !status.list) continue;
     Unlisted& unlisted = lists[status.list];

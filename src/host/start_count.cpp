@@ -28,6 +28,12 @@ std::string seal_by_birth(const std::string& path, std::string_view text) {
   return born_ns ? fmt::format("{}\n{}", *born_ns, text) : "";
 }
 
+// A backup made of hard links keeps the very files, with their times of birth. So its seal must not outlast this start.
+void break_linked_seal(disk::FileSystem& disk, const std::string& path) {
+  if (disk.stat(path).value_or(disk::Stat{}).names < 2) return;
+  if (const auto seal = disk.open(path, disk::Access::write); seal && (*seal)->resize(1)) std::ignore = (*seal)->sync();
+}
+
 }  // namespace
 
 link::Starts count_start(disk::FileSystem& disk, const std::string& state) {
@@ -48,6 +54,7 @@ link::Starts count_start(disk::FileSystem& disk, const std::string& state) {
   if (starts.count++ == 0 || set_back) starts.series = starts.tokens[0] | 1;
   const std::string counted =
       fmt::format("{}{}\n{}\n{}\n", kFirstLine, starts.count, starts.series, fmt::join(starts.tokens, " "));
+  break_linked_seal(disk, seal_path);
   if (!disk::replace_file(disk, path, as_bytes(counted), disk::Access::create_private)) starts.count = 0;
   // If this fails, the next start begins a new series.
   const std::string sealed = seal_by_change(disk, path) + seal_by_birth(path, counted);

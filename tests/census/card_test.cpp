@@ -8,7 +8,8 @@ namespace {
 constexpr Time kNow{1h};
 
 CardSigner signer(std::uint8_t key, std::uint32_t run = 1, std::uint32_t starts = 0, std::uint32_t run_before = 0) {
-  const link::EndpointConfig config{.identity = {key}, .starts = {starts, {run, run_before}}};
+  link::EndpointConfig config{.identity = {key}, .starts = {starts, {run}}};
+  if (run_before != 0) config.starts.tokens.push_back(run_before);
   return {crypto::public_key(config.identity), config, run};
 }
 
@@ -127,7 +128,7 @@ PeerStatus believed(const Entry& saved, Duration by_calendar, Entry hearsay, Dur
   return status;
 }
 
-Entry run_with(std::uint32_t starts, bool maps, bool forms = false, std::uint32_t remembered = 9999) {
+Entry run_with(std::uint32_t starts, bool maps, bool forms = false, std::uint32_t remembered = 0) {
   PeerStatus both = status(maps);
   both.holdings.push_back({"forms", 1, 78, 10, forms});
   return signer(1, starts, starts, remembered).describe(both);
@@ -181,6 +182,47 @@ TEST(Roster, NorDoesADateThatJumpedAheadUnlessBothOtherWitnessesAreWrongToo) {
   for (const Entry& later : {count_lost, restored, count_and_date_lost}) {
     EXPECT_FALSE(believed(later, 1000h, earlier, 11h).holdings[0].verified);
     EXPECT_FALSE(believed(earlier, 0h, later, 5h).holdings[0].verified);
+  }
+}
+
+TEST(Roster, NorDoAllThreeIfTheCardRemembersAnotherRunUnderThatCount) {
+  const link::EndpointConfig config{.identity = {1}, .starts = {20, {920, 919, 918, 917, 916}, 100, 5000}};
+  const Entry earlier = CardSigner(crypto::public_key(config.identity), config, 0).describe(status(true));
+  for (std::uint32_t starts = 16; starts <= 20; ++starts) {
+    const Entry restored = run_at(100, starts, 1, false);
+    EXPECT_FALSE(believed(restored, 1000h, earlier, 11h).holdings[0].verified) << starts;
+    EXPECT_FALSE(believed(earlier, 0h, restored, 5h).holdings[0].verified) << starts;
+  }
+}
+
+TEST(Roster, ShowsEachRunThatIsHeardForAsLongAsItIs) {
+  Watcher watcher;
+  watcher.hear(kNow, 0, signer(1, 1).describe(status(true)));
+  watcher.hear(kNow, 1, signer(1, 2, 0, 1).describe(status(false)));
+  for (const Duration since : {1s, 2s, 3s, 4s}) {
+    watcher.roster.roll_call(kNow + since, watcher.table);
+    const std::vector<Row> twins = watcher.roster.twins(kNow + since, watcher.table);
+    ASSERT_EQ(twins.size(), 1);
+    EXPECT_NE(twins[0].status.all_ready(), watcher.only().verified);
+  }
+  watcher.hear(kNow + 5s, 1, {.gone_since = kNow + 4s});
+  watcher.roster.roll_call(kNow + 5s, watcher.table);
+  EXPECT_THAT(watcher.roster.twins(kNow + 5s, watcher.table), testing::IsEmpty());
+  EXPECT_TRUE(watcher.only().verified);
+}
+
+TEST(Roster, ACloneThatABranchHasLostStaysUntilItIsSilentAndARunBeforeARestartDoesNot) {
+  for (const bool restarted : {false, true}) {
+    const link::EndpointConfig config{.identity = {1}, .starts = {3, {903, restarted ? 102U : 902U}, 100, 5000}};
+    Watcher watcher;
+    watcher.hear(kNow, 0, run_at(100, 2, 4000, false));
+    watcher.hear(kNow, 1, CardSigner(crypto::public_key(config.identity), config, 0).describe(status(true)));
+    watcher.roster.roll_call(kNow, watcher.table);
+    watcher.hear(kNow, 0, {.gone_since = kNow});
+    for (Time now = kNow + 1s; now < kNow + 2 * kSilentAfter; now += 1s) {
+      watcher.roster.roll_call(now, watcher.table);
+      EXPECT_EQ(watcher.roster.twins(now, watcher.table).size(), !restarted && now < kNow + kSilentAfter ? 1 : 0);
+    }
   }
 }
 

@@ -124,11 +124,13 @@ def counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count
     camp, laptop = join(fleet, office, "camp"), fleet.machine()
     camp.wait_for("complete")
     camp.stop()
-    backups, seals = [], []
+    backups, seals, linked = [], [], laptop.folder / "backup"
     for _ in range(7):
         assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
         backups.append((laptop.state / "starts").read_bytes())
         seals.append((laptop.state / "starts-seal").read_bytes())
+        if count == "linked" and not linked.exists():
+            subprocess.run(["cp", "-al", laptop.state, linked], check=True)
     laptop.start("--name", "laptop", peers=[office], **last_whole_run)
     assert laptop_counts(office, "--expect", "3", "--wait", code=0)  # by now the office keeps this run's card
     shutil.rmtree(cache)
@@ -139,10 +141,12 @@ def counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count
     for lost in (laptop.out / "maps", laptop.state / "starts", laptop.state / "contacts", camp.state / "contacts"):
         lost.unlink(missing_ok=True)
     if count != "lost":
-        (laptop.state / "starts").write_bytes(backups[0])
+        (laptop.state / "starts").write_bytes(backups[-3 if count == "imaged lately" else 0])
     if count == "restored with its seal":
         (laptop.state / "starts-seal").write_bytes(seals[0])
-    if count == "imaged":  # an image of the whole disk puts back the file's time of change too
+    if count == "linked":
+        subprocess.run(["cp", "-alf", linked / "starts", linked / "starts-seal", laptop.state], check=True)
+    if count.startswith("imaged"):  # an image of the whole disk puts back the file's time of change too
         (laptop.state / "starts-seal").write_text(f"kestrel seal 1\n{(laptop.state / 'starts').stat().st_ctime_ns}\n")
     start_unfinished(laptop, camp.start("--name", "camp"))
     assert not laptop_counts(camp, "--expect", "9", code=1)
@@ -159,7 +163,7 @@ def test_a_saved_loss_outranks_a_keepers_earlier_run_despite_both_faults(fleet, 
     assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count)
 
 
-@pytest.mark.parametrize("count", ["restored", "restored with its seal"])
+@pytest.mark.parametrize("count", ["restored", "restored with its seal", "linked", "imaged lately"])
 def test_a_restored_laptop_is_not_credited_with_a_lost_copy_though_both_dates_are_wrong(fleet, office, cache, count):
     ahead = on_a_worse_machine("SHIM_DATE_AHEAD")
     assert not counts_after_a_loss_that_only_a_saved_roster_has(fleet, office, cache, count, env=ahead)
