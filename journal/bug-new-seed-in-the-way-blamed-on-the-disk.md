@@ -9,3 +9,6 @@ over the seed and said why, but then logged "the disk reports errors", for which
 state in `kestrel fleet` is still `disk_error`, which programs read, and whose advice is to read the log.
 
 **Test.** `test_a_seed_in_the_way_of_an_update_is_not_blamed_on_the_disk`.
+
+**Still open.** That state names a wrong cause. A fix needs a new phase and state for the store's `bad_input` refusals, and has not been tried.
+`test_a_seed_in_the_way_is_not_shown_as_a_disk_error` is expected to fail.

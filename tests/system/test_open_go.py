@@ -3,7 +3,7 @@
 import os
 import shutil
 
-from harness import expect, known_bug, write_random
+from harness import expect, known_bug, write_random, write_tree
 from test_counted_once import (
     after_a_reboot,
     count_after_a_new_set_up,
@@ -11,7 +11,7 @@ from test_counted_once import (
     with_cards,
 )
 from test_field import on_a_worse_machine
-from test_fleet import ask_json, join
+from test_fleet import ask_json, by_name, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
 # ruff: noqa: F811
@@ -89,3 +89,14 @@ def test_a_finished_laptop_counts_though_it_went_off_with_its_keeper(fleet, offi
     shutil.rmtree(os.environ["XDG_CACHE_HOME"])
     names = [peer["name"] for peer in ask_json(fleet, office, "--expect", "9", code=1)["peers"]]
     expect("laptop" in names, "the laptop is not listed")
+
+
+@known_bug("a seed that is in the way of an update shows in the fleet as a disk error")
+def test_a_seed_in_the_way_is_not_shown_as_a_disk_error(fleet, cache, tmp_path):
+    source, laptop = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
+    laptop.start("--name", "laptop", "--seed-from", write_tree(laptop.out / "maps"), peers=[source])
+    laptop.wait_for("complete")
+    source.publish(write_tree(tmp_path / "v2", seed=2))
+    laptop.wait_for_log("is stuck: it cannot be")
+    state = by_name(ask_json(fleet, source, "--expect", "2", code=1))["laptop"]["state"]
+    expect(state != "disk_error", "the disk is blamed")
