@@ -30,4 +30,12 @@ plain databases, would have cost room for any file of random bytes whose size is
 
 **Test.** `test_an_unchanged_encrypted_database_gets_no_second_log_by_its_old_name`, which failed before.
 
-**Left,** by reading: the moments between the switch and the pruner's first look, and between its last look and the old name's removal.
+**Later.** The stoppers went at the start of the pass that deletes the old tree, and the old name only after all its files had been read. They now go after it.
+`test_an_encrypted_database_keeps_its_stoppers_until_its_old_name_has_gone` failed before.
+
+**Still open.** The old name has no stoppers from the exchange until the pruner's first look, which a kill draws out. With SQLCipher, a program that then opened it from the
+old folder lost its row to one that used `OUT/NAME`. `test_open_switch.py` shows the gap.
+
+**Tried, and not kept.** The linker copied each file that looks encrypted. That closed the gap. But the same test of its bytes passes for a container or a compressed image, and
+each update would then need room for a second copy of these, unchanged as they are. That can stop updates on a tight disk in plain use. Stoppers before the exchange would shut
+programs out of the installed file, as in [bug 1](bug-01-rows-lost-across-a-switch.md#a-kill-in-the-exchange-and-databases-with-no-lease).

@@ -98,9 +98,9 @@ bool Pruner::has_newer_name(const std::string& relative, const disk::Stat& stat)
 }
 
 // Each name of a database gets a log of its own, which ruins it. One that is encrypted cannot be told from other random
-// bytes, so it is linked like those. No log may then be begun by its old name.
+// bytes, so it is linked like those. No log may then be begun by its old name, for as long as it has that.
 bool Pruner::needs_stoppers(const std::string& relative) {
-  if (signed_files_ != Signed::keep || relative.empty()) return false;
+  if (relative.empty()) return false;
   const std::string path = disk::join(tree_.top, relative);
   const auto stat = disk_.stat(path);
   return stat && looks_encrypted(disk_, path, stat->size) && has_newer_name(relative, *stat);
@@ -272,6 +272,11 @@ void Pruner::remove_some_files() {
   const Disposal::Outcome outcome = disposal_.remove(items);
   for (const std::string& path : outcome.kept) wait_for(path);
   note(outcome.trouble);
+  for (const Disposal::Item& item : items) {
+    const std::string path = disk::join(tree_.top, item.relative);
+    if (item.shared && !item.relative.empty() && item.checked.size % kLeastPageBytes == 0 && !disk_.stat(path))
+      note(remove_stoppers(disk_, path));
+  }
 }
 
 Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {

@@ -12,6 +12,7 @@ from test_database_readers import WITHOUT_LOG, reader_of, version_in
 from test_hidden_writers import another_users_old_file
 from test_lone_logs import kill_between_the_swap_and_the_exchange
 from test_open_databases import HELD, Site
+from test_shared_databases import update_another_file
 from test_two_programs import has_log, killed_in_the_exchange
 
 
@@ -51,6 +52,22 @@ def test_a_lone_database_keeps_its_rows_though_it_is_written_without_its_stopped
     site.start().wait_for("complete", version=2)
     wait_until(lambda: not list(site.peer.out.glob(".kestrel/*.kept-wal")))
     expect(site.settled_rows() == {"old", "new"}, "the rows of the kept log are in no database")
+
+
+@known_bug("an unchanged encrypted database has two names, and the old one has no stoppers just after the switch")
+def test_an_encrypted_database_gets_no_log_by_its_old_name_after_a_kill_in_the_switch(fleet):
+    site = Site(fleet)
+    write_random(site.top / "secret", 8192)
+    update_another_file(site)
+    top = site.peer.out / "maps"
+    inode = top.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_exit=100s:when=1", top):
+        site.update()
+        wait_until(lambda: top.stat().st_ino != inode)
+        site.peer.process.kill()
+    site.peer.wait_for_exit()
+    [old] = [path / "secret" for path in site.peer.out.glob(".kestrel/maps@*") if path.stat().st_ino == inode]
+    expect(not old.samefile(top / "secret") or old.with_name("secret-wal").is_symlink(), "each name can get a log")
 
 
 @known_bug("the peer does not know of a program whose database was moved away before it held anything up")
@@ -138,7 +155,7 @@ def is_whole_throughout(source, peer, tree):
     def partial():
         return not all((peer.out / "maps" / path.name).exists() for path in tree.iterdir())
 
-    with tampered(peer, "rename", "delay_exit=2s"):
+    with tampered(peer, "/^rename", "delay_exit=2s"):
         source.publish(tree)
         outcome = wait_until(lambda: "partial" * partial() or len(peer.events("complete")) > 1)
     peer.stop()

@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from databases import program
+from databases import program, tampered
 from harness import wait_until, write_random
 from test_open_databases import Site
 
@@ -49,6 +49,22 @@ def test_a_shared_file_that_is_set_aside_with_a_log_is_parted_from_the_installed
     site.peer.stop()
     installed.write_bytes(b"later work")
     assert log.with_name("secret").read_bytes() == signed
+
+
+def test_an_encrypted_database_keeps_its_stoppers_until_its_old_name_has_gone(fleet):
+    site = Site(fleet)
+    write_random(site.top / "secret", 8192)
+    update_another_file(site)
+    earlier = set(wait_until(lambda: list(site.peer.out.glob(".kestrel/*.old"))))
+    update_another_file(site)
+    [old] = wait_until(lambda: set(site.peer.out.glob(".kestrel/*.old")) - earlier)
+    stopper = old / "secret-wal"
+    wait_until(stopper.is_symlink)
+    with tampered(site.peer, "unlink,rmdir", "delay_exit=100ms"):
+        update_another_file(site)
+        wait_until(lambda: not stopper.is_symlink())
+        assert not (old / "secret").exists()
+    wait_until(lambda: not old.exists())
 
 
 def test_a_log_that_was_signed_is_not_shared_between_versions(fleet):
