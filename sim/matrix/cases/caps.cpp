@@ -28,10 +28,9 @@ void cap_holds_over_every_ten_seconds_on_a_fast_link(Run& run, double cap) {
   scenario.hosts[0].up_cap_mbit = cap;
   const auto fleet = run.start(scenario);
   const MeteredQueue& up = fleet->network().access(0).up;
-  const double grain = 2 * link::kDatagramBytesMax * 8e-6 / 10;  // a whole datagram at each end of the 10 s
   double most = 0;
   for (int i = 0; i < 6; ++i) most = std::max(most, mbit_over(*fleet, up, 10s));
-  run.at_most("most", (most - grain) / cap, 1.02, Seeds::all);
+  run.at_most("most", most / cap, 1.02, Seeds::all);
   run.at_least("mean", mbit_over(*fleet, up, 60s) / cap, 0.95);
 }
 

@@ -45,8 +45,7 @@ void starved_peers_ask_for_less_serve_less_and_hold_nobody_back(Run& run) {
 
   run.at_most("others_slowdown", of_rest(result, "completed_s") / unstarved_s, 1.15);
   run.at_most("served_over_others", of_starved(result, "copies_out") / of_rest(result, "copies_out"), 0.999);
-  // The product misses this on about one seed in five, so the baseline guards the worse seeds.
-  run.at_most("useless_share", of_starved(result, "useless_share"), 0.02, Seeds::half);
+  run.at_most("useless_share", of_starved(result, "useless_share"), 0.02);
   run.at_most("socket_drops", result["socket_drops"], 0);
 }
 
