@@ -55,9 +55,13 @@ void Parting::find_linked() {
   }
   if (std::exchange(trees_, std::move(trees)) == trees_) return;
   linked_.clear();
+  staged_.clear();
   for (const auto& [top, inode] : trees_) {
+    // One staged tree must not wait for another, which may go only once the first is installed.
+    const bool staged = paths::is_staged_name(disk::name_of(top)) && !paths::is_staged_name(disk::name_of(top_));
     any_file(context_.disk, top, [&](const std::string& /*path*/, const disk::Stat& stat) {
       if (stat.names > 1) linked_.emplace(stat.device, stat.inode);
+      if (stat.names > 1 && staged) staged_.emplace(stat.device, stat.inode);
       return false;
     });
   }
@@ -69,7 +73,14 @@ Status Parting::part(const std::string& path) {
   any_file(context_.disk, path, [&](const std::string& file, const disk::Stat& stat) {
     if (stat.names <= 1) return false;
     if (!std::exchange(looked, true)) find_linked();
-    if (linked_.contains({stat.device, stat.inode})) parted = replace_with_copy(context_.disk, top_, file);
+    if (staged_.contains({stat.device, stat.inode}) && hides_writers(context_.disk, file)) {
+      parted = failure(Error::Kind::busy,
+                       "the peer cannot tell whether a program still has {} open, so it moves to _aside once no "
+                       "unfinished version shares it",
+                       bundle::shown(file));
+    } else if (linked_.contains({stat.device, stat.inode})) {
+      parted = replace_with_copy(context_.disk, top_, file);
+    }
     return !parted;
   });
   return parted;

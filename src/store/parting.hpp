@@ -17,6 +17,8 @@ class Parting {
       : context_(context), bundle_name_(std::move(bundle_name)), top_(std::move(top)) {}
 
   // Does that for each file at or beneath `path` that an installed or staged tree of any bundle has, under any name.
+  // Fails while a staged tree has one whose writers cannot be seen: they would go on writing to the name that stays,
+  // and a staged tree is removed unread.
   Status part(const std::string& path);
 
  private:
@@ -25,8 +27,8 @@ class Parting {
 
   const Context& context_;
   std::string bundle_name_, top_;
-  std::vector<std::pair<std::string, std::uint64_t>> trees_;  // each top, with its inode
-  std::set<std::pair<std::uint64_t, std::uint64_t>> linked_;  // devices and inodes
+  std::vector<std::pair<std::string, std::uint64_t>> trees_;           // each top, with its inode
+  std::set<std::pair<std::uint64_t, std::uint64_t>> linked_, staged_;  // devices and inodes
 };
 
 }  // namespace kestrel::store

@@ -97,6 +97,28 @@ TEST(ReplacedTrees, WithoutLeasesKeepTheirOwnFilesUntilTheMachineHasBeenRestarte
   EXPECT_THAT(peer.disk.files("/out/_aside"), ElementsAre("/out/_aside/maps-1/a/big"));
 }
 
+TEST(ReplacedTrees, WithoutLeasesNeverLeaveAProgramsFileToAStagedTreeAlone) {
+  const Release second = with_big(2), third = with_big(3);
+  Peer peer;
+  peer.disk.options().leases = false;
+  install(peer, folder_v1());
+  peer.puts_left = 0;
+  peer.offer(third);
+  peer.run(3s);
+  auto writer = must(peer.disk.outside().open("/out/maps/ledger.csv", disk::Access::write));
+  ASSERT_EQ(must(writer->stat()).names, 2);
+  peer.send(second, FallBack{second.head});
+  peer.run(3s);
+  peer.puts_left = SIZE_MAX;
+  must(writer->write(0, as_bytes("early")));
+  ASSERT_TRUE(peer.complete(second));
+  peer.run(15s);
+  install(peer, with_big(4));
+  peer.run(2min);
+  must(writer->write(0, as_bytes("my own")));
+  EXPECT_THAT(files_with(peer, "my own"), ElementsAre("/out/_aside/maps-1/ledger.csv"));
+}
+
 TEST(ReplacedTrees, ADatabaseThatNobodyHadOpenIsNotSetAsideWithALaterLogAfterARestart) {
   const auto database = [](std::string_view text, std::uint64_t number) {
     const ByteView bytes = as_bytes(text);
