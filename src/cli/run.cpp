@@ -104,7 +104,6 @@ class Run final : public Command, private host::Observer {
     }
     KESTREL_TRY(drop_missing_seeds({fleet.publisher, fleet.secret}));
     report_.emplace(*screen_, config_.store.state, Diagnosis(config_.contacts, fleet.fingerprint()), started_at);
-    finish_.emplace(started_at);
     config_.node.has_hook = !hook_command_.empty();
     if (config_.node.has_hook) {
       config_.store.switch_lock = hold_;
@@ -123,6 +122,7 @@ class Run final : public Command, private host::Observer {
     host::notify_service_manager("READY=1");
     const host::SignalWatch watch(
         signals, [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
+    finish_.emplace(host::now());  // a slow start must not use up the search for a witness
     daemon_->run();
     report_->await_output();
     page_.reset();

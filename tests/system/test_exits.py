@@ -46,6 +46,17 @@ def test_a_laptop_that_finds_nobody_gives_1_even_with_no_contacts(office, laptop
     assert "no peer answered" in laptop.log()
 
 
+def test_a_slow_start_does_not_shorten_the_search(office, laptop):
+    office.stop()
+    slow = ["strace", "-fDo", "/dev/null", "--seccomp-bpf", "-e", "trace=bind", "-e", "inject=bind:delay_enter=4s"]
+    began = time.monotonic()
+    laptop.launch([*slow, *laptop.command(EXIT, peers=[office])])
+    listening_s = laptop.wait_for("listening")["uptime_s"]
+    assert listening_s > 4
+    assert laptop.wait_for_exit() == 1
+    assert time.monotonic() - began > listening_s + 10, "it gave up early"  # a busy machine can only end it later
+
+
 def test_a_laptop_that_is_stopped_while_it_searches_gives_1(office, laptop):
     office.stop()
     laptop.start(EXIT).wait_for("complete")
