@@ -70,6 +70,26 @@ TEST(OrphanHead, LeavesANewPeerWithTheOlderVersionAndNotUpToDate) {
   expect_settles(trial);
 }
 
+TEST(FallBack, DoesNotComeWhileANeighbourHoldsTheNewest) {
+  Trial trial(flat_fleet(1, 2, 0.5, 0.5));
+  Simulation& fleet = trial.fleet;
+  const Completions completions(fleet.host(2));
+  trial.begin();
+  fleet.host(2).kill(fleet.now());
+  const bundle::VersionId first = trial.content.newest(RealContent::kName).head.id();
+  ASSERT_TRUE(fleet.run_until(fleet.now() + 1min, [&] { return trial.checker(1).complete(first); }));
+  fleet.network().reaches = [](std::uint32_t from, std::uint32_t to) { return from == 2 || to == 2; };
+  fleet.apply({.action = Action::set, .hosts = {0}, .to = {{&LinkSpec::up_mbit, 0.02}}});  // so it takes minutes
+  Random random(1);
+  ASSERT_TRUE(trial.publish(0, RealContent::kName, make_tree(fleet.scenario().bundle, random)));
+  fleet.host(2).set_contacts({fleet.network().address(0)});
+  fleet.host(2).start_at(fleet.now());
+  fleet.run_for(20s);
+  fleet.host(2).set_contacts({fleet.network().address(0), fleet.network().address(1)});
+  fleet.run_for(1min);
+  EXPECT_THAT(completions.numbers, IsEmpty());
+}
+
 TEST(Withdrawal, ReachesAPeerThatWasOffThroughOneThatHasRestarted) {
   Trial trial(flat_fleet(1, 2, 2, 0.2));
   trial.begin();
