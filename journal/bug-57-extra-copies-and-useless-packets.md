@@ -9,8 +9,8 @@
 - Eight laptops share a radio channel of 15 Mbit/s behind a link of 20. On five seeds, 3.4 to 6.6 copies crossed the link. Without
   the shared channel 1.06 did (one seed).
 - Two of ten laptops have 0.35% of a core. Over three seeds, 9.7% of their packets added nothing, against about 1% with a whole core
-  and a limit of 2%. The matrix starves them half as much and misses that limit on about one seed in five, so its check was once
-  loosened to the median. It still is.
+  and a limit of 2%. The matrix starves them half as much and missed that limit on about one seed in five, so its check was once
+  loosened to the median. It now misses it on 3 seeds in 200, and asks for nine in ten again.
 
 **Cause of the copies.** Data from outside keeps its floor against the channel's queue, and starves the flows inside. A member that
 falls behind tries outsiders, gains what it takes from the others, and so goes on.

@@ -253,3 +253,46 @@ The verdicts are model-labelled, by a model that wrote none of these changes. It
 | The simulator's store opens the first head that it is told to remember; its barrier says whether it has leases | As strict. The first is what the real store does |
 | The peer is paused during `chmod -R` | The same assertions. It no longer meets a half-done `chmod`, which was chance |
 | Renames drawn out by 2 s; an undone switch that is not waited for; the longest head; added cases and moved helpers | As strict or stricter |
+
+## A check of 01db16f to 75ac453, and of the fault suite since 087e4df
+
+The verdicts are model-labelled, by a model that wrote none of these changes. Nobody else has checked what it restored or added.
+
+| Change | What was run | Verdict |
+|---|---|---|
+| The audit's excuse for an empty snapshot (01db16f) | Its new case fails on the checker before it | Stricter |
+| Room taken early on exFAT (b77d89d) | It failed on its own assertion in 4 of 4 runs | A sound expected failure |
+| `test_lone_logs.py` (b77d89d, 75ac453) | The old and new forms fail alike on a mutant with no stopper, and on one that drops the kept log. The three added cases fail on e5362f2 | As strict. No mutant reached the two assertions that b77d89d added |
+| `sim/faults` and `sim/matrix` since 087e4df | Read | No limit, timing, workload, seed or baseline had changed |
+| `tests/audit` since 087e4df | The checker of 087e4df judged six new workdays. It differed once, on a hook whose database was written during its run | No limit of time changed. Each new excuse is in the manual, and has a case in `test_checker.py` that must be caught |
+
+### Tests that had been loosened before 087e4df
+
+| Test | Now |
+|---|---|
+| A small `--up` over 10 s, which was allowed 1.08 | Restored to 1.02 with no allowance. The worst of 100 seeds is 1.01. The baseline of those three cases was recorded again, since the figure no longer has the allowance taken off |
+| A starved peer's useless packets, judged by the median | Restored to nine seeds in ten. 3 of 200 seeds miss the limit. One run in those 200 also dropped datagrams at its socket, which the baseline would refuse |
+| No fall-back while the newest version has a holder | Neither checker asks this. `FallBack.DoesNotComeWhileANeighbourHoldsTheNewest` now does, and fails on a mutant that leaves a version which is coming. **Not checked:** that a whole holder which sends nothing for 10 s still prevents it. That mutant passed the tests of versions and 200 seeds |
+| A hook that runs again after a kill | **Not restored.** Any kill before the `hook` event excuses it, with no limit of time. The audit cannot tell whether the sync was killed too, and then the manual allows a repeat. A kill of the peer alone has the tests of [bug 30](bug-30-hook-repeats.md) |
+| TCP's worst share, which the baseline has at 0.2% | **Not restored:** the product still misses it. TCP got under 1% on 3 of 200 seeds with a queue of 100 ms, and under a third on 3 of 200 beside a site. The limit holds on nine seeds in ten, and nothing guards the rest |
+
+### The crowd and the busy publisher
+
+The old form waited for the first exit, which now comes after 260 to 280 s, so its wait of 120 s was wrong. Given longer, it passed 17 of 20 runs. The
+other three failed in the first seconds, as today's form would have, by [a bug that is now fixed](bug-new-slow-start-ends-the-search.md). Five crowds, two of them with a smaller bundle,
+ran to their end, and all 300 laptops gave 0. The last took up to 14 minutes, and some said for minutes that no neighbour had the missing parts. That was not traced.
+
+The old form is not restored: it takes five minutes, and was not run 30 times on the mended program. Today's form fails on 087e4df. It does not check
+the exit code of the first laptop that finishes the new bundle. Neither form checked a later one.
+
+### Audit seeds 34015 and 34019
+
+Each ran three more times on 75ac453, and the reading in [the audit](audit.md#round-34000) holds. 34015 failed once in the same way: a hook failed as its peer stopped, two versions were
+published while it was off, and the newest had its hook. 34019 passed each time. Once it had the same empty snapshot: the recorder read `complete` about 0.25 s late, and `withdrawn` came within the limit.
+The checker is unchanged, so both can fail again. In 34015 a publisher also refused a hook's success because "a page of the index is missing", when that version had just been replaced. The newer version's hook ran.
+
+### `scripts/teeth`
+
+All 15 mutants applied, and the 420 mixed seeds caught 14. They miss `writer-check`, which `Installed.AFileWithAWriterIsLeftAloneUntilItIsClosed` catches. The script now
+also runs programs beside updates. That run found [a loss in the sound source](bug-new-open-file-left-to-a-staged-tree.md). After that fix the mutant survived the new run too, since `hides_writers` is a second guard.
+It now removes both, and seed 119 of that run catches it. That was run by hand, and the script was not run again. The mixed seeds missed that form too.
