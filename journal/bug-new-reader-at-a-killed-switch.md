@@ -15,6 +15,9 @@ an edit that sends the old file to `_aside`. All four failed before.
 
 **Cost.** After such a kill that reader gets errors, and so does every other connection until the reader has closed the file and the peer runs.
 
+**What failed.** The heir first looked for readers twice, as it does for writers. In 1 of 8 runs of a withdrawal's test it left stoppers with no reader there, most likely
+for a peer that had been started again in between. It now looks once, and only where another file has the name.
+
 **Not taken.** A look just before the exchange would only narrow the gap, and is too slow to stand inside the barrier.
 
 **Still open.** The heir can be killed too. Only stoppers that are on the disk beforehand outlast that, and

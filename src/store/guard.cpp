@@ -112,10 +112,13 @@ void Guard::insure(const Guard& other, const std::function<std::string(const Dat
   heir_ = files.front()->appoint_heir(files, [&](disk::FileSystem& disk) {
     if (first) first(disk);
     for (std::size_t file = 0; file < files.size(); ++file) {
-      const Lease& lease = leases[file];
+      Lease& lease = leases[file];
+      // Only once, since by the next call the reader may be a peer that has been started again.
+      const bool looks = std::exchange(lease.logged, false);
       const Result<disk::Stat> found = files[file]->stat(), named = disk.stat(lease.path);
       if (found && named && found->inode == named->inode) continue;
-      if (lease.barrier->challenged(lease.at) || (lease.logged && !lease.barrier->with_new_readers({lease.at}).empty()))
+      if (lease.barrier->challenged(lease.at) ||
+          (looks && named && !lease.barrier->with_new_readers({lease.at}).empty()))
         std::ignore = force_stoppers(disk, lease.path);
     }
   });
