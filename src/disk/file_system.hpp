@@ -256,6 +256,11 @@ class FileSystem {
   virtual Status remove(const std::string& path) = 0;
   // Replaces a file, link or empty folder at `to`, as POSIX does. Across file systems it is bad_input.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
+  // Fails with `exists` if `to` is taken. Where the file system cannot refuse that itself, a name that is taken in the
+  // very moment of the call is still replaced.
+  virtual Status rename_to_free(const std::string& from, const std::string& to) {
+    return stat(to) ? failure(Error::Kind::exists, "a program has just taken the name {}", to) : rename(from, to);
+  }
   // Swaps two existing names of any kinds in one step. Fails with bad_input where the file system cannot.
   virtual Status exchange(const std::string& first, const std::string& second) = 0;
 

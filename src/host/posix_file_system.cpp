@@ -361,6 +361,13 @@ Status PosixFileSystem::rename(const std::string& from, const std::string& to) {
   return check(std::rename(from.c_str(), to.c_str()), "rename", subject);
 }
 
+Status PosixFileSystem::rename_to_free(const std::string& from, const std::string& to) {
+  const std::string subject = fmt::format("{} to {}", from, to);
+  const int result = ::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE);
+  if (result < 0 && (errno == EINVAL || errno == ENOSYS)) return FileSystem::rename_to_free(from, to);
+  return check(result, "rename", subject);
+}
+
 Status PosixFileSystem::exchange(const std::string& first, const std::string& second) {
   const std::string subject = fmt::format("{} with {}", first, second);
   return check(::renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE), "swap", subject);

@@ -79,7 +79,8 @@ Status move_pieces(disk::FileSystem& disk, const std::string& from, const std::s
       return failure(Error::Kind::exists, "{} already exists", bundle::shown(to));
     }
   } else {
-    Status renamed = disk.rename(from, to);
+    // A folder cannot replace anything that holds data.
+    Status renamed = moved.kind == disk::Kind::folder ? disk.rename(from, to) : disk.rename_to_free(from, to);
     if (renamed || renamed.error().kind != Error::Kind::bad_input || moved.kind != disk::Kind::folder ||
         moved.device != KESTREL_TRY(disk.stat(disk::parent_of(to))).device) {
       return renamed;

@@ -219,10 +219,14 @@ Status Drive::set_group(const std::string& path, std::uint32_t group) {
 Status Drive::remove(const std::string& path) {
   return guarded(path, [&] { return disk_.remove(path); });
 }
-// These two install a version, which cannot wait for the next review.
+// These three install a version, which cannot wait for the next review.
 Status Drive::rename(const std::string& from, const std::string& to) {
   std::ignore = check_not_left_behind();
   return guarded(to, [&] { return disk_.rename(from, to); });
+}
+Status Drive::rename_to_free(const std::string& from, const std::string& to) {
+  std::ignore = check_not_left_behind();
+  return guarded(to, [&] { return disk_.rename_to_free(from, to); });
 }
 Status Drive::exchange(const std::string& first, const std::string& second) {
   std::ignore = check_not_left_behind();

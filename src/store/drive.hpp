@@ -64,6 +64,7 @@ class Drive final : public disk::FileSystem {
   Status set_group(const std::string& path, std::uint32_t group) override;
   Status remove(const std::string& path) override;
   Status rename(const std::string& from, const std::string& to) override;
+  Status rename_to_free(const std::string& from, const std::string& to) override;
   Status exchange(const std::string& first, const std::string& second) override;
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;

@@ -117,7 +117,11 @@ Status Installer::approach() {
 
 Status Installer::move_top(const std::string& to, bool exchange) {
   const std::scoped_lock gate(location_.gate);
-  KESTREL_TRY(exchange ? context_.disk.exchange(location_.top, to) : context_.disk.rename(location_.top, to));
+  Status moved = exchange ? context_.disk.exchange(location_.top, to) : context_.disk.rename_to_free(location_.top, to);
+  if (!moved && moved.error().kind == Error::Kind::exists) {
+    return failure(Error::Kind::busy, "a program has just made {} anew", bundle::shown(to));
+  }
+  KESTREL_TRY(moved);
   location_.top = to;
   return {};
 }
@@ -135,9 +139,6 @@ Status Installer::move_in() {
   Status moved = move_tree(context_.disk, ledger.path, paths::leaving(context_.config.out, ledger.head));
   if (moved) keep_from_log_meanwhile(context_.disk, paths::staged(context_.config.out, ledger.head), ledger.path);
   if (moved) moved = context_.disk.sync_folder(context_.config.out);
-  if (moved && context_.disk.stat(ledger.path)) {
-    moved = failure(Error::Kind::busy, "a program has just made {} anew", bundle::shown(ledger.path));
-  }
   if (moved) moved = move_top(ledger.path, false);
   if (!moved) std::ignore = bring_back(context_, ledger);
   return moved;

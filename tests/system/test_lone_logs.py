@@ -289,7 +289,7 @@ def test_a_new_file_never_lies_beside_the_log_of_one_that_was_removed(fleet, swa
         site.update()
     log = (next(site.peer.out.glob(".kestrel/*.kept-wal")) if swapped else site.peer.out / "maps-wal").read_bytes()
     site.database.unlink()
-    site.under = ["strace", "-fDo", "/dev/null", "-e", "trace=rename", "-e", "inject=rename:delay_exit=1s"]
+    site.under = ["strace", "-fDo", "/dev/null", "-e", "trace=/^rename", "-e", "inject=/^rename:delay_exit=1s"]
     site.under += ["-P", site.database]
     site.start()
     wait_until(site.database.exists)

@@ -23,7 +23,7 @@ def test_the_old_version_stays_whole_while_there_is_no_room_to_move_it(fleet, tm
             assert sorted(path.name for path in (peer.out / "maps/ward").iterdir()) == list("abcd")
             return "No space left" in peer.log()
 
-        with tampered(peer, "rename", "delay_exit=300ms"):
+        with tampered(peer, "/^rename", "delay_exit=300ms"):
             source.publish(tmp_path / "v2", "maps", "--allow-shrink")
             wait_until(is_whole_until_stuck)
         (upper / "film").unlink()
