@@ -14,7 +14,7 @@ namespace {
 
 // To FAT, names that differ only in letter case are one. So the later of two such gets a longer one, on any disk.
 Result<std::string> choose_folder(disk::FileSystem& disk, const std::string& to, const bundle::SignedHead& head) {
-  const std::string plain = fmt::format("{}-v{}{}", head->name, head->number, kParcelSuffix);
+  const std::string plain = parcel_name(head->name, head->number);
   bool taken = false;
   for (const disk::Entry& entry : KESTREL_TRY(disk.list(to))) {
     if (entry.name == plain) return disk::join(to, plain);

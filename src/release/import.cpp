@@ -294,10 +294,22 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
 Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
   Outcome outcome;
   std::vector<Parcel> parcels;
+  std::map<std::string, Error> unlabelled;  // by folder
   for (const std::string& folder : KESTREL_TRY(find_folders(disk, request))) {
     Result<Label> label = read_label(disk, folder, request.fleet);
     if (label) parcels.emplace_back(disk, folder, std::move(*label));
-    if (!label) outcome.failed.push_back(label.error());
+    if (!label) unlabelled.emplace(folder, label.error());
+  }
+  for (const auto& [folder, error] : unlabelled) {
+    const std::string name = disk::name_of(folder);
+    const auto later =
+        std::ranges::find_if(parcels, [&](Parcel& it) { return names_earlier_parcel(name, *it.head()); });
+    if (error.kind == Error::Kind::damaged && later != parcels.end()) {
+      outcome.outdated.push_back({error.kind, fmt::format("{} is damaged or cut short, and {} replaces it",
+                                                          shown(folder), shown(later->folder()))});
+    } else {
+      outcome.failed.push_back(error);
+    }
   }
   if (request.opened) KESTREL_TRY(request.opened());
   if (store::peer_is_running(disk, request.state)) {

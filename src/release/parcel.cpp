@@ -1,5 +1,7 @@
 #include "release/parcel.hpp"
 
+#include <charconv>
+
 #include <climits>
 
 #include "bundle/build.hpp"
@@ -20,6 +22,17 @@ constexpr std::size_t kReadBytes = 1 << 20;
 std::uint64_t tag_bytes(const Label& label) { return label.key ? crypto::kTagBytes : 0; }
 
 }  // namespace
+
+std::string parcel_name(std::string_view bundle, std::uint64_t number) {
+  return fmt::format("{}-v{}{}", bundle, number, kParcelSuffix);
+}
+
+bool names_earlier_parcel(std::string_view name, const bundle::Head& head) {
+  const std::string_view digits = name.substr(name.rfind('v') + 1);
+  std::uint64_t number = 0;
+  std::from_chars(digits.begin(), digits.end(), number);
+  return number < head.number && name == parcel_name(head.name, number);
+}
 
 std::string part_name(std::uint32_t part) { return fmt::format("data{:04}", part); }
 

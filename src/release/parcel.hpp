@@ -12,6 +12,11 @@ constexpr std::string_view kLabelFile = "head";  // written last, so it vouches 
 constexpr std::string_view kIndexFile = "index";
 constexpr std::uint64_t kPartBytes = 1 << 30;  // FAT32 holds no file of 4 GiB
 
+// The usual name of that version's folder.
+std::string parcel_name(std::string_view bundle, std::uint64_t number);
+// Whether `name` is the usual one of a version before `head`.
+bool names_earlier_parcel(std::string_view name, const bundle::Head& head);
+
 std::string part_name(std::uint32_t part);
 // Where a range of the stored stream lies. Each slice's entry is the number of a part.
 std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size);

@@ -1,5 +1,6 @@
 """Exports are found, and kept apart, whatever else on the stick has a like name."""
 
+import pytest
 from harness import events_in, kestrel, snapshot, write_random
 
 
@@ -36,3 +37,13 @@ def test_an_imported_withdrawal_is_not_called_complete(fleet, tmp_path):
     kestrel("export", stick, *office.places[:6])
     events = events_in(kestrel("import", stick, *camp.places, "--json").stdout)
     assert events == [{"event": "withdrawn", "name": "maps", "version": 2}]
+
+
+@pytest.mark.parametrize(("cut_short", "code"), [("maps-v1", 0), ("maps-v3", 1), ("map-v1", 1), ("maps-v1-v1", 1)])
+def test_an_export_that_was_cut_short_fails_an_import_unless_a_later_one_replaces_it(fleet, tmp_path, cut_short, code):
+    office, camp, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "v2/a", 1000).parent, "maps", "--number", 2)
+    kestrel("export", stick, *office.places[:6])
+    write_random(stick / f"{cut_short}.kestrel/index", 100)
+    assert f"{cut_short}.kestrel" in kestrel("import", stick, *camp.places, code=code).stderr
+    assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v2")
