@@ -52,6 +52,13 @@ Result<Whole> parse_whole(std::string_view text) {
   return count;
 }
 
+// Letter case matters only in the name of an interface, as in fe80::1%enP4s0.
+std::string folded_address(std::string_view text) {
+  text = trimmed(text);
+  const bool names_interface = text.find('%') != std::string_view::npos && host::parse_host_port(text);
+  return names_interface ? std::string(text) : lower_case(text);
+}
+
 }  // namespace
 
 std::string_view trimmed(std::string_view text) {
@@ -141,7 +148,7 @@ Result<crypto::Secret> parse_key(std::string_view text) {
 }
 
 Result<host::HostPort> parse_contact(std::string_view text) {
-  host::HostPort contact = KESTREL_TRY(host::parse_host_port(lower_case(trimmed(text))));
+  host::HostPort contact = KESTREL_TRY(host::parse_host_port(folded_address(text)));
   const auto address = host::literal_address(contact);
   if (contact.port == 0 || (address && host::is_wildcard(*address))) {
     return not_a(text, "a place that can be dialled: give the machine's real address and port");
@@ -151,7 +158,7 @@ Result<host::HostPort> parse_contact(std::string_view text) {
 
 Result<link::Address> parse_local_address(std::string_view text, std::string_view default_host,
                                           std::uint16_t default_port) {
-  std::string full = lower_case(trimmed(text));
+  std::string full = folded_address(text);
   if (parse_count(full)) full = fmt::format(":{}", full);
   if (full.starts_with(':') && full.rfind(':') == 0) full.insert(0, fmt::format("[{}]", default_host));
   host::HostPort place = KESTREL_TRY(host::parse_host_port(full, default_port));

@@ -1,7 +1,9 @@
 """Peers on one LAN find each other with no contact. Every peer here runs in a network namespace of the test's own."""
 
+import time
+
 import pytest
-from harness import snapshot, write_tree
+from harness import expect, known_bug, snapshot, write_tree
 
 
 @pytest.fixture
@@ -48,9 +50,26 @@ def test_peers_with_only_link_local_addresses_find_each_other(fleet, plug_in, bu
         assert_gets(machine, bundle)
 
 
+@known_bug("machines on one LAN whose IPv4 addresses are of different networks do not find each other")
+def test_peers_of_different_ipv4_networks_find_each_other(fleet, plug_in, bundle):
+    plug_in("192.168.7.1/24").start(publisher(fleet, bundle))
+    laptop = plug_in("169.254.7.7/16").start(fleet.machine())
+    time.sleep(15)  # for the first beacons
+    expect(laptop.events("complete"), "they did not meet")
+
+
 def test_a_link_local_contact_is_given_with_its_interface(fleet, plug_in, bundle):
     plug_in("fe80::1/64").start(publisher(fleet, bundle), "--no-lan")
     assert_gets(plug_in("fe80::2/64").start(fleet.machine(), "--no-lan", peers=["[fe80::1%eth0]:7400"]), bundle)
+
+
+@pytest.mark.parametrize("listen", ["[::]:7400", "[fe80::2%enP4s0]:7400"])
+def test_an_interfaces_name_may_have_capitals(fleet, plug_in, bundle, listen):
+    plug_in("fe80::1/64").start(publisher(fleet, bundle), "--no-lan")
+    host = plug_in(None)
+    host.ip("link set eth0 down", "link set eth0 name enP4s0", "link set enP4s0 up")
+    host.ip("address add fe80::2/64 dev enP4s0 nodad")
+    assert_gets(host.start(fleet.machine(), "--no-lan", peers=["[FE80::1%enP4s0]:7400"], listen=listen), bundle)
 
 
 def test_two_peers_on_one_machine_share_the_discovery_port(fleet, plug_in, bundle):
