@@ -193,7 +193,7 @@ void Source::complain(const std::string& problem, bool is_damage) {
   if (problem == complaint_) return;
   complaint_ = problem;
   unsaved_ = unsaved_ || account_.ledger().place == place_;
-  if (is_damage && place_ == Place::published) context_.outputs.notify(Modified{account_.id()});
+  if (is_damage && !disappointed()) context_.outputs.notify(Modified{account_.id()});
   const bundle::SignedHead& head = account_.version().head();
   const std::string version = fmt::format("{} version {}", head->name, head->number);
   context_.outputs.notify(Remark{

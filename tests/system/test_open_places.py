@@ -2,9 +2,10 @@
 
 import shutil
 import subprocess
+import time
 
 from databases import tampered
-from harness import expect, known_bug, wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random, write_tree
 from mounted import mounted
 from small_disk import SmallDisk
 from test_room import begin_both
@@ -22,6 +23,17 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     source.publish(records.parent)
     first = peer.start(peers=[source]).wait_for("complete")
     expect(first["version"] == 1, "what had crossed the link was wasted")
+
+
+@known_bug("a seed that loses a file once it is complete is not made up for until the peer starts again")
+def test_a_file_that_a_complete_seed_loses_is_fetched(fleet, tmp_path):
+    source, seed = fleet.source(write_tree(tmp_path / "tree")), write_tree(tmp_path / "seed")
+    peer = fleet.machine().start("--seed-from", seed, peers=[source])
+    peer.wait_for("complete", path=str(seed))
+    (seed / "maps/north.bin").unlink()
+    peer.wait_for_log("north.bin")
+    time.sleep(25)  # a seed that is missing as a whole is waited for 20 s
+    expect(len(peer.events("complete")) == 2, "it waits though a holder is in reach")
 
 
 @known_bug("an output folder that was copied without its files' dates is taken for another one")

@@ -126,11 +126,15 @@ def test_complete_rests_on_the_medium_and_not_on_the_cache(volume, fleet, tmp_pa
     peer.verify()
 
 
-def verified(machine):
+def metrics(machine):
     """What the running peer says of itself, to the fleet's view too."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(machine.wait_for("http")["url"] + "metrics") as page:
-        return b'kestrel_bundle_complete{bundle="maps"} 1' in page.read()
+        return page.read().decode()
+
+
+def verified(machine):
+    return 'kestrel_bundle_complete{bundle="maps"} 1' in metrics(machine)
 
 
 def append_to(path):
@@ -222,6 +226,17 @@ def test_a_source_is_no_longer_verified_after_a_change_that_spoils_no_segment(fl
     wait_until(lambda: verified(source))
     change(tree)
     wait_until(lambda: not verified(source) and not source.status()[0]["complete"])
+
+
+@pytest.mark.parametrize("change", [lambda path: write_random(path, 600_000, 2), Path.unlink], ids=["edit", "removal"])
+def test_a_seed_that_changes_once_complete_is_reported_as_modified_until_it_is_right(fleet, tmp_path, change):
+    source, seed = fleet.source(write_tree(tmp_path / "tree")), write_tree(tmp_path / "seed")
+    peer = fleet.machine().start("--seed-from", seed, "--http", "0", peers=[source])
+    peer.wait_for("complete", path=str(seed))
+    change(seed / "maps/north.bin")
+    wait_until(lambda: '{bundle="maps",state="modified"} 1' in metrics(peer), "the state to say so")
+    write_random(seed / "maps/north.bin", 600_000)
+    wait_until(lambda: verified(peer), "the seed to count again")
 
 
 def test_a_peer_starts_again_after_its_seed_has_gone(fleet, tmp_path):
