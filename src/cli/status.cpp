@@ -153,6 +153,8 @@ class ShowStatus final : public Command {
     std::set<std::string> hung;
     for (store::BundleStatus bundle : report.bundles) {
       const bundle::SignedHead& head = bundle.newest.head;
+      // A version that is served in place is complete only once the output folder has no older one.
+      if (bundle.newest.complete) bundle.installed.reset();
       const auto aside = hung.contains(bundle.out) ? std::nullopt : find_aside(bundle);
       if (!aside) {
         hung.insert(bundle.out);

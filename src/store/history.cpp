@@ -49,10 +49,15 @@ const Ledger* History::installed_before(const bundle::SignedHead& head) const {
   return found == versions_.end() ? nullptr : &(*found)->ledger();
 }
 
+const Ledger* History::forbidder_of(const Ledger& ledger, const Ledger& newest) const {
+  if (bundle::withdraws(newest.head, ledger.head)) return &newest;
+  const auto oldest = std::find_if(versions_.rbegin(), versions_.rend(),
+                                   [&](const auto& it) { return bundle::withdraws(it->head(), ledger.head); });
+  return oldest == versions_.rend() ? nullptr : &(*oldest)->ledger();
+}
+
 bool History::withdrawn(const Ledger& ledger, const Ledger& newest) const {
-  const auto forbids = [&](const bundle::SignedHead& head) { return bundle::withdraws(head, ledger.head); };
-  return forbids(newest.head) ||
-         std::ranges::any_of(versions_, forbids, [](const auto& it) -> auto& { return it->head(); });
+  return forbidder_of(ledger, newest) != nullptr;
 }
 
 const Ledger* History::successor_of(const Replaced& tree, const Ledger& newest) const {
@@ -281,7 +286,7 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
   for (const Ledger* ledger : std::span(unfinished).subspan(kept)) {
     if (spare_useful && use[ledger] > 0) continue;
     const auto found = std::ranges::find(versions_, ledger, [](const auto& it) { return &it->ledger(); });
-    on_drop_(**found);
+    on_drop_(**found, kept);
     KESTREL_TRY(drop(found - versions_.begin()));
   }
   return {};
@@ -347,7 +352,10 @@ Status History::sweep(const Ledger& newest) {
     return {};
   }
 
-  std::set<const Ledger*> needed{newest.in_out() ? nullptr : installed_before(newest.head)};
+  const Ledger* installed = newest.in_out() ? nullptr : installed_before(newest.head);
+  // Nothing else says that its files have gone, if a rival of the withdrawal has won.
+  const Ledger* forbidder = installed != nullptr ? forbidder_of(*installed, newest) : nullptr;
+  std::set<const Ledger*> needed{installed, forbidder};
   std::vector<std::string> tops;
   for (const Replaced& tree : trees) {
     needed.insert({successor_of(tree, newest), held_by(tree, newest)});
@@ -355,7 +363,8 @@ Status History::sweep(const Ledger& newest) {
   }
   for (std::size_t at = versions_.size(); at-- > 0;) {
     const Ledger& ledger = versions_[at]->ledger();
-    if (ledger.head.supersedes(newest.head) || kept_.contains(ledger.head.id())) {
+    const bool forbids_with_files = &ledger == forbidder && !ledger.head->withdrawn;
+    if (ledger.head.supersedes(newest.head) || kept_.contains(ledger.head.id()) || forbids_with_files) {
       if (!ledger.in_out()) tops.push_back(paths::staged(out, ledger.head));
     } else if (!needed.contains(&ledger)) {
       KESTREL_TRY(drop(at));

@@ -15,8 +15,8 @@ namespace kestrel::store {
 
 class History {
  public:
-  // Called just before drop_unfinished removes a version.
-  using OnDrop = std::function<void(const SavedVersion&)>;
+  // Called just before drop_unfinished removes a version, with the number that it keeps.
+  using OnDrop = std::function<void(const SavedVersion&, std::size_t kept)>;
 
   History(const Context& context, OnDrop on_drop) : context_(context), on_drop_(std::move(on_drop)) {}
 
@@ -65,6 +65,8 @@ class History {
   void restart_pruning();
 
  private:
+  // `newest` if that forbids this version, or else the oldest that does.
+  [[nodiscard]] const Ledger* forbidder_of(const Ledger& ledger, const Ledger& newest) const;
   [[nodiscard]] const Ledger* successor_of(const Replaced& tree, const Ledger& newest) const;
   [[nodiscard]] const Ledger* held_by(const Replaced& tree, const Ledger& newest) const;
   // Without a record of this publisher's, it tries that of another: the machine may have moved to a new fleet.

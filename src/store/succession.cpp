@@ -169,11 +169,14 @@ Status Succession::record_others() {
 }
 
 // The peer may yet fall back on that version, and its progress must not then have fallen unannounced.
-void Succession::announce_drop(const SavedVersion& version) {
+void Succession::announce_drop(const SavedVersion& version, std::size_t kept) {
   const Ledger& ledger = version.ledger();
   if (ledger.saved_bytes == 0 || !bundle::may_precede(ledger.head, newest().head)) return;
   lender_.lend(version, *keeper_.ledger());
-  context_.outputs.notify(Discarded{ledger.head.id(), ledger.saved_bytes, "its room is needed for another version"});
+  std::string reason = "its room is needed for another version";
+  if (kept > 0)
+    reason = fmt::format("a peer keeps at most {} other unfinished versions of a bundle, so {}", kept, reason);
+  context_.outputs.notify(Discarded{ledger.head.id(), ledger.saved_bytes, std::move(reason)});
 }
 
 void Succession::lend_others() {

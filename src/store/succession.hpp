@@ -11,7 +11,7 @@ class Succession {
  public:
   explicit Succession(const Context& context)
       : context_(context),
-        history_(context, [this](const SavedVersion& version) { announce_drop(version); }),
+        history_(context, [this](const SavedVersion& version, std::size_t kept) { announce_drop(version, kept); }),
         keeper_(context, history_),
         lender_(context, history_) {}
 
@@ -49,7 +49,7 @@ class Succession {
   void keep_room(const Ledger& next);
   // Brings the records of the other versions into line with the target.
   Status record_others();
-  void announce_drop(const SavedVersion& version);
+  void announce_drop(const SavedVersion& version, std::size_t kept);
   void lend_others();
   // Looks after the version that programs read while the target is not yet in its place.
   Time watch_installed(Time now);

@@ -197,6 +197,21 @@ TEST(Succession, AnUnfinishedVersionThatMustMakeRoomIsAnnounced) {
   EXPECT_THAT(peer.discards, testing::Contains(testing::Field(&Discarded::bytes, saved)));
 }
 
+TEST(Succession, TheReasonForADropTellsTheLimitOnUnfinishedVersionsFromAFullDisk) {
+  std::vector<Release> releases;
+  for (std::uint64_t number = 1; number <= 6; ++number) releases.push_back(unrelated(number));
+  Peer peer;
+  must(peer.start());
+  for (const Release& release : releases) begin(peer, release, 5);
+  ASSERT_EQ(peer.discards.size(), 1);
+  EXPECT_THAT(peer.discards[0].reason, HasSubstr("at most 4 other unfinished versions"));
+
+  const Release last = unrelated(7);
+  peer.disk.options().capacity_bytes = peer.disk.snapshot().used_bytes() + last.bytes() / 8;
+  begin(peer, last, 5);
+  EXPECT_EQ(peer.discards.back().reason, "its room is needed for another version");
+}
+
 // The update has begun, and a program has then written into the installed file.
 struct Mending : testing::Test {
   const Release installed = unrelated(1), update = Release::make({{"big", noise(1'000'000, 2)}}, 2),
@@ -377,6 +392,29 @@ TEST(Withdrawal, FreesAFullDiskKeepsAUsersFileAndLetsTheNameReturn) {
   EXPECT_FALSE(peer.complete(folder_v2(), 5s));
   install(peer, again);
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), again.listing);
+}
+
+// The later heads come from a rival of the withdrawal, and so have no floor.
+TEST(Withdrawal, StaysOnRecordForAsLongAsTheVersionThatItRemoved) {
+  const Release end = Release::withdrawal(2), own = unrelated(3), next = unrelated(4);
+  Peer peer;
+  must(peer.start());
+  install(peer, folder_v1());
+  install(peer, end);
+  peer.publish(own, "/own");
+  ASSERT_TRUE(peer.complete(own));
+  peer.run(20s);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(own));
+  begin(peer, next, 2);
+  EXPECT_EQ(status_of(peer).newest.head->number, 4);
+  EXPECT_FALSE(status_of(peer).installed.has_value());
+
+  peer.puts_left = SIZE_MAX;
+  ASSERT_TRUE(peer.complete(next));
+  peer.run(20s);
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), next.listing);
+  EXPECT_FALSE(peer.disk.outside().stat(paths::version(peer.config.state, end.head.id())));
 }
 
 TEST(Withdrawal, IsFinishedAfterAPowerCutAtAnyCall) {

@@ -61,6 +61,15 @@ def test_a_version_that_a_withdrawal_has_removed_is_not_called_installed(source,
     assert laptop.status()[0]["older_version"] is None
 
 
+def test_a_copy_that_its_owner_has_deleted_is_not_called_installed_beside_a_publication(laptop, tmp_path):
+    (laptop.out / "maps").rename(tmp_path / "deleted")
+    laptop.publish(write_tree(tmp_path / "v2", seed=2))
+    laptop.start().wait_for("complete", version=2)
+    shown = laptop.status()[0]
+    assert not (laptop.out / "maps").exists()
+    assert (shown["version"], shown["complete"], shown["older_version"]) == (2, True, None)
+
+
 def test_a_withdrawal_that_is_imported_with_another_output_folder_finds_the_installed_copy(source, laptop, tmp_path):
     (laptop.out / "maps/mine").write_text("field notes")
     withdraw(source)
