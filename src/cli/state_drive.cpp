@@ -21,7 +21,8 @@ constexpr int kLinksMax = 40;  // as in Linux
 
 // Where the path would lead if its missing folders were there, also through a link that now leads nowhere.
 // NOLINTNEXTLINE(misc-no-recursion): bounded by the longest path and `links_left`
-std::string resolved(disk::FileSystem& disk, const std::string& path, int& links_left) {
+std::string resolved(disk::FileSystem& disk, std::string path, int& links_left) {
+  while (path.size() > 1 && path.back() == '/') path.pop_back();
   const std::string parent = disk::parent_of(path);
   if (auto found = disk.resolve(path); found || parent == path) return found.value_or(path);
   const std::string folder = resolved(disk, parent, links_left), name = disk::name_of(path);

@@ -65,6 +65,19 @@ def test_nor_is_there_one_if_a_link_leads_to_that_drive(fleet, tmp_path, monkeyp
     assert "is not mounted" in kestrel(*question, code=2).stderr
 
 
+def test_nor_if_the_link_ends_with_a_slash_and_the_mount_point_has_gone_too(fleet, tmp_path, monkeypatch):
+    skip_unless_able_to_mount()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    office, point = fleet.machine(), tmp_path / "drive"
+    (tmp_path / "link").symlink_to(f"{point}/")
+    office.state = tmp_path / "link/state"
+    with mounted("ext4", point):
+        office.publish(write_random(tmp_path / "v1", 1000))
+    point.rmdir()
+    question = ["fleet", *office.places[:6], "--peer", fleet.source(tmp_path / "v1").address, "--expect", "1", "--wait"]
+    assert "is not mounted" in kestrel(*question, code=2).stderr
+
+
 @pytest.mark.parametrize("state", ["state", "."])
 def test_a_running_peer_waits_for_the_drive_of_its_state_folder(fleet, tmp_path, monkeypatch, state):
     skip_unless_able_to_mount()
