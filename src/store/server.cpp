@@ -77,11 +77,20 @@ std::vector<Server::Doubt> Server::take_doubts() {
 bool Server::is_out_of_reach(const Doubt& doubt) {
   const std::shared_ptr<Location> location = find(doubt.version);
   if (!location) return false;
-  const auto fails = [index = location->index, top = location->top, segment = doubt.segment](disk::FileSystem& disk) {
-    return std::ranges::any_of(index->slices(segment), [&](const bundle::Slice& slice) {
-      const auto file = bundle::open_entry(disk, top, index->tree, slice.entry, disk::Access::read);
-      return !file && (file.error().kind == Error::Kind::io || file.error().kind == Error::Kind::denied);
-    });
+  const auto fails = [index = location->index, top = location->top, doubted = doubt.segment](disk::FileSystem& disk) {
+    const auto is_shut = [&](std::uint32_t segment) {
+      return std::ranges::any_of(index->slices(segment), [&](const bundle::Slice& slice) {
+        const auto file = bundle::open_entry(disk, top, index->tree, slice.entry, disk::Access::read);
+        return !file && (file.error().kind == Error::Kind::io || file.error().kind == Error::Kind::denied);
+      });
+    };
+    // What can still be served may be what the fleet lacks.
+    constexpr std::size_t kSamples = 64;
+    const std::size_t segments = index->segments.size();
+    for (std::size_t segment = 0; segment < segments; segment += divide_up(segments, kSamples)) {
+      if (!is_shut(static_cast<std::uint32_t>(segment))) return false;
+    }
+    return is_shut(doubted);
   };
   return guarded(location->guard, disk_, location->top, fails).value_or(false);
 }

@@ -266,6 +266,24 @@ def test_a_peer_that_cannot_open_its_files_offers_nothing_until_it_can(make_volu
         late.wait_for("complete")
 
 
+def test_a_peer_that_cannot_enter_one_folder_serves_the_others(fleet, tmp_path):
+    for seed, folder in enumerate(("north", "south", "west")):
+        write_random(tmp_path / "maps" / folder / "a", 3_000_000, seed)
+    source, holders = fleet.source(tmp_path / "maps"), {"north": fleet.machine(), "west": fleet.machine()}
+    for holder in holders.values():
+        holder.start(peers=[source]).wait_for("complete")
+        holder.stop()  # so that it has nothing in memory
+    source.stop()
+    for closed, holder in holders.items():
+        holder.launch([*WITHOUT_OVERRIDE, *holder.command()])
+        holder.wait_for("complete")
+        (holder.out / "maps" / closed).chmod(0)
+        holder.wait_for("progress", phase="disk error")
+    late = fleet.machine().start(peers=[holder.wait_for("listening")["address"] for holder in holders.values()])
+    late.wait_for("complete")
+    assert snapshot(late.out / "maps") == snapshot(tmp_path / "maps")
+
+
 def test_what_status_shows_while_the_peers_syncs_fail_outlasts_a_power_cut(make_volume, fleet, tmp_path):
     volume = make_volume("commit=300", size=128 << 20)
     source = fleet.source(write_random(tmp_path / "maps", 30_000_000))
