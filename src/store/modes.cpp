@@ -32,11 +32,11 @@ std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int6
   return disk.stat(path).value_or(*found).changed_ns;
 }
 
-// A tree cannot tell, since its owner may have opened it. The peer's lock can.
+// A tree cannot tell, since its owner may have opened it. The peer's lock can. A private bundle's group may read.
 bool lets_others_in(disk::FileSystem& disk, const std::string& out) {
   if (!disk.may_lack_modes(out)) return false;
   const std::string path = paths::lock(paths::workshop(out));
-  const auto is_open = [&] { return (disk.stat(path).value_or(disk::Stat{}).mode & 0077) != 0; };
+  const auto is_open = [&] { return (disk.stat(path).value_or(disk::Stat{}).mode & 0027) != 0; };
   if (!is_open()) return false;
   if (const auto lock = disk.open(path, disk::Access::read)) std::ignore = (*lock)->set_mode(0600);
   return is_open();

@@ -348,6 +348,10 @@ Status Wishes::note(bool is_private) {
 
 Status Wishes::note_former(const std::string& top, bool is_private) && {
   if (KESTREL_TRY(exists(disk_, top_)) || !KESTREL_TRY(exists(disk_, top))) return {};
+  // A drive with no modes shows those of its mount, even for the peer's lock.
+  const std::string former = disk::parent_of(top);
+  const std::uint32_t lock_mode = disk_.stat(paths::lock(paths::workshop(former))).value_or(disk::Stat{}).mode;
+  if (disk_.may_lack_modes(former) && (lock_mode & 0111) != 0) return {};
   top_ = top;
   return note(is_private);
 }

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from databases import tampered
 from harness import WITHOUT_OVERRIDE, expect, kestrel, known_bug, wait_until, write_random
-from mounted import mounted
+from mounted import mounted, run
 from small_disk import SmallDisk
 
 
@@ -83,6 +83,22 @@ def test_a_private_bundle_is_refused_on_a_drive_with_no_modes_that_takes_its_fol
         assert not laptop.status()[0]["complete"]
 
 
+def test_a_private_bundle_stays_complete_on_a_drive_that_lets_its_group_read_everything(fleet, tmp_path):
+    write_random(tmp_path / "tree/patients", 1000).chmod(0o640)
+    source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    for folder in (laptop.out, tmp_path / "beneath"):
+        folder.mkdir()
+    run("bindfs", "--perms=g+rD,o-rwx", tmp_path / "beneath", laptop.out)
+    try:
+        for _ in range(2):
+            laptop.start(peers=[source])
+            wait_until(lambda: laptop.events("complete") or "has no modes" in laptop.log())
+            laptop.stop()
+            assert laptop.events("complete")
+    finally:
+        run("umount", "--lazy", laptop.out)
+
+
 @pytest.mark.parametrize("version", [1, 2])
 def test_what_was_closed_while_the_peer_was_stopped_is_closed_in_a_new_output_folder(fleet, tmp_path, version):
     write_random(tmp_path / "tree/public", 1000)
@@ -98,6 +114,25 @@ def test_what_was_closed_while_the_peer_was_stopped_is_closed_in_a_new_output_fo
     laptop.out = tmp_path / "new"
     laptop.start(peers=[source]).wait_for("complete", version=version)
     assert [(laptop.out / "maps" / name).stat().st_mode & 0o777 for name in ("patients", "public")] == [0o400, 0o444]
+
+
+def test_the_umask_of_a_former_drive_with_no_modes_is_no_wish(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/public", 1000).parent), fleet.machine()
+    drive = tmp_path / "drive"
+    laptop.out = drive / "out"
+    with mounted("exfat", drive) as beneath:
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        run("cp", beneath / "image", tmp_path / "image")
+    run("mount", "-t", "exfat-fuse", "-o", "loop,umask=077", tmp_path / "image", drive)
+    try:
+        assert (drive / "out/maps/public").stat().st_mode & 0o777 == 0o700
+        laptop.out = tmp_path / "new"
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+    finally:
+        run("umount", "--lazy", drive)
+    assert (laptop.out / "maps/public").stat().st_mode & 0o777 == 0o444
 
 
 def test_a_late_drive_is_waited_for_though_the_folder_on_it_has_been_renamed(fleet, tmp_path):
