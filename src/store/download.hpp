@@ -45,6 +45,7 @@ class Download final : public Holding {
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
   // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.
   [[nodiscard]] bool install_unsynced() const { return phase_ == Phase::installing; }
+  [[nodiscard]] bool is_rereading() const { return !completed() && scrubber_.proof().has_suspects(); }
   [[nodiscard]] Duration survey_pause() const { return watcher_.pause(); }
   // Whether whole segments are being copied from local files. None is, until there is room for the whole version.
   [[nodiscard]] bool copying() const { return phase_ != Phase::preparing && stager_.copying(); }

@@ -132,13 +132,18 @@ Time Keeper::step(Time now) {
   return evict_at <= now ? now : std::min({evict_at, pursue(now), note_unwatched_wishes(now)});
 }
 
-// No survey goes over the installed tree while its version is blocked, or while a repair of it is staged.
+// No survey goes over the installed tree while its version is blocked, being repaired or being read again.
 Time Keeper::note_unwatched_wishes(Time now) {
-  if (!download_ || !version_->ledger().in_out() || (!problem_ && !staging())) return kNever;
+  constexpr int kPausePerWalk = 10;
+  if (const auto began = std::exchange(walk_began_, std::nullopt); began && download_) {
+    note_wishes_at_ = now + std::max(download_->survey_pause(), kPausePerWalk * (now - *began));
+  }
+  if (!download_ || !version_->ledger().in_out() || (!problem_ && !staging() && !download_->is_rereading())) return kNever;
   if (download_->install_unsynced()) return kNever;  // the old tree is to come back, and the record must still know it
   if (now < note_wishes_at_) return note_wishes_at_;
   std::ignore = Wishes(context_, head()->name).note(head()->is_private);
-  return note_wishes_at_ = now + download_->survey_pause();
+  walk_began_ = now;  // the next step shows how long it took
+  return now;
 }
 
 Time Keeper::evict(Time now) {
@@ -162,7 +167,9 @@ Time Keeper::pursue(Time now) {
       retry_at_ = now + backoff_;
     }
     // A program may hold the switch up for days, and other bundles may need the room of earlier versions meanwhile.
-    if (now < retry_at_) return problem_->kind == Error::Kind::busy ? std::min(retry_at_, prune(now)) : retry_at_;
+    // Nor do withdrawn files stay because of what has taken their name since.
+    const bool prunes = problem_->kind == Error::Kind::busy || (removal_ && removal_->has_uninstalled());
+    if (now < retry_at_) return prunes ? std::min(retry_at_, prune(now)) : retry_at_;
     unblocked_at_ = now;
     retry_at_ = kNever;
     if (const Status recovered = recover()) {

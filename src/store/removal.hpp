@@ -20,6 +20,7 @@ class Removal final : public Holding {
   void doubt(std::uint32_t /*segment*/) override {}
   [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
   void withdraw_completion() override;
+  [[nodiscard]] bool has_uninstalled() const { return phase_ != Phase::uninstalling; }
 
  private:
   enum class Phase : std::uint8_t { uninstalling, pruning, complete };

@@ -3,7 +3,9 @@
 import shutil
 
 import pytest
-from harness import wait_until, write_random
+from databases import tampered
+from harness import expect, known_bug, wait_until, write_random
+from mounted import run
 from small_disk import SmallDisk
 
 
@@ -45,3 +47,55 @@ def test_a_file_that_is_closed_while_its_version_is_stuck_is_restored_closed(fle
         laptop.wait_for("complete")
         laptop.stop()
     assert path.stat().st_mode & 0o777 == 0o400
+
+
+def test_what_is_closed_while_the_copy_is_read_again_is_recorded_at_once(fleet, tmp_path):
+    write_random(tmp_path / "tree/film", 30_000_000)
+    source, laptop = fleet.source(write_random(tmp_path / "tree/patients", 1000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    beneath = laptop.out.rename(tmp_path / "beneath")
+    (beneath / "maps/film").touch()
+    laptop.out.mkdir()
+    run("bindfs", "--read-rate=200k", beneath, laptop.out)
+    try:
+        laptop.start(peers=[source]).wait_for("progress", lambda event: event["uptime_s"] > 4, phase="checking files")
+        (laptop.out / "maps/patients").chmod(0o400)
+        wait_until(lambda: b"patients" in (laptop.state / "access/maps.record").read_bytes(), "the record")
+        assert not laptop.events("complete")
+    finally:
+        laptop.kill()
+        run("umount", "--lazy", laptop.out)
+
+
+def test_a_folder_that_is_slow_to_list_does_not_starve_a_repair(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/film", 60_000_000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    cache, film = write_random(laptop.out / "maps/cache/tile", 10).parent, laptop.out / "maps/film"
+    with tampered(laptop, "getdents64", "delay_enter=1200ms", cache):
+        film.unlink()
+        wait_until(film.exists, "the repair")
+
+
+@known_bug("what was closed on a full disk comes back open if it is removed before the peer has had room")
+def test_a_folder_that_was_closed_on_a_full_disk_and_then_removed_is_restored_closed(fleet, tmp_path):
+    for number in range(200):
+        write_random(tmp_path / f"tree/patients/the-notes-on-patient-{number}", 0)
+    source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    laptop.state, laptop.out = tmp_path / "disk/state", tmp_path / "disk/out"
+    with SmallDisk(tmp_path / "disk") as disk:
+        patients, command = disk.folder / "out/maps/patients", [*disk.enter, *laptop.command(peers=[source])]
+        laptop.launch(command)
+        laptop.wait_for("complete")
+        laptop.stop()
+        disk.fill()
+        run("chmod", "-R", "go-rwx", patients)
+        laptop.launch(command)
+        wait_until((disk.folder / "state/unsaved-access@maps").exists)
+        laptop.kill()
+        shutil.rmtree(patients)
+        disk.free()
+        laptop.launch(command)
+        wait_until(lambda: laptop.events("complete") and patients.exists())
+        laptop.stop()
+        expect(patients.stat().st_mode & 0o077 == 0, "it is open to others")
