@@ -12,8 +12,9 @@ namespace kestrel::store {
 namespace {
 
 constexpr const char* kTarget = ".kestrel-stopper/log";
-// SQLite takes a link that leads nowhere for no journal, and reads on. One that leads to the workshop stops it.
-constexpr const char* kJournalTarget = ".kestrel/.";
+// SQLite takes a link that leads nowhere for no journal, and reads on. One that leads to its own folder stops it,
+// whoever the user is. The spelling tells it from other links.
+constexpr const char* kJournalTarget = "././././.";
 // Of a stopper that is a folder: its mark, which is also added to its name while it is made or removed, and its load.
 constexpr const char *kMark = ".kestrel-stopper", *kDisplaced = "displaced";
 

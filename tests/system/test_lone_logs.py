@@ -227,6 +227,8 @@ def test_a_writer_applies_the_old_journal_to_the_old_file_alone(fleet, exchanged
             site.peer.process.kill()
     site.peer.wait_for_exit()
     before = site.database.read_bytes()
+    # SQLite reads on if its user cannot reach what the journal's name leads to.
+    subprocess.run(["test", "-e", "maps-journal"], cwd=site.peer.out, user=12345, extra_groups=[], check=True)
     with closing(sqlite3.connect(site.database)) as writer, pytest.raises(sqlite3.OperationalError):
         writer.execute("select * from note")
     assert site.database.read_bytes() == before
