@@ -14,3 +14,10 @@
 `test_moved_out.py`. Each failed before. The staging of a repair has no test of its own.
 
 **Cost.** A stuck version has its tree walked every 2 s, or less often if it has over 10,000 entries. A change that is undone between two looks is still not seen.
+
+**Later,** a model testing this fix found two more. Both tests are in `test_closed_in_update.py`, and failed before.
+
+| How it showed | Fix |
+|---|---|
+| What was closed while the copy was being read again was not recorded | The keeper notes wishes then too |
+| Where a walk took longer than the pause, walks followed each other and a repair never ended. This came with the fix | The pause starts when the walk ends, and is at least ten times as long |

@@ -22,5 +22,12 @@
 | A kill in a switch, then a new `--out`, and the former folder may not be read | After a minute the version was left out. The peer went back to the one before, and `status` failed | The version counts as staged there, and its loss is announced |
 | A kill or an update while an edited, moved copy is being read again | No fault in 12 runs: both edits reached `_aside` each time | None |
 
+**A model testing those fixes** found two bugs in them. Their tests are in the same file, and failed before.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A private bundle was refused on a FUSE drive that lets a group read everything | Any access by the group counted as open | The group may read, as it may a private bundle |
+| After a move from exFAT with `umask=077`, a public bundle was closed | The mount's modes were read as the owner's wishes | A former drive that shows made-up modes for the peer's lock has no wishes |
+
 **Open.** A publisher that was killed in a switch of its own copy waits for its absent drive, and says so. Its test is expected to fail. No fix was
 written: serving before the switch is judged would let every later step act on a ledger that may name the wrong tree, which risks work to save a wait.

@@ -12,5 +12,8 @@ again every second.
 
 **Later.** A model testing the store showed the same with a drive that fails but stays mounted, since the cache still answers for the output
 folder. So did a folder that the peer may not enter. The peer now tries to open the very files whose read has failed, for as long as the version is blocked.
-All four cases of `test_a_peer_that_cannot_open_its_files_offers_nothing_until_it_can` failed before. The cost is that one closed folder
-stops the offer of the whole bundle.
+All four cases of `test_a_peer_that_cannot_open_its_files_offers_nothing_until_it_can` failed before.
+
+**A bug of that fix,** found by a model testing it: one closed folder stopped the offer of the whole bundle, so two peers that each had another folder closed
+could not serve a third. The offer now ends only if a sample of 64 segments cannot be opened either. `test_a_peer_that_cannot_enter_one_folder_serves_the_others`
+failed before. Such a peer still offers the segments that it cannot read, and can be named for that.

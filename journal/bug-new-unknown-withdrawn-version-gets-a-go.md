@@ -14,3 +14,7 @@ peer and `verify` say that the withdrawal is not complete, and why. A tree with 
 in `tests/system/test_withdrawn.py`. Both fail without the fix.
 
 **Cost.** On such a machine, a user's own files under that name prevent a go until they are renamed.
+
+**A bug of this fix,** found by a model testing it: while such files blocked the withdrawal, nothing was pruned, so a withdrawn file that a program had held open
+stayed on the disk. Pruning now goes on once the copy has left its name. `tests/system/test_withdrawn_leftovers.py` failed before.
+That model also showed the cost to be wider: it applies after a gap in the numbers, a second withdrawal, or versions that an earlier release fetched.
