@@ -22,3 +22,7 @@ The third case of the test failed without this. `test_more_is_closed_than_was_wi
 **A wish that was given up** stayed on record, as a model testing the store showed: a group whose access was taken back on a full disk got the
 next private version. Only the remaining wishes were appended. Now the differences are, with an empty wish for each that has ended.
 `test_a_group_that_lost_its_access_on_a_full_disk_does_not_get_it_back` failed before.
+
+**The mark counted only if the whole tree was gone,** as a model testing that fix showed: a closed folder that was removed by itself came back open. A process that finds
+the mark now closes every entry of the installed version that is missing. `test_a_folder_that_was_closed_on_a_full_disk_and_then_removed_is_restored_closed`
+in `test_closed_in_update.py` failed before. Keeping the mark until a survey finds the tree whole was not taken: an update that came first would have had all its new files closed.

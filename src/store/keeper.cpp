@@ -138,7 +138,8 @@ Time Keeper::note_unwatched_wishes(Time now) {
   if (const auto began = std::exchange(walk_began_, std::nullopt); began && download_) {
     note_wishes_at_ = now + std::max(download_->survey_pause(), kPausePerWalk * (now - *began));
   }
-  if (!download_ || !version_->ledger().in_out() || (!problem_ && !staging() && !download_->is_rereading())) return kNever;
+  if (!download_ || !version_->ledger().in_out() || (!problem_ && !staging() && !download_->is_rereading()))
+    return kNever;
   if (download_->install_unsynced()) return kNever;  // the old tree is to come back, and the record must still know it
   if (now < note_wishes_at_) return note_wishes_at_;
   std::ignore = Wishes(context_, head()->name).note(head()->is_private);

@@ -119,7 +119,7 @@ class Keeper {
   bool copy_owed_ = false;  // OUT/NAME has been seen
   Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo, note_wishes_at_ = kLongAgo;
   std::optional<Time> walk_began_;  // for wishes
-  std::string eviction_problem_;  // the last one told
+  std::string eviction_problem_;    // the last one told
 
   std::optional<Error> problem_;
   Time retry_at_ = kNever;  // set by the first step after a failure

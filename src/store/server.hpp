@@ -50,7 +50,8 @@ class Server {
   void doubt(const ReadAgain& request);
   // The segments that failed a read since the last call, for the work lane to look into.
   std::vector<Doubt> take_doubts();
-  // Whether the disk fails or forbids the opening of that segment's files, and of a sample of all others. For the work lane.
+  // Whether the disk fails or forbids the opening of that segment's files, and of a sample of all others. For the work
+  // lane.
   bool is_out_of_reach(const Doubt& doubt);
 
  private:

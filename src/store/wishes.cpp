@@ -5,12 +5,12 @@
 #include "bundle/names.hpp"
 #include "store/dates.hpp"
 #include "store/installer.hpp"
-#include "store/ledger.hpp"
 #include "store/modes.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/records.hpp"
 #include "store/replaced.hpp"
+#include "store/state_folder.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -180,7 +180,10 @@ Status Wishes::load(bool is_private) {
   top_inode_ = top ? std::optional(top->inode) : std::nullopt;
   if (top) {
     record_.closes_all = false;
-    unsaved_ = unsaved_ || disk_.stat(mark_path_);
+    if (disk_.stat(mark_path_)) {
+      unsaved_ = true;
+      if (!context_.unsaved_access) close_missing();
+    }
   } else if (!context_.unsaved_access) {
     record_.closes_all = KESTREL_TRY(exists(disk_, mark_path_));
   }
@@ -202,18 +205,45 @@ Status Wishes::load(bool is_private) {
   return {};
 }
 
+std::vector<Ledger> Wishes::ledgers_of_tree() const {
+  const std::string& state = context_.config.state;
+  std::vector<Ledger> ledgers;
+  for (const disk::Entry& folder : disk_.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
+    if (auto ledger = read_ledger(disk_, state, folder.name); ledger && ledger->in_out() && ledger->path == top_)
+      ledgers.push_back(std::move(*ledger));
+  }
+  return ledgers;
+}
+
+void Wishes::close_missing() {
+  bool closed = false;
+  for (const Ledger& ledger : ledgers_of_tree()) {
+    const auto index = read_index(disk_, context_.config.state, ledger.head);
+    for (std::uint32_t entry = 1; index && entry < index->tree.entries().size(); ++entry) {
+      const std::string relative = index->tree.path(entry);
+      if (const auto found = disk_.stat(disk::join(top_, relative)); found || !means_absent(found.error())) continue;
+      closed = std::exchange(record_.wishes[relative].closed, Permit::kAll) != Permit::kAll || closed;
+    }
+  }
+  if (closed) tell_of_closing("What is missing from " + bundle::shown(top_));
+}
+
+void Wishes::tell_of_closing(const std::string& what) {
+  if (std::exchange(told_of_closing_, true)) return;
+  context_.outputs.notify(
+      Remark{fmt::format("{} is installed closed to all other users, since the disk was too full to record what had "
+                         "been closed in it. Open again what they are to read",
+                         what)});
+}
+
 Status Wishes::find_past() {
   const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context_, disk::name_of(top_)));
   replaced_top_.reset();
   for (const Replaced& tree : trees) {
     if (!tree.damaged) replaced_top_ = tree.top;
   }
-  const std::string& state = context_.config.state;
-  const auto folders = disk_.list(paths::versions(state)).value_or(std::vector<disk::Entry>{});
-  is_first_version_ = std::ranges::any_of(folders, [&](const disk::Entry& folder) {
-    const auto ledger = read_ledger(disk_, state, folder.name);
-    return ledger && ledger->place == Place::installed && ledger->path == top_ && ledger->head->number == 1 &&
-           ledger->head->is_private;
+  is_first_version_ = std::ranges::any_of(ledgers_of_tree(), [](const Ledger& ledger) {
+    return ledger.place == Place::installed && ledger.head->number == 1 && ledger.head->is_private;
   });
   return {};
 }
@@ -369,12 +399,7 @@ Status Wishes::note_switch(bool is_private, const std::string& staged, Heritage:
   record_.heritage = next;
   record_.outgoing = std::move(outgoing);
   KESTREL_TRY(save());
-  if (record_.closes_all && !std::exchange(told_of_closing_, true)) {
-    context_.outputs.notify(
-        Remark{fmt::format("{} is installed closed to all other users, since the disk was too full to record what had "
-                           "been closed in it. Open again what they are to read",
-                           bundle::shown(top_))});
-  }
+  if (record_.closes_all) tell_of_closing(bundle::shown(top_));
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "store/context.hpp"
+#include "store/ledger.hpp"
 #include "store/permit.hpp"
 
 namespace kestrel::store {
@@ -35,7 +36,7 @@ class Wishes {
   // For an entry of the bundle. `is_private` says that OUT/NAME is known to hold a private version.
   Result<Found> of(const std::string& relative, bool is_private);
   // Durably remembers all that OUT/NAME shows. If the disk refuses that, the process remembers it until a save works,
-  // and leaves a mark. A later process that finds the mark and no tree closes all of the next one.
+  // and leaves a mark. A later process that finds the mark closes whatever is missing, or all of the next tree.
   Status note(bool is_private);
   // The same for the tree that was last installed, if that lies at `top` in a former output folder.
   Status note_former(const std::string& top, bool is_private) &&;
@@ -56,6 +57,10 @@ class Wishes {
   Result<bool> read(const std::string& path, AccessRecord& record) const;
   // Returns whether the copy beside the tree is whole.
   Result<bool> read_copies(AccessRecord& record) const;
+  [[nodiscard]] std::vector<Ledger> ledgers_of_tree() const;
+  // Wishes have been lost, and the tree shows only those for what is still in it.
+  void close_missing();
+  void tell_of_closing(const std::string& what);
   // A private tree with no record does not show whether the owner had closed it to others too. These look for a sign.
   Status find_past();
   [[nodiscard]] bool was_open_to_others(const std::string& relative, const disk::Stat& stat) const;

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from databases import tampered
-from harness import expect, known_bug, wait_until, write_random
+from harness import wait_until, write_random
 from mounted import run
 from small_disk import SmallDisk
 
@@ -77,10 +77,10 @@ def test_a_folder_that_is_slow_to_list_does_not_starve_a_repair(fleet, tmp_path)
         wait_until(film.exists, "the repair")
 
 
-@known_bug("what was closed on a full disk comes back open if it is removed before the peer has had room")
 def test_a_folder_that_was_closed_on_a_full_disk_and_then_removed_is_restored_closed(fleet, tmp_path):
     for number in range(200):
         write_random(tmp_path / f"tree/patients/the-notes-on-patient-{number}", 0)
+    write_random(tmp_path / "tree/public", 1000)
     source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
     laptop.state, laptop.out = tmp_path / "disk/state", tmp_path / "disk/out"
     with SmallDisk(tmp_path / "disk") as disk:
@@ -98,4 +98,7 @@ def test_a_folder_that_was_closed_on_a_full_disk_and_then_removed_is_restored_cl
         laptop.launch(command)
         wait_until(lambda: laptop.events("complete") and patients.exists())
         laptop.stop()
-        expect(patients.stat().st_mode & 0o077 == 0, "it is open to others")
+        assert {path.stat().st_mode & 0o077 for path in (patients, *patients.iterdir())} == {0}
+        assert (patients.parent / "public").stat().st_mode & 0o777 == 0o444
+        assert patients.parent.stat().st_mode & 0o777 == 0o755
+        assert "closed to all other users" in laptop.log()
