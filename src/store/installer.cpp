@@ -9,6 +9,7 @@
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 #include "store/replaced.hpp"
+#include "store/stoppers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -38,6 +39,14 @@ Status pass_without_hook(const Context& context, const bundle::SignedHead& head,
   return passed;
 }
 
+Result<std::string> clear_replaced_path(const Context& context, const bundle::SignedHead& successor, bool damaged) {
+  std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged));
+  for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
+    KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
+  }
+  return to;
+}
+
 // `damaged` says that the tree at `from` is a damaged copy of `successor` itself. `staged` is the staged name in the
 // switch that replaced it.
 Status retire(const Context& context, const std::string& from, const std::string& staged,
@@ -46,17 +55,9 @@ Status retire(const Context& context, const std::string& from, const std::string
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   close_workshop(context);
   if (found->kind == disk::Kind::file && from == staged) KESTREL_TRY(admit_by_date(context, successor, staged));
-  const std::string to = KESTREL_TRY(next_replaced_path(context, successor, damaged));
-  for (const std::string_view memo : {paths::kBootMemoSuffix, paths::kClosedMemoSuffix}) {
-    KESTREL_TRY(disk::remove_tree(context.disk, to + std::string(memo)));  // of an earlier tree of that name
-  }
-  const bool is_file = found->kind == disk::Kind::file;
-  if (is_file && from == paths::installed(context.config.out, successor)) {
-    KESTREL_TRY(move_with_log(context.disk, from, to));
-  } else {
-    if (is_file) KESTREL_TRY(hand_over_logs(context, successor, staged, to, false));
-    KESTREL_TRY(move_tree(context.disk, from, to));
-  }
+  const std::string to = KESTREL_TRY(clear_replaced_path(context, successor, damaged));
+  if (found->kind == disk::Kind::file) KESTREL_TRY(hand_over_logs(context, successor, staged, to, false));
+  KESTREL_TRY(move_tree(context.disk, from, to));
   return context.disk.sync_folder(paths::workshop(context.config.out));
 }
 
@@ -86,6 +87,8 @@ Status send_log_after(const Context& context, const bundle::SignedHead& withdraw
 
 // A kept log holds OUT/NAME, even if the records of its switch have been lost. `own` is a staged name to leave alone.
 Status end_forgotten_switches(const Context& context, const bundle::SignedHead& head, const std::string& own = "") {
+  for (const Replaced& tree : KESTREL_TRY(list_replaced(context, head->name)))
+    KESTREL_TRY(join_kept_log(context.disk, tree.top));
   for (const std::string& staged : KESTREL_TRY(list_kept_logs(context, head->name))) {
     if (staged == own) continue;
     KESTREL_TRY(retire(context, staged + std::string(paths::kLeavingSuffix), staged, head, false));
@@ -93,6 +96,21 @@ Status end_forgotten_switches(const Context& context, const bundle::SignedHead& 
     KESTREL_TRY(admit_to_log(context, head, staged));
   }
   return {};
+}
+
+// What follows once a bundle of one file has left, in this run or an earlier one.
+Status end_withdrawal(const Context& context, const bundle::SignedHead& successor) {
+  const std::string top = paths::installed(context.config.out, successor);
+  KESTREL_TRY(end_forgotten_switches(context, successor));
+  const bool lifted = KESTREL_TRY(lift_stoppers(context.disk, top, top));
+  // A version with files lifts them itself.
+  if (!lifted && successor->withdrawn && !KESTREL_TRY(exists(context.disk, top))) {
+    return failure(Error::Kind::busy,
+                   "a program still has the database open that was at {}. The peer carries on by itself once that "
+                   "program has closed it",
+                   bundle::shown(top));
+  }
+  return send_log_after(context, successor);
 }
 
 }  // namespace
@@ -111,6 +129,9 @@ Status Installer::approach() {
   const std::string staged = paths::staged(context_.config.out, account_.ledger().head);
   KESTREL_TRY(admit_to_log(context_, account_.ledger().head, staged));
   KESTREL_TRY(end_forgotten_switches(context_, account_.ledger().head, staged));
+  // The stoppers of a file that has left may hold its log, which the next file must not get.
+  const std::string top = paths::installed(context_.config.out, account_.ledger().head);
+  if (!KESTREL_TRY(exists(context_.disk, top))) KESTREL_TRY(lift_stoppers(context_.disk, top, top));
   KESTREL_TRY(check_no_hook(context_, account_.ledger().head));
   return gate_.approach();
 }
@@ -277,22 +298,38 @@ Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& 
 Status uninstall(const Context& context, const bundle::SignedHead& successor) {
   const std::string top = paths::installed(context.config.out, successor);
   KESTREL_TRY(check_no_hook(context, successor));
-  KESTREL_TRY(end_forgotten_switches(context, successor));
-  KESTREL_TRY(send_log_after(context, successor));
+  KESTREL_TRY(end_withdrawal(context, successor));
   Gate gate = gate_for(context, successor);
   KESTREL_TRY(gate.approach());
-  const auto back = [&]() -> Status {
-    const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context, successor->name));
-    if (trees.empty()) return {};
-    const std::string& old = trees.back().top;
-    if (!KESTREL_TRY(exists(context.disk, top))) KESTREL_TRY(move_companions(context.disk, old, top));
-    return move_tree(context.disk, old, top);
+  const std::string to = KESTREL_TRY(clear_replaced_path(context, successor, false));
+  bool lone_file = false;
+  const auto there = [&]() -> Status {
+    const auto found = context.disk.stat(top);
+    if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+    close_workshop(context);
+    lone_file = found->kind == disk::Kind::file;
+    KESTREL_TRY(lone_file ? move_with_log(context.disk, top, to) : move_tree(context.disk, top, to));
+    return context.disk.sync_folder(paths::workshop(context.config.out));
   };
-  const Gate::Move away{
-      [&] { return retire(context, top, paths::staged(context.config.out, successor), successor, false); }, back,
-      [] { return Status{}; }};
+  const auto back = [&]() -> Status {
+    if (!KESTREL_TRY(exists(context.disk, to))) return {};
+    if (!KESTREL_TRY(exists(context.disk, top))) KESTREL_TRY(move_companions(context.disk, to, top));
+    KESTREL_TRY(move_tree(context.disk, to, top));
+    return put_log_back(context.disk, to, top);
+  };
+  const auto mend = [&](disk::FileSystem& disk) {
+    const Result<bool> left = exists(disk, to), named = exists(disk, top);
+    if (!left || !named) return;
+    if (!*left && *named) std::ignore = put_log_back(disk, to, top);
+    if (disk.stat(to).value_or(disk::Stat{}).kind != disk::Kind::file) return;
+    // Beside a file that has been made anew, only its copy tells the old log from another.
+    if (!*named || disk::unfolded_log(disk, to).value_or(std::nullopt)) std::ignore = move_companions(disk, top, to);
+  };
+  const auto finish = [&](bool /*barred*/) { std::ignore = join_kept_log(context.disk, to); };
+  const Gate::Move away{there, back, [] { return Status{}; }, finish, {}, mend};
   KESTREL_TRY(pass_without_hook(context, successor, nullptr, gate, away));
-  return context.disk.sync_folder(context.config.out);
+  KESTREL_TRY(context.disk.sync_folder(context.config.out));
+  return lone_file ? end_withdrawal(context, successor) : Status{};
 }
 
 }  // namespace kestrel::store

@@ -1,5 +1,6 @@
 #include "store/lone_logs.hpp"
 
+#include "bundle/names.hpp"
 #include "disk/database_log.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
@@ -201,15 +202,37 @@ Status move_with_log(disk::FileSystem& disk, const std::string& path, const std:
     KESTREL_TRY(move_companions(disk, path, to));
     return disk.rename(path, to);
   }
+  const std::string suffix = log->substr(path.size()), copy = copy_path(to, suffix);
+  const Status copied = copy_log(disk, path, *log, copy);
+  if (swap_for_stopper(disk, *log, kept_path(to, suffix))) {
+    Status moved = disk.rename(path, to);
+    if (!moved) std::ignore = put_log_back(disk, to, path);
+    std::ignore = disk.remove(copy);
+    return moved;
+  }
+  if (!copied) {
+    return failure(copied.error().kind,
+                   "{}. On this drive the log {} needs a copy before its database can be removed. Opening and closing "
+                   "that database once does away with the log",
+                   copied.error().message, bundle::shown(*log));
+  }
   // After a crash the file may be written on, and the copy fit it no more.
-  const std::string copy = to + log->substr(path.size());
-  Status moved = close_to_files(disk, to);
-  if (moved) moved = copy_log(disk, path, *log, copy);
-  if (moved || moved.error().kind == Error::Kind::no_space) moved = disk.rename(path, to);
-  if (!moved) std::ignore = disk.remove(copy);
+  KESTREL_TRY(close_to_files(disk, to));
+  Status moved = disk.rename(copy, to + suffix);
+  if (moved) moved = disk.sync_folder(disk::parent_of(to));
+  if (moved) moved = disk.rename(path, to);
+  if (!moved) std::ignore = disk.remove(to + suffix);
   KESTREL_TRY(std::move(moved));
   KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
   return move_companions(disk, path, to);
+}
+
+Status join_kept_log(disk::FileSystem& disk, const std::string& replaced) {
+  for (const std::string_view suffix : kLogSuffixes) {
+    if (KESTREL_TRY(exists(disk, kept_path(replaced, suffix))) && KESTREL_TRY(exists(disk, replaced)))
+      KESTREL_TRY(give_kept_log(disk, replaced, suffix, replaced));
+  }
+  return {};
 }
 
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& staged,

@@ -31,9 +31,12 @@ Result<std::vector<std::string>> list_kept_logs(const Context& context, const st
 
 // Before a file takes a name that is free: sets aside the log that a removed file has left there.
 Status clear_orphaned_log(const Context& context, const bundle::SignedHead& successor);
-// Takes the installed file away, with nothing in its place. Its log leaves last, since the file would open without it.
-// A copy goes ahead if there is room, since a program that made the file anew would delete the log.
+// Takes the installed file away, with nothing in its place. Its log is first swapped for a stopper, and kept with `to`
+// for a staged name. Where that fails the log leaves last, since the file would open without it. A copy must then go
+// ahead, since a program that made the file anew would delete the log.
 Status move_with_log(disk::FileSystem& disk, const std::string& path, const std::string& to);
+// Gives such a kept log to its file, if that has left and is named `replaced`.
+Status join_kept_log(disk::FileSystem& disk, const std::string& replaced);
 // Gives the replaced file, which is about to be named `to`, that copy and its companions. `barred` says that no program
 // can have opened the new file yet. If one can, a log is taken for the old file's only if it is just like the copy.
 Status hand_over_logs(const Context& context, const bundle::SignedHead& successor, const std::string& staged,

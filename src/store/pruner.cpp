@@ -6,6 +6,7 @@
 #include "store/databases.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
+#include "store/lone_logs.hpp"
 #include "store/proof.hpp"
 #include "store/stoppers.hpp"
 #include "store/stray_logs.hpp"
@@ -41,6 +42,7 @@ Result<bool> Pruner::step() {
   const auto entries = static_cast<std::uint32_t>(findings_.size());
   switch (stage_) {
     case Stage::recovering:
+      KESTREL_TRY(join_kept_log(disk_, tree_.top));
       for (std::string& path : KESTREL_TRY(disposal_.recover(index_.tree))) to_set_aside_.push_back(std::move(path));
       stage_ = Stage::surveying;
       break;

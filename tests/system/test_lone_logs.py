@@ -1,5 +1,6 @@
 """The log of a bundle of one file cannot move with it, yet is never read with another version nor given to one."""
 
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -8,7 +9,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 from databases import Stayer, kill_children, make_database, program, rows_under, tampered
-from harness import kestrel, wait_until, write_random
+from harness import WITHOUT_OVERRIDE, kestrel, wait_until, write_random
 from mounted import mounted
 from test_database_readers import reader_of, version_in
 from test_open_databases import HELD, Site, version_of
@@ -165,11 +166,134 @@ def test_a_kill_in_a_withdrawal_never_leaves_the_file_without_its_log(fleet, mov
             commit("new")
         rows.add("new")
     elif made_anew:
-        make_database(site.database)
+        with suppress(sqlite3.OperationalError):  # a stopper lets it make the file, but no log
+            make_database(site.database)
     site.start().wait_for("withdrawn")
     site.peer.stop()
     assert rows_under(site.peer.out / "_aside") == rows
     assert not list(site.peer.out.glob("maps*"))
+
+
+@contextmanager
+def held_withdrawal(site):
+    """Gives a function that ends the program which holds it, and leaves a row in the log."""
+    with program(site.database) as commit:
+        commit("old")
+        kestrel("withdraw", "maps", "--key", site.fleet.key, *site.source.places[:6])
+        site.peer.wait_for_log(HELD)
+        yield commit.process.kill
+
+
+def test_a_program_that_makes_a_withdrawn_file_anew_cannot_delete_its_log_on_a_full_disk(fleet):
+    peer = fleet.machine()
+    with mounted("tmpfs", peer.out):
+        site = Site(fleet, lone=True, peer=peer)
+        filler = peer.out / "filler"
+        with held_withdrawal(site) as let_go, tampered(peer, "rename", "delay_exit=100s:when=1", site.database):
+            with suppress(OSError):
+                filler.write_bytes(bytes(shutil.disk_usage(peer.out).total))
+            let_go()
+            wait_until(lambda: not site.database.exists())
+            with closing(sqlite3.connect(site.database)) as late, suppress(sqlite3.OperationalError):
+                late.execute("select * from note")
+            filler.unlink()
+        peer.wait_for("withdrawn")
+        peer.stop()
+        assert rows_under(peer.out / "_aside") == {"old"}
+        assert not os.path.lexists(peer.out / "maps-wal")
+
+
+@contextmanager
+def withdrawal_on_full_exfat(fleet):
+    """Gives the site once the database has left, or the peer has said why it stays."""
+    peer = fleet.machine()
+    with mounted("exfat", peer.out):
+        site = Site(fleet, lone=True, peer=peer)
+        with held_withdrawal(site) as let_go:
+            with (peer.out / "filler").open("wb", buffering=0) as filler:
+                for size in (1 << 20, 4096):
+                    with suppress(OSError):
+                        while filler.write(bytes(size)):
+                            pass
+            let_go()
+            wait_until(lambda: not site.database.exists() or "needs a copy" in str(peer.status()))
+        yield site
+
+
+def test_a_withdrawal_waits_for_room_where_the_log_can_be_neither_swapped_nor_copied(fleet):
+    with withdrawal_on_full_exfat(fleet) as site:
+        assert site.database.exists()
+        (site.peer.out / "filler").unlink()
+        site.peer.wait_for("withdrawn")
+        site.peer.stop()
+        assert rows_under(site.peer.out / "_aside") == {"old"}
+
+
+@pytest.mark.parametrize("stopper_removed", [False, True])
+def test_a_log_that_was_swapped_for_a_withdrawal_finds_its_file_though_the_heir_is_killed_too(fleet, stopper_removed):
+    site = Site(fleet, lone=True)
+    with (
+        held_withdrawal(site) as let_go,
+        tampered(site.peer, "rename", "delay_enter=100s:when=1", site.database) as entered,
+    ):
+        let_go()
+        entered()
+        kill_children(site.peer)
+        site.peer.process.kill()
+    site.peer.wait_for_exit()
+    assert (site.peer.out / "maps-wal").is_symlink()
+    if stopper_removed:
+        (site.peer.out / "maps-wal").unlink()
+    site.start().wait_for("withdrawn")
+    site.peer.stop()
+    assert rows_under(site.peer.out / "_aside") == {"old"}
+    assert not list(site.peer.out.glob("maps*"))
+
+
+@pytest.mark.parametrize("kind", ["ext4", "exfat"])
+@pytest.mark.parametrize(("overtaken", "made_anew"), [(False, False), (True, False), (True, True)])
+def test_a_program_that_waits_at_a_killed_withdrawal_does_not_part_the_file_from_its_log(
+    fleet, kind, overtaken, made_anew
+):
+    peer = fleet.machine()
+    with mounted(kind, peer.out):
+        site = Site(fleet, lone=True, peer=peer)
+        with (
+            held_withdrawal(site) as let_go,
+            tampered(peer, "rename", "delay_enter=2s:delay_exit=100s:when=1", site.database) as entered,
+        ):
+            let_go()
+            entered()
+            late = Stayer(site.database, set())
+            wait_until(lambda: not site.database.exists())
+            if made_anew:
+                site.database.touch()
+            peer.process.kill()
+        peer.wait_for_exit()
+        late.close()
+        if not overtaken:
+            site.start().wait_for("withdrawn")
+            peer.stop()
+            assert not os.path.lexists(peer.out / "maps-wal")
+        site.version += 1  # the withdrawal's
+        site.update()
+        site.source.wait_for("complete", version=3)
+        site.start()
+        wait_until(lambda: versions_with_logs(peer.out))
+        assert site.settled_rows() == {"old"}
+        assert versions_with_logs(peer.out) == [1]
+        assert [path.name for path in peer.out.glob("maps*")] == ["maps"]
+
+
+def test_a_log_that_the_peer_cannot_read_does_not_hold_up_a_withdrawal(fleet):
+    site = Site(fleet, lone=True, under=WITHOUT_OVERRIDE)
+    with held_withdrawal(site) as let_go:
+        (site.peer.out / "maps-wal").chmod(0)
+        let_go()
+        site.peer.wait_for("withdrawn")
+    site.peer.stop()
+    assert not list(site.peer.out.glob("maps*"))
+    assert rows_under(site.peer.out) == {"old"}
 
 
 def test_a_log_whose_file_has_gone_aside_is_not_given_to_the_next_one(fleet):

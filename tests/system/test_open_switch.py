@@ -10,7 +10,7 @@ from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
 from test_database_readers import WITHOUT_LOG, reader_of, version_in
 from test_hidden_writers import another_users_old_file
-from test_lone_logs import kill_between_the_swap_and_the_exchange
+from test_lone_logs import kill_between_the_swap_and_the_exchange, withdrawal_on_full_exfat
 from test_open_databases import HELD, Site
 from test_shared_databases import update_another_file
 from test_two_programs import has_log, killed_in_the_exchange
@@ -40,6 +40,14 @@ def test_a_reader_that_comes_at_the_switch_reads_one_version_though_the_peer_and
         commit("new" * 3000)
         version = version_in(reader)
     expect(version == 1, "the file of version 1 is read with the log of version 2")
+
+
+@known_bug("with no exchange and no room, a lone database cannot leave without a moment in which its log can be lost")
+def test_a_lone_database_with_a_log_is_withdrawn_from_a_full_exfat_drive(fleet):
+    with withdrawal_on_full_exfat(fleet) as site:
+        site.peer.stop()
+        stays = site.database.exists()
+    expect(not stays, "the withdrawal waits for room")
 
 
 @known_bug("a log that was swapped for a stopper fits no file once the old one has been written without it")
