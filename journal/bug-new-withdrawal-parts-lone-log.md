@@ -12,7 +12,7 @@ after its file. A withdrawal that is undone brings the log back first.
 
 **Test.** `test_a_kill_in_a_withdrawal_never_leaves_the_file_without_its_log` in `tests/system/test_lone_logs.py`. Two of its cases lost a row before.
 
-**Cost.** Such a withdrawal writes a copy of the log, and after a crash that copy may go to `_aside` by itself. A full disk does without the copy.
+**Cost.** Such a withdrawal writes a copy of the log, and after a crash that copy may go to `_aside` by itself.
 
 **Wrong guess.** That a withdrawal needs no stopper, since no new file comes. This fix caused [three bugs](bug-new-withdrawal-leaves-lone-log-behind.md), and now serves only
 drives that have no swap.
