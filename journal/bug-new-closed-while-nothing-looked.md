@@ -20,4 +20,4 @@
 | How it showed | Fix |
 |---|---|
 | What was closed while the copy was being read again was not recorded | The keeper notes wishes then too |
-| Where a walk took longer than the pause, walks followed each other and a repair never ended. This came with the fix | The pause starts when the walk ends, and is at least ten times as long |
+| Where a walk took longer than the pause, walks followed each other and a repair never ended. This came with the fix | The pause starts when the walk ends, and is at least as long |

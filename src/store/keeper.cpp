@@ -134,9 +134,8 @@ Time Keeper::step(Time now) {
 
 // No survey goes over the installed tree while its version is blocked, being repaired or being read again.
 Time Keeper::note_unwatched_wishes(Time now) {
-  constexpr int kPausePerWalk = 10;
   if (const auto began = std::exchange(walk_began_, std::nullopt); began && download_) {
-    note_wishes_at_ = now + std::max(download_->survey_pause(), kPausePerWalk * (now - *began));
+    note_wishes_at_ = now + std::max(download_->survey_pause(), now - *began);
   }
   if (!download_ || !version_->ledger().in_out() || (!problem_ && !staging() && !download_->is_rereading()))
     return kNever;

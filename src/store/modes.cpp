@@ -32,14 +32,29 @@ std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int6
   return disk.stat(path).value_or(*found).changed_ns;
 }
 
-// A tree cannot tell, since its owner may have opened it. The peer's lock can. A private bundle's group may read.
+// A tree cannot tell, since its owner may have opened it. The peer's lock can. The peer's own group may read.
 bool lets_others_in(disk::FileSystem& disk, const std::string& out) {
   if (!disk.may_lack_modes(out)) return false;
   const std::string path = paths::lock(paths::workshop(out));
-  const auto is_open = [&] { return (disk.stat(path).value_or(disk::Stat{}).mode & 0027) != 0; };
+  const auto is_open = [&] {
+    const disk::Stat lock = disk.stat(path).value_or(disk::Stat{});
+    return (lock.mode & (lock.group == disk.user().group ? 0027U : 0077U)) != 0;
+  };
   if (!is_open()) return false;
   if (const auto lock = disk.open(path, disk::Access::read)) std::ignore = (*lock)->set_mode(0600);
   return is_open();
+}
+
+bool shows_modes_of_mount(disk::FileSystem& disk, const std::string& out) {
+  const std::string path = paths::lock(paths::workshop(out));
+  const auto mode = [&] { return disk.stat(path).value_or(disk::Stat{}).mode; };
+  if ((mode() & kRunByOwner) == 0 || !disk.may_lack_modes(out)) return false;
+  const auto lock = disk.open(path, disk::Access::read);
+  if (!lock) return false;
+  std::ignore = (*lock)->set_mode(0644);
+  const std::uint32_t opened = mode();
+  std::ignore = (*lock)->set_mode(0600);
+  return mode() == opened;
 }
 
 Status has_no_modes(const bundle::SignedHead& head, const std::string& path) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "bundle/names.hpp"
+#include "bundle/target.hpp"
 #include "store/dates.hpp"
 #include "store/installer.hpp"
 #include "store/modes.hpp"
@@ -163,6 +164,7 @@ Wishes::Copies Wishes::copies() const {
 }
 
 Status Wishes::load(bool is_private) {
+  is_installed_.reset();
   now_ = KESTREL_TRY(Heritage::of(disk_, disk::parent_of(top_), Heritage::Kind::open));
   if (context_.unsaved_access) {
     unsaved_ = true;
@@ -209,15 +211,26 @@ std::vector<Ledger> Wishes::ledgers_of_tree() const {
   const std::string& state = context_.config.state;
   std::vector<Ledger> ledgers;
   for (const disk::Entry& folder : disk_.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
-    if (auto ledger = read_ledger(disk_, state, folder.name); ledger && ledger->in_out() && ledger->path == top_)
+    if (auto ledger = read_ledger(disk_, state, folder.name); ledger && ledger->path == top_)
       ledgers.push_back(std::move(*ledger));
   }
   return ledgers;
 }
 
+bool Wishes::is_installed() {
+  if (is_installed_) return *is_installed_;
+  const std::vector<Ledger> ledgers = ledgers_of_tree();  // a withdrawal's is among them once it has been carried out
+  is_installed_ = std::ranges::any_of(ledgers, [&](const Ledger& ledger) {
+    const auto withdraws_it = [&](const Ledger& later) { return bundle::withdraws(later.head, ledger.head); };
+    return ledger.in_out() && std::ranges::none_of(ledgers, withdraws_it);
+  });
+  return *is_installed_;
+}
+
 void Wishes::close_missing() {
   bool closed = false;
   for (const Ledger& ledger : ledgers_of_tree()) {
+    if (!ledger.in_out()) continue;
     const auto index = read_index(disk_, context_.config.state, ledger.head);
     for (std::uint32_t entry = 1; index && entry < index->tree.entries().size(); ++entry) {
       const std::string relative = index->tree.path(entry);
@@ -332,6 +345,8 @@ Result<Wishes::Found> Wishes::see(const std::string& relative, const disk::Stat&
   if (is_file && !is_stamped(stat) && stat.modified_ns > then_.undated_until_ns) author = Author::program;
   if (is_file && !is_stamped(stat) && stat.owner != disk_.user().id) author = Author::other_user;
   Wish wish = recorded(relative);
+  // A folder has no date to show who made it. One in a tree that the peer has not installed opens nothing.
+  if (!is_file && wish != Wish{} && !is_installed()) author = Author::program;
   if (guessed_ && then_.kind == Heritage::Kind::unrecorded && !was_open_to_others(relative, stat)) {
     wish.closed |= Permit::kOthers & ~then_.closed;
   }
@@ -346,6 +361,7 @@ Result<Wishes::Found> Wishes::of(const std::string& relative, bool is_private) {
 }
 
 Status Wishes::walk() {
+  if (shows_modes_of_mount(disk_, disk::parent_of(top_))) return {};
   for (std::vector<std::string> todo{""}; !todo.empty();) {
     const std::string relative = std::move(todo.back()), path = disk::join(top_, relative);
     todo.pop_back();
@@ -378,10 +394,6 @@ Status Wishes::note(bool is_private) {
 
 Status Wishes::note_former(const std::string& top, bool is_private) && {
   if (KESTREL_TRY(exists(disk_, top_)) || !KESTREL_TRY(exists(disk_, top))) return {};
-  // A drive with no modes shows those of its mount, even for the peer's lock.
-  const std::string former = disk::parent_of(top);
-  const std::uint32_t lock_mode = disk_.stat(paths::lock(paths::workshop(former))).value_or(disk::Stat{}).mode;
-  if (disk_.may_lack_modes(former) && (lock_mode & 0111) != 0) return {};
   top_ = top;
   return note(is_private);
 }

@@ -58,6 +58,7 @@ class Wishes {
   // Returns whether the copy beside the tree is whole.
   Result<bool> read_copies(AccessRecord& record) const;
   [[nodiscard]] std::vector<Ledger> ledgers_of_tree() const;
+  bool is_installed();
   // Wishes have been lost, and the tree shows only those for what is still in it.
   void close_missing();
   void tell_of_closing(const std::string& what);
@@ -80,6 +81,7 @@ class Wishes {
   Heritage then_, now_;
   bool loaded_ = false, unsaved_ = true;
   bool guessed_ = false;  // no record says what the tree was given
+  std::optional<bool> is_installed_;
   std::optional<std::string> replaced_top_;
   bool is_first_version_ = false, told_of_closing_ = false;
   AccessRecord record_;

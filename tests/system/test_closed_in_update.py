@@ -7,6 +7,7 @@ from databases import tampered
 from harness import wait_until, write_random
 from mounted import run
 from small_disk import SmallDisk
+from test_versions import withdraw
 
 
 @pytest.mark.parametrize("fate", ["saved over", "removed", "removed with its folder"])
@@ -102,3 +103,20 @@ def test_a_folder_that_was_closed_on_a_full_disk_and_then_removed_is_restored_cl
         assert (patients.parent / "public").stat().st_mode & 0o777 == 0o444
         assert patients.parent.stat().st_mode & 0o777 == 0o755
         assert "closed to all other users" in laptop.log()
+
+
+def test_a_folder_that_a_program_makes_anew_in_a_withdrawal_opens_nothing(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/patients/list", 1000).parents[1]), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    patients = laptop.out / "maps/patients"
+    patients.chmod(0o700)
+    withdraw(source)
+    laptop.wait_for("withdrawn")
+    patients.mkdir(parents=True)
+    source.publish(tmp_path / "tree")
+    laptop.wait_for("complete", version=3)
+    assert patients.stat().st_mode & 0o777 == 0o700
+    patients.chmod(0o755)
+    source.publish(write_random(tmp_path / "v4/patients/list", 1000, 2).parents[1])
+    laptop.wait_for("complete", version=4)
+    assert patients.stat().st_mode & 0o777 == 0o755

@@ -2,12 +2,26 @@
 
 import shutil
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from databases import tampered
 from harness import WITHOUT_OVERRIDE, expect, kestrel, known_bug, wait_until, write_random
 from mounted import mounted, run
 from small_disk import SmallDisk
+
+
+@contextmanager
+def exfat_with(options, folder):
+    image = folder.parent / "exfat.image"
+    folder.mkdir()
+    run("truncate", "--size=64M", image)
+    run("mkfs.exfat", image)
+    run("mount", "-t", "exfat-fuse", "-o", f"loop,{options}", image, folder)
+    try:
+        yield
+    finally:
+        run("umount", "--lazy", folder)
 
 
 def begin(laptop, command):
@@ -133,6 +147,48 @@ def test_the_umask_of_a_former_drive_with_no_modes_is_no_wish(fleet, tmp_path):
     finally:
         run("umount", "--lazy", drive)
     assert (laptop.out / "maps/public").stat().st_mode & 0o777 == 0o444
+
+
+def test_nor_is_the_umask_that_it_had_while_the_peer_ran(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/public", 1000).parent), fleet.machine()
+    laptop.out = tmp_path / "drive/out"
+    with exfat_with("umask=077", tmp_path / "drive"):
+        laptop.start(peers=[source]).wait_for("complete")
+        source.publish(write_random(tmp_path / "v2/public", 1000, 2).parent)
+        laptop.wait_for("complete", version=2)
+        laptop.stop()
+        laptop.out = tmp_path / "new"
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+    assert (laptop.out / "maps/public").stat().st_mode & 0o777 == 0o444
+
+
+def test_a_former_drive_that_has_modes_shows_its_wishes_though_all_on_it_is_executable(fleet, tmp_path):
+    source, laptop = fleet.source(write_random(tmp_path / "tree/patients/a", 1000).parents[1]), fleet.machine()
+    laptop.out = tmp_path / "drive/out"
+    with mounted("bindfs", tmp_path / "drive"):
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+        run("chmod", "-R", "u+rwx", laptop.out)
+        (laptop.out / "maps/patients").chmod(0o700)
+        laptop.out = tmp_path / "new"
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
+    assert (laptop.out / "maps/patients").stat().st_mode & 0o777 == 0o700
+
+
+def test_a_private_bundle_is_refused_on_a_drive_that_lets_another_group_read_everything(fleet, tmp_path):
+    write_random(tmp_path / "tree/patients", 1000).chmod(0o640)
+    source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    before = laptop.out.rename(tmp_path / "before")
+    with exfat_with("gid=100,umask=027", laptop.out):
+        run("cp", "-r", "--preserve=timestamps", f"{before}/.", laptop.out)
+        laptop.start(peers=[source])
+        wait_until(lambda: laptop.events("complete") or "has no modes" in laptop.log())
+        laptop.stop()
+        assert not laptop.events("complete")
 
 
 def test_a_late_drive_is_waited_for_though_the_folder_on_it_has_been_renamed(fleet, tmp_path):
