@@ -8,6 +8,9 @@
 | A program waited at the move and the peer was killed. The log later lay beside a new version | The heir's stopper took the log in, and gave it back when it was lifted | The heir first sends the log after its file. Stoppers at a free name are lifted before a version takes it |
 | A peer that could not read the log never finished, and left an empty memo at each try | The copy was required | The swap needs no copy, and the memo is made only once there is one |
 
+**Also.** The heir moves a log only if its copy has gone ahead, or it might take the journal of a file that was just made anew. A peer that restarted while
+the stoppers could not be lifted yet once left a `-shm` behind, since the file went aside first. So companions now follow before that wait too.
+
 **Tests.** In `tests/system/test_lone_logs.py`, those from `test_a_program_that_makes_a_withdrawn_file_anew_cannot_delete_its_log_on_a_full_disk` to
 `test_a_log_that_the_peer_cannot_read_does_not_hold_up_a_withdrawal`. Each row has a case that failed before.
 

@@ -102,6 +102,7 @@ Status end_forgotten_switches(const Context& context, const bundle::SignedHead& 
 Status end_withdrawal(const Context& context, const bundle::SignedHead& successor) {
   const std::string top = paths::installed(context.config.out, successor);
   KESTREL_TRY(end_forgotten_switches(context, successor));
+  KESTREL_TRY(send_log_after(context, successor));  // the file may go aside before the stoppers can be lifted
   const bool lifted = KESTREL_TRY(lift_stoppers(context.disk, top, top));
   // A version with files lifts them itself.
   if (!lifted && successor->withdrawn && !KESTREL_TRY(exists(context.disk, top))) {
@@ -321,9 +322,8 @@ Status uninstall(const Context& context, const bundle::SignedHead& successor) {
     const Result<bool> left = exists(disk, to), named = exists(disk, top);
     if (!left || !named) return;
     if (!*left && *named) std::ignore = put_log_back(disk, to, top);
-    if (disk.stat(to).value_or(disk::Stat{}).kind != disk::Kind::file) return;
-    // Beside a file that has been made anew, only its copy tells the old log from another.
-    if (!*named || disk::unfolded_log(disk, to).value_or(std::nullopt)) std::ignore = move_companions(disk, top, to);
+    // Only its copy tells the old log from that of a file which a program has made anew.
+    if (*left && disk::unfolded_log(disk, to).value_or(std::nullopt)) std::ignore = move_companions(disk, top, to);
   };
   const auto finish = [&](bool /*barred*/) { std::ignore = join_kept_log(context.disk, to); };
   const Gate::Move away{there, back, [] { return Status{}; }, finish, {}, mend};
