@@ -137,6 +137,7 @@ Entry run_with(std::uint32_t starts, bool maps, bool forms = false, std::uint32_
 TEST(Roster, WithARightDateTheLaterRunIsBelieved) {
   for (const bool had : {false, true}) {
     EXPECT_EQ(believed(run_with(7, had), 10h, run_with(8, !had), 5h).holdings[0].verified, !had);
+    EXPECT_EQ(believed(run_with(7, had), 10h, run_with(8, !had, false, 7), 5h).holdings[0].verified, !had);
     EXPECT_EQ(believed(run_with(8, !had, false, 7), 10h, run_with(7, had), 11h).holdings[0].verified, !had);
   }
 }
@@ -145,9 +146,12 @@ TEST(Roster, NoDateBringsBackACopyThatALaterRunHasLost) {
   for (const Duration by_calendar : {0h, 1h, 10h, 1000h}) {
     for (const std::uint32_t starts : {1, 4094, 4095, 4096}) {
       for (const bool gained_another : {false, true}) {
-        const Entry earlier = run_with(starts, true), later = run_with(starts + 1, false, gained_another);
-        EXPECT_FALSE(believed(earlier, by_calendar, later, 5h).holdings[0].verified);
-        EXPECT_FALSE(believed(later, by_calendar, earlier, 11h).holdings[0].verified);
+        for (const std::uint32_t remembered : {0, 9999}) {
+          const Entry earlier = run_with(starts, true, false, remembered);
+          const Entry later = run_with(starts + 1, false, gained_another, remembered);
+          EXPECT_FALSE(believed(earlier, by_calendar, later, 5h).holdings[0].verified);
+          EXPECT_FALSE(believed(later, by_calendar, earlier, 11h).holdings[0].verified);
+        }
       }
     }
   }

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import write_random
+from harness import kestrel, write_random
 from test_fleet import ask_json, by_name, join, own_cache  # noqa: F401
 
 
@@ -29,7 +29,8 @@ def test_a_publication_that_was_ignored_on_a_cloned_standby_prevents_a_go(fleet,
     standby.wait_for_log("There is no go until")
     standby.wait_for("complete", version=3)
 
-    ask_json(fleet, office, "--expect", "2", "--wait", "--timeout", "15s", code=1)
+    # Long enough for a peer to be taken for silent, which takes 20 s.
+    kestrel("fleet", *office.places[:6], "--expect", "2", "--wait", "--timeout", "60s", code=1)
     view = ask_json(fleet, office, "--expect", "2", code=1)
     assert by_name(view)["standby"]["state"] == "publication_ignored"
 

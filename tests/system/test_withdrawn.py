@@ -202,6 +202,7 @@ def test_a_withdrawn_version_that_the_laptop_never_had_gets_no_go(fleet, tmp_pat
     laptop.wait_for("complete", name="notes")
     wait_until(lambda: ask_json(fleet, source, "--expect", "9", code=1)["verified"] == 1, "the fleet to hear of it")
     assert snapshot(copy) == snapshot(tmp_path / "v1"), "it may be the user's own"
+    assert running or not laptop.events("withdrawn")
 
     (copy / "records").write_bytes(b"")
     wait_until(lambda: laptop.status()[0]["complete"], "a tree with no data to pass")
