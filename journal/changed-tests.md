@@ -296,3 +296,46 @@ The checker is unchanged, so both can fail again. In 34015 a publisher also refu
 All 15 mutants applied, and the 420 mixed seeds caught 14. They miss `writer-check`, which `Installed.AFileWithAWriterIsLeftAloneUntilItIsClosed` catches. The script now
 also runs programs beside updates. That run found [a loss in the sound source](bug-new-open-file-left-to-a-staged-tree.md). After that fix the mutant survived the new run too, since `hides_writers` is a second guard.
 It now removes both, and seed 119 of that run catches it. That was run by hand, and the script was not run again. The mixed seeds missed that form too.
+
+## From 75ac453 to b0b403b
+
+The verdicts are model-labelled, by a model that wrote none of these changes. It read every changed line of an existing test, and ran old forms on
+the new program and new forms on 75ac453. Nobody else has checked what it restored.
+
+### Restored
+
+| Test | What had been lost |
+|---|---|
+| The cloned standby, in `test_twins.py` | Its wait had gone from 60 to 15 s, though a peer counts as silent only after 20 s. It waits 60 s again, and asks from the office's state folder as before. It fails on 75ac453 |
+| The withdrawn version that a laptop never had | Nothing checked that a restart prints no `withdrawn` event. The copy is now kept and prevents a go, where the old form wanted it removed |
+| The old journal of a lone database | Every case killed the heir too. The kill of the peer alone is a case again, and fails on 75ac453 |
+| `card_test.cpp` | The cards no longer named a run that is not the one before. The test of lost copies has both kinds again |
+
+### Expectations that changed with the product
+
+Each old form fails on the new program, which now refuses or waits where it did not.
+
+| Test | Now |
+|---|---|
+| A withdrawn bundle needs no word from its withdrawer | Reversed. 75ac453 gives a wrong 0 in the new form, which also keeps a case that must give 0 |
+| 0.1.0's only publisher confirms | It uses the state that 0.1.0 wrote. The only publisher of today whose record is deleted now gives 1, which is [a recorded cost](bug-new-deleted-record-makes-an-only-publisher.md) |
+| A later run is believed, in `card_test.cpp` | Not for a copy that it gained, if it names another run under the earlier count, which shows a restored image |
+| A reader at a killed switch | The writer and the reader may get errors, which is [a recorded cost](bug-new-reader-at-a-killed-switch.md). All four cases read the wrong version on 75ac453 |
+| A lone database on exFAT | The name is missing at the moment that the old form chose. The new form kills at three moments, and the last fails on 75ac453 |
+
+### As strict or stricter
+
+| Change | What was run |
+|---|---|
+| The limits in `caps.cpp` and `weak_hosts.cpp`, and six lines of the baseline | Both limits are tighter, and pass on 20 seeds. The baseline's `most` no longer has an allowance taken off |
+| A second publisher of an earlier release | It uses a state that 087e4df wrote, and fails on 75ac453. The old form forged one by copying the office's record, and still gives 0: such a copy passes for the office |
+| `ancestry_test.cpp` | Its heads had no salt, which now marks an earlier release. The real command draws one. No assertion changed |
+| `kill_between_the_swap_and_the_exchange` | It kills the heir too, which would now undo the state that its users need. The kill of the peer alone has its own test |
+| A file that is made anew in a killed withdrawal may get an error | The assertions are the same, and two cases still fail on 75ac453 |
+| `/^rename`, in three tests | It covers more calls. In 18 runs of tests that delay the first `renameat2`, that call was still the exchange |
+| Expected failures on a full disk that became plain tests | They keep or add assertions. The kill with 200 files fails on 75ac453 |
+| The helpers in `test_counted_once.py`, `test_outside_changes.py` and `test_two_programs.py` | Read. The old cases do what they did |
+| `scripts/teeth` | It catches all 15 mutants. `writer-check` needs the second run, which CI does not make, and removes two guards, so it says nothing of either alone |
+
+Each of the README's known issues has an expected failure, and each expected failure has its line. Not every cause that a line names has its own test:
+an encrypted key has none, nor has the only publisher that goes on from a version above 1 of an earlier release.

@@ -334,8 +334,8 @@ def die_in_a_transaction(database):
     subprocess.run([sys.executable, "-c", script, database], check=True)
 
 
-@pytest.mark.parametrize("exchanged", [False, True])
-def test_a_writer_applies_the_old_journal_to_the_old_file_alone(fleet, exchanged):
+@pytest.mark.parametrize(("exchanged", "with_heir"), [(False, True), (True, True), (True, False)])
+def test_a_writer_applies_the_old_journal_to_the_old_file_alone(fleet, exchanged, with_heir):
     site = Site(fleet, lone=True, journal="delete")
     old = site.database.stat().st_ino
     with program(site.database) as idle:
@@ -347,7 +347,8 @@ def test_a_writer_applies_the_old_journal_to_the_old_file_alone(fleet, exchanged
         with tampered(site.peer, "renameat2", f"{delay}=100s:when=1", site.database) as entered:
             idle.process.kill()
             wait_until(lambda: site.database.stat().st_ino != old) if exchanged else entered()
-            kill_children(site.peer)
+            if with_heir:
+                kill_children(site.peer)
             site.peer.process.kill()
     site.peer.wait_for_exit()
     before = site.database.read_bytes()
