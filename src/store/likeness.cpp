@@ -8,6 +8,7 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::size_t kFilesTriedMax = 1000, kSegmentsTriedMax = 16;
+constexpr std::uint64_t kBytesTriedMax = 64 << 20;
 
 bool has_file_that(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree, const auto& test) {
   const std::vector<bundle::Entry>& entries = tree.entries();
@@ -17,6 +18,67 @@ bool has_file_that(disk::FileSystem& disk, const std::string& top, const bundle:
     if (found && found->kind == disk::Kind::file && test(*found)) return true;
   }
   return false;
+}
+
+// Tries the part of a file that lies in one segment. A short check errs once in 65,536 times.
+Result<bool> looks_signed(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                          std::uint32_t entry, std::uint64_t& bytes_tried) {
+  const bundle::Entry& wanted = index.tree.entries()[entry];
+  const std::uint32_t at = index.segment_at(wanted.offset + wanted.size / 2);
+  const std::vector<bundle::Slice> slices = index.slices(at);
+  const auto slice = std::ranges::find(slices, entry, &bundle::Slice::entry);
+  Bytes bytes(slice->size);
+  bytes_tried += bytes.size();
+  KESTREL_TRY(bundle::read_stream(disk, top, index.tree, wanted.offset + slice->file_offset, bytes));
+  if (slices.size() == 1) return index.segments[at].plain.matches(bytes);
+  return index.segments[at].slice_checks.at(slice - slices.begin()) == bundle::short_check(bytes);
+}
+
+// Of the files that have a signed file's path and size, and are not empty.
+struct Tally {
+  std::size_t tried = 0, same = 0;
+  bool cut_short = false, unreadable = false;
+};
+
+// It enters only the folders that the version has too, so an unrelated tree costs one listing.
+Tally compare_files(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+  Tally tally;
+  std::uint64_t bytes_tried = 0;
+  const auto is_there = [&](const auto& result) {
+    tally.unreadable |= !result && !means_absent(result.error());
+    return result.has_value();
+  };
+  for (std::vector<std::uint32_t> left{0}; !left.empty() && !tally.cut_short;) {
+    const std::uint32_t entry = left.back();
+    left.pop_back();
+    const bundle::Entry& wanted = index.tree.entries()[entry];
+    const std::string relative = index.tree.path(entry), path = disk::join(top, relative);
+    const Result<disk::Stat> found = disk.stat(path);
+    if (!is_there(found)) continue;
+    if (found->kind == disk::Kind::folder && wanted.kind == bundle::Entry::Kind::folder) {
+      const auto children = disk.list(path);
+      if (!is_there(children)) continue;
+      for (const disk::Entry& child : *children) {
+        const auto twin = index.tree.find(entry == 0 ? child.name : disk::join(relative, child.name));
+        if (twin) left.push_back(*twin);
+      }
+    } else if (found->kind == disk::Kind::file && wanted.size > 0 && found->size == wanted.size) {
+      tally.cut_short = tally.tried == kFilesTriedMax || bytes_tried >= kBytesTriedMax;
+      if (tally.cut_short) break;
+      const Result<bool> same = looks_signed(disk, top, index, entry, bytes_tried);
+      ++tally.tried;
+      if (is_there(same) && *same) ++tally.same;
+    }
+  }
+  return tally;
+}
+
+// One edit spoils a whole segment. A few files in common prove nothing, since the user's own tree may have them too.
+bool has_most_files(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+  const Tally tally = compare_files(disk, top, index);
+  const std::size_t signed_files =
+      std::ranges::count_if(index.tree.entries(), [](const bundle::Entry& entry) { return entry.size > 0; });
+  return tally.same > 1 && 4 * tally.same >= 3 * (tally.cut_short ? tally.tried : signed_files);
 }
 
 }  // namespace
@@ -34,7 +96,12 @@ bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& le
   for (std::uint32_t at = 0; at < index.segments.size(); at += index.segments.size() / kSegmentsTriedMax + 1) {
     if (bundle::read_segment(disk, top, index, at)) return true;
   }
-  return false;
+  return !later_exists && has_most_files(disk, top, index);  // a later version may share most of them
+}
+
+bool may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+  const Tally tally = compare_files(disk, top, index);
+  return tally.same > 0 || tally.cut_short || tally.unreadable;
 }
 
 }  // namespace kestrel::store

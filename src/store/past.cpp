@@ -48,23 +48,31 @@ bool of_same_bundle(const Ledger& one, const Ledger& other) {
   return one.publisher == other.publisher && one.head->name == other.head->name;
 }
 
-bool remembers_all_before(disk::FileSystem& disk, const std::string& state, const Ledger& withdrawal,
-                          std::span<const Ledger* const> known) {
+Status check_against_all_before(disk::FileSystem& disk, const std::string& state, const std::string& top,
+                                const Ledger& withdrawal, std::span<const Ledger* const> known) {
+  const auto may_be = [&](const std::string& what) {
+    return failure(Error::Kind::bad_input, "{} may {}: delete it, or give it another name if it is your own",
+                   bundle::shown(top), what);
+  };
   std::set<std::uint64_t> numbers;
   std::vector<bundle::Ancestry::Mark> unknown = withdrawal.head->ancestry.marks;
-  const auto note = [&](const Ledger& ledger) {
-    if (!of_same_bundle(ledger, withdrawal) || ledger.head->number >= withdrawal.head->number) return;
+  const auto rule_out = [&](const std::string& folder, const Ledger& ledger) -> Status {
+    if (!of_same_bundle(ledger, withdrawal) || ledger.head->number >= withdrawal.head->number) return {};
+    const auto index = read_index(disk, folder, ledger.head);
+    if (!index) return {};
+    if (may_have_file_of(disk, top, *index))
+      return may_be(fmt::format("hold files of version {}, which has been withdrawn", ledger.head->number));
     numbers.insert(ledger.head->number);
     std::erase(unknown, bundle::Ancestry::mark_of(ledger.head.id()));
+    return {};
   };
   for (const Ledger* ledger : known) {
-    if (ledger->in_out()) note(*ledger);
+    if (ledger->in_out()) KESTREL_TRY(rule_out(state, *ledger));
   }
   const std::string past = paths::past(state, withdrawal.head->name);
-  for (const Ledger& ledger : read_past(disk, past)) {
-    if (read_index(disk, past, ledger.head)) note(ledger);
-  }
-  return unknown.empty() && numbers.size() + 1 == withdrawal.head->number;
+  for (const Ledger& ledger : read_past(disk, past)) KESTREL_TRY(rule_out(past, ledger));
+  if (unknown.empty() && numbers.size() + 1 == withdrawal.head->number) return {};
+  return may_be("be a withdrawn version of which this machine has no record");
 }
 
 // Programs that miss their data often leave an empty file or folder in its place.
@@ -98,6 +106,10 @@ Status move_to_past(disk::FileSystem& disk, const std::string& state, const bund
   return forget_oldest(disk, past);
 }
 
+std::vector<Ledger> list_past(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name) {
+  return read_past(disk, paths::past(state, bundle_name));
+}
+
 std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::string& state, const std::string& top,
                                           const Ledger& target, std::vector<const Ledger*> known) {
   const auto belongs = [&](const Ledger& ledger) { return of_same_bundle(ledger, target); };
@@ -124,11 +136,8 @@ std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::str
 Status check_is_users_own(disk::FileSystem& disk, const std::string& state, const std::string& top,
                           const Ledger& withdrawal, std::span<const Ledger* const> known) {
   const bool holds_state = paths::within(disk.resolve(state).value_or(state), top);  // so nothing was installed there
-  if (holds_state || !may_hold_bytes(disk, top) || remembers_all_before(disk, state, withdrawal, known)) return {};
-  return failure(Error::Kind::bad_input,
-                 "{} may be a withdrawn version of which this machine has no record: delete it, or give it another "
-                 "name if it is your own",
-                 bundle::shown(top));
+  if (holds_state || !may_hold_bytes(disk, top)) return {};
+  return check_against_all_before(disk, state, top, withdrawal, known);
 }
 
 }  // namespace kestrel::store
