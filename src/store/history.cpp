@@ -71,6 +71,9 @@ const Ledger* History::held_by(const Replaced& tree, const Ledger& newest) const
   const Ledger* successor = successor_of(tree, newest);
   if (tree.damaged) return successor;
   if (successor != nullptr) return installed_before(successor->head);
+  for (const Ledger& dropped : list_past(context_.disk, context_.config.state, newest.head->name)) {
+    if (tree.replaced_by(context_.config.out, dropped.head)) return installed_before(dropped.head);
+  }
   // A withdrawal on a full disk leaves no record. Trees go oldest first, and their records with them.
   const auto oldest =
       std::find_if(versions_.rbegin(), versions_.rend(), [](auto& it) { return it->ledger().in_out(); });
@@ -234,8 +237,13 @@ Status History::drop(std::size_t at) {
       ledger.place == Place::seed && ledger.path == paths::installed(context_.config.out, ledger.head);
   // A tree that a power cut brought back without its record would be taken for somebody's work.
   if (ledger.in_out()) KESTREL_TRY(context_.disk.sync_folder(paths::workshop(context_.config.out)));
+  // A withdrawn tree is named after the version that evicted it, and only that one's head tells what it holds.
+  const bool names_tree = std::ranges::any_of(
+      list_replaced(context_, ledger.head->name).value_or(std::vector<Replaced>{}),
+      [&](const Replaced& tree) { return !tree.damaged && tree.replaced_by(context_.config.out, ledger.head); });
   // A full disk must not hold it up.
-  if (ledger.in_out() || seeded_out) std::ignore = move_to_past(context_.disk, context_.config.state, ledger.head);
+  if (ledger.in_out() || seeded_out || names_tree)
+    std::ignore = move_to_past(context_.disk, context_.config.state, ledger.head);
   if (may_foretell_switch(ledger)) {  // without its staged tree, such a ledger would seem to be installed
     KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
     KESTREL_TRY(context_.disk.sync_folder(disk::parent_of(version.folder())));
