@@ -172,8 +172,10 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
 // While a peer runs, a version's record is its alone. One that starts meanwhile may have read the record before.
 Result<bool> Lineage::move(const Indexed& newest, const std::string& top) {
   if (peer() == nullptr) {
-    KESTREL_TRY(store::record_publication(disk_, request_.state, crypto::public_key(request_.key), newest.head,
-                                          newest.index, top));
+    KESTREL_TRY(record()->place == store::VersionStatus::Place::installed
+                    ? store::record_origin(disk_, request_.state, newest.head, top)
+                    : store::record_publication(disk_, request_.state, crypto::public_key(request_.key), newest.head,
+                                                newest.index, top));
   }
   RunningPeer* running = peer();
   return running == nullptr || running->serve_from(newest.head, top).has_value();

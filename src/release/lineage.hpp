@@ -29,7 +29,7 @@ class Lineage {
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
-  // Has the newest version served from `top`. False if a running peer does not confirm that.
+  // Has the newest version served from `top`. False if a running peer does not confirm that. Requires a record().
   Result<bool> move(const Indexed& newest, const std::string& top);
   // For files or a withdrawal that the newest version already has. If the fleet turns out to have passed that version,
   // this publication then counts as ignored, as a new version would.

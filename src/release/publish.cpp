@@ -6,6 +6,7 @@
 #include "release/novelty.hpp"
 #include "release/secrets.hpp"
 #include "release/spare_room.hpp"
+#include "store/paths.hpp"
 #include "store/snapshot.hpp"
 
 namespace kestrel::release {
@@ -65,7 +66,8 @@ Result<bool> hold_again(Lineage& lineage, const PublishRequest& request, const L
   if (record == nullptr) return false;
   // A copy in the output folder is made and mended from where it was published.
   if ((record->place == Place::published ? record->path : record->origin) == top) return true;
-  if (record->place == Place::installed) return record->complete;
+  if (record->place == Place::installed && (!record->complete || store::paths::overlap(top, record->path)))
+    return record->complete;
   if (request.dry_run) return true;
   return lineage.move(newest, top);
 }

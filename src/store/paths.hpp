@@ -69,5 +69,8 @@ inline std::string switching(const std::string& out, const bundle::SignedHead& h
 inline bool within(const std::string& path, const std::string& folder) {
   return path == folder || path.starts_with(folder.ends_with('/') ? folder : folder + '/');
 }
+inline bool overlap(const std::string& one, const std::string& other) {
+  return within(one, other) || within(other, one);
+}
 
 }  // namespace kestrel::store::paths

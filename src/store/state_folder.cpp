@@ -60,4 +60,11 @@ Status record_publication(disk::FileSystem& disk, const std::string& state, cons
   return version.save();  // last, since a folder counts as a version once it has a ledger
 }
 
+Status record_origin(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
+                     const std::string& source) {
+  Ledger ledger = KESTREL_TRY(read_saved_ledger(disk, state, to_hex(head.id())));
+  ledger.origin = source;
+  return SavedVersion(disk, state, std::move(ledger)).save();
+}
+
 }  // namespace kestrel::store

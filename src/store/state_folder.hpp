@@ -58,5 +58,8 @@ Result<bundle::Index> read_index(disk::FileSystem& disk, const std::string& stat
 // made if missing, serves it in place within a fraction of a second.
 Status record_publication(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
                           const bundle::SignedHead& head, const bundle::Index& index, const std::string& source);
+// The same for a version that is installed, and stays so. Its copy is then mended from `source`.
+Status record_origin(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
+                     const std::string& source);
 
 }  // namespace kestrel::store

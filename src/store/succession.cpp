@@ -101,12 +101,18 @@ void Succession::serve_from(const ServeFrom& request) {
   const VersionId& id = request.head.id();
   learn(request.head);
   const Ledger& known = is_target(id) ? *keeper_.ledger() : history_.find(id)->ledger();
-  if (known.in_out() || (known.place == Place::published && known.path == request.path)) return;
-  is_target(id) ? void(keeper_.release()) : void(history_.take(id));
+  if (known.place == Place::published && known.path == request.path) return;
+  if (known.in_out() && (known.origin == request.path || paths::overlap(request.path, known.path))) return;
+  const std::unique_ptr<SavedVersion> old = is_target(id) ? keeper_.release().version : history_.take(id);
+  Ledger moved = Ledger::published(context_.config.publisher, request.head, request.path);
+  if (old->ledger().in_out()) {  // that copy stays, and is mended from the new place
+    moved = old->ledger();
+    moved.origin = request.path;
+  }
   lender_.hand_over(id);
   unsaved_.insert(id);
   context_.originals.add_publication(request.head, request.path);
-  add({Ledger::published(context_.config.publisher, request.head, request.path)});
+  add({std::move(moved)});
 }
 
 bool Succession::handle(const Request& request) {
