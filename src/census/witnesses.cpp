@@ -40,6 +40,7 @@ void Witnesses::set_own(const PeerStatus& status) {
   for (const ListedHead& head : status.list ? std::span(status.list->heads()) : std::span<const ListedHead>{})
     published_here_.push_back(status.publisher && !status.published_elsewhere.contains(head.bundle));
   publisher_ = status.publisher;
+  has_lost_head_ = status.has_lost_head;
   sole_publisher_ = status.publisher && !status.has_colleagues;
   complete_ = !published_here_.empty() && std::ranges::all_of(status.holdings, &Holding::verified);
   confirmed_ |= attested_.contains(own_.hash);
@@ -61,7 +62,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
   Testimony testimony{.digest = own_,
                       .publisher = sole_publisher_,
                       .met_blank = asker != known_.end() && asker->second.met_blank,
-                      .learning = published_here_.size() < role_.stored_bundles,
+                      .learning = published_here_.size() < role_.stored_bundles || has_lost_head_,
                       .cut_off = touch_.may_have_missed_news()};
   checks_until_ = now + kAsksPerAnswer * kAskEvery;
   const std::vector<link::ConnectionId> ways = touch_.nearer();
@@ -218,6 +219,7 @@ bool Witnesses::is_clear(Time now, link::ConnectionId way) const {
 }
 
 Currency Witnesses::currency(Time now) const {
+  if (has_lost_head_) return Currency::unknown;
   bool awaited = now < deferred_until_;
   for (const auto& [connection, known] : known_) {
     const Testimony* word = recent_word(now, connection);

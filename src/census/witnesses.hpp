@@ -90,7 +90,7 @@ class Witnesses {
   ListDigest own_;
   std::vector<bool> published_here_;                 // for each head of that list
   bool publisher_ = false, sole_publisher_ = false;  // of some of the heads, and of all their versions
-  bool complete_ = false, unresolved_ = false;
+  bool complete_ = false, unresolved_ = false, has_lost_head_ = false;
   std::set<crypto::Hash> attested_;  // by witnesses, since the start
   bool confirmed_ = false;           // this peer has had one of those lists. It has only learnt more since
   Time started_at_ = kNever, asked_at_ = kLongAgo, seek_at_ = kNever;

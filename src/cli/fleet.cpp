@@ -155,7 +155,8 @@ class ShowFleet final : public Command {
       if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) hear(*head);
     }
     console::Assessment fleet = console::assess(census.view(now), goal_);
-    const bool in_doubt = request_successors(census, now, fleet);
+    const bool in_doubt =
+        request_successors(census, now, fleet) || std::ranges::any_of(goal_.publications, &store::Publication::lost);
     if (fleet.verdict != console::Verdict::go && !in_doubt) return fleet;
     KESTREL_TRY(while_watching(onlooker, signals, [this] { return read_state(); }));
     return console::assess(census.view(host::now()), goal_);

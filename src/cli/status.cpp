@@ -48,7 +48,15 @@ struct Peer {
 };
 
 // Why a complete copy does not count for a go. Empty if nothing is known against it.
-std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
+std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
+                          const store::Report& report, std::span<const store::Publication> publications) {
+  for (const store::Publication& own : publications) {
+    const auto has_its_name = [&](const store::BundleStatus& it) { return it.newest.head->name == own.bundle; };
+    // A bundle of which no version is left has no status of its own to say so.
+    if (own.lost &&
+        (own.bundle == head->name ? own.ignored_for(head) : std::ranges::none_of(report.bundles, has_its_name)))
+      return own.complaint() + ". Publish again";
+  }
   const auto published = store::read_publication(disk, state, head->name);
   if (published && (published->damaged || bundle::SignedHead::parse(head.bytes(), published->publisher)) &&
       published->ignored_for(head)) {
@@ -147,6 +155,8 @@ class ShowStatus final : public Command {
                      found.error().message);
     }
     const auto publisher = KESTREL_TRY(choose_publisher(disk));
+    const std::vector<store::Publication> publications =
+        store::read_publications(disk, state_, publisher.value_or(store::StuckList::read(disk, state_).publisher));
     const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher, ask_peer(state_)));
     const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_)};
     Screen screen(json_);
@@ -161,7 +171,7 @@ class ShowStatus final : public Command {
         bundle.newest.complete = false;
         bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
       }
-      show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, head) : "",
+      show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, head, report, publications) : "",
            aside.value_or(std::vector<std::string>{}), peer);
     }
     for (const store::DamagedRecord& record : report.damaged) show(screen, record, peer);

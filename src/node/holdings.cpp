@@ -57,6 +57,12 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
     if (newest.verified || !bundle.sound || bundle.sound->id() == bundle.head.id()) continue;
     older.emplace_back(census::Holding::ready_copy(listed(*bundle.sound))).obstacle = obstacle(*bundle.sound);
   }
+  for (const auto& [name, own] : publications_) {
+    const auto reaches_it = [&, &it = own](const census::ListedHead& head) {
+      return head.bundle == it.bundle && head.number >= it.number;
+    };
+    status.has_lost_head |= own.lost && std::ranges::none_of(heads, reaches_it);
+  }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
 
   if (!list_ || heads != heads_) {

@@ -1,9 +1,11 @@
 """Whose word gives `--exit-when-complete` its 0, as bundles are upgraded, withdrawn and shared between publishers."""
 
 import shutil
+import subprocess
+from contextlib import suppress
 
 import pytest
-from harness import expect, known_bug, wait_until, write_random, write_tree
+from harness import KESTREL, expect, known_bug, wait_until, write_random, write_tree
 from stored_state import STATES, fleet_at_home, restore
 from test_exits import EXIT, camp, office, remember  # noqa: F401
 from test_fleet import ask_json, join
@@ -56,6 +58,43 @@ def test_a_publisher_that_has_lost_the_ledger_of_its_last_version_prevents_a_go(
 
     laptop.wait_for("complete", name=name, version=office.publish(newer, name)["version"])
     ask_json(fleet, laptop, "--expect", "2", "--wait")
+
+
+def lose_a_publication(office, path, name="maps"):
+    office.stop()
+    version = office.publish(write_random(path, 100_000, seed=2), name)["version"]
+    [label] = office.state.glob(f"versions/*/{name}@{version}")
+    shutil.rmtree(label.parent)
+    office.start().wait_for_log("which was signed here")
+
+
+def test_nor_does_it_confirm_the_version_before(fleet, office, tmp_path):
+    lose_a_publication(office, tmp_path / "newer")
+    laptop = fleet.machine().start(EXIT, peers=[office])
+    laptop.wait_for("complete", version=1)
+    with suppress(subprocess.TimeoutExpired):
+        laptop.process.wait(5)
+    version = office.publish(tmp_path / "newer")["version"]
+    assert laptop.wait_for_exit() == 0
+    assert laptop.events("complete")[-1]["version"] == version
+
+
+@pytest.mark.parametrize("name", ["maps", "notes"])
+def test_its_status_says_why_there_is_no_go_until_the_record_is_deleted(office, tmp_path, name):
+    lose_a_publication(office, tmp_path / "newer", name)
+    office.wait_for("complete")
+    assert f"the records of {name} v" in office.status()[0]["obstacle"]
+    (office.state / f"publications/{name}.last").unlink()
+    assert office.status()[0]["obstacle"] is None
+
+
+def test_a_watch_that_is_under_way_notices_that_deletion(fleet, office, tmp_path):
+    lose_a_publication(office, tmp_path / "newer")
+    watcher = fleet.machine()
+    watcher.launch([KESTREL, "fleet", *office.places[:6], "--expect", "1", "--wait", "--json"])
+    wait_until(lambda: watcher.events())
+    (office.state / "publications/maps.last").unlink()
+    assert watcher.wait_for_exit() == 0
 
 
 def test_the_only_publisher_confirms_after_many_unchanged_publications(fleet, office, dead_contact, tmp_path):
