@@ -230,6 +230,7 @@ Status History::settle_unless_full() {
 Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
   const Ledger& ledger = version.ledger();
+  KESTREL_TRY(context_.stuck.save_successor_of(ledger.head));  // or `status` would go back to an earlier version
   KESTREL_TRY(settle_switch(context_, ledger));
   KESTREL_TRY(spare_work(ledger));
   KESTREL_TRY(unmark_switch(context_, ledger.head));

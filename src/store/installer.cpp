@@ -14,9 +14,8 @@
 namespace kestrel::store {
 namespace {
 
-Gate gate_for(const Context& context, const bundle::SignedHead& head) {
-  return {context.disk, paths::installed(context.config.out, head), paths::staged(context.config.out, head),
-          context.config.open_files_max};
+Gate gate_for(const Context& context, const bundle::SignedHead& head, const std::string& arriving) {
+  return {context.disk, paths::installed(context.config.out, head), arriving, context.config.open_files_max};
 }
 
 Status held_by_hook(const Context& context, const bundle::SignedHead& head) {
@@ -123,7 +122,10 @@ Result<bool> exists(disk::FileSystem& disk, const std::string& path) {
 }
 
 Installer::Installer(const Context& context, Account& account, Location& location)
-    : context_(context), account_(account), location_(location), gate_(gate_for(context, account.ledger().head)) {}
+    : context_(context),
+      account_(account),
+      location_(location),
+      gate_(gate_for(context, account.ledger().head, paths::staged(context.config.out, account.ledger().head))) {}
 
 Status Installer::approach() {
   KESTREL_TRY(bring_back(context_, account_.ledger()));
@@ -300,7 +302,8 @@ Status uninstall(const Context& context, const bundle::SignedHead& successor) {
   const std::string top = paths::installed(context.config.out, successor);
   KESTREL_TRY(check_no_hook(context, successor));
   KESTREL_TRY(end_withdrawal(context, successor));
-  Gate gate = gate_for(context, successor);
+  // Nothing arrives, even if the successor has a staged tree.
+  Gate gate = gate_for(context, successor, paths::staged(context.config.out, successor) + ".none");
   KESTREL_TRY(gate.approach());
   const std::string to = KESTREL_TRY(clear_replaced_path(context, successor, false));
   bool lone_file = false;

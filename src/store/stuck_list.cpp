@@ -98,21 +98,30 @@ void StuckList::set_hung(const std::string& name, std::optional<Entry> entry) {
   save();
 }
 
-void StuckList::save() {
-  saved_ = false;
-  const auto file = disk_.open(path_, disk_.stat(path_) ? disk::Access::write : disk::Access::create_private);
-  if (!file) return;
+Status StuckList::save_successor_of(const bundle::SignedHead& head) {
+  const std::scoped_lock lock(mutex_);
+  const auto succeeds = [&](const Entry& entry) {
+    return entry.head->name == head->name && entry.head.supersedes(head);
+  };
+  if (saved_ || std::ranges::none_of(content_.entries, succeeds)) return {};
+  save();
+  return saved_ || saved_.error().kind == Error::Kind::io ? saved_ : Status{};
+}
+
+Status StuckList::write() {
+  const auto file =
+      KESTREL_TRY(disk_.open(path_, disk_.stat(path_) ? disk::Access::write : disk::Access::create_private));
   Content all = content_;
   for (const auto& [name, entry] : hung_) all.entries.push_back(entry);
   Bytes copy;
   Records(Records::Kind::stuck).append(copy, all.encode());
   copy.resize(kCopyBytes);
-  Status written = write_copies(**file, copy);
+  Status written = write_copies(*file, copy);
   // A file system that never writes in place, such as Btrfs, needs the old blocks back first.
-  if (!written && written.error().kind == Error::Kind::no_space && (*file)->resize(0)) {
-    written = write_copies(**file, copy);
+  if (!written && written.error().kind == Error::Kind::no_space && file->resize(0)) {
+    written = write_copies(*file, copy);
   }
-  saved_ = written.has_value();
+  return written;
 }
 
 }  // namespace kestrel::store

@@ -11,7 +11,7 @@
 
 namespace kestrel::store {
 
-// Thread-safe. It does what the disk allows, and never fails.
+// Thread-safe. It does what the disk allows.
 class StuckList {
  public:
   static constexpr std::size_t kFileBytes = 64 << 10;
@@ -42,17 +42,20 @@ class StuckList {
   void clear(const bundle::SignedHead& head);
   // Lists a bundle for as long as a call about it hangs, whatever its ledgers take meanwhile. No entry ends that.
   void set_hung(const std::string& name, std::optional<Entry> entry);
+  // Fails while a later version than `head` is listed only in memory, because of a fault of the disk.
+  Status save_successor_of(const bundle::SignedHead& head);
 
  private:
   bool erase_up_to(const bundle::SignedHead& head);
-  void save();
+  void save() { saved_ = write(); }
+  Status write();
 
   disk::FileSystem& disk_;
   std::string path_;
   mutable std::mutex mutex_;
   Content content_;
   std::map<std::string, Entry> hung_;  // by name
-  bool saved_ = true;
+  Status saved_;
 };
 
 }  // namespace kestrel::store

@@ -1,0 +1,60 @@
+// A withdrawal beside the other versions that a peer has.
+#include "store/paths.hpp"
+#include "store/report.hpp"
+#include "tests/store/harness.hpp"
+
+namespace kestrel::store {
+namespace {
+
+Bytes database(std::uint64_t seed) {
+  Bytes bytes = noise(8192, seed);
+  std::ranges::copy(as_bytes(std::string_view("SQLite format 3\0\x10\0\2\2", 20)), bytes.begin());
+  return bytes;
+}
+
+TEST(Withdrawing, NoVersionIsForgottenBeforeAFailingDiskHasRecordedIt) {
+  const Release next = Release::make({{"big", noise(500'000, 7)}}, 2), end = Release::withdrawal(3);
+  for (std::uint64_t seed = 0; seed < 15 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Peer peer(seed);
+    peer.offer(folder_v1());
+    must(peer.start());
+    ASSERT_TRUE(peer.complete(folder_v1()));
+    peer.puts_left = 2;
+    peer.offer(next);
+    peer.run(10s);
+    peer.between_steps = [&] {
+      EXPECT_GE(must(read_report(peer.disk.outside(), "/state", publisher())).bundles.at(0).newest.head->number, 2);
+    };
+    must(peer.disk.outside().remove(paths::stuck("/state")));  // a failed write to it would mostly leave a whole copy
+    peer.disk.fail_after(seed % 3, 1 + seed % 5);
+    peer.offer(end);
+    EXPECT_TRUE(peer.complete(end));
+  }
+}
+
+TEST(Withdrawing, LeavesNoStopperInTheVersionThatIsBeingFetched) {
+  const Release first = Release::make({{"a.db", database(1)}});
+  const Release next = Release::make({{"a.db", database(2)}, {"big", noise(500'000, 7)}}, 3).with_floor(2);
+  Peer peer;
+  peer.disk.options().leases = false;
+  peer.offer(first);
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(first));
+  peer.disk.put("/out/maps/a.db", database(1));
+  auto writer = must(peer.disk.outside().open("/out/maps/a.db", disk::Access::write));
+  peer.puts_left = 2;
+  peer.offer(next);
+  peer.run(10s);
+  ASSERT_TRUE(peer.disk.outside().stat("/out/maps"));
+
+  writer.reset();
+  peer.run(2min);
+  ASSERT_FALSE(peer.disk.outside().stat("/out/maps"));
+  peer.puts_left = SIZE_MAX;
+  ASSERT_TRUE(peer.complete(next));
+  EXPECT_EQ(list_tree(peer.disk, "/out/maps"), next.listing);
+}
+
+}  // namespace
+}  // namespace kestrel::store
