@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "bundle/target.hpp"
 #include "node/events.hpp"
 
 namespace kestrel::cli {
@@ -16,7 +17,7 @@ class FinishLine {
 
   explicit FinishLine(Time started_at) : news_at_(started_at) {}
 
-  // Returns whether it is time to stop. The answer then stands.
+  // Returns whether it is time to stop. Only review() changes the answer after that.
   bool observe(Time now, const node::NodeStatus& peer) {
     const auto any = [&](census::Obstacle obstacle) {
       return std::ranges::count(peer.bundles, obstacle, &node::BundleStatus::obstacle) > 0;
@@ -36,6 +37,22 @@ class FinishLine {
       doubt_ = "every bundle has been withdrawn, so nothing is installed";
     }
     succeeded_ = doubt_.empty() && !any(census::Obstacle::hook_failed) && !any(census::Obstacle::publication_ignored);
+    std::ranges::transform(peer.bundles, std::back_inserter(judged_), &node::BundleStatus::head);
+    return true;
+  }
+
+  // The peer takes news until it has left. Returns whether that has just ended its success: a copy has been withdrawn,
+  // or replaced by one whose command has not succeeded.
+  bool review(const node::NodeStatus& peer) {
+    const auto is_undone = [&](const bundle::SignedHead& head) {
+      const auto now = std::ranges::find(peer.bundles, head->name, [](const auto& it) { return it.head->name; });
+      if (head->withdrawn || now == peer.bundles.end() || now->head.id() == head.id()) return false;
+      return bundle::withdraws(now->head, head) ||
+             (now->phase == node::Phase::complete && now->obstacle != census::Obstacle::none);
+    };
+    if (!succeeded_ || std::ranges::none_of(judged_, is_undone)) return false;
+    doubt_ = "a bundle was withdrawn or replaced while this peer was leaving";
+    succeeded_ = false;
     return true;
   }
 
@@ -45,6 +62,7 @@ class FinishLine {
 
  private:
   Time news_at_;
+  std::vector<bundle::SignedHead> judged_;
   std::string_view doubt_;
   bool heard_ = false, succeeded_ = false;
 };

@@ -242,6 +242,7 @@ class Run final : public Command, private host::Observer {
     report_->on_tick(now, health);
     const bool settled = publications_->on_tick(health.node);
     if (hook_) hook_->on_tick(now, health.node.bundles);
+    if (stopping_ && finish_->review(health.node)) screen_->warn(finish_->doubt());
     if (!exit_when_complete_ || stopping_ || !settled) return;
     stopping_ = finish_->observe(now, health.node);
     if (!stopping_) return;

@@ -26,6 +26,27 @@ std::optional<bool> after(Duration wait, const node::NodeStatus& status) {
 
 TEST(FinishLine, AWitnessEndsTheWaitAtOnce) { EXPECT_EQ(after(0s, peer(Currency::confirmed)), true); }
 
+TEST(FinishLine, WhatComesWhileThePeerLeavesCountsIfItTakesTheCopyAway) {
+  const auto after_news = [](bool withdrawn, node::Phase phase, Obstacle obstacle) {
+    FinishLine line(kStart);
+    node::NodeStatus status = peer(Currency::confirmed);
+    EXPECT_TRUE(line.observe(kStart, status));
+    EXPECT_FALSE(line.review(status));
+    bundle::Head next = *status.bundles[0].head;
+    next.number = 2;
+    next.withdrawn = withdrawn;
+    status.bundles = {{.head = bundle::SignedHead::sign(next, {}).value(), .phase = phase, .obstacle = obstacle}};
+    const bool undone = line.review(status);
+    EXPECT_NE(undone, line.succeeded());
+    EXPECT_FALSE(line.review(status));
+    return line.succeeded();
+  };
+  EXPECT_FALSE(after_news(true, node::Phase::indexing, Obstacle::none));
+  EXPECT_FALSE(after_news(false, node::Phase::complete, Obstacle::hook_running));
+  EXPECT_TRUE(after_news(false, node::Phase::complete, Obstacle::none));
+  EXPECT_TRUE(after_news(false, node::Phase::indexing, Obstacle::hook_running));
+}
+
 TEST(FinishLine, NoTimeMakesUpForOne) {
   for (const Currency currency : {Currency::unknown, Currency::awaited}) {
     EXPECT_EQ(after(1s, peer(currency)), std::nullopt);

@@ -15,6 +15,7 @@ from test_go import dead_contact  # noqa: F401
 from test_hooks import gate, until  # noqa: F401
 from test_lan import plug_in  # noqa: F401
 from test_run_options import full_pipe
+from test_versions import withdraw
 
 # ruff: noqa: F811
 
@@ -434,3 +435,12 @@ def test_a_peer_ends_without_exit_handlers_since_it_has_threads_that_it_never_jo
     assert laptop.wait_for_exit() == 0
     assert "calling init: " in laptop.log()
     assert "calling fini: " not in laptop.log()
+
+
+def test_a_withdrawal_that_comes_while_the_peer_leaves_gives_no_0(fleet, office, tmp_path):
+    ended, laptop = tmp_path / "ended", fleet.machine()
+    laptop.start(EXIT, "--link-rtt", "1500", "--on-complete", f"sleep 8; touch {ended}", peers=[office])
+    wait_until(ended.exists)
+    time.sleep(0.4)  # the finish line comes with the next tick
+    withdraw(office)
+    assert laptop.wait_for_exit() == 1 or (laptop.out / "maps").exists()
