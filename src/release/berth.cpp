@@ -12,6 +12,13 @@ using bundle::shown;
 
 namespace {
 
+constexpr const char* kLockSuffix = ".lock";
+
+bool lacks_label(disk::FileSystem& disk, const std::string& folder) {
+  const auto label = disk.stat(disk::join(folder, kLabelFile));
+  return !label && label.error().kind == Error::Kind::not_found;
+}
+
 // To FAT, names that differ only in letter case are one. So the later of two such gets a longer one, on any disk.
 Result<std::string> choose_folder(disk::FileSystem& disk, const std::string& to, const bundle::SignedHead& head) {
   const std::string plain = parcel_name(head->name, head->number);
@@ -41,7 +48,7 @@ Berth::Berth(disk::FileSystem& disk, std::string folder, Label label)
     : disk_(disk),
       folder_(std::move(folder)),
       spare_(folder_ + ".new"),
-      lock_path_(folder_ + ".lock"),
+      lock_path_(folder_ + kLockSuffix),
       label_(std::move(label)) {}
 
 Berth::~Berth() {
@@ -84,8 +91,24 @@ Status Berth::choose_way(const FleetKeys& fleet) {
 }
 
 Status Berth::clear_unless_labelled() {
-  const auto label = disk_.stat(disk::join(folder_, kLabelFile));
-  return !label && label.error().kind == Error::Kind::not_found ? disk::remove_tree(disk_, folder_) : Status{};
+  return lacks_label(disk_, folder_) ? disk::remove_tree(disk_, folder_) : Status{};
+}
+
+Status Berth::erase_cut_short(disk::FileSystem& disk, const std::string& folder, const bundle::SignedHead& later) {
+  if (!lacks_label(disk, folder)) return {};
+  Berth berth(disk, folder, Label{later});
+  if (Status locked = berth.lock(); !locked) return locked.error().kind == Error::Kind::busy ? Status{} : locked;
+  if (!lacks_label(disk, folder)) return {};
+  std::vector<std::string> names{std::string(kIndexFile), fmt::format("{}.new", kIndexFile)};
+  for (std::uint32_t part = 0; disk.stat(disk::join(folder, part_name(part))); ++part) names.push_back(part_name(part));
+  for (; !names.empty(); names.pop_back()) KESTREL_TRY(disk::remove_tree(disk, disk::join(folder, names.back())));
+  KESTREL_TRY(disk.sync_folder(folder));
+  std::ignore = disk.remove(folder);  // it stays if somebody has put other files there
+  return {};
+}
+
+bool Berth::may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder) {
+  return !disk.stat(folder + kLockSuffix) && lacks_label(disk, folder) && disk.stat(disk::join(folder, part_name(0)));
 }
 
 // FAT cannot exchange two names, so the new export first gets another name that import takes.

@@ -11,6 +11,10 @@ class Berth {
   // Fails with `busy` while another export has it, and with `exists` if it holds what this one may not replace.
   static Result<std::unique_ptr<Berth>> take(disk::FileSystem& disk, const ExportRequest& request,
                                              const bundle::SignedHead& head);
+  // If `folder` has no label, erases the bytes that an export wrote there. `later` is the version that replaces it.
+  static Status erase_cut_short(disk::FileSystem& disk, const std::string& folder, const bundle::SignedHead& later);
+  // Whether an export was cut short there by a release that may not have sealed it. Later ones hold a lock file.
+  static bool may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder);
   Berth(disk::FileSystem& disk, std::string folder, Label label);
   // Removes a replacement that was not finished.
   ~Berth();

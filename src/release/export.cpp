@@ -180,12 +180,27 @@ Status seal_again(disk::FileSystem& disk, const ExportRequest& request, const st
                                    : failure(Error::Kind::exists, "{} is its sealed copy", shown(berth->folder()));
 }
 
+// Without a label nothing can be imported from it, and nothing tells whether its bytes are sealed.
+Status clear_if_cut_short(disk::FileSystem& disk, const std::string& folder, const Outcome& outcome) {
+  const auto later = std::ranges::find_if(
+      outcome.carried, [&](const Carried& it) { return names_earlier_parcel(disk::name_of(folder), *it.head); });
+  if (later != outcome.carried.end()) return Berth::erase_cut_short(disk, folder, later->head);
+  if (!Berth::may_be_readable_scrap(disk, folder)) return {};
+  return failure(Error::Kind::damaged, "it was cut short, and release 0.1.0 sealed nothing");
+}
+
 // An earlier release wrote them, and they may be the only copies of their versions.
 void seal_exports_in_the_clear(disk::FileSystem& disk, const ExportRequest& request, Outcome& outcome) {
   for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
     if (!entry.name.ends_with(kParcelSuffix)) continue;
     const std::string folder = disk::join(request.to, entry.name);
     const Result<Label> label = read_label(disk, folder, request.fleet);
+    if (!label && entry.kind == disk::Kind::folder) {
+      if (const Status cleared = clear_if_cut_short(disk, folder, outcome); !cleared) {
+        outcome.failed.push_back({cleared.error().kind, fmt::format("anyone may be able to read {}, so erase it: {}",
+                                                                    shown(folder), cleared.error().message)});
+      }
+    }
     if (!label || label->key) continue;
     if (const Status sealed = seal_again(disk, request, folder, *label); !sealed) {
       outcome.failed.push_back({sealed.error().kind, fmt::format("anyone can still read {}, so erase it: {}",

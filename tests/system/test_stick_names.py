@@ -47,3 +47,15 @@ def test_an_export_that_was_cut_short_fails_an_import_unless_a_later_one_replace
     write_random(stick / f"{cut_short}.kestrel/index", 100)
     assert f"{cut_short}.kestrel" in kestrel("import", stick, *camp.places, code=code).stderr
     assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v2")
+
+
+@pytest.mark.parametrize(("cut_short", "code"), [("maps-v1", 0), ("maps-v3", 1), ("map-v1", 1)])
+def test_an_export_that_was_cut_short_in_the_clear_is_erased_or_named(fleet, tmp_path, cut_short, code):
+    office, stick = fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "v2/a", 1000).parent, "maps", "--number", 2)
+    plain = write_random(stick / f"{cut_short}.kestrel/data0000", 100)
+    own = write_random(plain.with_name("notes"), 100)
+    said = kestrel("export", stick, *office.places[:6], code=code).stderr
+    assert plain.exists() == (f"{cut_short}.kestrel" in said) == (code == 1)
+    assert own.exists()
+    kestrel("import", stick / "maps-v2.kestrel", *fleet.machine().places)
