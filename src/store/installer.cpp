@@ -212,8 +212,8 @@ Status Installer::install() {
     return hand_over_logs(context_, ledger.head, staged, to, barred);
   };
   const auto there = [&] {
-    if (lone_file) keep_from_log(context_.disk, staged, ledger.path);
-    Status moved = move_in();
+    Status moved = lone_file ? keep_from_log(context_.disk, staged, ledger.path) : Status{};
+    if (moved) moved = move_in();
     if (lone_file && !moved) std::ignore = admit_to_log(context_, ledger.head, staged);
     return moved;
   };
@@ -222,10 +222,13 @@ Status Installer::install() {
     if (lone_file && moved) std::ignore = admit_to_log(context_, ledger.head, staged);
     return moved;
   };
-  // Whoever found the old file stopped would be tempted to remove the stopper.
+  const auto old_index = context_.disk.stat(ledger.path + "-shm");
   const auto mend = [&](disk::FileSystem& disk) {
     const auto named = disk.stat(ledger.path);
-    if (lone_file && named && named->inode == found->inode) std::ignore = put_log_back(disk, staged, ledger.path);
+    if (!lone_file || !named) return;
+    // Whoever found the old file stopped would be tempted to remove the stopper.
+    if (named->inode == found->inode) std::ignore = put_log_back(disk, staged, ledger.path);
+    if (named->inode != found->inode && old_index) drop_readers_log(disk, ledger.path, *old_index);
   };
   const Gate::Move in{there, back, keep, [&](bool barred) { std::ignore = finish(barred); }, prepare, mend};
   Status switched = pass_without_hook(context_, ledger.head, &location_, gate_, in);

@@ -11,6 +11,7 @@
 #include "store/replaced.hpp"
 #include "store/sharing.hpp"
 #include "store/stoppers.hpp"
+#include "store/survey.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -30,6 +31,16 @@ Result<bool> same_bytes(disk::FileSystem& disk, const std::string& first, const 
 
 // A date proves less than a log's header: tar keeps whole seconds, and half of those look like the store's.
 bool is_signed(const disk::Stat& file) { return is_stamped(file) && !coarsely_dated(file); }
+
+bool is_programs_file(disk::FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  return found && found->kind == disk::Kind::file && !is_signed(*found);
+}
+
+bool are_one_file(disk::FileSystem& disk, const std::string& first, const std::string& second) {
+  const auto found = disk.stat(first);
+  return found && same_file(disk, *found, second);
+}
 
 constexpr std::array<std::string_view, 2> kLogSuffixes{"-wal", "-journal"};
 
@@ -52,6 +63,18 @@ Status copy_log(disk::FileSystem& disk, const std::string& path, const std::stri
     return copied;
   };
   return disk::replace_file(disk, to, fill, disk::Access::create_private);
+}
+
+Status held_by_log(const Error& error, const std::string& log) {
+  return failure(error.kind,
+                 "{}. The log {} must leave with its database. Let the peer's user read and move that log, or "
+                 "have its owner read from the database and close it",
+                 error.message, bundle::shown(log));
+}
+
+bool has_links(disk::FileSystem& disk, const std::string& staged) {
+  const std::string probe = staged + std::string(paths::kCopySuffix);
+  return disk::remove_tree(disk, probe) && disk.make_link(probe, ".") && disk.remove(probe);
 }
 
 // Whether there is a copy of this file's log, and nobody has written the file since that was made.
@@ -105,6 +128,19 @@ Status set_kept_log_aside(const Context& context, const bundle::SignedHead& succ
   return disk.sync_folder(disk::parent_of(staged));
 }
 
+// The log has got its kept name as a second one, which needs neither room nor an inode. A program that makes the file
+// anew deletes only the first.
+Status move_with_linked_log(disk::FileSystem& disk, const std::string& path, std::string_view suffix,
+                            const std::string& to) {
+  Status moved = disk.sync_folder(disk::parent_of(to));
+  if (moved) moved = disk.rename(path, to);
+  if (!moved) std::ignore = put_log_back(disk, to, path);
+  KESTREL_TRY(std::move(moved));
+  KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
+  KESTREL_TRY(give_kept_log(disk, to, suffix, to));
+  return move_companions(disk, path, to);
+}
+
 }  // namespace
 
 Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::string& path) {
@@ -113,8 +149,9 @@ Result<std::optional<std::string>> own_log(disk::FileSystem& disk, const std::st
   if (!applies && applies.error().kind == Error::Kind::io) return tl::unexpected(applies.error());
   if (!log || applies.value_or(false)) return log;
   // Its header may have decayed. A journal's may also have been cleared on purpose, and a text may have such a name.
+  // One that the peer may not read can be anything.
   const auto found = disk.stat(*log);
-  return log->ends_with("-wal") && found && !is_stamped(*found) ? log : std::nullopt;
+  return (!applies || log->ends_with("-wal")) && found && !is_stamped(*found) ? log : std::nullopt;
 }
 
 Status save_log(const Context& context, const bundle::SignedHead& successor) {
@@ -124,14 +161,21 @@ Status save_log(const Context& context, const bundle::SignedHead& successor) {
   KESTREL_TRY(drop_copy(disk, staged));  // of an earlier try
   const std::string path = paths::installed(context.config.out, successor);
   const std::optional<std::string> log = KESTREL_TRY(own_log(disk, path));
-  return log ? copy_log(disk, path, *log, copy_path(staged, log->substr(path.size()))) : Status{};
+  const Status copied = log ? copy_log(disk, path, *log, copy_path(staged, log->substr(path.size()))) : Status{};
+  return copied || copied.error().kind != Error::Kind::denied ? copied : held_by_log(copied.error(), *log);
 }
 
-void keep_from_log(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
+Status keep_from_log(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
   for (const std::string_view suffix : kLogSuffixes) {
-    if (disk.stat(copy_path(staged, suffix)))
-      std::ignore = swap_for_stopper(disk, path + std::string(suffix), kept_path(staged, suffix));
+    if (!disk.stat(copy_path(staged, suffix))) continue;
+    const std::string log = path + std::string(suffix), kept = kept_path(staged, suffix);
+    const Status swapped = swap_for_stopper(disk, log, kept);
+    // A drive that has no links denies them. If it has, the log may not be moved, as another user's in a sticky folder.
+    if (!swapped && swapped.error().kind == Error::Kind::denied && has_links(disk, staged)) {
+      return held_by_log(swapped.error(), log);
+    }
   }
+  return {};
 }
 
 void keep_from_log_meanwhile(disk::FileSystem& disk, const std::string& staged, const std::string& path) {
@@ -145,6 +189,11 @@ Status put_log_back(disk::FileSystem& disk, const std::string& staged, const std
   for (const std::string_view suffix : kLogSuffixes) {
     const std::string kept = kept_path(staged, suffix), log = path + std::string(suffix);
     if (!KESTREL_TRY(exists(disk, kept))) continue;
+    if (are_one_file(disk, kept, log)) {
+      KESTREL_TRY(disk.remove(kept));
+      KESTREL_TRY(disk.sync_folder(disk::parent_of(kept)));
+      continue;
+    }
     if (!is_stopper(disk, kept)) {
       if (!is_stopper(disk, log)) continue;
       if (KESTREL_TRY(disk.stat(log)).kind == disk::Kind::folder) KESTREL_TRY(remove_stopper(disk, log));
@@ -211,6 +260,7 @@ Status move_with_log(disk::FileSystem& disk, const std::string& path, const std:
     return moved;
   }
   if (!copied) {
+    if (disk.make_hard_link(kept_path(to, suffix), *log)) return move_with_linked_log(disk, path, suffix, to);
     return failure(copied.error().kind,
                    "{}. On this drive the log {} needs a copy before its database can be removed. Opening and closing "
                    "that database once does away with the log",
@@ -228,9 +278,17 @@ Status move_with_log(disk::FileSystem& disk, const std::string& path, const std:
 }
 
 Status join_kept_log(disk::FileSystem& disk, const std::string& replaced) {
+  const std::string name(disk::name_of(replaced));
+  const std::string path =
+      disk::join(disk::parent_of(disk::parent_of(replaced)), name.substr(0, name.find(paths::kLabelMark)));
   for (const std::string_view suffix : kLogSuffixes) {
-    if (KESTREL_TRY(exists(disk, kept_path(replaced, suffix))) && KESTREL_TRY(exists(disk, replaced)))
-      KESTREL_TRY(give_kept_log(disk, replaced, suffix, replaced));
+    if (!KESTREL_TRY(exists(disk, kept_path(replaced, suffix))) || !KESTREL_TRY(exists(disk, replaced))) continue;
+    // The kept log holds its stopper, beside which no program can begin an index, even for a file that it made anew.
+    if (suffix == "-wal" && is_stopper(disk, path + "-wal") && is_programs_file(disk, path + "-shm")) {
+      KESTREL_TRY(disk.rename(path + "-shm", replaced + "-shm"));
+      KESTREL_TRY(disk.sync_folder(disk::parent_of(replaced)));
+    }
+    KESTREL_TRY(give_kept_log(disk, replaced, suffix, replaced));
   }
   return {};
 }
@@ -256,17 +314,27 @@ Status hand_over_logs(const Context& context, const bundle::SignedHead& successo
   return barred && stopped ? remove_stopper(disk, log) : Status{};
 }
 
+void drop_readers_log(disk::FileSystem& disk, const std::string& path, const disk::Stat& old_index) {
+  const std::string log = path + "-wal", index = path + "-shm";
+  const auto is_empty = [&] { return is_programs_file(disk, log) && disk.stat(log).value_or(disk::Stat{}).size == 0; };
+  const bool is_old = is_programs_file(disk, index) && disk.stat(index).value_or(disk::Stat{}).inode == old_index.inode;
+  if (!is_old || hides_writers(disk, path)) return;
+  if (is_empty()) std::ignore = disk.remove(log);
+  if (!disk.stat(log)) std::ignore = disk.remove(index);
+}
+
 Status move_companions(disk::FileSystem& disk, const std::string& from, const std::string& to) {
-  const std::optional<std::string> log = KESTREL_TRY(disk::unfolded_log(disk, from));
-  if (log && !KESTREL_TRY(own_log(disk, from))) return {};
+  const std::optional<std::string> log = KESTREL_TRY(own_log(disk, from));
   const std::optional<std::string> present = KESTREL_TRY(disk::unfolded_log(disk, to));
-  if (log && present && !KESTREL_TRY(same_bytes(disk, *log, *present))) return {};
+  if (log && present && !are_one_file(disk, *log, *present) && !KESTREL_TRY(same_bytes(disk, *log, *present)))
+    return {};
   for (const std::string_view suffix : kCompanionSuffixes) {
     const std::string companion = from + std::string(suffix);
     const auto found = disk.stat(companion);
     if (!found || found->kind != disk::Kind::file || (present && found->size == 0)) continue;
-    if (!log && is_signed(*found)) continue;
-    KESTREL_TRY(disk.rename(companion, to + std::string(suffix)));
+    if (!log && (is_signed(*found) || (suffix != "-shm" && found->size > 0))) continue;  // another bundle, or a text
+    const std::string target = to + std::string(suffix);
+    KESTREL_TRY(same_file(disk, *found, target) ? disk.remove(companion) : disk.rename(companion, target));
     KESTREL_TRY(disk.sync_folder(disk::parent_of(to)));
   }
   return {};

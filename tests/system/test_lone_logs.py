@@ -1,5 +1,6 @@
 """The log of a bundle of one file cannot move with it, yet is never read with another version nor given to one."""
 
+import itertools
 import os
 import shutil
 import sqlite3
@@ -488,3 +489,139 @@ def test_a_switch_that_is_undone_gives_the_log_back(fleet):
                 later("later")
             assert reader.execute("select * from note").fetchall() == [("old",), ("held",), ("later",)]
     assert site.settled_rows() == {"old", "held", "later"}
+
+
+def test_a_file_that_is_made_anew_in_a_withdrawal_does_not_get_the_old_index(fleet):
+    site = Site(fleet, lone=True)
+    with ExitStack() as later:
+        with (
+            held_withdrawal(site) as let_go,
+            tampered(site.peer, "rename", "delay_exit=100s:when=1", site.database),
+        ):
+            reader = later.enter_context(reader_of(site.database))
+            assert reader.execute("select * from note").fetchall() == [("old",)]
+            let_go()
+            wait_until(lambda: not site.database.exists())
+            site.database.touch()
+        site.peer.wait_for("withdrawn")
+        site.peer.stop()
+        assert not os.path.lexists(site.peer.out / "maps-shm")
+        make_database(site.database)
+        commit_and_die(site.database, "new")
+        assert reader.execute("select * from note").fetchall() == [("old",)]
+    assert rows_under(site.peer.out) == {"old", "new"}
+
+
+@pytest.mark.parametrize("killed", ["never", "before the move", "after the move"])
+def test_a_lone_database_with_a_log_is_withdrawn_from_a_drive_that_has_no_inodes_left(fleet, killed):
+    peer = fleet.machine()
+    with mounted("ext4", peer.out):
+        site, filler, rows = Site(fleet, lone=True, peer=peer), peer.out / "filler", {"old"}
+        filler.mkdir()
+        delay = "delay_enter" if killed == "before the move" else "delay_exit"
+        with held_withdrawal(site) as let_go:
+            with suppress(OSError):
+                for number in itertools.count():
+                    (filler / str(number)).touch()
+            with tampered(peer, "rename", f"{delay}=100s:when=1", site.database) as entered:
+                let_go()
+                entered() if killed == "before the move" else wait_until(lambda: not site.database.exists())
+                if killed != "never":
+                    kill_children(peer)
+                    peer.process.kill()
+        if killed == "never":
+            wait_until(lambda: not list(peer.out.glob("maps*")))
+        shutil.rmtree(filler)
+        if killed != "never":
+            peer.wait_for_exit()
+            if killed == "before the move":
+                commit_and_die(site.database, "new")
+                rows.add("new")
+            else:
+                make_database(site.database)
+            site.start()
+        peer.wait_for("withdrawn")
+        peer.stop()
+        assert rows_under(peer.out / "_aside") == rows
+        assert not list(peer.out.glob("maps*"))
+
+
+@pytest.mark.parametrize("withdrawn", [False, True])
+def test_a_journal_that_the_peer_cannot_read_stays_with_its_file(fleet, withdrawn):
+    site = Site(fleet, lone=True, journal="delete", under=WITHOUT_OVERRIDE)
+    journal = site.peer.out / "maps-journal"
+    with program(site.database) as idle:
+        idle("old")
+        kestrel("withdraw", "maps", "--key", fleet.key, *site.source.places[:6]) if withdrawn else site.update()
+        site.peer.wait_for_log(HELD)
+        die_in_a_transaction(site.database)
+        journal.chmod(0)
+        idle.process.kill()
+    if withdrawn:
+        site.peer.wait_for("withdrawn")
+        site.peer.stop()
+        assert not list(site.peer.out.glob("maps*"))
+        assert rows_under(site.peer.out) == {"old"}
+    else:
+        site.wait_until_held(journal, "must leave with its database")
+        assert version_of(site.database) == 1
+        journal.chmod(0o600)
+        assert site.settled_rows() == {"old"}
+        assert not journal.exists()
+
+
+def assert_that_it_keeps_its_version_beside_a_writer(site, reader, version):
+    site.peer.wait_for("complete", version=site.version)
+    site.peer.stop()
+    with program(site.database) as commit:
+        commit("new" * 5000)
+        assert version_in(reader) == version
+        assert reader.execute("select * from note").fetchall() == []
+
+
+def test_an_idle_journal_does_not_leave_a_reader_with_the_next_versions_log(fleet):
+    site = Site(fleet, lone=True)
+    (site.peer.out / "maps-journal").write_bytes(bytes(4096))
+    with reader_of(site.database) as reader:
+        assert version_in(reader) == 1
+        site.update()
+        assert_that_it_keeps_its_version_beside_a_writer(site, reader, 1)
+
+
+@contextmanager
+def reader_across_a_kill_after_the_exchange(site, with_heir):
+    old = site.database.stat().st_ino
+    with reader_of(site.database) as reader:
+        assert version_in(reader) == 1
+        with tampered(site.peer, "renameat2", "delay_exit=100s:when=1", site.database):
+            site.update()
+            wait_until(lambda: site.database.stat().st_ino != old)
+            if with_heir:
+                kill_children(site.peer)
+            site.peer.process.kill()
+        site.peer.wait_for_exit()
+        site.start()
+        yield reader
+
+
+def test_a_kill_after_the_exchange_does_not_leave_a_reader_with_the_next_versions_log(fleet):
+    site = Site(fleet, lone=True)
+    with reader_across_a_kill_after_the_exchange(site, with_heir=False) as reader:
+        assert_that_it_keeps_its_version_beside_a_writer(site, reader, 1)
+
+
+def test_an_update_waits_for_a_log_that_the_peer_may_not_move(fleet):
+    site = Site(fleet, lone=True, under=["setpriv", "--bounding-set=-fowner"])
+    log = site.peer.out / "maps-wal"
+    with program(site.database) as commit:
+        commit("old")
+        site.update()
+        site.wait_until_held()
+        for path in (site.peer.out, log):
+            os.chown(path, 12345, 12345)
+        site.peer.out.chmod(0o1777)
+        commit.process.kill()
+    site.wait_until_held(log, "must leave with its database")
+    assert version_of(site.database) == 1
+    site.peer.out.chmod(0o777)
+    assert site.settled_rows() == {"old"}
