@@ -589,15 +589,14 @@ def test_an_idle_journal_does_not_leave_a_reader_with_the_next_versions_log(flee
 
 
 @contextmanager
-def reader_across_a_kill_after_the_exchange(site, with_heir):
+def reader_across_a_kill_after_the_exchange(site, before_the_kill=lambda: None):
     old = site.database.stat().st_ino
     with reader_of(site.database) as reader:
         assert version_in(reader) == 1
         with tampered(site.peer, "renameat2", "delay_exit=100s:when=1", site.database):
             site.update()
             wait_until(lambda: site.database.stat().st_ino != old)
-            if with_heir:
-                kill_children(site.peer)
+            before_the_kill()
             site.peer.process.kill()
         site.peer.wait_for_exit()
         site.start()
@@ -606,7 +605,7 @@ def reader_across_a_kill_after_the_exchange(site, with_heir):
 
 def test_a_kill_after_the_exchange_does_not_leave_a_reader_with_the_next_versions_log(fleet):
     site = Site(fleet, lone=True)
-    with reader_across_a_kill_after_the_exchange(site, with_heir=False) as reader:
+    with reader_across_a_kill_after_the_exchange(site) as reader:
         assert_that_it_keeps_its_version_beside_a_writer(site, reader, 1)
 
 
