@@ -18,4 +18,4 @@ disk, the log's second name may go to `_aside` by itself.
 **Not taken.** Moving the index before the file: after a kill the file would stay, and its reader and its next writer would have two indexes.
 Moving the log first on a full disk, as an earlier build did: a kill then leaves the file without it.
 
-**Still open.** A full drive with no hard links, such as exFAT, makes the withdrawal wait as before.
+**Still open.** On a full drive where the peer makes no hard links, as on exFAT and any FUSE, the withdrawal waits as before. `test_open_switch.py` shows that.
