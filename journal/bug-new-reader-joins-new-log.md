@@ -23,5 +23,5 @@ For a hidden reader, the gate was made to wait whenever the file had another han
 a lone viewer that had its log then held the update for good, even under root, and `test_a_reader_and_a_writer_of_another_file_hold_nothing_up` failed. A lease shows
 that there are other handles and not how many, so the gate cannot tell that viewer from a viewer and a hidden reader.
 
-**Left.** The gate lets that reader of a rollback database pass, and misses a reader whose process it may not examine, if another reader holds a lock or there is no lease. `test_open_switch.py` shows both. By reading, it also misses one
-that connects in the moment of the switch, if a writer comes for the new file in the next half second, and the reader of a rollback database whose successor a program later turns to WAL mode.
+**Left.** The gate lets that reader of a rollback database pass, and misses a reader whose process it may not examine, if another reader holds a lock or there is no lease. `test_open_switch.py` shows both. By reading, it also misses
+the reader of a rollback database whose successor a program later turns to WAL mode.

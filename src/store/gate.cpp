@@ -41,6 +41,10 @@ std::string Gate::successor_of(const Database& database) const { return arriving
 
 std::string Gate::predecessor_of(const Database& next) const { return top_ + next.path.substr(arriving_.size()); }
 
+bool Gate::meets_write_ahead_log(const Database& database) const {
+  return database.write_ahead || to_be_logged_.contains(database.path);
+}
+
 Status Gate::hold(const Database& database) {
   holder_ = database;
   if (auto file = disk_.open(database.path, disk::Access::read); file && database.write_ahead)
@@ -70,9 +74,10 @@ Status Gate::hold_in_doubt(const Database& database) {
 
 Status Gate::judge(const Guard& guard) {
   if (const auto open = guard.with(disk::Writers::some); !open.empty()) return hold(open.front());
-  // An idle connection takes no lock. With a rollback journal, SQLite refuses its writes once the file has moved.
+  // An idle connection takes no lock. With a rollback journal, SQLite refuses its writes once the file has moved,
+  // unless it finds a write-ahead log by its path.
   for (const Database& database : guard.with(disk::Writers::unknown)) {
-    if (database.write_ahead) return hold_in_doubt(database);
+    if (meets_write_ahead_log(database)) return hold_in_doubt(database);
   }
   return {};
 }
@@ -107,7 +112,11 @@ Status Gate::approach() {
   KESTREL_TRY(recheck());
   KESTREL_TRY(leaving_.search(top_));
   KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.has_closed_folders() ? "" : arriving_));
-  for (const Database& next : coming_.list()) leaving_.suppose({predecessor_of(next), next.write_ahead});
+  to_be_logged_.clear();
+  for (const Database& next : coming_.list()) {
+    leaving_.suppose({predecessor_of(next), next.write_ahead});
+    if (next.write_ahead) to_be_logged_.insert(predecessor_of(next));
+  }
   const std::vector<Database> all = leaving_.list();
   note_logs(all);
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
@@ -132,16 +141,12 @@ Status Gate::approach() {
 // Nothing makes a program wait at these, so it may come just before the move. Its stoppers must be there by then.
 Status Gate::stop_unbarred(std::span<const Database> old_ones, const Guard& behind) {
   const std::set<std::string> held = behind.held();
-  std::set<std::string> to_be_logged;
-  for (const Database& next : coming_.list()) {
-    if (next.write_ahead) to_be_logged.insert(predecessor_of(next));
-  }
   unbarred_.clear();
   for (const Database& database : old_ones) {
     const std::string next = successor_of(database);
     const disk::Stat stat = disk_.stat(database.path).value_or(disk::Stat{});
-    const bool exposed = (database.write_ahead || to_be_logged.contains(database.path)) &&
-                         !held.contains(database.path) && !same_file(disk_, stat, next);
+    const bool exposed =
+        meets_write_ahead_log(database) && !held.contains(database.path) && !same_file(disk_, stat, next);
     if (exposed) unbarred_.push_back(database);
     if (!exposed || database.path == top_) {
       KESTREL_TRY(remove_stoppers(disk_, next));
@@ -162,6 +167,46 @@ Status Gate::stop_unbarred(std::span<const Database> old_ones, const Guard& behi
   return {};
 }
 
+// No lease makes a reader wait. One that has come for an old file may query as soon as the move is made, and must not
+// then do without a log that has content. Returns the databases that have got a stopper for that.
+std::vector<Database> Gate::stop_readers(std::span<const Database> old_ones) {
+  std::vector<Database> stopped;
+  for (const Database& database : old_ones) {
+    const std::string next = successor_of(database);
+    // A bundle of one file has its log swapped by the move, and a database with no lease has its stoppers already.
+    if (!logged_.contains(database.path) || database.path == top_ || is_stopper(disk_, next + "-wal")) continue;
+    for (const std::string_view suffix : {"-wal", "-journal"}) {
+      if (!disk::has_log_header(disk_, database.path + std::string(suffix)).value_or(false)) continue;
+      std::ignore = add_stopper(disk_, next, suffix);
+      stopped.push_back(database);
+    }
+  }
+  return stopped;
+}
+
+// The old files that a program waits to write, or has open without their log.
+std::vector<Database> Gate::left_behind(std::span<const Database> old_ones, Guard& behind) const {
+  std::vector<Database> found;
+  for (const Database& database : old_ones) {
+    if (logged_.contains(database.path) && behind.reader_to_come({database.path}, {}) != nullptr)
+      found.push_back(database);
+  }
+  std::ranges::move(behind.all_challenged(), std::back_inserter(found));
+  return found;
+}
+
+// This fails if a program has made a file of the name that the move left free. Nothing bars that program, so the names
+// of its logs can be taken only while it does not use them.
+Status Gate::move_back(const Move& move, std::span<const Database> old_ones, Guard& behind) {
+  Status back = move.back();
+  if (back) return {};
+  const std::vector<Database> parted = left_behind(old_ones, behind);
+  const auto in_use = [&](const Database& database) { return !add_lasting_stoppers(disk_, database.path); };
+  for (Duration left = kPatience; std::ranges::count_if(parted, in_use) > 0 && left > 0s; left -= kGrace)
+    behind.keep_up(kGrace);
+  return back;
+}
+
 // The programs that wait for the new files go on waiting meanwhile.
 void Gate::await_lifting(std::span<const Database> stopped, Guard behind, Guard& ahead) {
   behind.drop();
@@ -175,14 +220,17 @@ void Gate::await_lifting(std::span<const Database> stopped, Guard behind, Guard&
   }
 }
 
-// One program waits for an old file and another for a new one, so no meaning of the name suits both. Neither has begun
-// a log yet. The move stays, and no log can be begun until the first program has given up. The second waits for that.
+// One program has come for an old file and another waits for a new one, so no meaning of the name suits both. Neither
+// has written a log yet. The move stays, and no log can be begun until the first has given up. The second waits for
+// that.
 Status Gate::part_programs(const Move& move, std::span<const Database> old_ones, Guard behind, Guard& ahead) {
-  for (const Database& database : behind.all_challenged()) place_stoppers(disk_, database.path);
+  std::vector<Database> parted = left_behind(old_ones, behind);
+  for (const Database& database : parted) place_stoppers(disk_, database.path);
   behind.keep_up(kGrace);
   Status kept = move.keep();
   if (kept && move.finish) move.finish(!ahead.gave_way());
-  for (const Database& database : behind.all_challenged()) std::ignore = force_stoppers(disk_, database.path);
+  std::ranges::move(behind.all_challenged(), std::back_inserter(parted));
+  for (const Database& database : parted) std::ignore = force_stoppers(disk_, database.path);
   await_lifting(old_ones, std::move(behind), ahead);
   return kept;
 }
@@ -224,6 +272,7 @@ Status Gate::move_guarded(const Move& move) {
     const auto path_of = [&](const Database& next) { return predecessor_of(next); };
     behind.insure(ahead, path_of, logged_, move.mend);
     KESTREL_TRY(stop_unbarred(old_ones, behind));
+    const std::vector<Database> stopped = stop_readers(old_ones);
     if (move.prepare) KESTREL_TRY(move.prepare());
     if (const Database* early = behind.challenged(); early != nullptr && tries == 1) return hold(*early);
     KESTREL_TRY(move.there());
@@ -240,13 +289,16 @@ Status Gate::move_guarded(const Move& move) {
     look_for_straggler({});
     if (late == nullptr && kept) {
       if (move.finish) move.finish(!ahead.gave_way());
+      for (const Database& database : stopped) {
+        if (!remove_stoppers(disk_, database.path)) unbarred_.push_back(database);
+      }
       if (unbarred_.empty()) return {};
       if (unbarred_.front().path == top_) std::ignore = add_stopper(disk_, top_);  // where its old logs were
       await_lifting(unbarred_, std::move(behind), ahead);
       return {};
     }
     if (kept && ahead.challenged() != nullptr) return part_programs(move, old_ones, std::move(behind), ahead);
-    KESTREL_TRY(move.back());
+    KESTREL_TRY(move_back(move, old_ones, behind));
     // SQLite makes a relative name absolute. So a program that stands in the old tree may be waiting with the path that
     // this tree had a moment ago, and which now leads into the other.
     for (const Database& database : old_ones) {

@@ -18,6 +18,8 @@ constexpr const char* kJournalTarget = "././././.";
 // Of a stopper that is a folder: its mark, which is also added to its name while it is made or removed, and its load.
 constexpr const char *kMark = ".kestrel-stopper", *kDisplaced = "displaced";
 
+const char* target_for(const std::string& log) { return log.ends_with("-journal") ? kJournalTarget : kTarget; }
+
 std::vector<std::string> stoppers_of(disk::FileSystem& disk, const std::string& database) {
   std::vector<std::string> found;
   for (const std::string_view suffix : kCompanionSuffixes) {
@@ -77,13 +79,23 @@ Status force_stoppers(disk::FileSystem& disk, const std::string& database) {
   return {};
 }
 
-Status add_stopper(disk::FileSystem& disk, const std::string& database) {
-  const std::string path = database + "-wal";
-  return disk.make_link(path, kTarget) || disk.stat(path) ? Status{} : place_folder(disk, path);
+Status add_stopper(disk::FileSystem& disk, const std::string& database, std::string_view suffix) {
+  const std::string path = database + std::string(suffix);
+  return disk.make_link(path, target_for(path)) || disk.stat(path) ? Status{} : place_folder(disk, path);
+}
+
+bool add_lasting_stoppers(disk::FileSystem& disk, const std::string& database) {
+  const auto kind_of = [&](const std::string& path) { return disk.stat(path).value_or(disk::Stat{}).kind; };
+  const std::string journal = database + "-journal";
+  std::ignore = add_stopper(disk, database);
+  // SQLite unlinks a journal that it sees beside an empty file, and only a folder withstands that.
+  if (kind_of(journal) == disk::Kind::link && is_stopper(disk, journal)) std::ignore = disk.remove(journal);
+  if (!disk.stat(journal) && !place_folder(disk, journal)) std::ignore = disk.make_link(journal, kJournalTarget);
+  return kind_of(journal) != disk::Kind::file;
 }
 
 Status swap_for_stopper(disk::FileSystem& disk, const std::string& log, const std::string& kept) {
-  KESTREL_TRY(disk.make_link(kept, log.ends_with("-journal") ? kJournalTarget : kTarget));
+  KESTREL_TRY(disk.make_link(kept, target_for(log)));
   Status swapped = disk.exchange(kept, log);
   if (!swapped) std::ignore = disk.remove(kept);
   return swapped;
@@ -125,7 +137,10 @@ Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
 }
 
 bool stops_reader(disk::FileSystem& disk, const std::string& database, const std::string& old) {
-  if (!is_stopper(disk, database + "-wal") || disk::journal_of(disk, old) != disk::Journal::write_ahead) return false;
+  const bool stopped =
+      (is_stopper(disk, database + "-wal") && disk::journal_of(disk, old) == disk::Journal::write_ahead) ||
+      (is_stopper(disk, database + "-journal") && disk::has_log_header(disk, old + "-journal").value_or(false));
+  if (!stopped) return false;
   auto guard = Guard::raise(disk, std::array{Database{old, true}});
   return guard && guard->reader_to_come({old}, {}) != nullptr;
 }

@@ -16,8 +16,11 @@ std::string stopped_by(const std::string& stopper);
 void place_stoppers(disk::FileSystem& disk, const std::string& database);
 // A file that is in the way is kept inside its stopper, and put back when that is removed.
 Status force_stoppers(disk::FileSystem& disk, const std::string& database);
-// Only for the write-ahead log, and only if its name is free. It touches no file, so a program may be writing.
-Status add_stopper(disk::FileSystem& disk, const std::string& database);
+// Only for one log, and only if its name is free. It touches no file, so a program may be writing. That of a journal
+// stops readers too.
+Status add_stopper(disk::FileSystem& disk, const std::string& database, std::string_view suffix = "-wal");
+// The same for both logs, beside a file that may be empty. Returns false if a file has the journal's name.
+bool add_lasting_stoppers(disk::FileSystem& disk, const std::string& database);
 // For a bundle of one file: a stopper takes the place of its log, which gets the name `kept`. The first does that in
 // one step, which needs links and an exchange. For the second, the database must be out of its place.
 Status swap_for_stopper(disk::FileSystem& disk, const std::string& log, const std::string& kept);

@@ -47,6 +47,22 @@ database.close()"""
         yield commit
 
 
+@contextmanager
+def unfinished_work(path):
+    """A program that has committed rows, and has half overwritten them. Gives a function that kills it."""
+    code = """import sqlite3, sys
+database = sqlite3.connect(sys.argv[1])
+database.execute("pragma cache_size=1")
+database.executemany("insert into note values(?)", [["committed".ljust(999)]] * 200)
+database.commit()
+database.execute("update note set text = upper(text)")
+print(flush=True)
+input()"""
+    with subprocess.Popen([sys.executable, "-c", code, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        yield process.kill
+
+
 STAYER = """import os, sqlite3, sys
 database = sqlite3.connect(sys.argv[1], isolation_level=None)
 print(flush=True)

@@ -3,12 +3,13 @@
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, nullcontext, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 
 import pytest
-from databases import Stayer, program, tampered
+from databases import Stayer, program, tampered, unfinished_work
 from harness import wait_until
 from test_open_databases import HELD, Site
+from test_two_programs import waits_at_a_lease
 
 WITHOUT_LOG = "open without its log"
 
@@ -129,3 +130,59 @@ def test_a_reader_never_sees_half_of_a_transaction_that_was_cut_short(fleet, lon
             reader.execute("select * from note").fetchall()
     wait_until(lambda: len(site.peer.events("complete")) > 1)
     assert site.database.read_bytes() == site.signed.read_bytes()
+
+
+@contextmanager
+def late_reader(site, let_go):
+    """Gives a connection that was made just before the exchange, and holds the peer just after it."""
+    old = site.database.stat().st_ino
+    with tampered(site.peer, "renameat2", "delay_enter=4s:delay_exit=100s", site.peer.out / "maps") as entered:
+        let_go()
+        entered("EXCHANGE")
+        reader = sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)
+        wait_until(lambda: site.database.stat().st_ino != old, "the exchange")
+        yield reader
+
+
+@pytest.mark.parametrize("lone", [False, True])
+def test_a_reader_of_the_old_file_never_gets_the_log_of_a_writer_of_the_new_one(fleet, lone):
+    site, rows = Site(fleet, lone), set()
+    with late_reader(site, site.update) as reader:
+        writer = Stayer(site.database, rows)
+        wait_until(lambda: waits_at_a_lease(writer.process))
+    with closing(writer):
+        with closing(reader):
+            writer.wait_until_open()
+            writer.commit("new" * 3000)  # the file grows, so its first page goes to the log
+            with suppress(sqlite3.OperationalError):
+                assert version_in(reader) == 1
+        wait_until(lambda: writer.commit("late") or "late" in rows)
+    site.update()
+    assert site.settled_rows() == rows
+
+
+def assert_it_reads_what_was_committed(reader):
+    with suppress(sqlite3.OperationalError):
+        assert reader.execute("select distinct substr(text, 1, 9) from note").fetchall() == [("committed",)]
+
+
+@pytest.mark.parametrize("second_program", [False, True])
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+def test_a_reader_that_queries_just_after_the_exchange_does_not_do_without_the_old_log(fleet, journal, second_program):
+    site = Site(fleet, journal=journal)
+    with unfinished_work(site.database) as die:
+        site.update()
+        site.wait_until_held()
+        with late_reader(site, die) as reader:
+            assert_it_reads_what_was_committed(reader)
+            if second_program:
+                writer = Stayer(site.database, set())
+                wait_until(lambda: waits_at_a_lease(writer.process))
+    with closing(reader):
+        if second_program:
+            writer.wait_until_open()
+            writer.close()
+        assert_it_reads_what_was_committed(reader)
+    site.update()
+    assert site.settled_rows() == {"committed".ljust(999)}
+    assert sorted(path.name for path in site.database.parent.iterdir()) == ["notes", "readme"]

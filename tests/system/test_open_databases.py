@@ -213,6 +213,20 @@ def test_where_nothing_would_show_a_program_the_update_waits_until_the_database_
     assert site.settled_rows() == {"mine"}
 
 
+@pytest.mark.parametrize("lone", [False, True])
+def test_so_it_does_if_only_the_new_database_has_a_write_ahead_log(fleet, lone):
+    site = Site(fleet, lone, journal="delete", under=BLIND)
+    os.chown(site.database, 12345, -1)
+    with program(site.database) as commit:
+        site.journal, old = "wal", site.database.stat().st_ino
+        site.update()
+        wait_until(lambda: "cannot tell whether" in str(site.peer.status()) or site.database.stat().st_ino != old)
+        assert site.database.stat().st_ino == old, "that program would write to the log of the new file"
+        commit("mine")
+    site.database.rename(site.peer.out / "mine")
+    assert site.settled_rows() == {"mine"}
+
+
 def test_a_database_in_a_folder_that_the_peer_may_not_list_holds_the_update(fleet):
     make_database(fleet.folder / "tree/ward/notes")
     site = Site(fleet, under=["setpriv", "--bounding-set=-dac_override,-dac_read_search"])

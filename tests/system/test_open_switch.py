@@ -3,17 +3,23 @@
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 
-from databases import kill_children, program, tampered
+from databases import Stayer, kill_children, make_database, program, tampered, unfinished_work
 from harness import KESTREL, expect, known_bug, wait_until, write_random
 from mounted import BLIND, mounted
-from test_database_readers import WITHOUT_LOG, reader_of, version_in
+from test_database_readers import WITHOUT_LOG, late_reader, reader_of, version_in
 from test_hidden_writers import another_users_old_file
 from test_lone_logs import kill_between_the_swap_and_the_exchange, withdrawal_on_full_exfat
 from test_open_databases import HELD, Site
 from test_shared_databases import update_another_file
-from test_two_programs import has_log, killed_in_the_exchange
+from test_two_programs import (
+    has_log,
+    killed_in_the_exchange,
+    made_anew_in_a_withdrawal,
+    waits_at_a_lease,
+    withdraw_and_wait,
+)
 
 
 @known_bug("a kill of all the peer's processes in the exchange lets through a program that has found the old database")
@@ -40,6 +46,65 @@ def test_a_reader_that_comes_at_the_switch_reads_one_version_though_the_peer_and
         commit("new" * 3000)
         version = version_in(reader)
     expect(version == 1, "the file of version 1 is read with the log of version 2")
+
+
+@known_bug("a folder that has been withdrawn leaves no place for the stopper of a journal")
+def test_a_reader_that_comes_as_a_folder_is_withdrawn_sees_no_half_of_a_transaction(fleet):
+    site, texts = Site(fleet, journal="delete"), []
+    with unfinished_work(site.database) as die:
+        withdraw_and_wait(site)
+        with tampered(site.peer, "/^rename", "delay_enter=4s:delay_exit=100s", site.database.parent) as entered:
+            die()
+            entered("rename")
+            with reader_of(site.database) as reader, suppress(sqlite3.OperationalError):
+                wait_until(lambda: not site.database.exists())
+                texts = reader.execute("select * from note where text glob 'COMMITTED*'").fetchall()
+    expect(not texts, "it reads rows that were never committed")
+
+
+@known_bug("the journal of a lone database has left for another name when its stopper is lifted")
+def test_a_reader_of_a_lone_database_sees_no_half_of_a_transaction_though_a_writer_has_the_new_one(fleet):
+    site, texts = Site(fleet, lone=True, journal="delete"), []
+    with unfinished_work(site.database) as die:
+        site.update()
+        site.wait_until_held()
+        with late_reader(site, die) as reader:
+            writer = Stayer(site.database, set())
+            wait_until(lambda: waits_at_a_lease(writer.process))
+    with closing(writer), closing(reader), suppress(sqlite3.OperationalError):
+        writer.wait_until_open()
+        texts = reader.execute("select * from note where text glob 'COMMITTED*'").fetchall()
+    expect(not texts, "it reads rows that were never committed")
+
+
+@known_bug("a switch is undone although a reader has opened the new file")
+def test_a_reader_of_the_new_file_sees_one_version_though_the_switch_is_undone(fleet):
+    site, version = Site(fleet), 2
+    with late_reader(site, site.update) as first:
+        second = sqlite3.connect(f"file:{site.database}?mode=ro", uri=True)
+    with closing(first), closing(second):
+        site.wait_until_held(why=WITHOUT_LOG)
+        with program(site.database) as commit, suppress(sqlite3.OperationalError):
+            commit("old" * 3000)
+            version = version_in(second)
+    expect(version == 2, "the file of version 2 is read with the log of version 1")
+
+
+@known_bug("no stopper can have the name of a journal that is in use")
+def test_a_program_that_has_a_withdrawn_file_does_not_apply_the_journal_of_one_that_is_made_anew(fleet):
+    site = Site(fleet, lone=True)
+    with program(site.database) as commit, ExitStack() as second:
+        commit("old")
+        withdraw_and_wait(site)
+        with made_anew_in_a_withdrawal(site, commit.process.stdin.close, set()) as first:
+            make_database(site.database, journal="delete")
+            die = second.enter_context(unfinished_work(site.database))
+        with closing(first):
+            first.wait_until_open()
+            first.commit("mine")
+        stays = site.database.with_name("maps-journal").is_file()
+        die()
+    expect(stays, "it has applied the other file's journal to the old one, and deleted it")
 
 
 @known_bug("with no exchange and no room, a lone database cannot leave without a moment in which its log can be lost")

@@ -2,15 +2,16 @@
 
 import os
 import re
+import sqlite3
 import subprocess
 from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import pytest
-from databases import Stayer, kill_children, make_database, rows_under, tampered
+from databases import Stayer, kill_children, make_database, program, rows_under, tampered, unfinished_work
 from harness import KESTREL, kestrel, snapshot, wait_until
 from mounted import WITHOUT_LEASES, mounted
-from test_open_databases import Site, ran_apart
+from test_open_databases import HELD, Site, ran_apart
 
 
 def inode_of(path):
@@ -231,3 +232,65 @@ def test_import_makes_a_program_wait_at_the_last_of_many_databases(fleet, tmp_pa
     first.commit("mine")
     first.close()
     assert rows_under(site.peer.out) == rows == {"mine"}
+
+
+@contextmanager
+def made_anew_in_a_withdrawal(site, let_go, rows):
+    """Gives a program that has found the old file, and holds the peer once another has made an empty one."""
+    with tampered(site.peer, "rename", "delay_enter=4s:delay_exit=100s", site.database) as entered:
+        let_go()
+        entered()
+        first = Stayer(site.database, rows)
+        wait_until(lambda: waits_at_a_lease(first.process))
+        wait_until(lambda: not site.database.exists())
+        sqlite3.connect(site.database).close()
+        yield first
+
+
+def withdraw_and_wait(site):
+    kestrel("withdraw", "maps", "--key", site.fleet.key, *site.source.places[:6])
+    site.peer.wait_for_log(HELD)
+
+
+@pytest.mark.parametrize("with_log", [False, True])
+def test_a_program_that_has_a_withdrawn_file_writes_no_log_beside_one_that_is_made_anew(fleet, with_log):
+    site, rows = Site(fleet, lone=True), {"old"}
+    with program(site.database) as commit:
+        commit("old")
+        withdraw_and_wait(site)
+        with made_anew_in_a_withdrawal(site, commit.process.stdin.close, rows) as first:
+            second = sqlite3.connect(site.database)
+            if with_log:
+                second.executescript("pragma journal_mode=wal; create table note(text); insert into note values('new')")
+                rows.add("new")
+    with closing(second), closing(first):
+        first.wait_until_open()
+        first.commit("mine")
+        assert "mine" not in rows
+    site.peer.wait_for("withdrawn")
+    wait_until(lambda: not list(site.peer.out.glob("maps*")))
+    site.peer.stop()
+    assert rows_under(site.peer.out) == rows
+
+
+@pytest.mark.parametrize("early", [False, True])
+def test_nor_does_it_do_without_its_journal_once_that_file_is_queried(fleet, early):
+    site = Site(fleet, lone=True, journal="delete")
+
+    def query():
+        with closing(sqlite3.connect(site.database)) as second, suppress(sqlite3.OperationalError):
+            second.execute("select * from sqlite_master")
+
+    with unfinished_work(site.database) as die:
+        withdraw_and_wait(site)
+        with made_anew_in_a_withdrawal(site, die, set()) as first:
+            if early:
+                query()
+    with closing(first):
+        first.wait_until_open()
+        query()
+        assert site.database.with_name("maps-journal").exists(), "nothing keeps it from the half-written file"
+    site.peer.wait_for("withdrawn")
+    wait_until(lambda: not list(site.peer.out.glob("maps*")))
+    site.peer.stop()
+    assert rows_under(site.peer.out) == {"committed".ljust(999)}
