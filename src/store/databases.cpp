@@ -1,7 +1,6 @@
 #include "store/databases.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
@@ -32,6 +31,7 @@ Status Databases::search(const std::string& top) {
   folders_.clear();
   found_.clear();
   closed_.clear();
+  empty_.clear();
   return refresh();
 }
 
@@ -83,6 +83,7 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
   } else if (!stat || exists(path + "-journal")) {
     found_[path] = false;
   } else if (stat->size % kLeastPageBytes == 0) {
+    if (stat->size == 0) empty_.insert(path);
     // One that cannot be read may be a database too.
     const Result<disk::Journal> journal = stat->size == 0 ? disk::Journal::none : disk::journal_of(disk_, path);
     if (journal != disk::Journal::none || has_database_name(path)) found_[path] = journal == disk::Journal::write_ahead;
@@ -93,6 +94,7 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
 
 void Databases::suppose(const Database& database) {
   const auto hides = [&](const std::string& folder) { return paths::within(database.path, folder); };
+  if (empty_.contains(database.path)) found_.insert({database.path, false});
   if (std::ranges::any_of(closed_, hides)) found_.insert({database.path, database.write_ahead});
 }
 

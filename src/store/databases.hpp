@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "disk/file_system.hpp"
 
@@ -29,8 +30,8 @@ class Databases {
   Status search(const std::string& top);
   // Looks again, but only where names have changed since.
   Status refresh();
-  [[nodiscard]] bool has_closed_folders() const { return !closed_.empty(); }
-  // Counts this one too, if it would lie in a folder that could not be listed.
+  [[nodiscard]] bool has_closed_folders() const { return !closed_.empty() || !empty_.empty(); }
+  // Counts this one too, if it is an empty file or would lie in a folder that could not be listed.
   void suppose(const Database& database);
   // Those with a write-ahead log come first.
   [[nodiscard]] std::vector<Database> list() const;
@@ -43,6 +44,7 @@ class Databases {
   std::string top_;
   std::map<std::string, disk::Stat> folders_;
   std::vector<std::string> closed_;
+  std::set<std::string> empty_;        // as SQLite makes for a program that comes before its database
   std::map<std::string, bool> found_;  // by path: whether it has a write-ahead log
 };
 
