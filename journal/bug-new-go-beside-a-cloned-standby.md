@@ -12,7 +12,7 @@ restart can stay in a branch for 6 s and looks just the same. A card that names 
 
 A clone that a branch loses may only be between two parents, so it stays for the 20 s after which any peer is silent. That holds only
 if one roll call found both runs, and the remaining one does not name it. A first draft kept any run that had lately gone, which would have cost a
-publisher that was just restored from a backup 20 s of its go.
+publisher that was just restored from a backup 20 s of its go. That cost was [later accepted](bug-new-go-beside-a-clone-that-fades.md).
 
 **Not chosen.** A new key for a copied state folder: an image of the whole disk cannot be told from its original, and each restore would add a row.
 

@@ -15,7 +15,7 @@ constexpr unsigned kUnansweredMax = 60;  // each slows the rounds, since an earl
 Card card_of(const Entry& entry) { return Card::parse(*entry.card).value_or(Card{}); }
 
 bool outdates(const Card& card, const Card& other) {
-  return card.run == other.run ? card.serial >= other.serial : card.follows(other.run);
+  return card.run == other.run ? card.serial >= other.serial : card.succeeds(other);
 }
 
 bool may_lack_the_newest(const PeerStatus& status, const PeerStatus& own) {

@@ -179,6 +179,13 @@ bool Card::follows(std::uint32_t other_run) const {
   return std::ranges::count(earlier_runs, random_bits(other_run)) > 0;
 }
 
+// A copy of the files begins a new series. An image of the disk does not, but on another machine it has other marks.
+bool Card::shares_folder_with(const Card& other) const {
+  const auto &ours = status.marks, &theirs = other.status.marks;
+  return series == other.series &&
+         (ours.empty() || theirs.empty() || std::ranges::find_first_of(ours, theirs) != ours.end());
+}
+
 std::optional<bool> dated_later(const Card& card, const Card& other) {
   if (card.started_ms == 0 || other.started_ms == 0) return std::nullopt;
   return card.started_ms > other.started_ms;

@@ -33,8 +33,12 @@ struct Card {
   std::uint32_t series = 0;                 // as link::Starts has them
   std::uint64_t started_ms = 0;
 
-  // Whether its peer remembers that run, which proves that it came before.
+  // Whether its peer remembers that run, which proves that it began before.
   [[nodiscard]] bool follows(std::uint32_t other_run) const;
+  // False if one of the two may come from a copy of the other's state folder, so that they may have run side by side.
+  [[nodiscard]] bool shares_folder_with(const Card& other) const;
+  // Whether that run had ended when this one began.
+  [[nodiscard]] bool succeeds(const Card& other) const { return follows(other.run) && shares_folder_with(other); }
   // Also reads format 1, which saved rosters hold. Does not check the signature.
   static std::optional<Card> parse(ByteView bytes);
 };

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kPresentFor = 2s;  // after a roll call
 constexpr std::size_t kRivalsMax = 16;
 
+Card card_of(const SharedBytes& card) { return Card::parse(*card).value_or(Card{}); }
+
 void doubt_copies(PeerStatus& status, const Bytes& rival) {
   const PeerStatus other = Card::parse(rival).value_or(Card{}).status;
   for (Holding& holding : status.holdings) holding.verified &= other.bears_out(holding, status.digest);
@@ -59,12 +61,13 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
   if (!known.card || (!entry.gone_since && now - known.present_at > kSilentAfter)) grew_at_ = now;
 
   const bool same_run = known.card && known.run == card->run;
+  const std::optional<Time> vouched_at = origin == Origin::news ? entry.gone_since : std::nullopt;
   bool wins = same_run ? card->serial > known.serial : heard_at > known.heard_at;
   if (known.card && !same_run && entry.gone_since && now - known.present_at >= kPresentFor) {
     const std::optional<bool> later = is_later(*card, known, wins, origin);
     if (!later) {
-      add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at}
-                            : Rival{entry.card, card->run, card->serial, heard_at});
+      add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at, known.vouched_at}
+                            : Rival{entry.card, card->run, card->serial, heard_at, vouched_at});
     }
     wins = later.value_or(wins);
   }
@@ -83,9 +86,10 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
     known.heard_at = std::max(known.heard_at, heard_at);
     if (card->serial == known.serial && !entry.gone_since) known.pulse = entry.pulse;
   }
+  if (known.run == card->run) known.vouched_at = same_run ? std::max(known.vouched_at, vouched_at) : vouched_at;
   if (origin == Origin::roll_call && !same_run && known.present_at == now) known.overlapped_at = now;
-  if (now - known.overlapped_at < kPresentFor && entry.gone_since > known.departed.gone_since) known.departed = entry;
-  if (entry.gone_since) return;
+  if (origin != Origin::saved) note_departure(now, known, entry, *card);
+  if (entry.gone_since) return drop_earlier_rivals(known);
   if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
   known.present_at = now;
   known.dated_by_calendar = false;
@@ -96,9 +100,11 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
 // restored; the peer's calendar; and the cards' ages, which rest on the calendar of whoever saved them. A keeper seldom
 // has, so its age needs only one of the others beside it. That of a saved roster needs both.
 std::optional<bool> Roster::is_later(const Card& card, const Known& known, bool by_age, Origin origin) {
-  const Card other = Card::parse(*known.card).value_or(Card{});
-  if (card.follows(other.run)) return true;
-  if (other.follows(card.run)) return false;
+  const Card other = card_of(known.card);
+  if (card.succeeds(other)) return true;
+  if (other.succeeds(card)) return false;
+  // One that was copied from the other may have ended first, or the ages may be wrong.
+  if (by_age ? other.follows(card.run) : card.follows(other.run)) return std::nullopt;
   const std::optional<bool> by_count = counted_later(card, other), by_date = dated_later(card, other);
   bool agreed = by_count == by_age || by_date.value_or(by_age) == by_age;
   if (known.dated_by_calendar || origin == Origin::saved) {
@@ -111,6 +117,7 @@ std::optional<bool> Roster::is_later(const Card& card, const Known& known, bool 
 void Roster::add_rival(Known& known, Rival rival) {
   const auto same = std::ranges::find(known.rivals, rival.run, &Rival::run);
   if (same != known.rivals.end()) {
+    same->vouched_at = rival.vouched_at = std::max(same->vouched_at, rival.vouched_at);
     if (same->serial >= rival.serial) return;
     bytes_ -= same->card->size();
     known.rivals.erase(same);
@@ -119,6 +126,52 @@ void Roster::add_rival(Known& known, Rival rival) {
   ++edition_;
   bytes_ += rival.card->size();
   known.rivals.push_back(std::move(rival));
+}
+
+// Once keepers have spoken for both runs, the calendar of a saved roster has no part in their order.
+void Roster::drop_earlier_rivals(Known& known) {
+  std::erase_if(known.rivals, [&](const Rival& rival) {
+    if (!rival.vouched_at || rival.vouched_at >= known.vouched_at) return false;
+    const Card card = card_of(known.card), other = card_of(rival.card);
+    if (!card.shares_folder_with(other)) return false;
+    if (!counted_later(card, other).value_or(false) || !dated_later(card, other).value_or(true)) return false;
+    ++edition_;
+    bytes_ -= rival.card->size();
+    return true;
+  });
+}
+
+void Roster::note_departure(Time now, Known& known, const Entry& entry, const Card& card) {
+  Departed latest{entry, card.run, card.serial, now - known.overlapped_at < kPresentFor};
+  std::erase_if(known.departed, [&](const Departed& it) {
+    const bool again = it.run == card.run && entry.gone_since;
+    if (again) {
+      if (it.serial > card.serial) latest.entry = it.entry, latest.serial = it.serial;
+      latest.entry.gone_since = std::max(it.entry.gone_since, entry.gone_since);
+      latest.overlapped |= it.overlapped && is_recent(now, known, it);
+    }
+    const bool goes = again || (it.run == card.run && it.serial < card.serial) || !is_recent(now, known, it);
+    if (goes) bytes_ -= it.entry.card->size();
+    return goes;
+  });
+  if (!is_recent(now, known, latest) || known.departed.size() == kRivalsMax || bytes_ > kRosterBytesMax) return;
+  bytes_ += latest.entry.card->size();
+  known.departed.push_back(std::move(latest));
+}
+
+// A clone may only be between two parents, so like any peer it stays until it is silent. Of clones that fall silent
+// together, none has the last word.
+bool Roster::is_recent(Time now, const Known& known, const Departed& departed) {
+  return departed.entry.gone_since > now - kSilentAfter - (departed.overlapped ? unheard_for(now, known) : 0s);
+}
+
+bool Roster::is_lost_clone(Time now, const Known& known, const Departed& departed) {
+  if (departed.run == known.run || !is_recent(now, known, departed)) return false;
+  const Card card = card_of(known.card), gone = card_of(departed.entry.card);
+  const bool names_its_runs = card.started_ms > 0;  // an earlier release does not
+  const bool restarted =
+      card.shares_folder_with(gone) && (card.follows(gone.run) || counted_later(card, gone).value_or(false));
+  return names_its_runs && !restarted;
 }
 
 Duration Roster::unheard_for(Time now, const Known& known) {
@@ -132,6 +185,9 @@ std::vector<Row> Roster::rows(Time now) const {
     if (auto card = Card::parse(*known.card)) {
       apply_pulse(known.pulse, card->status);
       for (const Rival& rival : known.rivals) doubt_copies(card->status, *rival.card);
+      for (const Departed& it : known.departed) {
+        if (unheard_for(now, known) > 0s && is_lost_clone(now, known, it)) doubt_copies(card->status, *it.entry.card);
+      }
       rows.push_back({id, std::move(card->status), unheard_for(now, known), known.last_rate});
     }
   }
@@ -150,14 +206,11 @@ std::vector<Row> Roster::twins(Time now, const Table& table) const {
     const Known& known = known_.at(card->id);
     if (card->run != known.run || card->serial > known.serial) add(std::move(*card), cell.entry.pulse, known);
   }
-  // A clone may only be between two parents, so like any peer it stays until it is silent.
   for (const auto& [id, known] : known_) {
-    if (known.departed.gone_since <= now - kSilentAfter || unheard_for(now, known) > 0s) continue;
-    const Card heard = Card::parse(*known.card).value_or(Card{});
-    Card gone = Card::parse(*known.departed.card).value_or(Card{});
-    const bool names_its_runs = heard.started_ms > 0;  // an earlier release does not
-    if (gone.run != heard.run && names_its_runs && !heard.follows(gone.run))
-      add(std::move(gone), known.departed.pulse, known);
+    for (const Departed& it : known.departed) {
+      if (unheard_for(now, known) == 0s && is_lost_clone(now, known, it))
+        add(card_of(it.entry.card), it.entry.pulse, known);
+    }
   }
   return rows;
 }
@@ -186,6 +239,10 @@ Bytes Roster::save(Time now) const {
     const Time heard_at = now - unheard_for(now, known);
     entries.push_back({known.card, known.pulse, heard_at});
     for (const Rival& rival : known.rivals) entries.push_back({rival.card, {}, std::min(heard_at, rival.heard_at)});
+    for (const Departed& departed : known.departed) {
+      if (departed.overlapped && heard_at < now && is_lost_clone(now, known, departed))
+        entries.push_back({departed.entry.card, {}, heard_at});
+    }
   }
   return save_entries(now, entries);
 }
@@ -196,9 +253,13 @@ void Roster::restore(Time now, ByteView saved, Duration elapsed) {
     const auto card = authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
     if (!card) continue;
     const auto known = known_.find(card->id);
-    if (std::exchange(last, card->id) != card->id) {
+    const bool is_further = std::exchange(last, card->id) == card->id && known != known_.end();
+    const Card first = is_further ? card_of(known->second.card) : Card{};
+    // A further card is a saved rival, or in a keeper's file just another run. Only with all three witnesses at hand
+    // does weighing it give no less doubt than it did before.
+    if (!is_further || (first.shares_folder_with(*card) && dated_later(first, *card).has_value())) {
       note(now, entry, Origin::saved);
-    } else if (known != known_.end() && !Card::parse(*known->second.card).value_or(Card{}).follows(card->run)) {
+    } else if (!first.succeeds(*card)) {
       add_rival(known->second, {entry.card, card->run, card->serial, entry.gone_since.value_or(now)});
     }
   }

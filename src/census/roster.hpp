@@ -42,6 +42,14 @@ class Roster {
     std::uint32_t run = 0;
     std::uint64_t serial = 0;
     Time heard_at;
+    std::optional<Time> vouched_at;  // the same by a keeper's word alone
+  };
+  // A run that a branch has lost, or that a keeper has lately spoken for.
+  struct Departed {
+    Entry entry;
+    std::uint32_t run = 0;
+    std::uint64_t serial = 0;
+    bool overlapped = false;  // it was heard beside another run until then
   };
   struct Known {
     SharedBytes card;
@@ -56,7 +64,8 @@ class Roster {
     bool only_saved = true;          // restored, and nobody has spoken for it since
     std::vector<Rival> rivals;       // until the peer is heard again, only copies that they have too count
     Time overlapped_at = kLongAgo;   // when one roll call last found two of its runs
-    Entry departed;                  // the last of those that a branch has lost
+    std::optional<Time> vouched_at;  // when a keeper last heard this run
+    std::vector<Departed> departed;
   };
   enum class Origin : std::uint8_t { news, roll_call, saved };
 
@@ -64,6 +73,11 @@ class Roster {
   // Whether a card of another run is later than the known one, given what their ages say. Nothing if in doubt.
   static std::optional<bool> is_later(const Card& card, const Known& known, bool by_age, Origin origin);
   void add_rival(Known& known, Rival rival);
+  void drop_earlier_rivals(Known& known);
+  void note_departure(Time now, Known& known, const Entry& entry, const Card& card);
+  static bool is_recent(Time now, const Known& known, const Departed& departed);
+  // Whether that run may be a clone's, which still runs.
+  static bool is_lost_clone(Time now, const Known& known, const Departed& departed);
   static Duration unheard_for(Time now, const Known& known);
 
   link::Cryptography cryptography_;

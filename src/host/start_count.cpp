@@ -34,6 +34,14 @@ void break_linked_seal(disk::FileSystem& disk, const std::string& path) {
   if (const auto seal = disk.open(path, disk::Access::write); seal && (*seal)->resize(1)) std::ignore = (*seal)->sync();
 }
 
+// A full disk has no room for a new file, but most take new bytes in an old one. A torn write only breaks the seal.
+bool save(disk::FileSystem& disk, const std::string& path, std::string_view text) {
+  if (disk::replace_file(disk, path, as_bytes(text), disk::Access::create_private)) return true;
+  if (disk.stat(path).value_or(disk::Stat{}).names != 1) return false;
+  const auto file = disk.open(path, disk::Access::write);
+  return file && (*file)->write(0, as_bytes(text)) && (*file)->resize(text.size()) && (*file)->sync();
+}
+
 }  // namespace
 
 link::Starts count_start(disk::FileSystem& disk, const std::string& state) {
@@ -55,10 +63,10 @@ link::Starts count_start(disk::FileSystem& disk, const std::string& state) {
   const std::string counted =
       fmt::format("{}{}\n{}\n{}\n", kFirstLine, starts.count, starts.series, fmt::join(starts.tokens, " "));
   break_linked_seal(disk, seal_path);
-  if (!disk::replace_file(disk, path, as_bytes(counted), disk::Access::create_private)) starts.count = 0;
+  if (!save(disk, path, counted)) starts.count = 0;
   // If this fails, the next start begins a new series.
   const std::string sealed = seal_by_change(disk, path) + seal_by_birth(path, counted);
-  std::ignore = disk::replace_file(disk, seal_path, as_bytes(sealed), disk::Access::create_private);
+  std::ignore = save(disk, seal_path, sealed);
   return starts;
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "census/roster.hpp"
+#include "census/saved.hpp"
 
 namespace kestrel::census {
 namespace {
@@ -226,6 +227,91 @@ TEST(Roster, ACloneThatABranchHasLostStaysUntilItIsSilentAndARunBeforeARestartDo
     for (Time now = kNow + 1s; now < kNow + 2 * kSilentAfter; now += 1s) {
       watcher.roster.roll_call(now, watcher.table);
       EXPECT_EQ(watcher.roster.twins(now, watcher.table).size(), !restarted && now < kNow + kSilentAfter ? 1 : 0);
+    }
+  }
+}
+
+// The third run of a copy that was made during run_at(100, 2, ...).
+Entry copy_of_run(std::uint32_t series, std::uint64_t mark, bool verified) {
+  link::EndpointConfig config{.identity = {1}, .starts = {3, {903, 102}, series, 5000}};
+  config.marks.push_back(mark);
+  return CardSigner(crypto::public_key(config.identity), config, 0).describe(status(verified));
+}
+
+Entry ended(Entry entry, Duration ago) {
+  entry.gone_since = kNow - ago;
+  return entry;
+}
+
+TEST(Roster, ACopyOfARunningPeersFilesOrDiskDoesNotSpeakForIt) {
+  link::EndpointConfig config{.identity = {1}, .starts = {2, {102}, 100, 4000}};
+  config.marks.push_back(7);
+  const Entry original =
+      ended(CardSigner(crypto::public_key(config.identity), config, 0).describe(status(false)), 1min);
+  for (const Entry& copy : {copy_of_run(300, 7, true), copy_of_run(100, 8, true)}) {
+    for (const bool copy_first : {false, true}) {
+      Watcher watcher;
+      watcher.hear(kNow, 0, copy_first ? ended(copy, 5min) : original);
+      watcher.hear(kNow, 0, copy_first ? original : ended(copy, 5min));
+      EXPECT_FALSE(watcher.only().verified);
+      EXPECT_FALSE(believed(original, 0h, copy, 5min).holdings[0].verified);
+    }
+  }
+}
+
+TEST(Roster, ACloneThatOnlyItsKeeperSpeaksForIsJudgedUntilItIsSilent) {
+  for (const bool keeper_first : {false, true}) {
+    const Entry faded = ended(run_at(100, 2, 4000, false), 6s), heard = copy_of_run(300, 8, true);
+    Watcher watcher;
+    watcher.hear(kNow, 0, keeper_first ? faded : heard);
+    watcher.hear(kNow, 1, keeper_first ? heard : faded);
+    for (Time now = kNow + 1s; now < kNow + 2 * kSilentAfter; now += 1s) {
+      watcher.roster.roll_call(now, watcher.table);
+      const bool all_ready = watcher.only(now).verified && watcher.roster.twins(now, watcher.table).empty();
+      EXPECT_EQ(all_ready, now >= kNow - 6s + kSilentAfter);
+    }
+  }
+}
+
+TEST(Roster, OfClonesThatFallSilentTogetherNoneHasTheLastWord) {
+  for (const int good : {0, 1}) {
+    Watcher watcher;
+    watcher.hear(kNow - 9s, good, run_at(300, 3, 5000, true));
+    watcher.hear(kNow - 9s, 1 - good, run_at(100, 2, 4000, false));
+    watcher.roster.roll_call(kNow - 8s, watcher.table);
+    watcher.roster.roll_call(kNow, watcher.table);
+    watcher.hear(kNow, 1 - good, {.gone_since = kNow - 6s});
+    watcher.roster.roll_call(kNow + 1s, watcher.table);
+    watcher.hear(kNow + 1s, good, {.gone_since = kNow + 1s});
+    for (const Duration since : {4s, 19s, 3600s}) {
+      EXPECT_FALSE(watcher.only(kNow + since).verified);
+      Watcher next;
+      next.roster.restore(kNow, watcher.roster.save(kNow + since), 0s);
+      EXPECT_FALSE(next.only().verified);
+    }
+  }
+}
+
+TEST(Roster, ASavedRunOutranksOneOfAnEarlierReleaseOnceAKeeperSpeaksForIt) {
+  const Entry old = ended(run_at(0, 2, 0, false), 2h), upgraded = ended(run_at(0, 3, 5000, true), 1h);
+  for (const bool old_first : {false, true}) {
+    Watcher watcher;
+    watcher.roster.restore(kNow, save_entries(kNow, std::vector{upgraded}), 0s);
+    watcher.hear(kNow, 0, old_first ? old : upgraded);
+    EXPECT_EQ(watcher.only().verified, !old_first);
+    watcher.hear(kNow, 0, old_first ? upgraded : old);
+    EXPECT_TRUE(watcher.only().verified);
+  }
+}
+
+TEST(Roster, TwoRunsInAKeepersFileAreWeighedLikeAnyOthers) {
+  for (const bool finished : {false, true}) {
+    const Entry earlier = ended(run_at(100, 2, 5000, !finished), 2h);
+    const Entry later = ended(run_at(100, 40, 6000, finished), 1h);
+    for (const std::vector<Entry>& kept : {std::vector{earlier, later}, std::vector{later, earlier}}) {
+      Watcher watcher;
+      watcher.roster.restore(kNow, save_entries(kNow, kept), 0s);
+      EXPECT_EQ(watcher.only().verified, finished);
     }
   }
 }

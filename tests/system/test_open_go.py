@@ -13,6 +13,7 @@ from test_counted_once import (
 from test_field import on_a_worse_machine
 from test_fleet import ask_json, by_name, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
+from test_twins import start_a_backup_of_a_running_laptop
 
 # ruff: noqa: F811
 
@@ -100,3 +101,16 @@ def test_a_seed_in_the_way_is_not_shown_as_a_disk_error(fleet, cache, tmp_path):
     laptop.wait_for_log("is stuck: it cannot be")
     state = by_name(ask_json(fleet, source, "--expect", "2", code=1))["laptop"]["state"]
     expect(state != "disk_error", "the disk is blamed")
+
+
+@known_bug("a laptop whose backup has run on another machine may not count while it is off")
+def test_a_laptop_counts_though_its_backup_ran_elsewhere_before_an_update(fleet, cache, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    colleague = join(fleet, source, "colleague")
+    laptop = start_a_backup_of_a_running_laptop(fleet, source, colleague)
+    colleague.stop()  # with the spare's card, which it hands on when it is back
+    source.publish(write_tree(tmp_path / "v2", seed=2))
+    laptop.wait_for("complete", version=2)
+    laptop.stop()
+    colleague.start("--name", "colleague", peers=[source]).wait_for("complete", version=2)
+    expect(laptop_counts(source, "--expect", "9", code=1), "the backup's status puts its copy in doubt")

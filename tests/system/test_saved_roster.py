@@ -7,6 +7,7 @@ import time
 
 import pytest
 from harness import events_in, kestrel, write_random
+from mounted import mounted
 
 HOUR_S = 3600
 SLOW = ["--down", "200kbit"]  # the bundle takes over two minutes
@@ -139,3 +140,18 @@ def test_a_laptop_that_was_restored_from_a_backup_of_the_version_before_does_not
 
     assert not laptop_counts(office, "--expect", "2", code=1)
     assert not laptop_counts(office, "--expect", "2", code=1)  # from the roster that the first answer left
+
+
+def test_a_laptop_that_was_once_started_on_a_full_disk_counts_when_it_is_off(fleet, office):
+    laptop = fleet.machine()
+    with mounted("tmpfs", laptop.state):
+        start_unfinished(laptop, office)
+        laptop.stop()
+        subprocess.run(["dd", "if=/dev/zero", f"of={laptop.state}/fill", "bs=1M"], check=False, capture_output=True)
+        laptop.start("--name", "laptop", *SLOW, peers=[office]).wait_for_log("connected to the fleet")
+        assert not laptop_counts(office, "--expect", "2", code=1)
+        laptop.stop()
+        (laptop.state / "fill").unlink()
+        assert laptop.start("--name", "laptop", "--exit-when-complete", peers=[office]).wait_for_exit() == 0
+
+    assert laptop_counts(office, "--expect", "2", code=0)

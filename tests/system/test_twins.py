@@ -1,10 +1,12 @@
 """Two running peers that have one identity, since a state folder was copied."""
 
 import shutil
+import subprocess
 
 import pytest
-from harness import kestrel, write_random
+from harness import kestrel, wait_until, write_random
 from test_fleet import ask_json, by_name, join, own_cache  # noqa: F401
+from test_fresh_go import modified
 
 
 def cloned(fleet, tmp_path):
@@ -44,3 +46,26 @@ def test_twins_that_are_both_ready_count_once(fleet, tmp_path):
     standby.start("--name", "standby", peers=[laptop]).wait_for("complete")
     view = ask_json(fleet, office, "--expect", "2", "--wait")
     assert (view["known"], view["verified"], view["versions"][0]["verified"]) == (2, 2, 2)
+
+
+def start_a_backup_of_a_running_laptop(fleet, *contacts):
+    """The backup has run on a spare machine, which is off again."""
+    laptop, spare = fleet.machine().start("--name", "laptop", peers=contacts), fleet.machine()
+    laptop.wait_for("complete")
+    subprocess.run(["cp", "-a", laptop.state, laptop.out, spare.folder], check=True)
+    spare.start("--name", "laptop", peers=contacts).wait_for("complete")
+    ask_json(fleet, contacts[0], "--expect", len(contacts) + 1, "--wait")
+    spare.stop()
+    return laptop
+
+
+def test_a_backup_of_a_running_laptop_does_not_speak_for_it(fleet, tmp_path):
+    office = fleet.source(write_random(tmp_path / "v1", 1000))
+    colleague = join(fleet, office, "colleague")
+    laptop = start_a_backup_of_a_running_laptop(fleet, office, colleague)
+    colleague.stop()  # with the spare's card, which it hands on when it is back
+    with modified(laptop):
+        wait_until(lambda: by_name(ask_json(fleet, office, "--expect", "9", code=1))["laptop"]["state"] == "modified")
+        laptop.stop()
+    colleague.start("--name", "colleague", peers=[office]).wait_for("complete")
+    ask_json(fleet, office, "--expect", "3", "--wait", "--timeout", "30s", code=1)
