@@ -30,7 +30,7 @@ class Databases {
   Status search(const std::string& top);
   // Looks again, but only where names have changed since.
   Status refresh();
-  [[nodiscard]] bool has_closed_folders() const { return !closed_.empty() || !empty_.empty(); }
+  [[nodiscard]] bool may_hide_some() const { return !closed_.empty() || !empty_.empty(); }
   // Counts this one too, if it is an empty file or would lie in a folder that could not be listed.
   void suppose(const Database& database);
   // Those with a write-ahead log come first.

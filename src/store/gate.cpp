@@ -111,7 +111,7 @@ Status Gate::recheck() {
 Status Gate::approach() {
   KESTREL_TRY(recheck());
   KESTREL_TRY(leaving_.search(top_));
-  KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.has_closed_folders() ? "" : arriving_));
+  KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.may_hide_some() ? "" : arriving_));
   to_be_logged_.clear();
   for (const Database& next : coming_.list()) {
     leaving_.suppose({predecessor_of(next), next.write_ahead});
