@@ -78,7 +78,7 @@ bool has_most_files(disk::FileSystem& disk, const std::string& top, const bundle
   const Tally tally = compare_files(disk, top, index);
   const std::size_t signed_files =
       std::ranges::count_if(index.tree.entries(), [](const bundle::Entry& entry) { return entry.size > 0; });
-  return tally.same > 1 && 4 * tally.same >= 3 * (tally.cut_short ? tally.tried : signed_files);
+  return tally.same > 1 && 4 * tally.same >= 3 * signed_files;
 }
 
 }  // namespace

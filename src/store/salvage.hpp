@@ -25,6 +25,8 @@ class Salvage {
   [[nodiscard]] std::optional<bundle::Reuse::Whole> read_whole(std::uint32_t segment) const;
   // The segment is held, or has been left to the swarm.
   void settle(std::uint32_t segment);
+  // A failed sync has lost its copy.
+  void copy_again(std::uint32_t segment) { local_.set(segment); }
 
   void put_list(const BlobRef& page, const SharedBytes& bytes);
   // Takes an answer that lacks only `known`, and sends it once the segment's list of chunks is here.

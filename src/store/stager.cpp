@@ -154,6 +154,9 @@ void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string&
 Status Stager::sync_data() {
   Status synced = files_.sync();
   if (!synced) lose(unsynced_, synced.error().message);
+  for (const std::uint32_t segment : std::exchange(unsynced_copies_, {})) {
+    if (!synced && salvage_) salvage_->copy_again(segment);
+  }
   for (const std::uint32_t segment : unsynced_) {
     if (synced && files_.dates_work() && !scrubber_.proof().proven().test(segment)) scrubber_.proof().suspect(segment);
   }
@@ -280,6 +283,7 @@ Result<Time> Stager::copy_local(Time now) {
     Status written = write(segment, *whole->plain, &origin);
     if (!written && written.error().kind == Error::Kind::no_space) footprint_.stop_counting_on_sharing();
     KESTREL_TRY(std::move(written));
+    unsynced_copies_.push_back(segment);
   }
   salvage_->settle(segment);
   if (held_.test(segment)) {

@@ -94,8 +94,9 @@ class Stager {
   Bitmap held_;
   std::uint64_t held_bytes_ = 0;
   std::map<std::uint32_t, std::vector<std::uint32_t>> blamed_;
-  std::vector<std::uint32_t> unsynced_;   // held segments
-  std::vector<std::uint32_t> discarded_;  // segments whose packets were discarded since the last commit
+  std::vector<std::uint32_t> unsynced_;         // held segments
+  std::vector<std::uint32_t> unsynced_copies_;  // those of them that came from local files
+  std::vector<std::uint32_t> discarded_;        // segments whose packets were discarded since the last commit
   std::uint64_t discarded_bytes_ = 0;
   std::uint64_t unsynced_bytes_ = 0;
 

@@ -98,7 +98,7 @@ TEST(ReplacedTrees, WithoutLeasesKeepTheirOwnFilesUntilTheMachineHasBeenRestarte
 }
 
 TEST(ReplacedTrees, WithoutLeasesNeverLeaveAProgramsFileToAStagedTreeAlone) {
-  const Release second = with_big(2), third = with_big(3);
+  const Release second = with_big(2), third = with_big(3), fourth = with_big(4);
   Peer peer;
   peer.disk.options().leases = false;
   install(peer, folder_v1());
@@ -113,7 +113,7 @@ TEST(ReplacedTrees, WithoutLeasesNeverLeaveAProgramsFileToAStagedTreeAlone) {
   must(writer->write(0, as_bytes("early")));
   ASSERT_TRUE(peer.complete(second));
   peer.run(15s);
-  install(peer, with_big(4));
+  install(peer, fourth);
   peer.run(2min);
   must(writer->write(0, as_bytes("my own")));
   EXPECT_THAT(files_with(peer, "my own"), ElementsAre("/out/_aside/maps-1/ledger.csv"));
