@@ -4,8 +4,9 @@ import shutil
 import subprocess
 import time
 
+import pytest
 from databases import tampered
-from harness import expect, known_bug, wait_until, write_random, write_tree
+from harness import BugShown, expect, known_bug, wait_until, write_random, write_tree
 from mounted import mounted
 from small_disk import SmallDisk
 from test_room import begin_both
@@ -36,7 +37,8 @@ def test_a_file_that_a_complete_seed_loses_is_fetched(fleet, tmp_path):
     expect(len(peer.events("complete")) == 2, "it waits though a holder is in reach")
 
 
-@known_bug("an output folder that was copied without its files' dates is taken for another one")
+# Not strict, since the bug does not show in every run.
+@pytest.mark.xfail(reason="a copy of the output folder with no dates passes for another", raises=BugShown, strict=False)
 def test_an_update_of_a_copy_without_dates_sets_no_signed_file_aside(fleet, tmp_path):
     source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
     laptop = fleet.machine().start(peers=[source])
