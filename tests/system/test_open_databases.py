@@ -392,9 +392,11 @@ def version_of(database):
 
 
 CLERK = """import itertools, os, random, sqlite3, sys, time
-path, name, stop, pause = sys.argv[1:]
+path, name, stop, rest, pause = sys.argv[1:]
 for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count()):
     time.sleep(random.expovariate(1 / float(pause)))
+    if os.path.exists(rest):
+        continue
     try:
         database = sqlite3.connect(f"file:{path}?mode=rw", uri=True, isolation_level=None, timeout=100)
     except sqlite3.Error:
@@ -406,6 +408,20 @@ for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count
     except sqlite3.Error:
         pass
     database.close()"""
+
+
+def wait_until_complete_beside_clerks(site, rest):
+    """If a clerk writes to the new file before the peer can call it complete, it is not, and its repair needs a rest."""
+
+    def said(**fields):
+        return any({"version": site.version, **fields}.items() <= event.items() for event in site.peer.events())
+
+    wait_until(lambda: said(event="complete") or said(phase="modified"), f"version {site.version}")
+    if not said(event="complete"):
+        assert version_of(site.database) == site.version
+        rest.touch()
+    site.peer.wait_for("complete", version=site.version)
+    rest.unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("setting", ["wal", "rollback", "lone", "overlay", "bindfs", "no leases"])
@@ -421,7 +437,8 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
         command = [sys.executable, "-c", CLERK, site.database]
         with (tmp_path / "committed").open("a") as committed:
             pause = "5" if leaseless else "0.06"
-            clerks = [subprocess.Popen([*command, name, tmp_path / "stop", pause], stdout=committed) for name in "abc"]
+            orders = [tmp_path / "stop", tmp_path / "rest", pause]
+            clerks = [subprocess.Popen([*command, name, *orders], stdout=committed) for name in "abc"]
         try:
             for _ in range(SWITCHES // 3 if leaseless else SWITCHES):
                 if leaseless:
@@ -435,7 +452,7 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
                     # A version that was installed before the kill has been changed since, and is not complete.
                     wait_until(lambda: version_of(site.database) == site.version)
                 else:
-                    peer.wait_for("complete", version=site.version)
+                    wait_until_complete_beside_clerks(site, tmp_path / "rest")
             wait_until((tmp_path / "committed").read_text)
         finally:
             (tmp_path / "stop").touch()
