@@ -9,4 +9,6 @@ Any other unlabelled folder with data is named, and the exit code is 1, unless a
 
 **Cost.** A sealed export that failed halfway cannot be told from one in the clear, so it is named too. `import` already gives 1 for that stick.
 
-**Test.** `test_an_export_that_was_cut_short_in_the_clear_is_erased_or_named` in `tests/system/test_stick_names.py`. All three cases fail without the fix.
+**Later.** The erasing and the trust in lock files were [both wrong](bug-new-export-erased-a-copy-under-way.md), and are gone.
+
+**Test.** `test_an_export_that_was_cut_short_in_the_clear_is_named` in `tests/system/test_stick_names.py`.

@@ -12,7 +12,26 @@ using bundle::shown;
 
 namespace {
 
-constexpr const char* kLockSuffix = ".lock";
+constexpr std::string_view kMarkPrefix = "sealed-";
+constexpr std::size_t kMarkedBytes = 16;
+
+std::string mark_for(ByteView data) {
+  return fmt::format("{}{}", kMarkPrefix, to_hex(data.first(std::min(data.size(), kMarkedBytes))));
+}
+
+std::vector<disk::Entry> entries_of(disk::FileSystem& disk, const std::string& folder) {
+  return disk.list(folder).value_or(std::vector<disk::Entry>{});
+}
+
+// Release 0.1.0 writes from the first byte on, so a mark no longer fits data that it has written over.
+bool is_marked(disk::FileSystem& disk, const std::string& folder) {
+  Bytes first(kMarkedBytes);
+  const auto file = disk.open(disk::join(folder, part_name(0)), disk::Access::read);
+  const auto count = file ? disk::read_patiently(**file, 0, first) : tl::unexpected(file.error());
+  if (!count) return false;
+  const std::string mark = mark_for(ByteView(first).first(*count));
+  return std::ranges::any_of(entries_of(disk, folder), [&](const auto& it) { return it.name.starts_with(mark); });
+}
 
 bool lacks_label(disk::FileSystem& disk, const std::string& folder) {
   const auto label = disk.stat(disk::join(folder, kLabelFile));
@@ -48,7 +67,7 @@ Berth::Berth(disk::FileSystem& disk, std::string folder, Label label)
     : disk_(disk),
       folder_(std::move(folder)),
       spare_(folder_ + ".new"),
-      lock_path_(folder_ + kLockSuffix),
+      lock_path_(folder_ + ".lock"),
       label_(std::move(label)) {}
 
 Berth::~Berth() {
@@ -94,25 +113,27 @@ Status Berth::clear_unless_labelled() {
   return lacks_label(disk_, folder_) ? disk::remove_tree(disk_, folder_) : Status{};
 }
 
-Status Berth::erase_cut_short(disk::FileSystem& disk, const std::string& folder, const bundle::SignedHead& later) {
-  if (!lacks_label(disk, folder)) return {};
-  Berth berth(disk, folder, Label{later});
-  if (Status locked = berth.lock(); !locked) return locked.error().kind == Error::Kind::busy ? Status{} : locked;
-  if (!lacks_label(disk, folder)) return {};
-  std::vector<std::string> names{std::string(kIndexFile), fmt::format("{}.new", kIndexFile)};
-  for (std::uint32_t part = 0; disk.stat(disk::join(folder, part_name(part))); ++part) names.push_back(part_name(part));
-  for (; !names.empty(); names.pop_back()) KESTREL_TRY(disk::remove_tree(disk, disk::join(folder, names.back())));
-  KESTREL_TRY(disk.sync_folder(folder));
-  std::ignore = disk.remove(folder);  // it stays if somebody has put other files there
-  return {};
+// The label is looked for last, since an export that ends meanwhile writes it before it removes its mark.
+bool Berth::may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder) {
+  return disk.stat(disk::join(folder, part_name(0))) && !is_marked(disk, folder) && lacks_label(disk, folder);
 }
 
-bool Berth::may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder) {
-  return !disk.stat(folder + kLockSuffix) && lacks_label(disk, folder) && disk.stat(disk::join(folder, part_name(0)));
+Status Berth::mark_as_sealed(ByteView first_bytes) {
+  if (!lacks_label(disk_, folder_) || may_be_readable_scrap(disk_, folder_)) return {};  // its tail may stay readable
+  KESTREL_TRY(disk_.open(disk::join(workplace(), mark_for(first_bytes)), disk::Access::create));
+  return disk_.sync_folder(workplace());
+}
+
+void Berth::remove_marks() {
+  for (const disk::Entry& entry : entries_of(disk_, workplace())) {
+    if (!entry.name.starts_with(kMarkPrefix) || entry.name.size() != kMarkPrefix.size() + 2 * kMarkedBytes) continue;
+    if (disk_.remove(disk::join(workplace(), entry.name))) std::ignore = disk_.sync_folder(workplace());
+  }
 }
 
 // FAT cannot exchange two names, so the new export first gets another name that import takes.
 Status Berth::finish() {
+  remove_marks();
   if (!beside_) return {};
   const std::string sealed = fmt::format("{}.sealed{}", folder_, kParcelSuffix);
   const auto move = [&](const std::string& from, const std::string& to) -> Status {

@@ -11,9 +11,7 @@ class Berth {
   // Fails with `busy` while another export has it, and with `exists` if it holds what this one may not replace.
   static Result<std::unique_ptr<Berth>> take(disk::FileSystem& disk, const ExportRequest& request,
                                              const bundle::SignedHead& head);
-  // If `folder` has no label, erases the bytes that an export wrote there. `later` is the version that replaces it.
-  static Status erase_cut_short(disk::FileSystem& disk, const std::string& folder, const bundle::SignedHead& later);
-  // Whether an export was cut short there by a release that may not have sealed it. Later ones hold a lock file.
+  // Whether `folder` has data, but neither a label nor a mark that shows that data to be sealed.
   static bool may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder);
   Berth(disk::FileSystem& disk, std::string folder, Label label);
   // Removes a replacement that was not finished.
@@ -23,6 +21,8 @@ class Berth {
   [[nodiscard]] const std::string& folder() const { return folder_; }
   // Where to write: the folder itself, or one beside it that import does not look at.
   [[nodiscard]] const std::string& workplace() const { return beside_ ? spare_ : folder_; }
+  // Before any data is written, so that it does not pass for readable if this export is cut short.
+  Status mark_as_sealed(ByteView first_bytes);
   // Once the workplace has its label.
   Status finish();
   // Removes what a try that was given up has left, which import would name as cut short.
@@ -31,6 +31,7 @@ class Berth {
  private:
   Status lock();
   Status choose_way(const FleetKeys& fleet);
+  void remove_marks();
 
   disk::FileSystem& disk_;
   std::string folder_, spare_, lock_path_;

@@ -67,7 +67,8 @@ class PartWriter {
 using ReadSegment = std::function<Result<SharedBytes>(std::uint32_t)>;  // thread-safe
 
 Status copy_stream(const ExportRequest& request, const ReadSegment& read_segment, const bundle::Index& index,
-                   const crypto::Secret& key, PartWriter& writer) {
+                   Berth& berth, PartWriter& writer) {
+  const crypto::Secret key = berth.label().key.value();
   for (std::uint32_t first = 0; first < index.segments.size(); first += kSegmentsPerBatch) {
     std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
@@ -76,6 +77,7 @@ Status copy_stream(const ExportRequest& request, const ReadSegment& read_segment
       return {};
     };
     KESTREL_TRY(bundle::for_each(request.parallel, batch.size(), read));
+    if (first == 0) KESTREL_TRY(berth.mark_as_sealed(batch.front()));
     for (const Bytes& sealed : batch) KESTREL_TRY(writer.append(sealed));
     if (request.writing) request.writing(index.segments[first + batch.size() - 1].end(), index.tree.total_bytes());
   }
@@ -111,7 +113,7 @@ Result<std::unique_ptr<Berth>> write_contents(disk::FileSystem& disk, const Expo
                    head->name, needed, shown(request.to), free, needed - free);
   }
   KESTREL_TRY(disk::make_folders(disk, folder));
-  KESTREL_TRY(copy_stream(request, read_segment, index, *label.key, writer));
+  KESTREL_TRY(copy_stream(request, read_segment, index, *berth, writer));
   KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
   return berth;
 }
@@ -180,26 +182,18 @@ Status seal_again(disk::FileSystem& disk, const ExportRequest& request, const st
                                    : failure(Error::Kind::exists, "{} is its sealed copy", shown(berth->folder()));
 }
 
-// Without a label nothing can be imported from it, and nothing tells whether its bytes are sealed.
-Status clear_if_cut_short(disk::FileSystem& disk, const std::string& folder, const Outcome& outcome) {
-  const auto later = std::ranges::find_if(
-      outcome.carried, [&](const Carried& it) { return names_earlier_parcel(disk::name_of(folder), *it.head); });
-  if (later != outcome.carried.end()) return Berth::erase_cut_short(disk, folder, later->head);
-  if (!Berth::may_be_readable_scrap(disk, folder)) return {};
-  return failure(Error::Kind::damaged, "it was cut short, and release 0.1.0 sealed nothing");
-}
-
 // An earlier release wrote them, and they may be the only copies of their versions.
 void seal_exports_in_the_clear(disk::FileSystem& disk, const ExportRequest& request, Outcome& outcome) {
   for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
     if (!entry.name.ends_with(kParcelSuffix)) continue;
     const std::string folder = disk::join(request.to, entry.name);
     const Result<Label> label = read_label(disk, folder, request.fleet);
-    if (!label && entry.kind == disk::Kind::folder) {
-      if (const Status cleared = clear_if_cut_short(disk, folder, outcome); !cleared) {
-        outcome.failed.push_back({cleared.error().kind, fmt::format("anyone may be able to read {}, so erase it: {}",
-                                                                    shown(folder), cleared.error().message)});
-      }
+    // Nothing tells one that was cut short from one that another program is still copying here, so it stays.
+    if (!label && entry.kind == disk::Kind::folder && Berth::may_be_readable_scrap(disk, folder)) {
+      outcome.failed.push_back(
+          {Error::Kind::damaged, fmt::format("anyone may be able to read {}, since it is not whole and release 0.1.0 "
+                                             "sealed nothing: erase it, unless it is still being copied there",
+                                             shown(folder))});
     }
     if (!label || label->key) continue;
     if (const Status sealed = seal_again(disk, request, folder, *label); !sealed) {

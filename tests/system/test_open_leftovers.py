@@ -1,9 +1,8 @@
-"""What is left under withdrawn names, in closed folders and on sticks. Most of these are open bugs."""
+"""What is left under withdrawn names and in closed folders. Most of these are open bugs."""
 
-import subprocess
 from contextlib import suppress
 
-from harness import KESTREL, expect, known_bug, wait_until, write_random
+from harness import expect, known_bug, wait_until, write_random
 from test_access import site  # noqa: F401
 from test_versions import withdraw
 
@@ -59,17 +58,3 @@ def test_a_folder_that_was_opened_again_stays_open_when_the_state_is_lost(site):
     site.lose_state().peer.wait_for("complete")
     site.publish()
     expect(site.can_read("patients/list"), "it has been closed again")
-
-
-@known_bug("an export that failed halfway leaves sealed bytes that make exports of other bundles exit with 1")
-def test_a_failed_export_of_this_release_does_not_fail_the_next(fleet, tmp_path):
-    office, stick = fleet.machine(), tmp_path / "stick"
-    office.publish(write_random(tmp_path / "maps/a", 100_000_000).parent, "maps")
-    office.publish(write_random(tmp_path / "notes/a", 1000).parent, "notes")
-    with (tmp_path / "maps/a").open("r+b") as file:
-        file.seek(99_000_000)  # past the first batch
-        file.write(b"edited")
-    export = [KESTREL, "export", stick, *office.places[:6], "--name"]
-    assert subprocess.run([*export, "maps"], capture_output=True, check=False).returncode == 1
-    done = subprocess.run([*export, "notes"], capture_output=True, text=True, check=False)
-    expect(done.returncode == 0, done.stderr)

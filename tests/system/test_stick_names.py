@@ -1,5 +1,7 @@
 """Exports are found, and kept apart, whatever else on the stick has a like name."""
 
+import shutil
+
 import pytest
 from harness import events_in, kestrel, snapshot, write_random
 
@@ -49,13 +51,50 @@ def test_an_export_that_was_cut_short_fails_an_import_unless_a_later_one_replace
     assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v2")
 
 
-@pytest.mark.parametrize(("cut_short", "code"), [("maps-v1", 0), ("maps-v3", 1), ("map-v1", 1)])
-def test_an_export_that_was_cut_short_in_the_clear_is_erased_or_named(fleet, tmp_path, cut_short, code):
+@pytest.mark.parametrize("stale_lock", [False, True])
+@pytest.mark.parametrize("cut_short", ["maps-v1", "maps-v3", "map-v1"])
+def test_an_export_that_was_cut_short_in_the_clear_is_named(fleet, tmp_path, cut_short, stale_lock):
     office, stick = fleet.machine(), tmp_path / "stick"
     office.publish(write_random(tmp_path / "v2/a", 1000).parent, "maps", "--number", 2)
     plain = write_random(stick / f"{cut_short}.kestrel/data0000", 100)
     own = write_random(plain.with_name("notes"), 100)
-    said = kestrel("export", stick, *office.places[:6], code=code).stderr
-    assert plain.exists() == (f"{cut_short}.kestrel" in said) == (code == 1)
+    if stale_lock:
+        (stick / f"{cut_short}.kestrel.lock").touch()
+    assert f"{cut_short}.kestrel" in kestrel("export", stick, *office.places[:6], code=1).stderr
+    assert plain.exists()
     assert own.exists()
     kestrel("import", stick / "maps-v2.kestrel", *fleet.machine().places)
+
+
+def test_an_older_export_that_is_still_being_copied_there_is_kept(fleet, tmp_path):
+    office, camp, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "v1/a", 1000).parent)
+    kestrel("export", tmp_path / "archive", *office.places[:6])
+    office.publish(write_random(tmp_path / "v2/a", 1000, seed=2).parent)
+    original, copy = tmp_path / "archive/maps-v1.kestrel", stick / "maps-v1.kestrel"
+    shutil.copytree(original, copy, ignore=shutil.ignore_patterns("head"))
+    assert "still being copied" in kestrel("export", stick, *office.places[:6], code=1).stderr
+    shutil.copy(original / "head", copy)
+    kestrel("import", copy, *camp.places)
+    assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v1")
+    kestrel("export", stick, *office.places[:6])
+
+
+@pytest.mark.parametrize("in_the_clear", ["never", "before", "after"])
+def test_an_export_that_failed_halfway_fails_the_next_only_if_it_may_be_readable(fleet, tmp_path, in_the_clear):
+    office, stick = fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "maps/a", 100_000_000).parent, "maps")
+    office.publish(write_random(tmp_path / "notes/a", 1000).parent, "notes")
+    with (tmp_path / "maps/a").open("r+b") as file:
+        file.seek(99_000_000)  # past the first batch
+        file.write(b"edited")
+    export, data = ["export", stick, *office.places[:6], "--name"], stick / "maps-v1.kestrel/data0000"
+    if in_the_clear == "before":
+        write_random(data, 99_000_000)
+    for _ in range(2):
+        kestrel(*export, "maps", code=1)
+    assert data.exists()
+    if in_the_clear == "after":
+        write_random(data, 1000)
+    kestrel(*export, "notes", code=0 if in_the_clear == "never" else 1)
+    assert sorted(path.name for path in stick.glob("notes*/*")) == ["data0000", "head", "index"]
