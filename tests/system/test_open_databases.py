@@ -411,7 +411,7 @@ for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count
 
 
 def wait_until_complete_beside_clerks(site, rest):
-    """If a clerk writes to the new file before the peer can call it complete, it is not, and its repair needs a rest."""
+    """A file that a clerk changes before the peer calls it complete is not, and its repair waits for a rest."""
 
     def said(**fields):
         return any({"version": site.version, **fields}.items() <= event.items() for event in site.peer.events())
