@@ -13,3 +13,7 @@ shell ended, and both watchers had exited with 0. A small program that logs its 
 
 **Wrong guesses.** I suspected a crash in the web server on aborted requests, and a hang after the jump in time. 240 runs under the sanitizers, with
 random pauses and aborted requests, showed neither. What settled it was recording each peer's exit code on a failure.
+
+**It happened again** in `test_a_relay_confirms_nothing_while_its_way_to_the_publisher_is_silent`, whose laptop gave 1. The publisher's log showed it running
+5 s into a pause of 6 s, and its relay lost it then. Ending the shell during the pause gave the same logs in 2 of 2 runs. I first suspected the length of
+the pause, but 250 runs with pauses of 4 to 9 s passed, and so did 300 runs on two crowded cores. The test is unchanged.

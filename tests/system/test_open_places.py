@@ -4,9 +4,8 @@ import shutil
 import subprocess
 import time
 
-import pytest
 from databases import tampered
-from harness import BugShown, expect, known_bug, wait_until, write_random, write_tree
+from harness import expect, known_bug, wait_until, write_random, write_tree
 from mounted import mounted
 from small_disk import SmallDisk
 from test_room import begin_both
@@ -37,16 +36,17 @@ def test_a_file_that_a_complete_seed_loses_is_fetched(fleet, tmp_path):
     expect(len(peer.events("complete")) == 2, "it waits though a holder is in reach")
 
 
-# Not strict, since the bug does not show in every run.
-@pytest.mark.xfail(reason="a copy of the output folder with no dates passes for another", raises=BugShown, strict=False)
+@known_bug("an output folder that was copied without its files' dates is taken for another one")
 def test_an_update_of_a_copy_without_dates_sets_no_signed_file_aside(fleet, tmp_path):
     source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
     laptop = fleet.machine().start(peers=[source])
     laptop.wait_for("complete")
     laptop.stop()
-    laptop.out = shutil.copytree(laptop.out, laptop.folder / "copy", copy_function=shutil.copy)
     source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
-    source.wait_for("complete", version=2)
+    # It must know of the update before it starts in the copy, or it might first install version 1 there afresh.
+    laptop.start("--down", "16kbit", peers=[source]).wait_for("progress", lambda it: it["saved_bytes"] > 0, version=2)
+    laptop.stop()
+    laptop.out = shutil.copytree(laptop.out, laptop.folder / "copy", copy_function=shutil.copy)
     laptop.start(peers=[source]).wait_for("complete", version=2)
     source.publish(write_random(tmp_path / "v3/records", 300_000, 3).parent)
     laptop.wait_for("complete", version=3)
