@@ -6,6 +6,9 @@
 #include "bundle/names.hpp"
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
+#include "store/in_use.hpp"
+#include "store/paths.hpp"
+#include "store/proof.hpp"
 #include "store/stoppers.hpp"
 #include "store/super_journals.hpp"
 #include "store/survey.hpp"
@@ -22,6 +25,10 @@ constexpr std::size_t kOpenFilesPerGuarded = 4;
 // An open is seldom held up. If they keep coming after the move, a program reaches the old tree by its working folder
 // or a mount. It is in no danger from the move, and it would never stop.
 constexpr int kStragglersMax = 2;
+
+bool is_open_and_empty(disk::FileSystem& disk, const std::string& path) {
+  return is_empty_file(disk, path) && (has_writer(disk, path) || is_empty_with_reader(disk, path));
+}
 
 }  // namespace
 
@@ -72,6 +79,13 @@ Status Gate::hold_in_doubt(const Database& database) {
                  bundle::shown(database.path));
 }
 
+Status Gate::hold_for_early_program() const {
+  return failure(Error::Kind::busy,
+                 "a program has the empty file {} open by the path of a database that is to come, and would delete "
+                 "that database's log. The peer carries on by itself once that program has closed it",
+                 bundle::shown(early_));
+}
+
 Status Gate::judge(const Guard& guard) {
   if (const auto open = guard.with(disk::Writers::some); !open.empty()) return hold(open.front());
   // An idle connection takes no lock. With a rollback journal, SQLite refuses its writes once the file has moved,
@@ -83,15 +97,19 @@ Status Gate::judge(const Guard& guard) {
 }
 
 // A reader needs a write-ahead log, and also the journal of a transaction that was cut short. It finds both by path.
+// The reader of an empty file deletes the write-ahead log that it finds there.
 void Gate::note_logs(std::span<const Database> databases) {
   logged_.clear();
   for (const Database& database : databases) {
-    if (database.write_ahead || disk::has_log_header(disk_, database.path + "-journal").value_or(false))
+    if (database.write_ahead || disk::has_log_header(disk_, database.path + "-journal").value_or(false) ||
+        (to_be_filled_.contains(database.path) && is_empty_file(disk_, database.path)))
       logged_.insert(database.path);
   }
 }
 
 Status Gate::recheck() {
+  if (!early_.empty() && is_open_and_empty(disk_, early_)) return hold_for_early_program();
+  early_.clear();
   const std::optional<Database> last = std::exchange(holder_, {});
   if (!last) return {};
   std::unique_ptr<disk::File> file = std::move(holders_file_);
@@ -108,15 +126,42 @@ Status Gate::recheck() {
   return guard.reader_to_come(logged_, kGrace) != nullptr ? hold_for_reader(*last) : Status{};
 }
 
-Status Gate::approach() {
-  KESTREL_TRY(recheck());
-  KESTREL_TRY(leaving_.search(top_));
-  KESTREL_TRY(coming_.search(leaving_.list().empty() && !leaving_.may_hide_some() ? "" : arriving_));
+void Gate::suppose_predecessors() {
   to_be_logged_.clear();
+  to_be_filled_.clear();
   for (const Database& next : coming_.list()) {
     leaving_.suppose({predecessor_of(next), next.write_ahead});
     if (next.write_ahead) to_be_logged_.insert(predecessor_of(next));
+    if (!is_empty_file(disk_, next.path)) to_be_filled_.insert(predecessor_of(next));
   }
+}
+
+// An empty file may have left with an earlier version, when nothing showed that it is a database. Its program still
+// goes by the old path. The pruner leaves such a file in its tree.
+Status Gate::check_replaced_trees() {
+  const std::string workshop = paths::workshop(disk::parent_of(top_));
+  const auto trees = disk_.list(workshop);
+  if (!trees) return means_absent(trees.error()) ? Status{} : tl::unexpected(trees.error());
+  for (const disk::Entry& tree : *trees) {
+    if (!tree.name.starts_with(disk::name_of(top_) + paths::kLabelMark) || paths::is_staged_name(tree.name) ||
+        principal_of(tree.name) != tree.name)
+      continue;
+    for (const std::string& path : to_be_filled_) {
+      const std::string twin = disk::join(workshop, tree.name) + path.substr(top_.size());
+      if (!is_open_and_empty(disk_, twin)) continue;
+      early_ = twin;
+      return hold_for_early_program();
+    }
+  }
+  return {};
+}
+
+Status Gate::approach() {
+  KESTREL_TRY(recheck());
+  KESTREL_TRY(leaving_.search(top_));
+  KESTREL_TRY(coming_.search(arriving_));
+  suppose_predecessors();
+  if (!to_be_filled_.empty()) KESTREL_TRY(check_replaced_trees());
   const std::vector<Database> all = leaving_.list();
   note_logs(all);
   // Where the move leaves no file, a program would make one, and no barrier can stop that. So they must be idle.
@@ -249,8 +294,10 @@ Status Gate::pass(const Move& move) {
 // mean that file again before the program is let through.
 Status Gate::move_guarded(const Move& move) {
   KESTREL_TRY(leaving_.refresh());
+  suppose_predecessors();
   std::vector<Database> old_ones = leaving_.list();
   std::vector<Database> new_ones = coming_.list();
+  if (old_ones.empty() && !leaving_.may_hide_some()) new_ones.clear();  // the move will not be undone for a program
   std::set<std::string> shared;  // a file that both trees have is the right one either way
   for (const Database& database : old_ones) {
     const std::string next = successor_of(database);

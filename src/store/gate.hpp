@@ -41,11 +41,14 @@ class Gate {
   [[nodiscard]] std::string predecessor_of(const Database& next) const;
   [[nodiscard]] std::span<const Database> batch_of(std::span<const Database> all, std::size_t first = 0) const;
   [[nodiscard]] bool meets_write_ahead_log(const Database& database) const;
+  void suppose_predecessors();
+  Status check_replaced_trees();
   void note_logs(std::span<const Database> databases);
   Status judge(const Guard& guard);
   Status hold(const Database& database);
   Status hold_for_reader(const Database& database);
   Status hold_in_doubt(const Database& database);
+  [[nodiscard]] Status hold_for_early_program() const;
   Status stop_unbarred(std::span<const Database> old_ones, const Guard& behind);
   std::vector<Database> stop_readers(std::span<const Database> old_ones);
   std::vector<Database> left_behind(std::span<const Database> old_ones, Guard& behind) const;
@@ -60,11 +63,13 @@ class Gate {
   std::size_t guarded_max_;             // open files for each tree. Any more databases are only watched on the approach
   std::set<std::string> logged_;        // the paths beneath `top` of the databases whose readers need a log
   std::set<std::string> to_be_logged_;  // and of those whose successors have a write-ahead log
+  std::set<std::string> to_be_filled_;  // and the paths at which a database arrives that is not empty
   std::vector<Database> unbarred_;      // that have had stoppers for the latest move, since no program waits at them
   bool left_stoppers_ = false;
   int stragglers_ = 0;              // opens of an old database that showed only some time after a move
   std::optional<Database> holder_;  // the last one that held the tree, which spares a search while it still does
   std::unique_ptr<disk::File> holders_file_;
+  std::string early_;  // the same for an empty file in a replaced tree
 };
 
 }  // namespace kestrel::store

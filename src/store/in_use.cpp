@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "disk/files.hpp"
+#include "store/guard.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -30,11 +31,22 @@ std::string_view principal_of(std::string_view path) {
   return path;
 }
 
+bool is_empty_file(disk::FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  return found && found->kind == disk::Kind::file && found->size == 0;
+}
+
 bool has_writer(disk::FileSystem& disk, const std::string& path) {
   return any_file(disk, path, [&](const std::string& at, const disk::Stat& /*stat*/) {
     const auto file = disk.open(at, disk::Access::read);
     return file ? (*file)->writers() == disk::Writers::some : file.error().kind == Error::Kind::busy;
   });
+}
+
+bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path) {
+  if (!is_empty_file(disk, path) || hides_writers(disk, path)) return false;
+  auto guard = Guard::raise(disk, std::array{Database{path}});
+  return guard && guard->reader_to_come({path}, {}) != nullptr;
 }
 
 bool in_use(disk::FileSystem& disk, const std::string& path) {

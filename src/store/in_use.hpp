@@ -17,10 +17,15 @@ using FileTest = std::function<bool(const std::string& path, const disk::Stat&)>
 // Whether the file at `path`, or any beneath it, passes.
 bool any_file(disk::FileSystem& disk, const std::string& path, const FileTest& test);
 
+bool is_empty_file(disk::FileSystem& disk, const std::string& path);
+
 // Whether a program is known to have this file open for writing, or any file beneath this folder.
 bool has_writer(disk::FileSystem& disk, const std::string& path);
 // The same, for the files that go with it too.
 bool in_use(disk::FileSystem& disk, const std::string& path);
+// Whether this is an empty file that a program has open only for reading, as far as a lease shows. SQLite deletes
+// any log that it finds by the path of such a file.
+bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path);
 
 // Whether nothing proves that this file has no writer, as on a share, or for another user's file.
 bool hides_writers(disk::FileSystem& disk, const std::string& path);

@@ -108,7 +108,8 @@ bool Pruner::needs_stoppers(const std::string& relative) {
   return stat && looks_encrypted(disk_, path, stat->size) && has_newer_name(relative, *stat);
 }
 
-bool Pruner::has_stopped_reader(const std::string& path) {
+bool Pruner::has_reader_to_come(const std::string& path) {
+  if (is_empty_with_reader(disk_, path)) return true;
   const std::string old(principal_of(path));
   return paths::within(old, tree_.top) && stops_reader(disk_, newer_.front().top + old.substr(tree_.top.size()), old);
 }
@@ -204,7 +205,7 @@ bool Pruner::is_in_newest(const bundle::Slice& slice) {
 Status Pruner::set_aside(const std::string& path) {
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  if (store::in_use(disk_, path) || has_stopped_reader(path)) {
+  if (store::in_use(disk_, path) || has_reader_to_come(path)) {
     wait_for(path);
     return {};
   }
@@ -297,7 +298,7 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
   const bool goes =
       !is_file ? disk_.read_link(path) == signed_entry.target
       : shared ? has_newer_name(relative, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
-               : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path) && !has_stopped_reader(path);
+               : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path) && !has_reader_to_come(path);
   if (!goes) wait_for(path);
   const bool left_aside = !trouble_ || !in_use_.empty();
   if (!goes || (is_file && left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};

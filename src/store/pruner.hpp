@@ -59,8 +59,8 @@ class Pruner : private Survey::Visitor {
 
   bool has_newer_name(const std::string& relative, const disk::Stat& stat);
   bool needs_stoppers(const std::string& relative);
-  // Such a file must stay where lift_stoppers can see it.
-  bool has_stopped_reader(const std::string& path);
+  // Such a file must stay where the gate and lift_stoppers can see it.
+  bool has_reader_to_come(const std::string& path);
   Status check(std::uint32_t segment);
   // Whether the newest version was signed with these very bytes in the same place, as OUT/NAME can show.
   bool is_in_newest(const bundle::Slice& slice);

@@ -63,7 +63,9 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
   const bool keeps_any = std::ranges::any_of(left_, [](const auto& tree) { return tree.second.whole; });
   if (keeps_any && (context_.room.shortages() != shortages_seen_ || running_low(context_))) give_up();
   const auto due = [&](const auto& tree) {
-    const auto free = [&](const std::string& path) { return !in_use(context_.disk, path); };
+    const auto free = [&](const std::string& path) {
+      return !in_use(context_.disk, path) && !is_empty_with_reader(context_.disk, path);
+    };
     return now >= tree.second.retry_at || std::ranges::any_of(tree.second.in_use, free);
   };
   if (std::erase_if(left_, due) > 0) listed_ = false;

@@ -137,8 +137,12 @@ Status remove_stoppers(disk::FileSystem& disk, const std::string& database) {
 }
 
 bool stops_reader(disk::FileSystem& disk, const std::string& database, const std::string& old) {
+  const auto seeks_log = [&] {
+    return disk::journal_of(disk, old) == disk::Journal::write_ahead ||
+           (is_empty_file(disk, old) && !is_empty_file(disk, database));
+  };
   const bool stopped =
-      (is_stopper(disk, database + "-wal") && disk::journal_of(disk, old) == disk::Journal::write_ahead) ||
+      (is_stopper(disk, database + "-wal") && seeks_log()) ||
       (is_stopper(disk, database + "-journal") && disk::has_log_header(disk, old + "-journal").value_or(false));
   if (!stopped) return false;
   auto guard = Guard::raise(disk, std::array{Database{old, true}});
