@@ -1,5 +1,7 @@
 #include "disk/database_log.hpp"
 
+#include <bit>
+
 namespace kestrel::disk {
 namespace {
 
@@ -55,6 +57,14 @@ Result<bool> has_log_header(FileSystem& disk, const std::string& log) {
   const auto file = KESTREL_TRY(disk.open(log, Access::read));
   KESTREL_TRY(file->read(0, first));
   return first == kWal || first == kJournal;
+}
+
+Result<bool> has_index_header(FileSystem& disk, const std::string& index) {
+  constexpr std::uint32_t kVersion = 3007000;  // in the machine's own byte order
+  std::array<std::uint8_t, sizeof kVersion> first{};
+  const auto file = KESTREL_TRY(disk.open(index, Access::read));
+  KESTREL_TRY(file->read(0, first));
+  return std::bit_cast<std::uint32_t>(first) == kVersion;
 }
 
 }  // namespace kestrel::disk

@@ -25,4 +25,7 @@ Result<bool> may_hold_changes(FileSystem& disk, const std::string& log);
 // and from the cleared journal that SQLite may leave behind.
 Result<bool> has_log_header(FileSystem& disk, const std::string& log);
 
+// Whether a file begins as the index of a write-ahead log does, which SQLite can always build anew.
+Result<bool> has_index_header(FileSystem& disk, const std::string& index);
+
 }  // namespace kestrel::disk

@@ -38,9 +38,10 @@ std::string name_for(const std::string& path) {
 
 Status place_link(disk::FileSystem& disk, const std::string& path) {
   if (is_stopper(disk, path)) return {};
-  // A reader leaves an empty log and its index.
+  // A reader leaves an empty log and its index. Anything else of such a name may be somebody's work.
   const disk::Stat found = disk.stat(path).value_or(disk::Stat{});
-  if (found.kind == disk::Kind::file && !is_stamped(found) && (found.size == 0 || path.ends_with("-shm")))
+  if (found.kind == disk::Kind::file && !is_stamped(found) &&
+      (found.size == 0 || (path.ends_with("-shm") && disk::has_index_header(disk, path).value_or(false))))
     KESTREL_TRY(disk.remove(path));
   return disk.make_link(path, kTarget);
 }

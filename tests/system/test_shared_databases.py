@@ -75,3 +75,16 @@ def test_a_log_that_was_signed_is_not_shared_between_versions(fleet):
         update_another_file(site)
     site.peer.stop()
     assert [site.database.with_name(f"notes-{end}").stat().st_nlink for end in ("wal", "shm")] == [1, 1]
+
+
+def test_a_users_own_file_that_is_named_like_an_index_is_not_deleted_for_a_stopper(fleet):
+    site = Site(fleet)
+    write_random(site.top / "secret", 8192)
+    update_another_file(site)
+    own = site.database.with_name("secret-shm")
+    own.write_text("my notes")
+    update_another_file(site)
+    kept = site.peer.out / "_aside/maps-1/secret-shm"
+    wait_until(lambda: kept.exists() or kept.is_symlink())
+    assert not kept.is_symlink(), "a stopper has taken its place"
+    assert kept.read_text() == "my notes"
