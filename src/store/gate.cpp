@@ -183,6 +183,16 @@ Status Gate::approach() {
   return {};
 }
 
+// An earlier try may have left them for a database that has gone since. stop_unbarred sees to the others.
+Status Gate::clear_stale_stoppers(std::span<const Database> old_ones) {
+  std::set<std::string> successors;
+  for (const Database& database : old_ones) successors.insert(successor_of(database));
+  for (const Database& next : coming_.list()) {
+    if (!successors.contains(next.path)) KESTREL_TRY(remove_stoppers(disk_, next.path));
+  }
+  return {};
+}
+
 // Nothing makes a program wait at these, so it may come just before the move. Its stoppers must be there by then.
 Status Gate::stop_unbarred(std::span<const Database> old_ones, const Guard& behind) {
   const std::set<std::string> held = behind.held();
@@ -298,6 +308,7 @@ Status Gate::move_guarded(const Move& move) {
   std::vector<Database> old_ones = leaving_.list();
   std::vector<Database> new_ones = coming_.list();
   if (old_ones.empty() && !leaving_.may_hide_some()) new_ones.clear();  // the move will not be undone for a program
+  KESTREL_TRY(clear_stale_stoppers(old_ones));
   std::set<std::string> shared;  // a file that both trees have is the right one either way
   for (const Database& database : old_ones) {
     const std::string next = successor_of(database);

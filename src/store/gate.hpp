@@ -49,6 +49,7 @@ class Gate {
   Status hold_for_reader(const Database& database);
   Status hold_in_doubt(const Database& database);
   [[nodiscard]] Status hold_for_early_program() const;
+  Status clear_stale_stoppers(std::span<const Database> old_ones);
   Status stop_unbarred(std::span<const Database> old_ones, const Guard& behind);
   std::vector<Database> stop_readers(std::span<const Database> old_ones);
   std::vector<Database> left_behind(std::span<const Database> old_ones, Guard& behind) const;

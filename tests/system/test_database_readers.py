@@ -186,3 +186,22 @@ def test_a_reader_that_queries_just_after_the_exchange_does_not_do_without_the_o
     site.update()
     assert site.settled_rows() == {"committed".ljust(999)}
     assert sorted(path.name for path in site.database.parent.iterdir()) == ["notes", "readme"]
+
+
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+@pytest.mark.parametrize("moved", ["maps", "maps/notes"])
+def test_a_complete_copy_has_no_stopper_though_the_old_database_is_moved_away_after_a_kill(fleet, journal, moved):
+    site = Site(fleet, journal=journal)
+    with unfinished_work(site.database) as die:
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "renameat2", "delay_enter=100s", site.database.parent) as entered:
+            die()
+            entered("EXCHANGE")
+            site.peer.process.kill()
+    site.peer.wait_for_exit()
+    assert any(path.is_symlink() for path in site.peer.out.glob(".kestrel/maps@*/notes-*"))
+    for path in site.peer.out.glob(f"{moved}*"):
+        path.rename(fleet.folder / path.name)
+    site.start().wait_for("complete", version=2)
+    assert not any(path.is_symlink() for path in site.database.parent.iterdir())
