@@ -66,10 +66,14 @@ Status copy_log(disk::FileSystem& disk, const std::string& path, const std::stri
 }
 
 Status held_by_log(const Error& error, const std::string& log) {
+  // Reading leaves an idle journal. This change of mode undoes what a journal holds, and then removes it.
+  const char* remedy = log.ends_with("-journal")
+                           ? "run `PRAGMA journal_mode=PERSIST; PRAGMA journal_mode=DELETE` on the database"
+                           : "read from the database and close it";
   return failure(error.kind,
                  "{}. The log {} must leave with its database. Let the peer's user read and move that log, or "
-                 "have its owner read from the database and close it",
-                 error.message, bundle::shown(log));
+                 "have its owner {}",
+                 error.message, bundle::shown(log), remedy);
 }
 
 bool has_links(disk::FileSystem& disk, const std::string& staged) {

@@ -1,6 +1,7 @@
 """Open bugs of empty files where a database is to come, and of journals that the peer may not read."""
 
 import os
+import re
 import sqlite3
 import subprocess
 import sys
@@ -14,6 +15,13 @@ from test_open_databases import Site
 AS_A_USER = ["setpriv", "--bounding-set=-dac_override,-dac_read_search,-fowner"]
 # The capability only takes it through the closed folders of the test.
 AS_ITS_OWNER = ["setpriv", "--reuid=12345", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+ADVICE = "have its owner"
+COMMIT = "insert into note values('kept');"
+WORK = {
+    "persist": f"pragma journal_mode=persist; {COMMIT}",
+    "died early": f"{COMMIT} begin; delete from note",
+    "died late": f"{COMMIT} pragma cache_size=1; begin; delete from note; insert into note values(zeroblob(999999))",
+}
 
 
 @known_bug("an empty file that a program has open passes for a lock file if no version has a database of that name")
@@ -31,12 +39,10 @@ def test_a_program_with_an_empty_file_of_its_own_deletes_no_log_of_one_that_is_m
     expect("new" in rows_under(site.peer.out), "a committed row is lost")
 
 
-@known_bug("a journal that undoes nothing holds an update for good if the peer may not read it")
-@pytest.mark.parametrize("mode", ["persist", "died"])
-def test_an_update_goes_on_once_the_owner_of_a_journal_has_read_the_database(fleet, mode):
+def site_with_a_closed_journal(fleet, work):
+    """Gives it once the update has come, or the peer has said why it waits."""
     site = Site(fleet, lone=True, journal="delete", under=AS_A_USER)
     site.peer.stop()
-    work = {"persist": "pragma journal_mode=persist", "died": "begin"}[mode] + "; insert into note values(1)"
     write = f"import os, sqlite3, sys; c = sqlite3.connect(sys.argv[1]); c.executescript({work!r}); os._exit(0)"
     subprocess.run([sys.executable, "-c", write, site.database], check=True)
     journal = site.database.with_name("maps-journal")
@@ -44,8 +50,21 @@ def test_an_update_goes_on_once_the_owner_of_a_journal_has_read_the_database(fle
     journal.chmod(0o660)
     site.update()
     site.start()
-    advice = "have its owner read from the database"
-    wait_until(lambda: advice in site.peer.log() or 2 in [event["version"] for event in site.peer.events("complete")])
-    if advice in site.peer.log():
-        subprocess.run([*AS_ITS_OWNER, "sqlite3", site.database, "select * from note"], check=True)
-        expect(not journal.exists(), "the journal stays, and so the update waits")
+    wait_until(lambda: ADVICE in site.peer.log() or 2 in [event["version"] for event in site.peer.events("complete")])
+    return site
+
+
+@known_bug("a journal that undoes nothing holds an update if the peer may not read it")
+def test_an_idle_journal_that_the_peer_may_not_read_holds_no_update(fleet):
+    site = site_with_a_closed_journal(fleet, WORK["persist"])
+    expect(ADVICE not in site.peer.log(), "the update waits")
+
+
+@pytest.mark.parametrize("work", WORK)
+def test_an_update_goes_on_once_the_owner_of_a_journal_has_done_what_the_log_says(fleet, work):
+    site = site_with_a_closed_journal(fleet, WORK[work])
+    [statements] = set(re.findall(f"{ADVICE} run `(.*)` on the database", site.peer.log()))
+    subprocess.run([*AS_ITS_OWNER, "sqlite3", site.database, statements], check=True)
+    site.peer.wait_for("complete", version=2)
+    wait_until(lambda: list(site.peer.out.glob("_aside/*/maps")))
+    assert site.settled_rows() == {"kept"}
