@@ -16,3 +16,11 @@ so no file of its is removed: the first waits up to 8 s for the journal's name t
 
 **Still open.** If the second program has begun a journal before the peer's sync has returned, and keeps it for over 8 s, the first still applies it to the old file. Taking that journal away would harm the second program's file.
 `test_open_switch.py` shows it. A link in the file's place would keep it from being made, but every restart would have to know that link. That was not tried.
+
+**Tried, and not kept.** A folder took the journal's name before the file left, while the old file was still barred. The second program could then begin no journal, which
+ends the case of that test. But it was placed in every withdrawal of a lone file, and six of thirty tests of withdrawals failed. After a kill before the move, the database
+was in its place and could not be written until the peer ran (four tests). The heir could mend that, but not after a power cut. And a program that made the file anew
+could not write it during the withdrawal (the other two). Nor does it help where the name is taken: an idle journal stays there, and the link for a hot one is removed by
+the second program.
+
+**Considered.** A read lock on the old file's reserved byte would keep the first program from taking any journal for hot, but it ends with the peer.
