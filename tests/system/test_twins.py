@@ -1,6 +1,8 @@
 """Two running peers that have one identity, since a state folder was copied."""
 
+import os
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -52,7 +54,10 @@ def start_a_backup_of_a_running_laptop(fleet, *contacts):
     """The backup has run on a spare machine, which is off again."""
     laptop, spare = fleet.machine().start("--name", "laptop", peers=contacts), fleet.machine()
     laptop.wait_for("complete")
+    laptop.process.send_signal(signal.SIGSTOP)  # or a record may be renamed under the copy
+    os.waitid(os.P_PID, laptop.process.pid, os.WSTOPPED)
     subprocess.run(["cp", "-a", laptop.state, laptop.out, spare.folder], check=True)
+    laptop.process.send_signal(signal.SIGCONT)
     spare.start("--name", "laptop", peers=contacts).wait_for("complete")
     ask_json(fleet, contacts[0], "--expect", len(contacts) + 1, "--wait")
     spare.stop()
