@@ -90,7 +90,9 @@ void CompletionHook::on_complete(const node::CompleteEvent& event) {
 void CompletionHook::on_tick(Time now, const std::vector<node::BundleStatus>& bundles) {
   const std::scoped_lock lock(mutex_);
   for (const node::BundleStatus& newest : bundles) {
-    if (newest.sound && !jobs_.contains(newest.head->name)) add_job(*newest.sound, "");
+    const auto last = jobs_.find(newest.head->name);
+    if (newest.sound && (last == jobs_.end() || newest.sound->supersedes(last->second->head)))
+      add_job(*newest.sound, "");
     const auto named = jobs_.find(newest.head->name);
     if (named == jobs_.end()) continue;
     const std::shared_ptr<Job>& job = named->second;

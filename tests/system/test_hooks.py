@@ -352,3 +352,19 @@ def test_a_disk_that_failed_an_earlier_peer_is_remembered_though_it_only_shows_a
         laptop.launch([*disk.enter, *command])
         assert laptop.wait_for_exit() == 1
     assert f'"{medium}/a" has failed a write, and takes no more' in laptop.log()
+
+
+def test_a_version_that_is_found_whole_only_after_the_next_has_begun_gets_its_command(fleet, tmp_path):
+    office = fleet.source(write_random(tmp_path / "v1", 1000))
+    laptop = fleet.machine().start("--on-complete", "true", "--down", "2mbit", peers=[office])
+    laptop.wait_for("hook", version=1)
+    second, third = write_random(tmp_path / "v2", 1000, 2), write_random(tmp_path / "v3", 50_000_000, 3)
+    installed = laptop.out / "maps"
+    with tampered(laptop, "renameat2", "delay_exit=3s", installed):
+        office.publish(second, "maps", "--allow-shrink")
+        wait_until(lambda: installed.read_bytes() == second.read_bytes(), "the switch")
+        installed.touch()  # so it must be read again
+        office.publish(third)
+        laptop.wait_for("progress", version=3)
+        office.stop()
+    laptop.wait_for("hook", version=2)
