@@ -176,7 +176,7 @@ Status check_files_are_gone(disk::FileSystem& disk, const VerifyRequest& request
   for (const store::Ledger& ledger : versions->ledgers) known.push_back(&ledger);
   if (store::find_withdrawn_copy(disk, request.state, path, *withdrawal, known))
     return failure(Error::Kind::exists, kStillHere);
-  return store::check_is_users_own(disk, request.state, path, *withdrawal, known);
+  return store::check_is_users_own(disk, request.state, path, *withdrawal, known, store::Look::thorough);
 }
 
 // Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come

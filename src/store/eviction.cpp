@@ -92,8 +92,10 @@ Result<std::optional<Ledger>> Eviction::find_at(Time now, const std::string& pat
     std::vector<const Ledger*> known;
     for (const auto& version : history_.versions()) known.push_back(&version->ledger());
     if (auto found = find_withdrawn_copy(context_.disk, context_.config.state, path, target, known)) return found;
+    // A go must not stand while much that is new is read. A brief look that cannot tell fails, which ends the go.
+    const Look look = target.complete && cleared.digest != Proof::digest(*top) ? Look::brief : Look::thorough;
     if (target.head->withdrawn && path == paths::installed(context_.config.out, target.head))
-      KESTREL_TRY(check_is_users_own(context_.disk, context_.config.state, path, target, known));
+      KESTREL_TRY(check_is_users_own(context_.disk, context_.config.state, path, target, known, look));
   }
   cleared = {Proof::digest(*top), now + kClearedFor};
   return std::nullopt;

@@ -41,7 +41,7 @@ struct Tally {
 };
 
 // It enters only the folders that the version has too, so an unrelated tree costs one listing.
-Tally compare_files(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+Tally compare_files(disk::FileSystem& disk, const std::string& top, const bundle::Index& index, Look look) {
   Tally tally;
   std::uint64_t bytes_tried = 0;
   const auto is_there = [&](const auto& result) {
@@ -63,7 +63,8 @@ Tally compare_files(disk::FileSystem& disk, const std::string& top, const bundle
         if (twin) left.push_back(*twin);
       }
     } else if (found->kind == disk::Kind::file && wanted.size > 0 && found->size == wanted.size) {
-      tally.cut_short = tally.tried == kFilesTriedMax || bytes_tried >= kBytesTriedMax;
+      const bool is_long = tally.tried >= kFilesTriedMax || bytes_tried >= kBytesTriedMax;
+      tally.cut_short = is_long && (look == Look::brief || tally.same > 0 || tally.unreadable);
       if (tally.cut_short) break;
       const Result<bool> same = looks_signed(disk, top, index, entry, bytes_tried);
       ++tally.tried;
@@ -75,7 +76,7 @@ Tally compare_files(disk::FileSystem& disk, const std::string& top, const bundle
 
 // One edit spoils a whole segment. A few files in common prove nothing, since the user's own tree may have them too.
 bool has_most_files(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
-  const Tally tally = compare_files(disk, top, index);
+  const Tally tally = compare_files(disk, top, index, Look::brief);
   const std::size_t signed_files =
       std::ranges::count_if(index.tree.entries(), [](const bundle::Entry& entry) { return entry.size > 0; });
   return tally.same > 1 && 4 * tally.same >= 3 * signed_files;
@@ -99,9 +100,11 @@ bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& le
   return !later_exists && has_most_files(disk, top, index);  // a later version may share most of them
 }
 
-bool may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
-  const Tally tally = compare_files(disk, top, index);
-  return tally.same > 0 || tally.cut_short || tally.unreadable;
+std::optional<bool> may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                     Look look) {
+  const Tally tally = compare_files(disk, top, index, look);
+  if (tally.same > 0 || tally.unreadable) return true;
+  return tally.cut_short ? std::nullopt : std::optional(false);
 }
 
 }  // namespace kestrel::store

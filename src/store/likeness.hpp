@@ -13,7 +13,11 @@ bool bears_stamps(disk::FileSystem& disk, const std::string& top, const Ledger& 
 bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& ledger, const bundle::Index& index,
                 bool later_exists);
 
-// False only if it has seen that no file of that version is in its place there. Empty files do not count.
-bool may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index);
+enum class Look : std::uint8_t { brief, thorough };
+
+// False only if it has seen that no file of that version is in its place there. Empty files do not count. A brief look
+// may end with no answer.
+std::optional<bool> may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
+                                     Look look);
 
 }  // namespace kestrel::store

@@ -49,7 +49,7 @@ bool of_same_bundle(const Ledger& one, const Ledger& other) {
 }
 
 Status check_against_all_before(disk::FileSystem& disk, const std::string& state, const std::string& top,
-                                const Ledger& withdrawal, std::span<const Ledger* const> known) {
+                                const Ledger& withdrawal, std::span<const Ledger* const> known, Look look) {
   const auto may_be = [&](const std::string& what) {
     return failure(Error::Kind::bad_input, "{} may {}: delete it, or give it another name if it is your own",
                    bundle::shown(top), what);
@@ -60,8 +60,12 @@ Status check_against_all_before(disk::FileSystem& disk, const std::string& state
     if (!of_same_bundle(ledger, withdrawal) || ledger.head->number >= withdrawal.head->number) return {};
     const auto index = read_index(disk, folder, ledger.head);
     if (!index) return {};
-    if (may_have_file_of(disk, top, *index))
-      return may_be(fmt::format("hold files of version {}, which has been withdrawn", ledger.head->number));
+    const std::optional<bool> shares = may_have_file_of(disk, top, *index, look);
+    if (!shares) {
+      return failure(Error::Kind::busy, "{} is being compared with version {}, which has been withdrawn",
+                     bundle::shown(top), ledger.head->number);
+    }
+    if (*shares) return may_be(fmt::format("hold files of version {}, which has been withdrawn", ledger.head->number));
     numbers.insert(ledger.head->number);
     std::erase(unknown, bundle::Ancestry::mark_of(ledger.head.id()));
     return {};
@@ -134,10 +138,10 @@ std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::str
 }
 
 Status check_is_users_own(disk::FileSystem& disk, const std::string& state, const std::string& top,
-                          const Ledger& withdrawal, std::span<const Ledger* const> known) {
+                          const Ledger& withdrawal, std::span<const Ledger* const> known, Look look) {
   const bool holds_state = paths::within(disk.resolve(state).value_or(state), top);  // so nothing was installed there
   if (holds_state || !may_hold_bytes(disk, top)) return {};
-  return check_against_all_before(disk, state, top, withdrawal, known);
+  return check_against_all_before(disk, state, top, withdrawal, known, look);
 }
 
 }  // namespace kestrel::store

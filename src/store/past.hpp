@@ -3,6 +3,7 @@
 #pragma once
 
 #include "store/ledger.hpp"
+#include "store/likeness.hpp"
 
 namespace kestrel::store {
 
@@ -19,6 +20,6 @@ std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::str
 // For a tree under a withdrawn bundle's name in which that has found no copy. Fails if it may yet be one, of a version
 // that this machine does not remember, or may hold some files of one that it does.
 Status check_is_users_own(disk::FileSystem& disk, const std::string& state, const std::string& top,
-                          const Ledger& withdrawal, std::span<const Ledger* const> known);
+                          const Ledger& withdrawal, std::span<const Ledger* const> known, Look look);
 
 }  // namespace kestrel::store

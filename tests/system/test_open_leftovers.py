@@ -1,7 +1,9 @@
 """What is left under withdrawn names and in closed folders. Most of these are open bugs."""
 
+import shutil
 from contextlib import suppress
 
+import pytest
 from harness import expect, known_bug, wait_until, write_random
 from test_access import site  # noqa: F401
 from test_versions import withdraw
@@ -25,11 +27,33 @@ def write_tiles(top, count, seed):
     return top
 
 
-@known_bug("the user's own files prevent a go if over 1,000 have the names and sizes of withdrawn ones")
-def test_own_files_with_only_the_names_and_sizes_of_withdrawn_ones_allow_a_go(fleet, tmp_path):
-    count = 1001  # it passes with 1,000
+@pytest.mark.parametrize("shared", [None, "tile0000", "tile1250", "tile2499"])
+def test_many_own_files_with_withdrawn_names_and_sizes_allow_a_go_unless_one_is_withdrawn(fleet, tmp_path, shared):
+    count = 2500  # more than a brief look compares
     laptop = after_withdrawal(fleet, write_tiles(tmp_path / "v1", count, 0))
-    write_tiles(tmp_path / "own", count, 10_000).rename(laptop.out / "maps")
+    own = write_tiles(tmp_path / "own", count, 10_000)
+    if shared:
+        shutil.copy(tmp_path / "v1" / shared, own)
+    own = own.rename(laptop.out / "maps")
+    if shared:
+        laptop.wait_for_log("may hold files")
+        wait_until(lambda: not laptop.status()[0]["complete"], "the go to end")
+        assert len(laptop.events("withdrawn")) == 1
+    else:
+        laptop.wait_for_log("is being compared")
+        wait_until(lambda: len(laptop.events("withdrawn")) == 2, "the comparison to end")
+        wait_until(lambda: laptop.status()[0]["complete"], "the go")
+        laptop.verify()
+    assert len(list(own.iterdir())) == count
+
+
+@known_bug("one in 65,536 own files with a withdrawn file's name and size passes for it, and prevents a go")
+def test_an_own_file_with_the_short_check_of_a_withdrawn_one_allows_a_go(fleet, tmp_path):
+    for top, text in ((tmp_path / "v1", "00000000"), (tmp_path / "own", "00029634")):  # their checks are equal
+        write_random(top / "other", 100, text)
+        (top / "number").write_text(text)
+    laptop = after_withdrawal(fleet, tmp_path / "v1")
+    (tmp_path / "own").rename(laptop.out / "maps")
     with suppress(AssertionError):
         laptop.wait_for_log("may hold files")
     expect("may hold files" not in laptop.log(), "there is no go")
