@@ -16,4 +16,5 @@ All four cases of `test_a_peer_that_cannot_open_its_files_offers_nothing_until_i
 
 **A bug of that fix,** found by a model testing it: one closed folder stopped the offer of the whole bundle, so two peers that each had another folder closed
 could not serve a third. The offer now ends only if a sample of 64 segments cannot be opened either. `test_a_peer_that_cannot_enter_one_folder_serves_the_others`
-failed before. Such a peer still offers the segments that it cannot read, and can be named for that.
+failed before. Such a peer still offers the segments that it cannot read, and can be named for that. The store can hide only a whole
+bundle from its neighbours, and no fix was tried. `tests/system/test_open_offers.py` shows it, and is expected to fail.
