@@ -2,6 +2,8 @@
 
 #include <strings.h>
 
+#include <regex>
+
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
 #include "release/parcel.hpp"
@@ -23,13 +25,28 @@ std::vector<disk::Entry> entries_of(disk::FileSystem& disk, const std::string& f
   return disk.list(folder).value_or(std::vector<disk::Entry>{});
 }
 
+Result<Bytes> first_bytes_of(disk::FileSystem& disk, const std::string& path) {
+  Bytes first(kMarkedBytes);
+  const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
+  first.resize(KESTREL_TRY(disk::read_patiently(*file, 0, first)));
+  return first;
+}
+
+bool is_written_by_export(const std::string& name) {
+  static const std::regex own(R"(data\d{4,}|(head|index)(\.new)?|sealed-[0-9a-f]{32})");
+  return std::regex_match(name, own);
+}
+
+// Even a damaged label mostly still shows its format.
+bool has_sealed_label(disk::FileSystem& disk, const std::string& folder) {
+  return Label::shows_sealing(first_bytes_of(disk, disk::join(folder, kLabelFile)).value_or(Bytes{}));
+}
+
 // Release 0.1.0 writes from the first byte on, so a mark no longer fits data that it has written over.
 bool is_marked(disk::FileSystem& disk, const std::string& folder) {
-  Bytes first(kMarkedBytes);
-  const auto file = disk.open(disk::join(folder, part_name(0)), disk::Access::read);
-  const auto count = file ? disk::read_patiently(**file, 0, first) : tl::unexpected(file.error());
-  if (!count) return false;
-  const std::string mark = mark_for(ByteView(first).first(*count));
+  const Result<Bytes> first = first_bytes_of(disk, disk::join(folder, part_name(0)));
+  if (!first) return false;
+  const std::string mark = mark_for(*first);
   return std::ranges::any_of(entries_of(disk, folder), [&](const auto& it) { return it.name.starts_with(mark); });
 }
 
@@ -58,7 +75,7 @@ Result<std::unique_ptr<Berth>> Berth::take(disk::FileSystem& disk, const ExportR
   const std::string folder = KESTREL_TRY(choose_folder(disk, request.to, head));
   auto berth = std::make_unique<Berth>(disk, folder, Label{head, crypto::hmac(request.entropy, head.id())});
   KESTREL_TRY(berth->lock());
-  KESTREL_TRY(disk::remove_tree(disk, berth->spare_));  // of an export that was cut short
+  KESTREL_TRY(berth->clear(berth->spare_));  // of an export that was cut short
   KESTREL_TRY(berth->choose_way(request.fleet));
   return berth;
 }
@@ -66,12 +83,12 @@ Result<std::unique_ptr<Berth>> Berth::take(disk::FileSystem& disk, const ExportR
 Berth::Berth(disk::FileSystem& disk, std::string folder, Label label)
     : disk_(disk),
       folder_(std::move(folder)),
-      spare_(folder_ + ".new"),
+      spare_(folder_ + std::string(kSpareSuffix)),
       lock_path_(folder_ + ".lock"),
       label_(std::move(label)) {}
 
 Berth::~Berth() {
-  if (beside_) std::ignore = disk::remove_tree(disk_, spare_);
+  if (beside_) std::ignore = clear(spare_);
   if (!lock_) return;
   std::ignore = disk_.remove(lock_path_);
   lock_.reset();
@@ -109,17 +126,35 @@ Status Berth::choose_way(const FleetKeys& fleet) {
   return {};
 }
 
-Status Berth::clear_unless_labelled() {
-  return lacks_label(disk_, folder_) ? disk::remove_tree(disk_, folder_) : Status{};
+Status Berth::clear_unless_labelled() { return lacks_label(disk_, folder_) ? clear(folder_) : Status{}; }
+
+// The first part goes last, since it is the sign of bytes that may be readable.
+Status Berth::clear(const std::string& folder) {
+  if (const auto found = disk_.stat(folder); found && found->kind == disk::Kind::link) return disk_.remove(folder);
+  Result<std::vector<disk::Entry>> entries = disk_.list(folder);
+  if (!entries) return entries.error().kind == Error::Kind::not_found ? Status{} : tl::unexpected(entries.error());
+  std::ranges::sort(*entries, std::greater{}, &disk::Entry::name);
+  for (const disk::Entry& entry : *entries) {
+    if (entry.kind != disk::Kind::folder && is_written_by_export(entry.name))
+      KESTREL_TRY(disk_.remove(disk::join(folder, entry.name)));
+  }
+  for (const disk::Entry& entry : KESTREL_TRY(disk_.list(folder))) {
+    if (folder == folder_) return {};
+    KESTREL_TRY(disk::make_folders(disk_, folder_));
+    KESTREL_TRY(disk_.rename_to_free(disk::join(folder, entry.name), disk::join(folder_, entry.name)));
+    KESTREL_TRY(disk_.sync_folder(folder_));
+  }
+  return disk_.remove(folder);
 }
 
 // The label is looked for last, since an export that ends meanwhile writes it before it removes its mark.
 bool Berth::may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder) {
-  return disk.stat(disk::join(folder, part_name(0))) && !is_marked(disk, folder) && lacks_label(disk, folder);
+  return disk.stat(disk::join(folder, part_name(0))) && !is_marked(disk, folder) && !has_sealed_label(disk, folder);
 }
 
 Status Berth::mark_as_sealed(ByteView first_bytes) {
-  if (!lacks_label(disk_, folder_) || may_be_readable_scrap(disk_, folder_)) return {};  // its tail may stay readable
+  if (has_sealed_label(disk_, workplace())) return {};
+  if (may_be_readable_scrap(disk_, workplace())) return {};  // its tail may stay readable
   KESTREL_TRY(disk_.open(disk::join(workplace(), mark_for(first_bytes)), disk::Access::create));
   return disk_.sync_folder(workplace());
 }
@@ -140,11 +175,11 @@ Status Berth::finish() {
     KESTREL_TRY(disk_.rename(from, to));
     return disk_.sync_folder(disk::parent_of(to));
   };
-  KESTREL_TRY(disk::remove_tree(disk_, sealed));
+  KESTREL_TRY(clear(sealed));
   KESTREL_TRY(move(spare_, sealed));
   KESTREL_TRY(move(folder_, spare_));
   KESTREL_TRY(move(sealed, folder_));
-  return disk::remove_tree(disk_, spare_);
+  return clear(spare_);
 }
 
 }  // namespace kestrel::release

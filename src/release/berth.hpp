@@ -8,6 +8,8 @@ namespace kestrel::release {
 
 class Berth {
  public:
+  static constexpr std::string_view kSpareSuffix = ".new";  // after the name of the folder that it is to replace
+
   // Fails with `busy` while another export has it, and with `exists` if it holds what this one may not replace.
   static Result<std::unique_ptr<Berth>> take(disk::FileSystem& disk, const ExportRequest& request,
                                              const bundle::SignedHead& head);
@@ -32,6 +34,8 @@ class Berth {
   Status lock();
   Status choose_way(const FleetKeys& fleet);
   void remove_marks();
+  // Removes what exports write there. All else is somebody's own, and goes to the berth's folder or stays in it.
+  Status clear(const std::string& folder);
 
   disk::FileSystem& disk_;
   std::string folder_, spare_, lock_path_;

@@ -185,17 +185,20 @@ Status seal_again(disk::FileSystem& disk, const ExportRequest& request, const st
 // An earlier release wrote them, and they may be the only copies of their versions.
 void seal_exports_in_the_clear(disk::FileSystem& disk, const ExportRequest& request, Outcome& outcome) {
   for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
-    if (!entry.name.ends_with(kParcelSuffix)) continue;
+    const bool is_spare = entry.name.ends_with(fmt::format("{}{}", kParcelSuffix, Berth::kSpareSuffix));
+    if (!is_spare && !entry.name.ends_with(kParcelSuffix)) continue;
     const std::string folder = disk::join(request.to, entry.name);
     const Result<Label> label = read_label(disk, folder, request.fleet);
-    // Nothing tells one that was cut short from one that another program is still copying here, so it stays.
-    if (!label && entry.kind == disk::Kind::folder && Berth::may_be_readable_scrap(disk, folder)) {
+    if (!label || is_spare) {
+      // Nothing tells one that was cut short from one that another program is still copying here, so it stays.
+      if (entry.kind != disk::Kind::folder || !Berth::may_be_readable_scrap(disk, folder)) continue;
       outcome.failed.push_back(
-          {Error::Kind::damaged, fmt::format("anyone may be able to read {}, since it is not whole and release 0.1.0 "
-                                             "sealed nothing: erase it, unless it is still being copied there",
+          {Error::Kind::damaged, fmt::format("anyone may be able to read {}, since release 0.1.0 sealed nothing and it "
+                                             "cannot be sealed now: erase it, unless it is still being copied there",
                                              shown(folder))});
+      continue;
     }
-    if (!label || label->key) continue;
+    if (label->key) continue;
     if (const Status sealed = seal_again(disk, request, folder, *label); !sealed) {
       outcome.failed.push_back({sealed.error().kind, fmt::format("anyone can still read {}, so erase it: {}",
                                                                  shown(folder), sealed.error().message)});

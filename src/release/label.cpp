@@ -79,6 +79,11 @@ Result<Label> Label::parse(ByteView bytes, const FleetKeys& fleet) {
   return Label{KESTREL_TRY(bundle::SignedHead::parse(in.rest(), fleet.publisher))};
 }
 
+bool Label::shows_sealing(ByteView bytes) {
+  Reader in(bytes);
+  return in.array<kMagic.size()>() == kMagic && in.u8() >= kFormat;
+}
+
 Bytes Label::encode(const crypto::Secret& fleet_secret) const {
   const crypto::Hash salt = crypto::hmac(key.value(), as_bytes("salt"));
   Bytes recipient = to_bytes(salt);

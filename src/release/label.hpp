@@ -21,6 +21,8 @@ struct Label {
 
   // Fails with `denied` if it is sound, but another fleet's.
   static Result<Label> parse(ByteView bytes, const FleetKeys& fleet);
+  // By its first bytes alone.
+  static bool shows_sealing(ByteView bytes);
   // Requires a key.
   [[nodiscard]] Bytes encode(const crypto::Secret& fleet_secret) const;
 };
