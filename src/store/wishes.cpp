@@ -228,17 +228,22 @@ bool Wishes::is_installed() {
 }
 
 void Wishes::close_missing() {
+  const auto is_saved_over = [&](const disk::Stat& it) {
+    return it.kind == disk::Kind::file && !is_stamped(it) && record_.heritage &&
+           it.modified_ns > record_.heritage->undated_until_ns;
+  };
   bool closed = false;
   for (const Ledger& ledger : ledgers_of_tree()) {
     if (!ledger.in_out()) continue;
     const auto index = read_index(disk_, context_.config.state, ledger.head);
     for (std::uint32_t entry = 1; index && entry < index->tree.entries().size(); ++entry) {
       const std::string relative = index->tree.path(entry);
-      if (const auto found = disk_.stat(disk::join(top_, relative)); found || !means_absent(found.error())) continue;
+      const auto found = disk_.stat(disk::join(top_, relative));
+      if (found ? !is_saved_over(*found) : !means_absent(found.error())) continue;
       closed = std::exchange(record_.wishes[relative].closed, Permit::kAll) != Permit::kAll || closed;
     }
   }
-  if (closed) tell_of_closing("What is missing from " + bundle::shown(top_));
+  if (closed) tell_of_closing("What is missing or changed in " + bundle::shown(top_));
 }
 
 void Wishes::tell_of_closing(const std::string& what) {

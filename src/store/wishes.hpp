@@ -59,7 +59,7 @@ class Wishes {
   Result<bool> read_copies(AccessRecord& record) const;
   [[nodiscard]] std::vector<Ledger> ledgers_of_tree() const;
   bool is_installed();
-  // Wishes have been lost, and the tree shows only those for what is still in it.
+  // Wishes have been lost, and the tree shows only those for what is still in it, and no program has saved over.
   void close_missing();
   void tell_of_closing(const std::string& what);
   // A private tree with no record does not show whether the owner had closed it to others too. These look for a sign.

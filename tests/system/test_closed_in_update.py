@@ -120,3 +120,30 @@ def test_a_folder_that_a_program_makes_anew_in_a_withdrawal_opens_nothing(fleet,
     source.publish(write_random(tmp_path / "v4/patients/list", 1000, 2).parents[1])
     laptop.wait_for("complete", version=4)
     assert patients.stat().st_mode & 0o777 == 0o755
+
+
+def test_a_file_that_was_closed_on_a_full_disk_and_then_saved_over_is_restored_closed(fleet, tmp_path):
+    for number in range(200):
+        write_random(tmp_path / f"tree/the-notes-on-patient-{number}", 10, number)
+    signed = write_random(tmp_path / "tree/list", 1000).read_bytes()
+    write_random(tmp_path / "tree/public", 1000, 2)
+    source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
+    laptop.state, laptop.out = tmp_path / "disk/state", tmp_path / "disk/out"
+    with SmallDisk(tmp_path / "disk") as disk:
+        file, command = disk.folder / "out/maps/list", [*disk.enter, *laptop.command(peers=[source])]
+        laptop.launch(command)
+        laptop.wait_for("complete")
+        laptop.stop()
+        disk.fill()
+        run("chmod", "go-rwx", file, *file.parent.glob("the-notes-*"))
+        laptop.launch(command)
+        wait_until((disk.folder / "state/unsaved-access@maps").exists)
+        laptop.kill()
+        disk.free()
+        file.unlink()
+        file.write_text("edited")
+        laptop.launch(command)
+        wait_until(lambda: laptop.events("complete") and file.read_bytes() == signed)
+        laptop.stop()
+        assert file.stat().st_mode & 0o077 == 0
+        assert file.with_name("public").stat().st_mode & 0o777 == 0o444
