@@ -10,6 +10,7 @@
 #include "host/lock_holder.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/system.hpp"
+#include "store/state_folder.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -40,6 +41,8 @@ class Import final : public Command {
     request_.opened = [&]() -> Status {
       KESTREL_TRY(enter_state(disk, request_.state, true));
       hold->take_over(HookRecords(disk, request_.state));
+      // Before the store makes the file by whose date the records are judged.
+      if (!store::peer_is_running(disk, request_.state)) HookRecords(disk, request_.state).upgrade();
       current_mark = host::mark_as_current(request_.state);
       return check_writable(disk, request_.out, "--out");
     };
