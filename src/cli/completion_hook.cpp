@@ -12,6 +12,7 @@
 #include "host/share_guard.hpp"
 #include "host/system.hpp"
 #include "store/ledger.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -95,6 +96,10 @@ void CompletionHook::on_tick(Time now, const std::vector<node::BundleStatus>& bu
       add_job(*newest.sound, "");
     const auto named = jobs_.find(newest.head->name);
     if (named == jobs_.end()) continue;
+    if (bundle::withdraws(newest.head, named->second->head)) {
+      jobs_.erase(named);
+      continue;
+    }
     const std::shared_ptr<Job>& job = named->second;
     const bool is_newest = newest.head.id() == job->head.id();
     const bool damaged = is_newest && newest.phase != node::Phase::complete;
@@ -135,6 +140,19 @@ void CompletionHook::await_stray_run() {
     stray_runs_ |= attempts.still_runs();
   }
   if (!stray_runs_) hold_.release();
+}
+
+// The peer tells of a withdrawal only at its next tick, so the records are asked too.
+bool CompletionHook::is_called_off(const Job& job) {
+  if (const std::scoped_lock lock(mutex_); !is_current(job)) return true;
+  const auto own = store::read_ledger(disk_, state_, to_hex(job.head.id()));
+  const auto withdraws_it = [&](const disk::Entry& folder) {
+    const auto it = store::read_ledger(disk_, state_, folder.name);
+    return it && it->publisher == own->publisher && it->head->name == job.head->name &&
+           bundle::withdraws(it->head, job.head);
+  };
+  const auto versions = disk_.list(store::paths::versions(state_));
+  return own && versions && std::ranges::any_of(*versions, withdraws_it);
 }
 
 void CompletionHook::take_turn(Job& job) {
@@ -187,6 +205,7 @@ Result<CompletionHook::Outcome> CompletionHook::attempt(Job& job) {
     sync->begin(sync_log_, attempts.run_name());  // or a power cut could keep the record and lose the work
     return await_sync(job, std::move(*sync));
   }
+  if (!sync && is_called_off(job)) return Outcome::kept_out;
   if (!sync) return tl::unexpected(code.error());  // it never began
   attempts.cut_short = ended_by_a_stop(code.value_or(0)) || stopping_;
   if (const Status saved = records_.save_attempts(head->name, attempts); !saved) warn(head, saved.error().message);
@@ -210,6 +229,7 @@ Result<int> CompletionHook::run_on_whole_copy(Job& job, std::optional<host::Disk
   host::DiskSync watching({disk_.resolve(state_).value_or(state_), path}, resumes);
   // Afresh, since the reading took time.
   if (!hold_.take(job.head)) return failure(Error::Kind::busy, "its files were replaced while they were being read");
+  if (is_called_off(job)) return failure(Error::Kind::busy, "it has been withdrawn or replaced");
   const int code = KESTREL_TRY(run(job, path));
   sync = std::move(watching);
   const Status steady = code == 0 ? examine(job.copy, &SteadyCopy::check_unchanged, path) : Status{};

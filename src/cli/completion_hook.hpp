@@ -61,6 +61,7 @@ class CompletionHook {
   [[nodiscard]] bool is_current(const Job& job) const;
 
   void await_stray_run();
+  bool is_called_off(const Job& job);
   void take_turn(Job& job);
   Result<Outcome> attempt(Job& job);
   // Returns the exit code.

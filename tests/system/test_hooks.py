@@ -2,6 +2,7 @@
 
 import os
 import select
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from databases import tampered
 from harness import PATIENCE_S, kestrel, snapshot, wait_until, write_random
 from small_disk import SmallDisk
+from test_versions import withdraw
 
 
 @pytest.fixture
@@ -368,3 +370,36 @@ def test_a_version_that_is_found_whole_only_after_the_next_has_begun_gets_its_co
         laptop.wait_for("progress", version=3)
         office.stop()
     laptop.wait_for("hook", version=2)
+
+
+def test_no_command_begins_for_a_seed_that_was_withdrawn_while_it_waited(fleet, gate, tmp_path):
+    office, laptop = fleet.source(write_random(tmp_path / "slow", 1000), name="slow"), fleet.machine()
+    seed, runs = shutil.copytree(write_random(tmp_path / "v1/a", 2000, 2).parent, tmp_path / "seed"), tmp_path / "runs"
+    hook = f"echo $KESTREL_NAME >> {runs}; {until(gate)}"
+    laptop.start("--on-complete", hook, "--seed-from", seed, "--down", "500kbit", peers=[office])
+    wait_until(runs.exists, "the first command")
+    office.publish(tmp_path / "v1")
+    laptop.wait_for("complete", name="maps")
+    office.publish(write_random(tmp_path / "last", 1000, 4), "last")
+    laptop.wait_for("complete", name="last")
+    office.stop()
+    withdraw(office)
+    office.publish(write_random(tmp_path / "v3/b", 50_000_000, 3).parent)
+    office.start(peers=[laptop])
+    laptop.wait_for("progress", lambda event: event["saved_bytes"] > 0, version=3)
+    gate.touch()
+    laptop.wait_for("hook", name="last")
+    assert lines(runs) == ["slow", "last"]
+
+
+def test_a_record_of_0_1_0_does_not_count_if_the_date_is_set_back_before_an_import(fleet, office, tmp_path):
+    laptop, options = fleet.machine(), ["--exit-when-complete", "--on-complete", f"echo >> {tmp_path}/runs"]
+    assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+    record = laptop.state / "hooks/maps.done"
+    record.write_text("kestrel hook 1\n" + lines(record)[1] + "\n")
+    os.utime(record, (record.stat().st_mtime + 3600,) * 2)
+    (laptop.state / "stuck").unlink()
+    kestrel("export", tmp_path / "stick", *office.places[:6])
+    kestrel("import", tmp_path / "stick", *laptop.places)
+    assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
+    assert len(lines(tmp_path / "runs")) == 2
