@@ -9,9 +9,12 @@ file open, and the clerks never rested. So the peer said `modified` for as long 
 With every `close` of the peer delayed by 8 ms, the old test failed in the same way at version 2.
 
 **Fix.** The test was wrong, so it is replaced. Every version must still reach `complete`, and every committed row must still be
-found. Only if the peer has installed the version and calls it `modified` first do the clerks rest until `complete`, which
+found. Only if the peer has installed the version and first says that it is changed do the clerks rest until `complete`, which
 adds a repair to what is tested. Limits, seed, number of switches and the clerks' pace are unchanged. With the same delay the new test rested once,
 and passed.
+
+**What failed.** At first the clerks rested only once the peer said `modified`. With a peer that always lost the race, its three restores could be used up
+before that. They now rest at `discarded` too, and the test passes with such a peer.
 
 **Wrong guess.** That the repair had stalled, since no packets were fetched. None are while the copy is modified.
 

@@ -249,22 +249,25 @@ Status Download::finish_staged() {
   KESTREL_TRY(std::move(done));
   if (!ready) return commit();
   if (installer_.left_stoppers()) withdraw_completion();
-  return stager_.whole() && !installer_.left_stoppers() ? announce_complete(files.changed_ns()) : installer_.settle();
+  // The switch may have waited for a disk or a program, while others could already write to the new files.
+  if (installer_.left_stoppers() || !stager_.whole() || !KESTREL_TRY(looks_sound())) return installer_.settle();
+  return announce_complete(files.changed_ns());
+}
+
+Result<bool> Download::looks_sound() {
+  Status surveyed = watcher_.run();
+  if (!surveyed || damaged() || scrubber_.proof().written()) withdraw_completion();
+  KESTREL_TRY(std::move(surveyed));
+  return !damaged() && stager_.whole();
 }
 
 Status Download::finish_installed() {
   resume_repairs();
-  const auto sound = [&]() -> Result<bool> {
-    Status surveyed = watcher_.run();
-    if (!surveyed || damaged() || scrubber_.proof().written()) withdraw_completion();
-    KESTREL_TRY(std::move(surveyed));
-    return !damaged() && stager_.whole();
-  };
-  if (!KESTREL_TRY(sound())) return {};
+  if (!KESTREL_TRY(looks_sound())) return {};
   stager_.mark_unsaved();
   account_.set_complete(true);
   KESTREL_TRY(commit());
-  if (!KESTREL_TRY(sound())) return {};  // again, since the sync took time
+  if (!KESTREL_TRY(looks_sound())) return {};  // again, since the sync took time
   return announce_complete(watcher_.changed_ns());
 }
 

@@ -69,6 +69,7 @@ class Download final : public Holding {
   Status prepare();
   Status finish_staged();
   Status finish_installed();
+  Result<bool> looks_sound();
   Status announce_complete(std::int64_t changed_ns);
   Status install();
   Status undo_install();

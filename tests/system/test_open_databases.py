@@ -416,7 +416,7 @@ def wait_until_complete_beside_clerks(site, rest):
     def said(**fields):
         return any({"version": site.version, **fields}.items() <= event.items() for event in site.peer.events())
 
-    wait_until(lambda: said(event="complete") or said(phase="modified"), f"version {site.version}")
+    wait_until(lambda: said(event="complete") or said(event="discarded") or said(phase="modified"))
     if not said(event="complete"):
         assert version_of(site.database) == site.version
         rest.touch()

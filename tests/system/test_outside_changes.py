@@ -10,6 +10,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from databases import tampered
 from harness import Fleet, kestrel, snapshot, wait_until, write_random, write_tree
 
 
@@ -248,3 +249,20 @@ def test_a_peer_starts_again_after_its_seed_has_gone(fleet, tmp_path):
     peer.start("--seed-from", seed, peers=[source]).wait_for("complete", path=str(peer.out / "maps"))
     assert snapshot(peer.out / "maps") == snapshot(path)
     assert str(seed) in peer.log()
+
+
+@pytest.mark.parametrize("change", ["edit", "removal"])
+def test_a_file_that_is_changed_in_a_slow_switch_is_repaired_before_complete(fleet, tmp_path, change):
+    source = fleet.source(write_random(tmp_path / "v1/doses", 1000).parent)
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    signed, doses = write_random(tmp_path / "v2/doses", 1000, seed=2), laptop.out / "maps/doses"
+    with tampered(laptop, "renameat2", "delay_exit=100s:when=1", doses.parent):
+        source.publish(signed.parent, "maps", "--allow-shrink")
+        wait_until(lambda: doses.read_bytes() == signed.read_bytes(), "the exchange")
+        doses.chmod(0o644)
+        doses.write_text("edited") if change == "edit" else doses.unlink()
+    laptop.wait_for("complete", version=2)
+    told = [event["event"] for event in laptop.events() if event.get("version") == 2]
+    assert "discarded" in told[: told.index("complete")]
+    assert snapshot(doses.parent) == snapshot(signed.parent)
