@@ -14,7 +14,9 @@ SLOW = ("--link-rate", "8mbit")
 
 
 def under_way(event):
-    return 0 < event["saved_bytes"] < event["total_bytes"]
+    """On a busy disk, the first sync can outlast a short download."""
+    begun = event["saved_bytes"] > 0 or event["packets_innovative"] * 1152 > event["total_bytes"] / 2
+    return begun and event["saved_bytes"] < event["total_bytes"]
 
 
 @pytest.fixture

@@ -541,6 +541,7 @@ def test_a_lone_database_with_a_log_is_withdrawn_from_a_drive_that_has_no_inodes
                 make_database(site.database)
             site.start()
         peer.wait_for("withdrawn")
+        wait_until(lambda: not list(peer.out.glob(".kestrel/*.old*")))  # _aside may have had no inode at first
         peer.stop()
         assert rows_under(peer.out / "_aside") == rows
         assert not list(peer.out.glob("maps*"))
