@@ -90,6 +90,8 @@ void Roster::note(Time now, const Entry& entry, Origin origin) {
   if (origin == Origin::roll_call && !same_run && known.present_at == now) known.overlapped_at = now;
   if (origin != Origin::saved) note_departure(now, known, entry, *card);
   if (entry.gone_since) return drop_earlier_rivals(known);
+  // A run that began after this one and has ended ran beside it, or beside its stale entry, if only between roll calls.
+  for (Departed& it : known.departed) it.overlapped |= card_of(it.entry.card).succeeds(*card);
   if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
   known.present_at = now;
   known.dated_by_calendar = false;

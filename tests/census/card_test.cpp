@@ -292,6 +292,29 @@ TEST(Roster, OfClonesThatFallSilentTogetherNoneHasTheLastWord) {
   }
 }
 
+// A run ends, and the next begins and ends between two roll calls, before a branch has missed the first.
+Watcher after_a_short_run(bool finished) {
+  const link::EndpointConfig config{.identity = {1}, .starts = {2, {102}, 100, 4000}};
+  Watcher watcher;
+  watcher.hear(kNow - 9s, 0, CardSigner(crypto::public_key(config.identity), config, 0).describe(status(!finished)));
+  watcher.roster.roll_call(kNow - 4s, watcher.table);
+  watcher.hear(kNow - 3800ms, 1, copy_of_run(100, 7, finished));
+  watcher.hear(kNow - 3200ms, 1, {.gone_since = kNow - 3200ms});
+  for (Time now = kNow - 3s; now <= kNow; now += 1s) watcher.roster.roll_call(now, watcher.table);
+  watcher.hear(kNow, 0, {.gone_since = kNow - 6s});
+  return watcher;
+}
+
+TEST(Roster, TheStaleEntryOfARunDoesNotHideAShortRunThatFailed) {
+  const Watcher watcher = after_a_short_run(false);
+  for (const Duration since : {4s, 30s, 3600s}) {
+    EXPECT_FALSE(watcher.only(kNow + since).verified);
+    Watcher next;
+    next.roster.restore(kNow, watcher.roster.save(kNow + since), 0s);
+    EXPECT_FALSE(next.only().verified);
+  }
+}
+
 TEST(Roster, ASavedRunOutranksOneOfAnEarlierReleaseOnceAKeeperSpeaksForIt) {
   const Entry old = ended(run_at(0, 2, 0, false), 2h), upgraded = ended(run_at(0, 3, 5000, true), 1h);
   for (const bool old_first : {false, true}) {
