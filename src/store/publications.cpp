@@ -55,7 +55,7 @@ std::optional<Publication> read_file(disk::FileSystem& disk, const std::string& 
 void mark_lost(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
                std::vector<Publication>& publications) {
   if (publications.empty()) return;
-  const Result<Versions> versions = read_versions(disk, state, publisher);
+  const Result<Versions> versions = read_versions(disk, state, publisher, IfDenied::leave_out);  // as the peer does
   for (Publication& own : publications) {
     const auto reaches = [&](const Ledger& it) { return it.head->name == own.bundle && it.head->number >= own.number; };
     own.lost = versions && !own.damaged && !own.replaced && std::ranges::none_of(versions->ledgers, reaches);

@@ -6,7 +6,7 @@
 namespace kestrel::store {
 
 Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
-                               const std::optional<crypto::PublicKey>& publisher) {
+                               const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied) {
   KESTREL_TRY(disk.resolve(state));
   KESTREL_TRY(check_state_format(disk, state));
   Versions versions;
@@ -15,7 +15,8 @@ Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
   if (!folders) return tl::unexpected(folders.error());
   for (const disk::Entry& folder : *folders) {
     auto ledger = read_ledger(disk, state, folder.name);
-    if (!ledger && ledger.error().kind == Error::Kind::denied) return tl::unexpected(ledger.error());
+    if (!ledger && ledger.error().kind == Error::Kind::denied && if_denied == IfDenied::fail)
+      return tl::unexpected(ledger.error());
     if (!ledger) versions.without_ledger.emplace(folder.name, ledger.error());
     if (ledger && (!publisher || ledger->publisher == *publisher)) versions.ledgers.push_back(std::move(*ledger));
   }

@@ -1,0 +1,43 @@
+"""A publisher that has lost the records of its last version does not stand for the one before."""
+
+import subprocess
+from contextlib import suppress
+
+import pytest
+from harness import KESTREL, WITHOUT_OVERRIDE, write_random
+from test_fleet import join
+
+EXIT = "--exit-when-complete"
+
+
+@pytest.fixture
+def office(fleet, tmp_path):
+    return fleet.source(write_random(tmp_path / "v1", 4_000_000), "--name", "office")
+
+
+def lose_the_next_version(office, tmp_path):
+    office.stop()
+    office.publish(write_random(tmp_path / "v2", 4_000_000, seed=2))
+    [label] = office.state.glob("versions/*/maps@2")
+    (label.parent / "ledger").chmod(0)
+    office.launch([*WITHOUT_OVERRIDE, *office.command("--name", "office")])
+    office.address = office.wait_for("listening")["address"]
+    office.wait_for_log("that version is left out")
+
+
+def test_a_publisher_that_cannot_read_its_last_ledger_prevents_a_go(fleet, office, tmp_path):
+    join(fleet, office, "laptop").wait_for("complete")
+    lose_the_next_version(office, tmp_path)
+    join(fleet, office, "other").wait_for("complete")
+    places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", tmp_path / "none", "--peer", office.address]
+    command = [KESTREL, "fleet", *places, "--expect", "3", "--wait", "--timeout", "15s"]
+    assert subprocess.run(list(map(str, command)), capture_output=True, check=False).returncode == 1, "go for v1"
+
+
+def test_nor_does_it_confirm_the_version_before(fleet, office, tmp_path):
+    assert join(fleet, office, "first", EXIT).wait_for_exit() == 0
+    lose_the_next_version(office, tmp_path)
+    laptop = join(fleet, office, "laptop", EXIT)
+    laptop.wait_for("complete", version=1)
+    with suppress(subprocess.TimeoutExpired):
+        assert laptop.process.wait(15) != 0, "it exits with 0 on v1"
