@@ -41,17 +41,18 @@ class FinishLine {
     return true;
   }
 
-  // The peer takes news until it has left. Returns whether that has just ended its success: a copy has been withdrawn,
-  // or replaced by one whose command has not succeeded.
+  // The peer takes news until it has left. Returns whether that has just ended its success: a copy has been lost,
+  // withdrawn, or replaced by one whose command has not succeeded.
   bool review(const node::NodeStatus& peer) {
     const auto is_undone = [&](const bundle::SignedHead& head) {
       const auto now = std::ranges::find(peer.bundles, head->name, [](const auto& it) { return it.head->name; });
-      if (head->withdrawn || now == peer.bundles.end() || now->head.id() == head.id()) return false;
+      if (head->withdrawn || now == peer.bundles.end()) return false;
+      if (now->head.id() == head.id()) return now->phase != node::Phase::complete;
       return bundle::withdraws(now->head, head) ||
              (now->phase == node::Phase::complete && now->obstacle != census::Obstacle::none);
     };
     if (!succeeded_ || std::ranges::none_of(judged_, is_undone)) return false;
-    doubt_ = "a bundle was withdrawn or replaced while this peer was leaving";
+    doubt_ = "a bundle was lost, withdrawn or replaced while this peer was leaving";
     succeeded_ = false;
     return true;
   }

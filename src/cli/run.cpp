@@ -234,6 +234,11 @@ class Run final : public Command, private host::Observer {
     report_->on_event(now, event, status);
     const auto* done = std::get_if<node::CompleteEvent>(&event);
     if (done != nullptr && hook_) hook_->on_complete(*done);
+    review_finish(status);  // there may be no further tick
+  }
+
+  void review_finish(const node::NodeStatus& status) {
+    if (stopping_ && finish_->review(status)) screen_->warn(finish_->doubt());
   }
 
   void await_output() override { report_->await_output(); }
@@ -242,7 +247,7 @@ class Run final : public Command, private host::Observer {
     report_->on_tick(now, health);
     const bool settled = publications_->on_tick(health.node);
     if (hook_) hook_->on_tick(now, health.node.bundles);
-    if (stopping_ && finish_->review(health.node)) screen_->warn(finish_->doubt());
+    review_finish(health.node);
     if (!exit_when_complete_ || stopping_ || !settled) return;
     stopping_ = finish_->observe(now, health.node);
     if (!stopping_) return;

@@ -26,6 +26,15 @@ std::optional<bool> after(Duration wait, const node::NodeStatus& status) {
 
 TEST(FinishLine, AWitnessEndsTheWaitAtOnce) { EXPECT_EQ(after(0s, peer(Currency::confirmed)), true); }
 
+TEST(FinishLine, ACopyThatIsLostWhileThePeerLeavesEndsItsSuccess) {
+  for (const node::Phase phase : {node::Phase::checking, node::Phase::modified, node::Phase::no_peers}) {
+    FinishLine line(kStart);
+    EXPECT_TRUE(line.observe(kStart, peer(Currency::confirmed)));
+    EXPECT_TRUE(line.review(peer(Currency::confirmed, phase)));
+    EXPECT_FALSE(line.succeeded());
+  }
+}
+
 TEST(FinishLine, WhatComesWhileThePeerLeavesCountsIfItTakesTheCopyAway) {
   const auto after_news = [](bool withdrawn, node::Phase phase, Obstacle obstacle) {
     FinishLine line(kStart);
