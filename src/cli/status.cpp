@@ -65,6 +65,21 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }
 
+// A lost publication of which no version is left is named under each complete bundle. With none, it stands by itself.
+std::vector<store::DamagedRecord> damaged_or_lost(const store::Report& report,
+                                                  std::span<const store::Publication> publications) {
+  std::vector<store::DamagedRecord> records = report.damaged;
+  for (const store::Publication& own : publications) {
+    const auto speaks_for_it = [&](const store::BundleStatus& it) {
+      return it.newest.complete || it.newest.head->name == own.bundle;
+    };
+    if (own.lost && std::ranges::none_of(report.bundles, speaks_for_it) &&
+        std::ranges::count(records, own.bundle, &store::DamagedRecord::name) == 0)
+      records.push_back({own.bundle, own.number, own.complaint() + ". Publish again"});
+  }
+  return records;
+}
+
 // Nothing if the output folder lies on a share that has stopped answering.
 std::optional<std::vector<std::string>> find_aside(const store::BundleStatus& bundle) {
   constexpr Duration kPatience = 5s;
@@ -174,8 +189,9 @@ class ShowStatus final : public Command {
       show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, head, report, publications) : "",
            aside.value_or(std::vector<std::string>{}), peer);
     }
-    for (const store::DamagedRecord& record : report.damaged) show(screen, record, peer);
-    const bool none = report.bundles.empty() && report.damaged.empty();
+    const std::vector<store::DamagedRecord> damaged = damaged_or_lost(report, publications);
+    for (const store::DamagedRecord& record : damaged) show(screen, record, peer);
+    const bool none = report.bundles.empty() && damaged.empty();
     if (none) screen.say("No bundles yet.");
     screen.say(peer.text());
     if (!peer.running && !none) screen.say("This is as of the last check. kestrel verify reads the files again.");

@@ -1,10 +1,11 @@
 """A publisher that has lost the records of its last version does not stand for the one before."""
 
+import shutil
 import subprocess
 from contextlib import suppress
 
 import pytest
-from harness import KESTREL, WITHOUT_OVERRIDE, write_random
+from harness import KESTREL, WITHOUT_OVERRIDE, kestrel, write_random
 from test_fleet import join
 
 EXIT = "--exit-when-complete"
@@ -41,3 +42,10 @@ def test_nor_does_it_confirm_the_version_before(fleet, office, tmp_path):
     laptop.wait_for("complete", version=1)
     with suppress(subprocess.TimeoutExpired):
         assert laptop.process.wait(15) != 0, "it exits with 0 on v1"
+
+
+def test_status_names_the_only_publication_if_it_is_lost(office):
+    office.stop()
+    [label] = office.state.glob("versions/*/maps@1")
+    shutil.rmtree(label.parent)
+    assert "maps" in kestrel("status", *office.start().places[:6]).stdout, "it says that there are no bundles yet"
