@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "census/roster.hpp"
 #include "census/saved.hpp"
@@ -313,6 +314,12 @@ TEST(Roster, TheStaleEntryOfARunDoesNotHideAShortRunThatFailed) {
     next.roster.restore(kNow, watcher.roster.save(kNow + since), 0s);
     EXPECT_FALSE(next.only().verified);
   }
+}
+
+// A known issue: see journal/bug-new-short-run-costs-a-go.md.
+TEST(Roster, OpenBugAShortRunThatFinishedCounts) {
+  const bool counts = after_a_short_run(true).only(kNow + 1min).verified;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts), "counts");
 }
 
 TEST(Roster, ASavedRunOutranksOneOfAnEarlierReleaseOnceAKeeperSpeaksForIt) {
