@@ -232,7 +232,7 @@ std::vector<Database> Gate::stop_readers(std::span<const Database> old_ones) {
     if (!logged_.contains(database.path) || database.path == top_ || is_stopper(disk_, next + "-wal")) continue;
     for (const std::string_view suffix : {"-wal", "-journal"}) {
       if (!disk::has_log_header(disk_, database.path + std::string(suffix)).value_or(false)) continue;
-      std::ignore = add_stopper(disk_, next, suffix);
+      std::ignore = add_stopper_over_signed(disk_, next, suffix);
       stopped.push_back(database);
     }
   }
@@ -361,6 +361,13 @@ Status Gate::move_guarded(const Move& move) {
     // this tree had a moment ago, and which now leads into the other.
     for (const Database& database : old_ones) {
       if (database.path.starts_with(top_ + '/')) place_stoppers(disk_, successor_of(database));
+    }
+    // Where one waits, a signed log must give way too.
+    for (const Database& database : behind.all_challenged()) {
+      const std::string next = successor_of(database);
+      if (database.path != top_ && !shared.contains(next) && meets_write_ahead_log(database) &&
+          !is_stopper(disk_, next + "-wal") && !has_writer(disk_, next + "-shm"))
+        std::ignore = force_stoppers(disk_, next);
     }
     if (ahead.challenged(kGrace) != nullptr) {
       Status again = move.there();

@@ -173,11 +173,12 @@ Status keep_from_log(disk::FileSystem& disk, const std::string& staged, const st
   for (const std::string_view suffix : kLogSuffixes) {
     if (!disk.stat(copy_path(staged, suffix))) continue;
     const std::string log = path + std::string(suffix), kept = kept_path(staged, suffix);
-    const Status swapped = swap_for_stopper(disk, log, kept);
+    Status swapped = swap_for_stopper(disk, log, kept);
+    if (swapped) continue;
+    const Error::Kind kind = swapped.error().kind;
+    if (kind == Error::Kind::no_space || (kind == Error::Kind::io && has_links(disk, staged))) return swapped;
     // A drive that has no links denies them. If it has, the log may not be moved, as another user's in a sticky folder.
-    if (!swapped && swapped.error().kind == Error::Kind::denied && has_links(disk, staged)) {
-      return held_by_log(swapped.error(), log);
-    }
+    if (kind == Error::Kind::denied && has_links(disk, staged)) return held_by_log(swapped.error(), log);
   }
   return {};
 }

@@ -85,6 +85,13 @@ Status add_stopper(disk::FileSystem& disk, const std::string& database, std::str
   return disk.make_link(path, target_for(path)) || disk.stat(path) ? Status{} : place_folder(disk, path);
 }
 
+Status add_stopper_over_signed(disk::FileSystem& disk, const std::string& database, std::string_view suffix) {
+  const std::string path = database + std::string(suffix);
+  const disk::Stat found = disk.stat(path).value_or(disk::Stat{});
+  const bool idle = found.kind == disk::Kind::file && is_stamped(found) && !has_writer(disk, path);
+  return idle ? place_folder(disk, path) : add_stopper(disk, database, suffix);
+}
+
 bool add_lasting_stoppers(disk::FileSystem& disk, const std::string& database) {
   const auto kind_of = [&](const std::string& path) { return disk.stat(path).value_or(disk::Stat{}).kind; };
   const std::string journal = database + "-journal";

@@ -19,7 +19,9 @@ Status force_stoppers(disk::FileSystem& disk, const std::string& database);
 // Only for one log, and only if its name is free. It touches no file, so a program may be writing. That of a journal
 // stops readers too.
 Status add_stopper(disk::FileSystem& disk, const std::string& database, std::string_view suffix = "-wal");
-// The same for both logs, beside a file that may be empty. Returns false if a file has the journal's name.
+// The same, but a signed file that no program writes gives way, as for force_stoppers.
+Status add_stopper_over_signed(disk::FileSystem& disk, const std::string& database, std::string_view suffix);
+// As add_stopper for both logs, beside a file that may be empty. Returns false if a file has the journal's name.
 bool add_lasting_stoppers(disk::FileSystem& disk, const std::string& database);
 // For a bundle of one file: a stopper takes the place of its log, which gets the name `kept`. The first does that in
 // one step, which needs links and an exchange. For the second, the database must be out of its place.

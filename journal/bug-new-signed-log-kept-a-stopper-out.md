@@ -1,0 +1,14 @@
+# An idle signed log kept a stopper from its place
+
+**Found by** a model checking a record of random requests. The new version had an empty `-wal` and a `-shm`, or an idle `-journal`. A program that stood in the old folder and connected just
+after the exchange wrote the old file with the new tree's log, and 763 of 2,401 rows were lost. A reader that came just before the exchange did without a dead program's log.
+
+**Cause.** The gate placed no stopper where the name was taken, and went on.
+
+**Fix.** In both cases the signed file now moves into its stopper, and comes back when that is removed.
+
+**Cost.** While such an undone switch waits, `status` says that the new files are being checked. Only the log names the database.
+
+**Left.** The gate still goes on if the disk refuses these stoppers altogether. The pruner's stoppers, beside a file that both trees share, still leave out a name that is taken. Neither has been shown to do harm.
+
+**Tests.** The first two in `tests/system/test_stoppers_in_the_way.py`.

@@ -1,0 +1,64 @@
+"""A stopper is placed though a signed file has its name, and no switch is made without one that the disk refused."""
+
+import os
+import signal
+import sqlite3
+from contextlib import closing, suppress
+
+import pytest
+from databases import Stayer, program, tampered, unfinished_work
+from harness import wait_until
+from test_database_readers import late_reader, reader_of, version_in
+from test_open_databases import Site
+
+SIGNED_LOGS = ("-wal", "-shm")
+
+
+def test_a_program_in_the_old_tree_does_not_write_to_the_signed_log_of_the_new_one(fleet):
+    site, rows = Site(fleet), set()
+    old, folder = site.database.stat().st_ino, os.open(site.database.parent, os.O_RDONLY)
+    with tampered(site.peer, "renameat2", "delay_exit=3s:when=1"):
+        site.update(SIGNED_LOGS)
+        wait_until(lambda: site.database.stat().st_ino != old)
+        first = Stayer("notes", rows, f"/proc/{os.getpid()}/fd/{folder}")
+        first.wait_until_open()
+    os.close(folder)
+    site.peer.wait_for("progress", phase="files in use")
+    second = Stayer(site.database, rows)
+    second.wait_until_open()
+    for number in range(1200):  # past SQLite's automatic checkpoint
+        first.commit(f"first{number}")
+        second.commit(f"second{number}")
+    first.close()
+    second.close()
+    lost = rows - site.settled_rows()
+    assert not lost, f"{len(lost)} of {len(rows)} rows are lost"
+
+
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+def test_a_reader_that_queries_just_after_the_exchange_is_not_given_a_signed_log(fleet, journal):
+    site, texts = Site(fleet, journal=journal), [("committed",)]
+    with unfinished_work(site.database) as die:
+        site.update(SIGNED_LOGS if journal == "wal" else ["-journal"])
+        site.wait_until_held()
+        with late_reader(site, die) as reader, closing(reader), suppress(sqlite3.OperationalError):
+            texts = reader.execute("select distinct substr(text, 1, 9) from note").fetchall()
+    assert texts == [("committed",)], f"it reads {texts}"
+
+
+def test_a_lone_database_is_not_read_with_the_old_log_if_no_stopper_can_be_made(fleet):
+    site, version = Site(fleet, lone=True), 2
+    old = site.database.stat().st_ino
+    with program(site.database) as commit:
+        commit("old" * 3000)  # the file grows, so its first page goes to the log
+        site.update()
+        site.wait_until_held()
+        with tampered(site.peer, "/^symlink", "error=ENOSPC:when=1"):
+            commit.process.kill()
+            while site.database.stat().st_ino == old:  # the switch takes only 50 ms
+                assert site.peer.process.poll() is None
+            site.peer.process.send_signal(signal.SIGSTOP)
+            with reader_of(site.database) as reader, suppress(sqlite3.OperationalError):
+                version = version_in(reader)
+            site.peer.process.send_signal(signal.SIGCONT)
+    assert version == 2, "the file of version 2 is read with the log of version 1"
