@@ -243,7 +243,7 @@ Status History::drop(std::size_t at) {
       list_replaced(context_, ledger.head->name).value_or(std::vector<Replaced>{}),
       [&](const Replaced& tree) { return !tree.damaged && tree.replaced_by(context_.config.out, ledger.head); });
   // A full disk must not hold it up.
-  if (ledger.in_out() || seeded_out || names_tree)
+  if (ledger.in_out() || seeded_out || names_tree || ledger.head->withdrawn)
     std::ignore = move_to_past(context_.disk, context_.config.state, ledger.head);
   if (may_foretell_switch(ledger)) {  // without its staged tree, such a ledger would seem to be installed
     KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));

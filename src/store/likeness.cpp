@@ -7,7 +7,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::size_t kFilesTriedMax = 1000, kSegmentsTriedMax = 16;
+constexpr std::size_t kFilesTriedMax = 1000, kSegmentsTriedMax = 16, kBlankBytesMin = 4096;
 constexpr std::uint64_t kBytesTriedMax = 64 << 20;
 
 bool has_file_that(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree, const auto& test) {
@@ -34,13 +34,13 @@ Result<bool> looks_signed(disk::FileSystem& disk, const std::string& top, const 
   return index.segments[at].slice_checks.at(slice - slices.begin()) == bundle::short_check(bytes);
 }
 
-// Of the files that have a signed file's path and size, and are not empty.
 struct Tally {
   std::size_t tried = 0, same = 0;
   bool cut_short = false, unreadable = false;
 };
 
-// It enters only the folders that the version has too, so an unrelated tree costs one listing.
+// Tries the files that have a signed file's path and size, and are not empty. It enters only the folders that the
+// version has too, so an unrelated tree costs one listing.
 Tally compare_files(disk::FileSystem& disk, const std::string& top, const bundle::Index& index, Look look) {
   Tally tally;
   std::uint64_t bytes_tried = 0;
@@ -74,12 +74,28 @@ Tally compare_files(disk::FileSystem& disk, const std::string& top, const bundle
   return tally;
 }
 
+// A run of one byte, such as the free room in a disk image, shows nothing, and is left out.
+Tally compare_segments(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
+  Tally tally;
+  for (std::uint32_t at = 0; at < index.segments.size(); at += index.segments.size() / kSegmentsTriedMax + 1) {
+    const Result<SharedBytes> plain = bundle::read_segment(disk, top, index, at);
+    if (plain && (*plain)->size() > kBlankBytesMin &&
+        std::ranges::adjacent_find(**plain, std::not_equal_to{}) == (*plain)->end())
+      continue;
+    ++tally.tried;
+    if (plain) ++tally.same;
+  }
+  return tally;
+}
+
+bool is_most(std::size_t part, std::size_t all) { return 4 * part >= 3 * all; }
+
 // One edit spoils a whole segment. A few files in common prove nothing, since the user's own tree may have them too.
 bool has_most_files(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
   const Tally tally = compare_files(disk, top, index, Look::brief);
   const std::size_t signed_files =
       std::ranges::count_if(index.tree.entries(), [](const bundle::Entry& entry) { return entry.size > 0; });
-  return tally.same > 1 && 4 * tally.same >= 3 * signed_files;
+  return tally.same > 1 && is_most(tally.same, signed_files);
 }
 
 }  // namespace
@@ -94,16 +110,16 @@ bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& le
   if (bears_stamps(disk, top, ledger, index)) return true;
   const auto dated_otherwise = [](const disk::Stat& file) { return is_stamped(file) && !coarsely_dated(file); };
   if (later_exists && has_file_that(disk, top, index.tree, dated_otherwise)) return false;
-  for (std::uint32_t at = 0; at < index.segments.size(); at += index.segments.size() / kSegmentsTriedMax + 1) {
-    if (bundle::read_segment(disk, top, index, at)) return true;
-  }
-  return !later_exists && has_most_files(disk, top, index);  // a later version may share most of them
+  const Tally segments = compare_segments(disk, top, index);
+  // A later version takes the name anyway, and may share most of the files.
+  if (later_exists) return segments.same > 0;
+  return (segments.same > 0 && is_most(segments.same, segments.tried)) || has_most_files(disk, top, index);
 }
 
 std::optional<bool> may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                      Look look) {
   const Tally tally = compare_files(disk, top, index, look);
-  if (tally.same > 0 || tally.unreadable) return true;
+  if (tally.same > 0 || tally.unreadable || compare_segments(disk, top, index).same > 0) return true;
   return tally.cut_short ? std::nullopt : std::optional(false);
 }
 

@@ -15,8 +15,8 @@ bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& le
 
 enum class Look : std::uint8_t { brief, thorough };
 
-// False only if it has seen that no file of that version is in its place there. Empty files do not count. A brief look
-// may end with no answer.
+// False only if it has seen that no file or sampled segment of that version is in its place there. Empty files do not
+// count. A brief look may end with no answer.
 std::optional<bool> may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                      Look look);
 

@@ -59,8 +59,8 @@ Status check_against_all_before(disk::FileSystem& disk, const std::string& state
   const auto rule_out = [&](const std::string& folder, const Ledger& ledger) -> Status {
     if (!of_same_bundle(ledger, withdrawal) || ledger.head->number >= withdrawal.head->number) return {};
     const auto index = read_index(disk, folder, ledger.head);
-    if (!index) return {};
-    const std::optional<bool> shares = may_have_file_of(disk, top, *index, look);
+    if (!index && !ledger.head->withdrawn) return {};
+    const std::optional<bool> shares = ledger.head->withdrawn ? false : may_have_file_of(disk, top, *index, look);
     if (!shares) {
       return failure(Error::Kind::busy, "{} is being compared with version {}, which has been withdrawn",
                      bundle::shown(top), ledger.head->number);
@@ -71,7 +71,7 @@ Status check_against_all_before(disk::FileSystem& disk, const std::string& state
     return {};
   };
   for (const Ledger* ledger : known) {
-    if (ledger->in_out()) KESTREL_TRY(rule_out(state, *ledger));
+    if (ledger->in_out() || ledger->head->withdrawn) KESTREL_TRY(rule_out(state, *ledger));
   }
   const std::string past = paths::past(state, withdrawal.head->name);
   for (const Ledger& ledger : read_past(disk, past)) KESTREL_TRY(rule_out(past, ledger));

@@ -82,3 +82,14 @@ def test_a_folder_that_was_opened_again_stays_open_when_the_state_is_lost(site):
     site.lose_state().peer.wait_for("complete")
     site.publish()
     expect(site.can_read("patients/list"), "it has been closed again")
+
+
+@known_bug("a withdrawn copy of over 1,333 small files stays if it comes back without dates and with an edit")
+def test_a_large_withdrawn_copy_with_one_edit_goes(fleet, tmp_path):
+    for top in ("v1", "backup"):
+        write_tiles(tmp_path / top, 1400, 0)
+    laptop = after_withdrawal(fleet, tmp_path / "v1")
+    write_random(tmp_path / "backup/tile0000", 100, "edit")
+    back = (tmp_path / "backup").rename(laptop.out / "maps")
+    wait_until(lambda: "may hold files" in laptop.log() or not back.exists())
+    expect(not back.exists(), "the withdrawn files stay")

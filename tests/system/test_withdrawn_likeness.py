@@ -1,10 +1,12 @@
 """Withdrawn files are known without their dates, and with only some of their neighbours."""
 
+import os
 import shutil
 
 import pytest
-from harness import snapshot, wait_until, write_random
+from harness import kestrel, snapshot, wait_until, write_random
 from test_hidden_writers import WORK, holders
+from test_open_leftovers import after_withdrawal
 from test_versions import withdraw
 
 
@@ -51,3 +53,47 @@ def test_one_withdrawn_file_among_the_users_own_stays_and_prevents_a_go(laptop, 
     wait_until(lambda: laptop.status()[0]["complete"], "files with only the same names and sizes to pass")
     laptop.verify()
     assert snapshot(own).keys() == files.keys()
+
+
+def test_an_own_folder_with_one_large_withdrawn_file_stays_and_prevents_a_go(fleet, tmp_path):
+    for top in ("v1", "own"):
+        write_random(tmp_path / top / "base.map", 2_000_000)
+        for number in range(20):
+            write_random(tmp_path / top / f"{top}-{number}", 200_000, f"{top} {number}")
+    laptop, files = after_withdrawal(fleet, tmp_path / "v1"), snapshot(tmp_path / "own")
+    own = (tmp_path / "own").rename(laptop.out / "maps")
+    wait_until(lambda: "may hold files" in laptop.log() or not own.exists())
+    assert snapshot(own) == files
+    laptop.verify(code=1)
+
+
+def test_an_image_that_shares_only_zeros_is_the_users_own(fleet, tmp_path):
+    for top, size in (("v1", 5_000_000), ("own", 8_000_000)):
+        os.truncate(write_random(tmp_path / top / "disk.img", 500_000, top), size)
+    laptop = after_withdrawal(fleet, tmp_path / "v1")
+    laptop.stop()
+    own = (tmp_path / "own").rename(laptop.out / "maps")
+    laptop.verify()
+    laptop.start().wait_for("withdrawn")
+    assert own.exists()
+
+
+def test_the_first_half_of_a_withdrawn_file_stays_and_prevents_a_go(fleet, tmp_path):
+    laptop = after_withdrawal(fleet, write_random(tmp_path / "v1/records", 8_000_000).parent)
+    os.truncate(write_random(tmp_path / "part/records", 8_000_000), 4_000_000)
+    part = (tmp_path / "part").rename(laptop.out / "maps")
+    wait_until(lambda: "may hold files" in laptop.log() or not part.exists())
+    assert part.exists()
+    laptop.verify(code=1)
+
+
+@pytest.mark.parametrize("missed", [None, 1, 2, 3])
+def test_own_files_are_known_after_two_withdrawals_unless_a_version_was_missed(fleet, tmp_path, missed):
+    office, laptop = fleet.machine(), fleet.machine()
+    for number in range(1, 5):
+        office.publish(write_forms(tmp_path / f"v{number}", 10 * number)) if number % 2 else withdraw(office)
+        if number != missed:
+            kestrel("export", tmp_path / f"stick{number}", *office.places[:6])
+            kestrel("import", tmp_path / f"stick{number}", *laptop.places)
+    write_random(laptop.out / "maps/mine", 10)
+    laptop.verify(code=1 if missed else 0)
