@@ -141,7 +141,9 @@ Status Berth::clear(const std::string& folder) {
   for (const disk::Entry& entry : KESTREL_TRY(disk_.list(folder))) {
     if (folder == folder_) return {};
     KESTREL_TRY(disk::make_folders(disk_, folder_));
-    KESTREL_TRY(disk_.rename_to_free(disk::join(folder, entry.name), disk::join(folder_, entry.name)));
+    std::string to = disk::join(folder_, entry.name);
+    while (disk_.stat(to)) to += '~';
+    KESTREL_TRY(disk_.rename_to_free(disk::join(folder, entry.name), to));
     KESTREL_TRY(disk_.sync_folder(folder_));
   }
   return disk_.remove(folder);
@@ -150,6 +152,16 @@ Status Berth::clear(const std::string& folder) {
 // The label is looked for last, since an export that ends meanwhile writes it before it removes its mark.
 bool Berth::may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder) {
   return disk.stat(disk::join(folder, part_name(0))) && !is_marked(disk, folder) && !has_sealed_label(disk, folder);
+}
+
+std::vector<std::string> Berth::stray_copies(disk::FileSystem& disk, const std::string& folder) {
+  static const std::regex part(R"(data\d{4}|index)");
+  std::vector<std::string> found;
+  for (const disk::Entry& entry : entries_of(disk, folder)) {
+    if (!is_written_by_export(entry.name) && std::regex_search(entry.name, part))
+      found.push_back(disk::join(folder, entry.name));
+  }
+  return found;
 }
 
 Status Berth::mark_as_sealed(ByteView first_bytes) {

@@ -193,15 +193,22 @@ void seal_exports_in_the_clear(disk::FileSystem& disk, const ExportRequest& requ
       // Nothing tells one that was cut short from one that another program is still copying here, so it stays.
       if (entry.kind != disk::Kind::folder || !Berth::may_be_readable_scrap(disk, folder)) continue;
       outcome.failed.push_back(
-          {Error::Kind::damaged, fmt::format("anyone may be able to read {}, since release 0.1.0 sealed nothing and it "
-                                             "cannot be sealed now: erase it, unless it is still being copied there",
-                                             shown(folder))});
+          {Error::Kind::damaged,
+           fmt::format(
+               "anyone may be able to read {}, since release 0.1.0 sealed nothing and it "
+               "cannot be sealed now: delete the data and index files in it, unless it is still being copied there",
+               shown(folder))});
       continue;
     }
     if (label->key) continue;
     if (const Status sealed = seal_again(disk, request, folder, *label); !sealed) {
       outcome.failed.push_back({sealed.error().kind, fmt::format("anyone can still read {}, so erase it: {}",
                                                                  shown(folder), sealed.error().message)});
+    }
+    for (const std::string& copy : Berth::stray_copies(disk, folder)) {
+      outcome.failed.push_back(
+          {Error::Kind::damaged,
+           fmt::format("{} is not sealed: delete it if it is a copy of the old export's", shown(copy))});
     }
   }
 }

@@ -1,6 +1,7 @@
 """An export to a stick that release 0.1.0 has written loses nothing, and names whatever stays readable."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -40,7 +41,9 @@ def test_sealing_keeps_what_somebody_has_put_in_the_folder(home):
 def test_an_old_form_that_a_kill_has_left_is_named(home):
     _, export = home
     export_and_be_killed(export, "unlink,unlinkat", f"{OLD}.new/data0000")
-    assert f"{OLD.name}.new" in kestrel(*export, code=1).stderr
+    said = kestrel(*export, code=1).stderr
+    assert f"{OLD.name}.new" in said
+    assert "delete the data and index files in it" in said  # since a user's files may be there too
 
 
 def test_a_sealed_form_that_a_kill_has_left_is_not_named(home):
@@ -55,3 +58,20 @@ def test_one_with_a_damaged_label_is_named(home, length):
     _, export = home
     os.truncate(OLD / "head", length)
     assert OLD.name in kestrel(*export, code=1).stderr
+
+
+def test_sealing_keeps_both_files_of_one_name(home):
+    _, export = home
+    export_and_be_killed(export, "fsync,fdatasync", f"{OLD}.new/data0000")
+    (OLD / ".DS_Store").write_text("one")
+    OLD.with_name(f"{OLD.name}.new").joinpath(".DS_Store").write_text("two")
+    kestrel(*export)
+    assert sorted(path.read_text() for path in OLD.glob(".DS_Store*")) == ["one", "two"]
+
+
+@pytest.mark.parametrize("name", [".data0000.Xy12Ab", "data0000 (copy)", "index.partial"])
+def test_a_stray_copy_of_the_old_bytes_is_kept_and_named(home, name):
+    _, export = home
+    shutil.copy(OLD / "data0000", OLD / name)
+    assert name in kestrel(*export, code=1).stderr
+    assert (OLD / name).exists()
