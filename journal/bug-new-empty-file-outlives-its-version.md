@@ -15,3 +15,17 @@ that then died lost its row.
 
 **Still open.** If no version has the database, and a second program makes it after an update, the first still deletes its log. Nothing tells the first one's file
 from a lock file, and waiting for those would hold up updates for good. `test_open_empty_files.py` shows it. A reader is not seen in a replaced tree where the peer gets no lease.
+
+## What a tester of this fix found
+
+The first four came with the fix. The tests are in `test_empty_readers.py`, and those of the mended cases all failed before.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| On an overlay, pruning 3,000 empty files took over 40 s | Each was asked through a barrier, whose end drops the table of processes | One write lease asks, and no barrier |
+| An update that fits was called too large, for a moment | Room counted as made only if a whole tree went | More free bytes count too |
+| The old database went to `_aside` with the new one's log | An empty file with a reader kept its tree from counting as closed | Such a reader begins no log, so it does not |
+| A signed link that is spelled like a stopper is removed at each install | The gate clears stale stoppers, and does not know the index | **Open.** No fix was built. The clearing stays, since it ends a `complete` for an unreadable database |
+| A reader inside a transaction was overlooked, and a row was lost | A lock was taken to mean that the reader has its log | Not on an empty file |
+| So was one whose file went to `_aside` inside a user's folder | Only the folder's own path was asked | Every file beneath it is |
+| So is a program that makes the file between the gate's last look and the exchange | Nothing can bar a file that is not there | **Open.** No fix was tried. It needs a look after the move, and one more way to undo it |

@@ -103,7 +103,7 @@ class Barrier {
   // Whether one has waited for so long that the system has let it through.
   [[nodiscard]] virtual bool gave_way(std::size_t /*file*/) { return false; }
   // Those of these files that a program is seen to have open, although it held no lock on them when the barrier was
-  // raised, or holds none now.
+  // raised, or holds none now. A lock on an empty file makes no difference.
   [[nodiscard]] virtual std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) = 0;
   // Returns after so long. The system lets a program through that has waited for about 45 s.
   virtual void keep_up(Duration time) = 0;
@@ -165,6 +165,8 @@ class File {
   // one: on Linux a read lease on a local disk, which only the file's owner and root get. This handle must be for
   // reading.
   [[nodiscard]] virtual Writers writers() { return Writers::unknown; }
+  // Whether a lease shows that the file is open through another handle, if only for reading.
+  [[nodiscard]] virtual bool has_other_handle() { return false; }
   // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it. It waits up to
   // `patience` for a moment at which none has a writer. A file at which no program can be made to wait is watched for
   // that long instead, and has a writer if one comes or goes.

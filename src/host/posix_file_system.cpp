@@ -145,6 +145,7 @@ class PosixFile final : public disk::File {
   }
 
   disk::Writers writers() override { return find_writers(fd_.get()); }
+  bool has_other_handle() override { return finds_other_handle(fd_.get()); }
   std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration quiet) override {
     return host::bar_writers(descriptors_of(files), quiet);
   }

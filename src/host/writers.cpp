@@ -78,9 +78,9 @@ Sight sight_of(int fd) {
 
 enum class Lease : std::uint8_t { granted, refused, unavailable };
 
-Lease take_read_lease(int fd, Sight sight) {
+Lease take_lease(int fd, Sight sight, int type = F_RDLCK) {
   // Another program's open is announced by a signal. SIGURG is ignored by default, where SIGIO would be fatal.
-  if (::fcntl(fd, F_SETSIG, SIGURG) == 0 && ::fcntl(fd, F_SETLEASE, F_RDLCK) == 0) return Lease::granted;
+  if (::fcntl(fd, F_SETSIG, SIGURG) == 0 && ::fcntl(fd, F_SETLEASE, type) == 0) return Lease::granted;
   return errno == EAGAIN && sight != Sight::none ? Lease::refused : Lease::unavailable;
 }
 
@@ -90,6 +90,11 @@ bool meets_lock(int fd, short type) {
     .l_type = type, .l_whence = SEEK_SET
   };
   return ::fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+bool is_empty(int fd) {
+  struct stat file {};
+  return ::fstat(fd, &file) == 0 && file.st_size == 0;
 }
 
 // Tells which of some files a program of any user has opened or closed.
@@ -120,7 +125,7 @@ class Leases final : public disk::Barrier {
     // The files that have no lease go first, since that takes time in which a lease would keep programs waiting.
     std::vector<std::size_t> unleased;
     for (std::size_t file = 0; file < fds_.size(); ++file) {
-      if (take_read_lease(fds_[file], sight_of(fds_[file])) == Lease::unavailable) unleased.push_back(file);
+      if (take_lease(fds_[file], sight_of(fds_[file])) == Lease::unavailable) unleased.push_back(file);
       ::fcntl(fds_[file], F_SETLEASE, F_UNLCK);
     }
     if (!unleased.empty()) look_elsewhere(unleased, std::min(patience, kQuietMax));
@@ -155,7 +160,7 @@ class Leases final : public disk::Barrier {
     std::shared_ptr<const OpenFiles> table;
     std::erase_if(files, [&](std::size_t file) {
       if (held_[file] && !has_other_handle(file)) return true;
-      if (held_[file] && !locked_[file]) return false;
+      if (held_[file] && (!locked_[file] || is_empty(fds_[file]))) return false;
       if (!table) table = OpenFiles::read();
       return !table->has_reader_without_lock(fds_[file]);
     });
@@ -180,7 +185,7 @@ class Leases final : public disk::Barrier {
     for (std::size_t file = 0; file < fds_.size(); ++file) {
       if (std::ranges::binary_search(skipped, file)) continue;
       const Sight sight = sight_of(fds_[file]);
-      held_[file] = take_read_lease(fds_[file], sight) == Lease::granted;
+      held_[file] = take_lease(fds_[file], sight) == Lease::granted;
       if (!held_[file] || (sight != Sight::all && meets_lock(fds_[file], F_RDLCK))) return file;
       locked_[file] = meets_lock(fds_[file], F_WRLCK);
     }
@@ -221,7 +226,7 @@ class Leases final : public disk::Barrier {
 
 Writers find_writers(int fd) {
   const Sight sight = sight_of(fd);
-  const Lease lease = take_read_lease(fd, sight);
+  const Lease lease = take_lease(fd, sight);
   if (lease == Lease::refused) return Writers::some;
   if (lease == Lease::granted) ::fcntl(fd, F_SETLEASE, F_UNLCK);
   if (lease == Lease::granted && sight == Sight::all) return Writers::none;
@@ -229,6 +234,12 @@ Writers find_writers(int fd) {
   if (table->has_writer(fd)) return Writers::some;
   if (lease != Lease::granted || sight != Sight::handles) return Writers::unknown;
   return table->complete() ? Writers::none : Writers::no_handle;
+}
+
+bool finds_other_handle(int fd) {
+  const Lease lease = take_lease(fd, sight_of(fd), F_WRLCK);
+  if (lease == Lease::granted) ::fcntl(fd, F_SETLEASE, F_UNLCK);
+  return lease == Lease::refused;
 }
 
 bool has_only_local_writers(const std::string& path) {

@@ -7,6 +7,8 @@ namespace kestrel::host {
 
 // As disk::File::writers. The descriptor must be for reading.
 disk::Writers find_writers(int fd);
+// As disk::File::has_other_handle.
+bool finds_other_handle(int fd);
 
 // Whether only programs on this machine can write the file, and this kernel dates their writes.
 bool has_only_local_writers(const std::string& path);

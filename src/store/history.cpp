@@ -343,10 +343,12 @@ bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle
     const auto removed = [&](const MarkedTree& tree) { return disk::remove_tree(context_.disk, tree.top).has_value(); };
     return std::ranges::any_of(orphans(newest), removed);
   }
+  const auto free_bytes = [&] { return context_.disk.space(context_.config.out).value_or(disk::Space{}).bytes; };
+  const std::uint64_t free_before = free_bytes();
   retention(newest).give_up();
   while (retention_->step(now_, index).value_or(kNever) <= now_) continue;
   swept_ = false;
-  return count() < before;
+  return count() < before || free_bytes() > free_before;  // a tree may stay for one file that is open
 }
 
 // Removes the records that no tree needs, and the scraps that a crash has left in the workshop.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "disk/files.hpp"
-#include "store/guard.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -44,9 +43,11 @@ bool has_writer(disk::FileSystem& disk, const std::string& path) {
 }
 
 bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path) {
-  if (!is_empty_file(disk, path) || hides_writers(disk, path)) return false;
-  auto guard = Guard::raise(disk, std::array{Database{path}});
-  return guard && guard->reader_to_come({path}, {}) != nullptr;
+  return any_file(disk, path, [&](const std::string& at, const disk::Stat& stat) {
+    if (stat.size > 0) return false;
+    const auto file = disk.open(at, disk::Access::read);
+    return file && (*file)->has_other_handle();
+  });
 }
 
 bool in_use(disk::FileSystem& disk, const std::string& path) {

@@ -23,8 +23,8 @@ bool is_empty_file(disk::FileSystem& disk, const std::string& path);
 bool has_writer(disk::FileSystem& disk, const std::string& path);
 // The same, for the files that go with it too.
 bool in_use(disk::FileSystem& disk, const std::string& path);
-// Whether this is an empty file that a program has open only for reading, as far as a lease shows. SQLite deletes
-// any log that it finds by the path of such a file.
+// Whether this is an empty file that a program has open, if only for reading, or a folder with one, as far as a lease
+// shows. SQLite deletes any log that it finds by the path of such a file.
 bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path);
 
 // Whether nothing proves that this file has no writer, as on a share, or for another user's file.

@@ -128,13 +128,17 @@ void Retention::end_pass(Time now, const Status& trouble) {
   look_at_ = now + kLookEvery;
   const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
   if (!left.whole && !refused) left.glance_at = kNever;
+  // Its reader begins no log.
+  const auto is_only_read = [&](const std::string& path) {
+    return is_empty_with_reader(context_.disk, path) && !in_use(context_.disk, path);
+  };
   if (!trouble) {
     left.retry_at = now + (refused ? kRetryAfterRefusal : kRetryAfterFault);
     if (std::exchange(named_[top_], trouble.error().message) != trouble.error().message) {
       context_.outputs.notify(Remark{fmt::format("part of an earlier copy of {} stays in {} for now: {}", name_,
                                                  bundle::shown(top_), trouble.error().message)});
     }
-  } else if (left.in_use.empty() && exists(context_.disk, top_).value_or(true)) {
+  } else if (std::ranges::all_of(left.in_use, is_only_read) && exists(context_.disk, top_).value_or(true)) {
     closed_.insert(top_);
     // Without this, a restart would take any later log for one that may be theirs.
     if (pruner_->cleared_databases()) std::ignore = context_.disk.open(closed_memo(top_), disk::Access::create);
