@@ -339,3 +339,22 @@ Each old form fails on the new program, which now refuses or waits where it did 
 
 Each of the README's known issues has an expected failure, and each expected failure has its line. Not every cause that a line names has its own test:
 an encrypted key has none, nor has the only publisher that goes on from a version above 1 of an earlier release.
+
+## From b0b403b to 014d1ce
+
+The verdicts are model-labelled, by a model that wrote none of these changes. It read every changed line of an existing test, and restored nothing.
+No checker, seed or baseline changed. The new program is 0aa91b9, which passed every system test below that is not an expected failure.
+
+| Change | What was run | Verdict |
+|---|---|---|
+| The clerks rest for a repair (a4c81ba, c394d57) | On 087e4df the new form failed 11 of 20 cases and the old 14 of 20. The clerks never rested there, so both did the same. On the new program they rested after 3 of 375 switches | The old test was wrong. As strict for lost rows. **Not checked any more:** that `complete` comes while the clerks work, which is a race. A peer that wrongly said `modified` until they rested would pass |
+| `under_way` in `test_field.py` (57a895b) | All three tests still acted on saved bytes, with under a quarter of the packets received | The old wait was wrong on a busy disk. The assertions are the same. These tests no longer fail a peer that saves nothing until the end, as `test_open_places.py` would |
+| The wait for the replaced tree in `test_lone_logs.py` (57a895b) | Both forms fail all three cases on b0b403b. The new one still finds companions that 75ac453 leaves behind | The old test was wrong. The assertions are the same, but come once that tree has gone |
+| A copy without dates (0b15d17, 33c2b02) | It fails as expected on 0b15d17 and the new program | Loosened in the first, and strict again in the second. The copy is now made during the update |
+| The pause for a backup in `test_twins.py` (99ee118) | It fails on 75ac453 and 99094d2 | As strict |
+| A cut-short export is named, not erased (a657f87) | All six cases fail on b0b403b, and four on 0b15d17 | The old test was wrong: it demanded erasing what may still be on its way. Readable bytes now stay, with an exit code of 1 |
+| Two expected failures of empty files became tests in `test_early_programs.py` | The eight cases fail on 0b15d17. The old forms pass on the new program | Stricter |
+| The journal that the peer may not read | The new cases fail on 0b15d17. The old ones wait for advice that is no longer given | Stricter: they follow the advice to `complete`, and the wait itself is an expected failure |
+| Two expected failures in `test_open_leftovers.py` became tests | The case that takes the place of each fails on 0b15d17. The old forms pass on the new program | Stricter |
+| `replaced_test.cpp` (1630886), `test_old_sticks.py` (934d280) | Read only | The first kept a pointer to a temporary, and is as strict. The second asserts more |
+| What 6d66e89 and 2679aba restored | The cloned standby and the old journal fail on 75ac453. The tests of the roster pass | Stricter: each only adds a case, an assertion or time in which a wrong go could come |
