@@ -7,8 +7,9 @@ after the exchange wrote the old file with the new tree's log, and 763 of 2,401 
 
 **Fix.** In both cases the signed file now moves into its stopper, and comes back when that is removed.
 
-**Cost.** While such an undone switch waits, `status` says that the new files are being checked. Only the log names the database.
-
 **Left.** The gate still goes on if the disk refuses these stoppers altogether. The pruner's stoppers, beside a file that both trees share, still leave out a name that is taken. Neither has been shown to do harm.
 
-**Tests.** The first two in `tests/system/test_stoppers_in_the_way.py`.
+**What the fix broke,** as a model testing it found. The surveys took such a stopper for a user's work, since it had a signed name. It went to `_aside`, and after a restart the old tree
+passed for the new one, so that a finished download was thrown away. Now the check of a switch passes over it. The staged tree's survey lifts it, but waits while the old file has a writer.
+
+**Tests.** All but the lone database's in `tests/system/test_stoppers_in_the_way.py`.

@@ -56,10 +56,7 @@ Status Gate::hold(const Database& database) {
   holder_ = database;
   if (auto file = disk_.open(database.path, disk::Access::read); file && database.write_ahead)
     holders_file_ = std::move(*file);
-  return failure(Error::Kind::busy,
-                 "a program has the database {} open for writing, and could lose rows if it were moved now. The peer "
-                 "carries on by itself once that program has closed it",
-                 bundle::shown(database.path));
+  return held_by_writer(database.path);
 }
 
 Status Gate::hold_for_reader(const Database& database) {

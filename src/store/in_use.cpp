@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bundle/names.hpp"
 #include "disk/files.hpp"
 #include "store/paths.hpp"
 
@@ -40,6 +41,13 @@ bool has_writer(disk::FileSystem& disk, const std::string& path) {
     const auto file = disk.open(at, disk::Access::read);
     return file ? (*file)->writers() == disk::Writers::some : file.error().kind == Error::Kind::busy;
   });
+}
+
+Status held_by_writer(const std::string& database) {
+  return failure(Error::Kind::busy,
+                 "a program has the database {} open for writing, and could lose rows if it were moved now. The peer "
+                 "carries on by itself once that program has closed it",
+                 bundle::shown(database));
 }
 
 bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path) {

@@ -67,6 +67,12 @@ bool is_stopper(disk::FileSystem& disk, const std::string& path) {
   return target == kTarget || target == kJournalTarget;
 }
 
+bool displaces_signed_file(disk::FileSystem& disk, const std::string& path) {
+  if (!is_stopper(disk, path)) return false;
+  const auto load = disk.stat(disk::join(path, kDisplaced));
+  return load && load->kind == disk::Kind::file && is_stamped(*load);
+}
+
 void place_stoppers(disk::FileSystem& disk, const std::string& database) {
   for (const std::string_view suffix : kCompanionSuffixes)
     std::ignore = place_link(disk, database + std::string(suffix));

@@ -9,6 +9,8 @@ namespace kestrel::store {
 
 // A folder that was left half made or half removed counts too.
 bool is_stopper(disk::FileSystem& disk, const std::string& path);
+// Whether this is a stopper that keeps a file which the store has written.
+bool displaces_signed_file(disk::FileSystem& disk, const std::string& path);
 // The path of its database.
 std::string stopped_by(const std::string& stopper);
 

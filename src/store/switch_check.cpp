@@ -5,6 +5,7 @@
 #include "store/modes.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
+#include "store/stoppers.hpp"
 #include "store/survey.hpp"
 
 namespace kestrel::store {
@@ -59,6 +60,7 @@ class Comparison final : private Survey::Visitor {
     return {};
   }
   Status on_wrong(std::uint32_t entry) override {
+    if (displaces_signed_file(disk_, disk::join(top_, index_.tree.path(entry)))) return {};
     has_work = true;
     return on_missing(entry);
   }

@@ -14,8 +14,8 @@ from test_open_databases import Site
 SIGNED_LOGS = ("-wal", "-shm")
 
 
-def test_a_program_in_the_old_tree_does_not_write_to_the_signed_log_of_the_new_one(fleet):
-    site, rows = Site(fleet), set()
+def undo_a_switch(site, rows):
+    """Returns a program that stands in the old tree, and has connected just after the exchange."""
     old, folder = site.database.stat().st_ino, os.open(site.database.parent, os.O_RDONLY)
     with tampered(site.peer, "renameat2", "delay_exit=3s:when=1"):
         site.update(SIGNED_LOGS)
@@ -24,6 +24,16 @@ def test_a_program_in_the_old_tree_does_not_write_to_the_signed_log_of_the_new_o
         first.wait_until_open()
     os.close(folder)
     site.peer.wait_for("progress", phase="files in use")
+    return first
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_program_in_the_old_tree_does_not_write_to_the_signed_log_of_the_new_one(fleet, restart):
+    site, rows = Site(fleet), set()
+    first = undo_a_switch(site, rows)
+    if restart:
+        site.peer.stop()
+        site.start().wait_for("progress", phase="files in use")
     second = Stayer(site.database, rows)
     second.wait_until_open()
     for number in range(1200):  # past SQLite's automatic checkpoint
@@ -62,3 +72,39 @@ def test_a_lone_database_is_not_read_with_the_old_log_if_no_stopper_can_be_made(
                 version = version_in(reader)
             site.peer.process.send_signal(signal.SIGCONT)
     assert version == 2, "the file of version 2 is read with the log of version 1"
+
+
+def restart_alone(site):
+    """The laptop has all of version 2, and so needs nobody."""
+    site.source.stop()
+    site.start()
+    wait_until(lambda: site.peer.events("complete") or site.peer.events("discarded"))
+    assert not site.peer.events("discarded")
+
+
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+def test_a_kill_before_the_exchange_keeps_a_download_with_a_signed_log(fleet, journal):
+    site = Site(fleet, journal=journal)
+    with unfinished_work(site.database) as die:
+        site.update(["-wal" if journal == "wal" else "-journal"])
+        site.wait_until_held()
+        with tampered(site.peer, "renameat2", "signal=KILL:when=1", site.peer.out / "maps"):
+            die()
+            site.peer.wait_for_exit()
+    restart_alone(site)
+
+
+def test_a_clean_restart_after_an_undone_switch_keeps_a_download_with_a_signed_log(fleet):
+    site = Site(fleet)
+    first = undo_a_switch(site, set())
+    site.peer.stop()
+    first.close()
+    restart_alone(site)
+
+
+def test_an_undone_switch_sets_no_stopper_aside(fleet):
+    site = Site(fleet)
+    undo_a_switch(site, set()).close()
+    site.peer.wait_for("complete", version=2)
+    assert not list(site.peer.out.glob("_aside/*/*"))
+    assert not site.peer.events("discarded")
