@@ -91,10 +91,12 @@ Result<std::optional<Ledger>> Eviction::find_at(Time now, const std::string& pat
   if (top->kind != disk::Kind::link && !left_to_target && KESTREL_TRY(is_listed(context_.disk, path))) {
     std::vector<const Ledger*> known;
     for (const auto& version : history_.versions()) known.push_back(&version->ledger());
-    if (auto found = find_withdrawn_copy(context_.disk, context_.config.state, path, target, known)) return found;
+    const bool former = path != paths::installed(context_.config.out, target.head);
+    if (auto found = find_withdrawn_copy(context_.disk, context_.config.state, path, target, known, former))
+      return found;
     // A go must not stand while much that is new is read. A brief look that cannot tell fails, which ends the go.
     const Look look = target.complete && cleared.digest != Proof::digest(*top) ? Look::brief : Look::thorough;
-    if (target.head->withdrawn && path == paths::installed(context_.config.out, target.head))
+    if (target.head->withdrawn && !former)
       KESTREL_TRY(check_is_users_own(context_.disk, context_.config.state, path, target, known, look));
   }
   cleared = {Proof::digest(*top), now + kClearedFor};

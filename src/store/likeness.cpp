@@ -106,14 +106,15 @@ bool bears_stamps(disk::FileSystem& disk, const std::string& top, const Ledger& 
 }
 
 bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& ledger, const bundle::Index& index,
-                bool later_exists) {
+                bool later_exists, bool any_part) {
   if (bears_stamps(disk, top, ledger, index)) return true;
   const auto dated_otherwise = [](const disk::Stat& file) { return is_stamped(file) && !coarsely_dated(file); };
   if (later_exists && has_file_that(disk, top, index.tree, dated_otherwise)) return false;
   const Tally segments = compare_segments(disk, top, index);
   // A later version takes the name anyway, and may share most of the files.
   if (later_exists) return segments.same > 0;
-  return (segments.same > 0 && is_most(segments.same, segments.tried)) || has_most_files(disk, top, index);
+  return (segments.same > 0 && (any_part || is_most(segments.same, segments.tried))) ||
+         has_most_files(disk, top, index);
 }
 
 std::optional<bool> may_have_file_of(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,

@@ -9,9 +9,9 @@ namespace kestrel::store {
 bool bears_stamps(disk::FileSystem& disk, const std::string& top, const Ledger& ledger, const bundle::Index& index);
 
 // By dates or by hashes. With `later_exists`, files that the store has dated otherwise show a later version, whose
-// record is lost.
+// record is lost. With `any_part`, one segment is enough.
 bool is_copy_of(disk::FileSystem& disk, const std::string& top, const Ledger& ledger, const bundle::Index& index,
-                bool later_exists);
+                bool later_exists, bool any_part);
 
 enum class Look : std::uint8_t { brief, thorough };
 

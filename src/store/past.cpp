@@ -115,7 +115,7 @@ std::vector<Ledger> list_past(disk::FileSystem& disk, const std::string& state, 
 }
 
 std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::string& state, const std::string& top,
-                                          const Ledger& target, std::vector<const Ledger*> known) {
+                                          const Ledger& target, std::vector<const Ledger*> known, bool former) {
   const auto belongs = [&](const Ledger& ledger) { return of_same_bundle(ledger, target); };
   known.push_back(&target);
   const auto is_withdrawn = [&](const Ledger& ledger) {
@@ -126,13 +126,13 @@ std::optional<Ledger> find_withdrawn_copy(disk::FileSystem& disk, const std::str
   for (const Ledger* ledger : known) {
     if (!is_withdrawn(*ledger) || !(ledger->in_out() || (ledger->served_in_place() && ledger->path == top))) continue;
     const auto index = read_index(disk, state, ledger->head);
-    if (!index || is_copy_of(disk, top, *ledger, *index, later_exists)) return *ledger;
+    if (!index || is_copy_of(disk, top, *ledger, *index, later_exists, former)) return *ledger;
   }
   const std::string past = paths::past(state, target.head->name);
   for (Ledger& ledger : read_past(disk, past)) {
     if (!is_withdrawn(ledger)) continue;
     const auto index = read_index(disk, past, ledger.head);
-    if (index && is_copy_of(disk, top, ledger, *index, later_exists)) return std::move(ledger);
+    if (index && is_copy_of(disk, top, ledger, *index, later_exists, former)) return std::move(ledger);
   }
   return std::nullopt;
 }

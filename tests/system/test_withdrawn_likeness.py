@@ -97,3 +97,21 @@ def test_own_files_are_known_after_two_withdrawals_unless_a_version_was_missed(f
             kestrel("import", tmp_path / f"stick{number}", *laptop.places)
     write_random(laptop.out / "maps/mine", 10)
     laptop.verify(code=1 if missed else 0)
+
+
+def test_an_edited_withdrawn_file_does_not_stay_in_the_former_output_folder_with_a_go(fleet, tmp_path):
+    source = fleet.source(write_random(tmp_path / "records", 3_000_000))
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    laptop.stop()
+    copy, laptop.out = laptop.out / "maps", laptop.folder / "new-out"
+    copy.chmod(0o644)
+    with copy.open("r+b") as file:
+        file.write(b"edit" * 300_000)
+    withdraw(source)
+    kestrel("export", tmp_path / "stick", *source.places[:6])
+    kestrel("import", tmp_path / "stick", *laptop.places)
+    laptop.start(peers=[source]).wait_for("withdrawn")
+    wait_until(lambda: laptop.status()[0]["complete"])
+    laptop.verify()
+    assert not copy.exists()
