@@ -29,17 +29,19 @@ SteadyCopy::Marks SteadyCopy::marks(disk::FileSystem& disk, const std::string& t
     const disk::Stat stat = disk.stat(disk::join(top, tree.path(entry))).value_or(disk::Stat{});
     add(all.written, stat.size, stat.modified_ns);
     add(all.touched, stat.inode, stat.changed_ns);
+    all.names += stat.names;
   }
   return all;
 }
 
 Status SteadyCopy::prove(disk::FileSystem& disk, const std::string& top, const bundle::Index& index) {
   Marks now = marks(disk, top, index.tree);
-  for (int reads = 0; now != proven_; ++reads) {
+  for (int reads = 0; now != proven_;) {
     proven_.reset();
     if (reads == kReadsMax) return failure(Error::Kind::busy, "{} keeps being changed", bundle::shown(top));
     KESTREL_TRY(as_status(compare(disk, top, index, {}, {}, pause_, on_flaws_)));
     proven_ = std::exchange(now, marks(disk, top, index.tree));
+    if (now.names >= proven_->names) ++reads;  // pruning takes names away, and so must come to an end
   }
   return as_status(compare_names(disk, top, index));
 }

@@ -20,6 +20,7 @@ class SteadyCopy {
   struct Marks {
     std::uint64_t written = 0;  // sizes and dates
     std::uint64_t touched = 0;  // inodes and times of change, which another tree's links to them move too
+    std::uint64_t names = 0;    // of all the files together
     bool operator==(const Marks&) const = default;
   };
   Marks marks(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree);

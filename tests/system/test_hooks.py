@@ -5,6 +5,7 @@ import select
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -403,3 +404,24 @@ def test_a_record_of_0_1_0_does_not_count_if_the_date_is_set_back_before_an_impo
     kestrel("import", tmp_path / "stick", *laptop.places)
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
     assert len(lines(tmp_path / "runs")) == 2
+
+
+def test_links_that_go_while_the_copy_is_read_do_not_fail_the_command(fleet, tmp_path):
+    """So they do when an earlier version is pruned. Each moves the installed file's time of change."""
+    source, laptop = fleet.source(write_random(tmp_path / "maps/a", 20_000_000).parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    laptop.stop()
+    links = [laptop.folder / f"link{number}" for number in range(2000)]
+    for link in links:
+        link.hardlink_to(laptop.out / "maps/a")
+    began, go_on = tmp_path / "began", tmp_path / "go-on"
+    laptop.start("--on-complete", f"touch {began}; until [ -e {go_on} ]; do sleep 0.01; done", peers=[source])
+    try:
+        wait_until(began.exists)
+    finally:
+        go_on.touch()
+    for link in links:
+        link.unlink()
+        time.sleep(0.001)
+    laptop.wait_for("hook", exit_code=0)
+    assert "keeps being changed" not in laptop.log()
