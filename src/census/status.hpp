@@ -60,7 +60,7 @@ struct PeerStatus {
   SharedList list;                            // the one that has this digest, where it is known
   bool publisher = false;                     // one of those heads was published on this machine
   bool has_colleagues = false;                // another machine has published some version of these bundles
-  bool has_lost_head = false;                 // a version that was signed here is missing from that list
+  bool has_lost_head = false;                 // a version that was signed here may be missing from that list
   std::set<std::string> published_elsewhere;  // the names of the heads that were not published here
   std::shared_ptr<const std::map<std::string, Bytes>> signed_heads;  // those heads, by name
 

@@ -1,6 +1,7 @@
 // Decides when --exit-when-complete exits, and how. No I/O and no clock.
 #pragma once
 
+#include <map>
 #include <utility>
 
 #include "bundle/target.hpp"
@@ -42,28 +43,35 @@ class FinishLine {
   }
 
   // The peer takes news until it has left. Returns whether that has just ended its success: a copy has been lost,
-  // withdrawn, or replaced by one whose command has not succeeded.
+  // withdrawn, or replaced by one whose command has not succeeded. A lost copy may be found whole again.
   bool review(const node::NodeStatus& peer) {
+    const bool had_succeeded = succeeded();
     const auto is_undone = [&](const bundle::SignedHead& head) {
       const auto now = std::ranges::find(peer.bundles, head->name, [](const auto& it) { return it.head->name; });
       if (head->withdrawn || now == peer.bundles.end()) return false;
-      if (now->head.id() == head.id()) return now->phase != node::Phase::complete;
+      if (now->head.id() == head.id()) {
+        lost_[head->name] = now->phase != node::Phase::complete;
+        return false;
+      }
       return bundle::withdraws(now->head, head) ||
              (now->phase == node::Phase::complete && now->obstacle != census::Obstacle::none);
     };
-    if (!succeeded_ || std::ranges::none_of(judged_, is_undone)) return false;
-    doubt_ = "a bundle was lost, withdrawn or replaced while this peer was leaving";
-    succeeded_ = false;
+    if (std::ranges::any_of(judged_, is_undone)) succeeded_ = false;
+    if (!had_succeeded || succeeded()) return false;
+    doubt_ = "a bundle was changed, withdrawn or replaced while this peer was leaving";
     return true;
   }
 
-  [[nodiscard]] bool succeeded() const { return succeeded_; }
+  [[nodiscard]] bool succeeded() const {
+    return succeeded_ && std::ranges::none_of(lost_, [](const auto& it) { return it.second; });
+  }
   // Why it did not succeed, unless the log has that already.
   [[nodiscard]] std::string_view doubt() const { return doubt_; }
 
  private:
   Time news_at_;
   std::vector<bundle::SignedHead> judged_;
+  std::map<std::string, bool> lost_;  // by name, at the last word on the judged version
   std::string_view doubt_;
   bool heard_ = false, succeeded_ = false;
 };

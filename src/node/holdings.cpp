@@ -61,7 +61,7 @@ census::PeerStatus Holdings::describe(const std::vector<BundleStatus>& bundles) 
     const auto reaches_it = [&, &it = own](const census::ListedHead& head) {
       return head.bundle == it.bundle && head.number >= it.number;
     };
-    status.has_lost_head |= own.lost && std::ranges::none_of(heads, reaches_it);
+    status.has_lost_head |= own.damaged || (own.lost && std::ranges::none_of(heads, reaches_it));
   }
   status.holdings.insert(status.holdings.end(), older.begin(), older.end());
 

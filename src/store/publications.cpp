@@ -231,7 +231,12 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
                                            const crypto::PublicKey& publisher) {
   std::set<std::string> names;
-  for (const disk::Entry& entry : disk.list(publications_folder(state)).value_or(std::vector<disk::Entry>{})) {
+  const auto entries = disk.list(publications_folder(state));
+  if (!entries && entries.error().kind != Error::Kind::not_found) {  // any bundle may then have been signed here
+    const Versions versions = read_versions(disk, state, publisher, IfDenied::leave_out).value_or(Versions{});
+    for (const Ledger& ledger : versions.ledgers) names.insert(ledger.head->name);
+  }
+  for (const disk::Entry& entry : entries.value_or(std::vector<disk::Entry>{})) {
     for (const std::string_view ending : {kLastEnding, kNextEnding}) {
       if (entry.name.ends_with(ending)) names.insert(entry.name.substr(0, entry.name.size() - ending.size()));
     }

@@ -35,6 +35,14 @@ TEST(FinishLine, ACopyThatIsLostWhileThePeerLeavesEndsItsSuccess) {
   }
 }
 
+TEST(FinishLine, ACopyThatIsFoundWholeAgainWhileThePeerLeavesIsASuccess) {
+  FinishLine line(kStart);
+  EXPECT_TRUE(line.observe(kStart, peer(Currency::confirmed)));
+  EXPECT_TRUE(line.review(peer(Currency::confirmed, node::Phase::checking)));
+  EXPECT_FALSE(line.review(peer(Currency::confirmed)));
+  EXPECT_TRUE(line.succeeded());
+}
+
 TEST(FinishLine, WhatComesWhileThePeerLeavesCountsIfItTakesTheCopyAway) {
   const auto after_news = [](bool withdrawn, node::Phase phase, Obstacle obstacle) {
     FinishLine line(kStart);

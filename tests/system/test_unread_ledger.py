@@ -5,7 +5,7 @@ import subprocess
 from contextlib import suppress
 
 import pytest
-from harness import KESTREL, WITHOUT_OVERRIDE, kestrel, write_random
+from harness import KESTREL, WITHOUT_OVERRIDE, expect, kestrel, known_bug, write_random
 from test_fleet import join
 
 EXIT = "--exit-when-complete"
@@ -16,11 +16,13 @@ def office(fleet, tmp_path):
     return fleet.source(write_random(tmp_path / "v1", 4_000_000), "--name", "office")
 
 
-def lose_the_next_version(office, tmp_path):
+def lose_the_next_version(office, tmp_path, closed=False):
     office.stop()
     office.publish(write_random(tmp_path / "v2", 4_000_000, seed=2))
     [label] = office.state.glob("versions/*/maps@2")
     (label.parent / "ledger").chmod(0)
+    if closed:
+        (office.state / "publications").chmod(0)
     office.launch([*WITHOUT_OVERRIDE, *office.command("--name", "office")])
     office.address = office.wait_for("listening")["address"]
     office.wait_for_log("that version is left out")
@@ -35,9 +37,10 @@ def test_a_publisher_that_cannot_read_its_last_ledger_prevents_a_go(fleet, offic
     assert subprocess.run(list(map(str, command)), capture_output=True, check=False).returncode == 1, "go for v1"
 
 
-def test_nor_does_it_confirm_the_version_before(fleet, office, tmp_path):
+@pytest.mark.parametrize("closed", [False, True], ids=["ledger", "publications too"])
+def test_nor_does_it_confirm_the_version_before(fleet, office, tmp_path, closed):
     assert join(fleet, office, "first", EXIT).wait_for_exit() == 0
-    lose_the_next_version(office, tmp_path)
+    lose_the_next_version(office, tmp_path, closed)
     laptop = join(fleet, office, "laptop", EXIT)
     laptop.wait_for("complete", version=1)
     with suppress(subprocess.TimeoutExpired):
@@ -49,3 +52,12 @@ def test_status_names_the_only_publication_if_it_is_lost(office):
     [label] = office.state.glob("versions/*/maps@1")
     shutil.rmtree(label.parent)
     assert "maps" in kestrel("status", *office.start().places[:6]).stdout, "it says that there are no bundles yet"
+
+
+@known_bug("status does not name a lost publication before the peer's first start")
+def test_status_names_it_though_no_peer_has_run(fleet, tmp_path):
+    office = fleet.machine()
+    office.publish(write_random(tmp_path / "v1", 1000))
+    [label] = office.state.glob("versions/*/maps@1")
+    shutil.rmtree(label.parent)
+    expect("maps" in kestrel("status", *office.places[:6]).stdout, "it says that there are no bundles yet")
