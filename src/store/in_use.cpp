@@ -51,11 +51,9 @@ Status held_by_writer(const std::string& database) {
 }
 
 bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path) {
-  return any_file(disk, path, [&](const std::string& at, const disk::Stat& stat) {
-    if (stat.size > 0) return false;
-    const auto file = disk.open(at, disk::Access::read);
-    return file && (*file)->has_other_handle();
-  });
+  if (!is_empty_file(disk, path)) return false;
+  const auto file = disk.open(path, disk::Access::read);
+  return file && (*file)->has_other_handle();
 }
 
 bool in_use(disk::FileSystem& disk, const std::string& path) {

@@ -25,8 +25,8 @@ bool has_writer(disk::FileSystem& disk, const std::string& path);
 bool in_use(disk::FileSystem& disk, const std::string& path);
 // The failure of a switch that waits for one.
 Status held_by_writer(const std::string& database);
-// Whether this is an empty file that a program has open, if only for reading, or a folder with one, as far as a lease
-// shows. SQLite deletes any log that it finds by the path of such a file.
+// Whether this is an empty file that a program has open, if only for reading, as far as a lease shows. SQLite deletes
+// any log that it finds by the path of such a file.
 bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path);
 
 // Whether nothing proves that this file has no writer, as on a share, or for another user's file.

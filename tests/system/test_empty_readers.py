@@ -1,4 +1,4 @@
-"""Programs that have an empty file open for reading, and what the peer does to find them. Two are open bugs."""
+"""Programs that have an empty file open for reading, and what the peer does to find them. Some are open bugs."""
 
 import shutil
 import sqlite3
@@ -51,6 +51,7 @@ def test_a_database_waits_for_a_reader_of_an_empty_file_that_is_in_a_transaction
         expect_no_loss(site, path, reader)
 
 
+@known_bug("an empty file goes to _aside with a user's folder, though it is open for reading")
 def test_a_database_waits_for_a_reader_of_an_empty_file_in_a_users_folder(fleet):
     site = Site(fleet)
     path = site.database.parent / "own/visits"
@@ -63,6 +64,15 @@ def test_a_database_waits_for_a_reader_of_an_empty_file_in_a_users_folder(fleet)
         make_database(site.top / "own/visits")
         publish(site)
         expect_no_loss(site, path, reader)
+
+
+def test_work_goes_aside_though_an_empty_file_in_its_folder_is_being_read(fleet):
+    site = Site(fleet)
+    own = write_random(site.database.parent / "own/survey", 100).parent
+    (own / "app.log").touch()
+    with (own / "app.log").open():  # as flock(1) and `tail -f` do
+        install(site)
+        wait_until(lambda: list(site.peer.out.glob("_aside/*/own/survey")))
 
 
 @known_bug("an empty file that is made between the last look and the exchange is not seen")
