@@ -4,10 +4,15 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| What a killed `rsync` had left of a part stayed readable, and `export` gave 0 | It passed for a user's file | It is kept, but any file named after a part or the index is named, with exit code 1 |
+| What a killed `rsync` had left of a part stayed readable, and `export` gave 0 | It passed for a user's file | It is kept, but any file that begins as a part or the index does is named, with exit code 1 |
 | A `.DS_Store` in both the old folder and its spare stopped sealing for good | The move needs a free name | It adds `~` until it has one |
 | After a kill, the advice was to erase a folder that had the user's notes | The message was older than the keeping | It says which files to delete |
 
-**Limits.** Only the export that seals the folder names such copies, and it goes by their names, since a user's file is not the peer's to read or delete.
+**What failed.** At first such copies were known by their names. The next tester showed that an `index.html` then failed the export, and that an export of the same version did not look.
+It also found that sealing had always deleted a user's `data20260107`. A number from 1000 on is now a part's only if `data0999` is there.
 
-**Tests.** `test_an_old_form_that_a_kill_has_left_is_named` and the last two of `test_old_sticks.py`. All failed before.
+One test gave its "notes" the same random bytes as the old export, and so was told that they are a copy. They now have their own.
+
+**Still open.** Only the export that seals the folder names such a copy, since the old bytes that show it are then gone. Nobody looks in folders beneath it.
+
+**Tests.** `test_an_old_form_that_a_kill_has_left_is_named` and the last four of `test_old_sticks.py`, of which the last is expected to fail.

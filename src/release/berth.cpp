@@ -32,9 +32,10 @@ Result<Bytes> first_bytes_of(disk::FileSystem& disk, const std::string& path) {
   return first;
 }
 
-bool is_written_by_export(const std::string& name) {
-  static const std::regex own(R"(data\d{4,}|(head|index)(\.new)?|sealed-[0-9a-f]{32})");
-  return std::regex_match(name, own);
+// A name like data2026 is a part's only after a thousand others.
+bool is_written_by_export(disk::FileSystem& disk, const std::string& folder, const std::string& name) {
+  static const std::regex own(R"(data0\d{3}|(head|index)(\.new)?|sealed-[0-9a-f]{32})"), late(R"(data\d{4,})");
+  return std::regex_match(name, own) || (std::regex_match(name, late) && disk.stat(disk::join(folder, "data0999")));
 }
 
 // Even a damaged label mostly still shows its format.
@@ -135,7 +136,7 @@ Status Berth::clear(const std::string& folder) {
   if (!entries) return entries.error().kind == Error::Kind::not_found ? Status{} : tl::unexpected(entries.error());
   std::ranges::sort(*entries, std::greater{}, &disk::Entry::name);
   for (const disk::Entry& entry : *entries) {
-    if (entry.kind != disk::Kind::folder && is_written_by_export(entry.name))
+    if (entry.kind != disk::Kind::folder && is_written_by_export(disk_, folder, entry.name))
       KESTREL_TRY(disk_.remove(disk::join(folder, entry.name)));
   }
   for (const disk::Entry& entry : KESTREL_TRY(disk_.list(folder))) {
@@ -155,11 +156,21 @@ bool Berth::may_be_readable_scrap(disk::FileSystem& disk, const std::string& fol
 }
 
 std::vector<std::string> Berth::stray_copies(disk::FileSystem& disk, const std::string& folder) {
-  static const std::regex part(R"(data\d{4}|index)");
-  std::vector<std::string> found;
+  std::vector<Bytes> own;
+  std::vector<std::pair<std::string, Bytes>> others;
   for (const disk::Entry& entry : entries_of(disk, folder)) {
-    if (!is_written_by_export(entry.name) && std::regex_search(entry.name, part))
-      found.push_back(disk::join(folder, entry.name));
+    if (entry.kind != disk::Kind::file || entry.name.starts_with(kLabelFile)) continue;
+    Bytes first = first_bytes_of(disk, disk::join(folder, entry.name)).value_or(Bytes{});
+    if (first.empty()) continue;
+    if (is_written_by_export(disk, folder, entry.name)) {
+      own.push_back(std::move(first));
+    } else {
+      others.emplace_back(disk::join(folder, entry.name), std::move(first));
+    }
+  }
+  std::vector<std::string> found;
+  for (const auto& [path, first] : others) {
+    if (std::ranges::count(own, first) > 0) found.push_back(path);
   }
   return found;
 }

@@ -205,12 +205,22 @@ void seal_exports_in_the_clear(disk::FileSystem& disk, const ExportRequest& requ
       outcome.failed.push_back({sealed.error().kind, fmt::format("anyone can still read {}, so erase it: {}",
                                                                  shown(folder), sealed.error().message)});
     }
+  }
+}
+
+// Only the old bytes show what is a copy of them, so this comes before any sealing.
+std::vector<Error> find_stray_copies(disk::FileSystem& disk, const ExportRequest& request) {
+  std::vector<Error> found;
+  for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
+    if (!entry.name.ends_with(kParcelSuffix)) continue;
+    const std::string folder = disk::join(request.to, entry.name);
+    if (const Result<Label> label = read_label(disk, folder, request.fleet); !label || label->key) continue;
     for (const std::string& copy : Berth::stray_copies(disk, folder)) {
-      outcome.failed.push_back(
-          {Error::Kind::damaged,
-           fmt::format("{} is not sealed: delete it if it is a copy of the old export's", shown(copy))});
+      found.push_back({Error::Kind::damaged,
+                       fmt::format("{} is not sealed: delete it if it is a copy of the old export's", shown(copy))});
     }
   }
+  return found;
 }
 
 }  // namespace
@@ -224,6 +234,7 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
         {Error::Kind::damaged,
          fmt::format("{} is not exported: {}", record.name.empty() ? "A bundle" : record.name, record.problem)});
   }
+  const std::vector<Error> strays = find_stray_copies(disk, request);
   std::vector<std::unique_ptr<Berth>> all;
   for (store::BundleStatus status : report.bundles) {
     auto written = write_newest(disk, request, status);
@@ -254,6 +265,7 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
   }
   all.clear();
   if (outcome.failed.empty()) seal_exports_in_the_clear(disk, request, outcome);
+  outcome.failed.insert(outcome.failed.end(), strays.begin(), strays.end());
   return outcome;
 }
 

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import KESTREL, kestrel, snapshot, write_random
+from harness import KESTREL, expect, kestrel, known_bug, snapshot, write_random
 from stored_state import HOME, STATES, fleet_at_home, restore
 
 OLD = HOME / "stick/finished-v1.kestrel"
@@ -27,7 +27,7 @@ def export_and_be_killed(export, calls, path):
 
 def test_sealing_keeps_what_somebody_has_put_in_the_folder(home):
     fleet, export = home
-    notes = {path: write_random(OLD / path, 100).read_bytes() for path in ("delivered-to.txt", "data/head")}
+    notes = {path: write_random(OLD / path, 100, path).read_bytes() for path in ("delivered-to.txt", "data/head")}
     plain = (OLD / "data0000").read_bytes()
     kestrel(*export)
     assert (OLD / "data0000").read_bytes()[:100] != plain[:100]
@@ -70,8 +70,26 @@ def test_sealing_keeps_both_files_of_one_name(home):
 
 
 @pytest.mark.parametrize("name", [".data0000.Xy12Ab", "data0000 (copy)", "index.partial"])
-def test_a_stray_copy_of_the_old_bytes_is_kept_and_named(home, name):
+@pytest.mark.parametrize("bundle", ["orders", "finished"])
+def test_a_stray_copy_of_the_old_bytes_is_kept_and_named(home, name, bundle):
     _, export = home
     shutil.copy(OLD / "data0000", OLD / name)
-    assert name in kestrel(*export, code=1).stderr
+    assert name in kestrel(*export[:-1], bundle, code=1).stderr
     assert (OLD / name).exists()
+
+
+@pytest.mark.parametrize("name", ["index.html", "._data0000", "data2026", "data20260107"])
+def test_a_note_that_is_only_named_like_a_part_is_kept_and_fails_no_export(home, name):
+    _, export = home
+    (OLD / name).write_text("handed to camp 3")
+    kestrel(*export)
+    assert (OLD / name).read_text() == "handed to camp 3"
+
+
+@known_bug("a stray readable copy is named only by the export that seals its folder")
+def test_a_stray_copy_is_named_for_as_long_as_it_is_there(home):
+    _, export = home
+    shutil.copy(OLD / "data0000", OLD / "data0000 (copy)")
+    kestrel(*export, code=1)
+    again = subprocess.run([KESTREL, *export], capture_output=True, check=False)
+    expect(again.returncode == 1, "it exits with 0 beside readable bytes")
