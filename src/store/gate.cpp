@@ -61,10 +61,7 @@ Status Gate::hold(const Database& database) {
 
 Status Gate::hold_for_reader(const Database& database) {
   holder_ = database;
-  return failure(Error::Kind::busy,
-                 "a program has the database {} open without its log, and could read wrong rows if it were "
-                 "moved now. The peer carries on by itself once that program has closed it",
-                 bundle::shown(database.path));
+  return held_by_reader(database.path);
 }
 
 Status Gate::hold_in_doubt(const Database& database) {

@@ -50,6 +50,13 @@ Status held_by_writer(const std::string& database) {
                  bundle::shown(database));
 }
 
+Status held_by_reader(const std::string& database) {
+  return failure(Error::Kind::busy,
+                 "a program has the database {} open without its log, and could read wrong rows if it were "
+                 "moved now. The peer carries on by itself once that program has closed it",
+                 bundle::shown(database));
+}
+
 bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path) {
   if (!is_empty_file(disk, path)) return false;
   const auto file = disk.open(path, disk::Access::read);

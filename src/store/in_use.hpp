@@ -23,8 +23,9 @@ bool is_empty_file(disk::FileSystem& disk, const std::string& path);
 bool has_writer(disk::FileSystem& disk, const std::string& path);
 // The same, for the files that go with it too.
 bool in_use(disk::FileSystem& disk, const std::string& path);
-// The failure of a switch that waits for one.
+// The failures of a switch that waits for a program.
 Status held_by_writer(const std::string& database);
+Status held_by_reader(const std::string& database);
 // Whether this is an empty file that a program has open, if only for reading, as far as a lease shows. SQLite deletes
 // any log that it finds by the path of such a file.
 bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path);

@@ -477,6 +477,7 @@ Status TreeWriter::on_wrong(std::uint32_t entry) {
   if (const std::string path = path_of(entry); displaces_signed_file(context_.disk, path)) {
     const std::string stopped = disk::join(ledger_.path, stopped_by(index_.tree.path(entry)));
     if (has_writer(context_.disk, stopped)) return held_by_writer(stopped);
+    if (stops_reader(context_.disk, stopped_by(path), stopped)) return held_by_reader(stopped);
     KESTREL_TRY(remove_stoppers(context_.disk, stopped_by(path)));
     return on_file(entry, KESTREL_TRY(context_.disk.stat(path)));
   }

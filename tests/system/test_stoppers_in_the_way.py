@@ -3,6 +3,8 @@
 import os
 import signal
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing, suppress
 
 import pytest
@@ -108,3 +110,33 @@ def test_an_undone_switch_sets_no_stopper_aside(fleet):
     site.peer.wait_for("complete", version=2)
     assert not list(site.peer.out.glob("_aside/*/*"))
     assert not site.peer.events("discarded")
+
+
+READER = """import sqlite3
+database = sqlite3.connect("file:notes?mode=ro", uri=True)
+print(flush=True)
+input()
+try:
+    print(*(text for (text,) in database.execute("select distinct substr(text, 1, 9) from note")))
+except sqlite3.Error:
+    print("refused")"""
+
+
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+def test_a_reader_in_the_old_tree_is_not_given_a_signed_log_after_a_restart(fleet, journal):
+    site, pipes = Site(fleet, journal=journal), {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    old, folder = site.database.stat().st_ino, os.open(site.database.parent, os.O_RDONLY)
+    with unfinished_work(site.database) as die:
+        site.update(["-wal", "-shm"] if journal == "wal" else ["-journal"])
+        site.wait_until_held()
+        with tampered(site.peer, "renameat2", "delay_exit=3s:when=1", site.peer.out / "maps"):
+            die()
+            wait_until(lambda: site.database.stat().st_ino != old)
+            reader = subprocess.Popen([sys.executable, "-c", READER], cwd=f"/proc/{os.getpid()}/fd/{folder}", **pipes)
+            assert reader.stdout.readline()
+            site.peer.wait_for_log("open without its log")
+    os.close(folder)
+    site.peer.stop()
+    site.start().wait_for_log("open without its log")
+    texts = reader.communicate("\n")[0].split()
+    assert texts in (["committed"], ["refused"]), f"it reads {texts}"
