@@ -10,6 +10,7 @@
 | `status` says that there are no bundles if the only publication is lost before a peer has ever run | It does not yet know the publisher's key | **Open.** No fix was tried |
 
 **What failed.** Asking by name alone ended the go, but the laptop still exited with 0.
+The next tester found that a damaged record of a bundle with no version left then ended all confirming in silence, and that it had always allowed a go. It now counts as a lost publication.
 
 **Cost.** A first contact whose own record of a publication is damaged confirms nothing until that is published again or deleted.
 

@@ -58,7 +58,8 @@ void mark_lost(disk::FileSystem& disk, const std::string& state, const crypto::P
   const Result<Versions> versions = read_versions(disk, state, publisher, IfDenied::leave_out);  // as the peer does
   for (Publication& own : publications) {
     const auto reaches = [&](const Ledger& it) { return it.head->name == own.bundle && it.head->number >= own.number; };
-    own.lost = versions && !own.damaged && !own.replaced && std::ranges::none_of(versions->ledgers, reaches);
+    // A damaged record has no number, so any version reaches it.
+    own.lost = versions && !own.replaced && std::ranges::none_of(versions->ledgers, reaches);
   }
 }
 
