@@ -27,5 +27,5 @@ The first four came with the fix. The tests are in `test_empty_readers.py`, and 
 | The old database went to `_aside` with the new one's log | An empty file with a reader kept its tree from counting as closed | Such a reader begins no log, so it does not |
 | A signed link that is spelled like a stopper is removed at each install | The gate clears stale stoppers, and does not know the index | **Open.** No fix was built. The clearing stays, since it ends a `complete` for an unreadable database |
 | A reader inside a transaction was overlooked, and a row was lost | A lock was taken to mean that the reader has its log | Not on an empty file |
-| So was one whose file went to `_aside` inside a user's folder | Only the folder's own path was asked | **Open.** Asking every file beneath it was undone. Its tester showed that one `tail -f` then hid a user's whole folder under `.kestrel`, where it could be removed on the log's advice, and that a large one took 45% of a core |
+| So was one whose file went to `_aside` inside a user's folder | Only the folder's own path was asked | **Open.** Asking every file beneath it was undone. Its tester showed that one `tail -f` then hid a user's whole folder under `.kestrel`, where it could be removed on the log's advice, and that a large one took 45% of a core. A repair is enough to move the folder, so the very next version can then lose rows |
 | So is a program that makes the file between the gate's last look and the exchange | Nothing can bar a file that is not there | **Open.** No fix was tried. It needs a look after the move, and one more way to undo it |

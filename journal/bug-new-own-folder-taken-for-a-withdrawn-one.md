@@ -15,7 +15,7 @@ One matching segment now prevents a go, since otherwise the first half of a with
 **Tests.** `test_an_own_folder_with_one_large_withdrawn_file_stays_and_prevents_a_go` and the two after it. All three fail without the fix.
 
 **What the fix broke,** as a model testing it found. An edited withdrawn file stayed in a former output folder, where nothing prevents a go. There one segment is enough again.
-The test is the last of `test_withdrawn_likeness.py`.
+So the first bug is **still open** there, as the next tester showed: one rule cannot serve both until a former folder can prevent a go. The last two tests of `test_withdrawn_likeness.py` show both sides.
 
 **Still open.** The same tester showed that a copy of over 1,333 small files stays if it comes back without dates and with an edit in each sampled segment, since only 1,000 files are
 compared. It gives no go. I built no fix: judging the rest by name and size could take a user's folder away, and reading them all could keep a go standing for minutes.

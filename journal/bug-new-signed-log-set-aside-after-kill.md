@@ -4,6 +4,8 @@
 
 **Cause,** by reading only. `TreeWriter::may_be_used` takes the peer's own handle on the `-shm` for a program's.
 
+A later tester showed more. With a `-shm` of 32 KiB, and a write to the old database before the restart, the new database goes aside too, and a segment is discarded. A laptop that is cut off then stalls.
+
 **Fix.** None was tried, for lack of time.
 
 **Test.** `tests/system/test_open_signed_logs.py` is expected to fail.

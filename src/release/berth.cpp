@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kMarkPrefix = "sealed-";
 constexpr std::size_t kMarkedBytes = 16;
+constexpr std::size_t kComparedBytes = 64 << 10;  // any two databases begin alike
 
 std::string mark_for(ByteView data) {
   return fmt::format("{}{}", kMarkPrefix, to_hex(data.first(std::min(data.size(), kMarkedBytes))));
@@ -25,8 +26,8 @@ std::vector<disk::Entry> entries_of(disk::FileSystem& disk, const std::string& f
   return disk.list(folder).value_or(std::vector<disk::Entry>{});
 }
 
-Result<Bytes> first_bytes_of(disk::FileSystem& disk, const std::string& path) {
-  Bytes first(kMarkedBytes);
+Result<Bytes> first_bytes_of(disk::FileSystem& disk, const std::string& path, std::size_t count = kMarkedBytes) {
+  Bytes first(count);
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
   first.resize(KESTREL_TRY(disk::read_patiently(*file, 0, first)));
   return first;
@@ -157,21 +158,21 @@ bool Berth::may_be_readable_scrap(disk::FileSystem& disk, const std::string& fol
 
 std::vector<std::string> Berth::stray_copies(disk::FileSystem& disk, const std::string& folder) {
   std::vector<Bytes> own;
-  std::vector<std::pair<std::string, Bytes>> others;
+  std::vector<std::string> found;
   for (const disk::Entry& entry : entries_of(disk, folder)) {
+    const std::string path = disk::join(folder, entry.name);
     if (entry.kind != disk::Kind::file || entry.name.starts_with(kLabelFile)) continue;
-    Bytes first = first_bytes_of(disk, disk::join(folder, entry.name)).value_or(Bytes{});
-    if (first.empty()) continue;
     if (is_written_by_export(disk, folder, entry.name)) {
-      own.push_back(std::move(first));
+      own.push_back(first_bytes_of(disk, path, kComparedBytes).value_or(Bytes{}));
     } else {
-      others.emplace_back(disk::join(folder, entry.name), std::move(first));
+      found.push_back(path);
     }
   }
-  std::vector<std::string> found;
-  for (const auto& [path, first] : others) {
-    if (std::ranges::count(own, first) > 0) found.push_back(path);
-  }
+  std::erase_if(found, [&](const std::string& path) {
+    const Result<Bytes> first = first_bytes_of(disk, path, kComparedBytes);
+    const auto begins_so = [&](const Bytes& it) { return std::ranges::mismatch(*first, it).in1 == first->end(); };
+    return first && (first->size() < kMarkedBytes || std::ranges::none_of(own, begins_so));
+  });
   return found;
 }
 

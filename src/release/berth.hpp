@@ -15,7 +15,8 @@ class Berth {
                                              const bundle::SignedHead& head);
   // Whether `folder` has data, but neither a label nor a mark that shows that data to be sealed.
   static bool may_be_readable_scrap(disk::FileSystem& disk, const std::string& folder);
-  // Other files there that begin as a part or the index does, as what a copy that was cut short leaves.
+  // Other files there that cannot be read, or begin as a part or the index does, as what a copy that was cut short
+  // leaves.
   static std::vector<std::string> stray_copies(disk::FileSystem& disk, const std::string& folder);
   Berth(disk::FileSystem& disk, std::string folder, Label label);
   // Removes a replacement that was not finished.

@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random
+from harness import expect, kestrel, known_bug, snapshot, wait_until, write_random
 from test_hidden_writers import WORK, holders
 from test_open_leftovers import after_withdrawal
 from test_versions import withdraw
@@ -115,3 +115,24 @@ def test_an_edited_withdrawn_file_does_not_stay_in_the_former_output_folder_with
     wait_until(lambda: laptop.status()[0]["complete"])
     laptop.verify()
     assert not copy.exists()
+
+
+@known_bug("an own folder in a former output folder is taken for a withdrawn copy")
+def test_an_own_folder_with_one_withdrawn_file_stays_in_the_former_output_folder(fleet, tmp_path):
+    for top in ("v1", "own"):
+        write_random(tmp_path / top / "base.map", 2_000_000)
+        for number in range(20):
+            write_random(tmp_path / top / f"{top}-{number}", 200_000, f"{top} {number}")
+    source = fleet.source(tmp_path / "v1")
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    laptop.stop()
+    own, laptop.out, files = laptop.out / "maps", laptop.folder / "new-out", snapshot(tmp_path / "own")
+    shutil.rmtree(own)
+    (tmp_path / "own").rename(own)
+    withdraw(source)
+    kestrel("export", tmp_path / "stick", *source.places[:6])
+    kestrel("import", tmp_path / "stick", *laptop.places)
+    laptop.start(peers=[source]).wait_for("withdrawn")
+    wait_until(lambda: laptop.status()[0]["complete"])
+    expect(own.exists() and snapshot(own) == files, "it has been taken away")
