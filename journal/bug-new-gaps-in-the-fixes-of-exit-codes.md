@@ -11,6 +11,7 @@
 
 **What failed.** Asking by name alone ended the go, but the laptop still exited with 0.
 The next tester found that a damaged record of a bundle with no version left then ended all confirming in silence, and that it had always allowed a go. It now counts as a lost publication.
+**Still open:** `status` tells of it under another bundle, without its name. No fix was tried.
 
 **Cost.** A first contact whose own record of a publication is damaged confirms nothing until that is published again or deleted.
 

@@ -12,5 +12,6 @@ after the exchange wrote the old file with the new tree's log, and 763 of 2,401 
 **What the fix broke,** as a model testing it found. The surveys took such a stopper for a user's work, since it had a signed name. It went to `_aside`, and after a restart the old tree
 passed for the new one, so that a finished download was thrown away. Now the check of a switch passes over it. The staged tree's survey lifts it, but waits while the old file has a writer.
 The next tester showed that a restart then lifted it under a reader, which missed a dead program's rows. It now waits for such a reader too.
+**Still open,** from the tester after that: a withdrawal removes the staged tree with that stopper, and the reader then sees half of a transaction. No fix was tried.
 
 **Tests.** All but the lone database's in `tests/system/test_stoppers_in_the_way.py`.

@@ -14,6 +14,6 @@ It also found that sealing had always deleted a user's `data20260107`. A number 
 One test gave its "notes" the same random bytes as the old export, and so was told that they are a copy. They now have their own.
 
 **Still open.** Only the export that seals the folder names such a copy, since the old bytes that show it are then gone. A third tester showed that none names it after a killed sealing, in a folder with no `head`, or if it is packed, split or in a folder beneath, and that a note named `data0107` is still deleted.
-No fix was tried for those. Two more of its finds are mended: 16 bytes were compared, which any two databases share, and a file that could not be read was passed over. `test_stray_copies.py` has all these.
+No fix was tried for those. Two more of its finds are mended: 16 bytes were compared, which any two databases share, and a file that could not be read was passed over. A fourth showed what comparing 64 KiB costs: a copy with a wrong byte there is not named, which is open too. `test_stray_copies.py` has all these.
 
 **Tests.** `test_an_old_form_that_a_kill_has_left_is_named` and the last four of `test_old_sticks.py`, of which the last is expected to fail.

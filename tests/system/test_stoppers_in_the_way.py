@@ -9,9 +9,10 @@ from contextlib import closing, suppress
 
 import pytest
 from databases import Stayer, program, tampered, unfinished_work
-from harness import wait_until
+from harness import expect, known_bug, wait_until
 from test_database_readers import late_reader, reader_of, version_in
 from test_open_databases import Site
+from test_versions import withdraw
 
 SIGNED_LOGS = ("-wal", "-shm")
 
@@ -122,8 +123,7 @@ except sqlite3.Error:
     print("refused")"""
 
 
-@pytest.mark.parametrize("journal", ["wal", "delete"])
-def test_a_reader_in_the_old_tree_is_not_given_a_signed_log_after_a_restart(fleet, journal):
+def hold_a_switch_with_a_reader_and_restart(fleet, journal):
     site, pipes = Site(fleet, journal=journal), {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     old, folder = site.database.stat().st_ino, os.open(site.database.parent, os.O_RDONLY)
     with unfinished_work(site.database) as die:
@@ -138,5 +138,21 @@ def test_a_reader_in_the_old_tree_is_not_given_a_signed_log_after_a_restart(flee
     os.close(folder)
     site.peer.stop()
     site.start().wait_for_log("open without its log")
+    return site, reader
+
+
+@pytest.mark.parametrize("journal", ["wal", "delete"])
+def test_a_reader_in_the_old_tree_is_not_given_a_signed_log_after_a_restart(fleet, journal):
+    _, reader = hold_a_switch_with_a_reader_and_restart(fleet, journal)
     texts = reader.communicate("\n")[0].split()
     assert texts in (["committed"], ["refused"]), f"it reads {texts}"
+
+
+@known_bug("a withdrawal removes the staged tree, with the stopper that a waiting reader needs")
+def test_nor_does_it_read_half_of_a_transaction_if_the_bundle_is_then_withdrawn(fleet):
+    site, reader = hold_a_switch_with_a_reader_and_restart(fleet, "delete")
+    [stopper] = site.peer.out.glob(".kestrel/maps@*/notes-journal")
+    withdraw(site.source)
+    wait_until(lambda: not stopper.parent.exists(), "the staged tree to go")
+    texts = reader.communicate("\n")[0].split()
+    expect(texts in (["committed"], ["refused"]), f"it reads {texts}")

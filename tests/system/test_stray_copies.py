@@ -67,3 +67,12 @@ def test_a_note_that_is_named_like_a_part_that_the_export_has_not_is_kept(home, 
     (OLD / name).write_text("handed to camp 3")
     run(KESTREL, *export)
     expect((OLD / name).exists(), "the note is deleted")
+
+
+@known_bug("a stray readable copy that differs in its first 64 KiB is not named")
+def test_a_stray_copy_with_a_wrong_byte_is_named(home):
+    _, export = home
+    copy = bytearray((OLD / "data0000").read_bytes())
+    copy[5000] ^= 1
+    (OLD / "data0000 (copy)").write_bytes(copy)
+    expect(run(KESTREL, *export).returncode == 1, "it exits with 0 beside readable bytes")

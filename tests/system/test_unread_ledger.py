@@ -63,13 +63,23 @@ def test_status_names_it_though_no_peer_has_run(fleet, tmp_path):
     expect("maps" in kestrel("status", *office.places[:6]).stdout, "it says that there are no bundles yet")
 
 
-def test_a_damaged_record_of_a_bundle_that_is_gone_is_named_and_prevents_a_go(fleet, office, tmp_path):
+def damage_the_record_of_a_bundle_that_is_gone(office, tmp_path):
     office.stop()
     office.publish(write_random(tmp_path / "tools", 1000, seed=2), "tools")
     [label] = office.state.glob("versions/*/tools@1")
     shutil.rmtree(label.parent)
     (office.state / "publications/tools.last").write_bytes(b"")
     office.start().wait_for("complete")
+
+
+def test_a_damaged_record_of_a_bundle_that_is_gone_is_named_and_prevents_a_go(office, tmp_path):
+    damage_the_record_of_a_bundle_that_is_gone(office, tmp_path)
     assert office.status()[0]["obstacle"]
     office.wait_for_log("publications/tools.last")
     kestrel("fleet", *office.places[:6], "--expect", "1", "--wait", "--timeout", "10s", code=1)
+
+
+@known_bug("status tells of a damaged record under another bundle, and does not name its own")
+def test_status_names_that_bundle_too(office, tmp_path):
+    damage_the_record_of_a_bundle_that_is_gone(office, tmp_path)
+    expect("tools" in office.status()[0]["obstacle"], "it seems to be about maps")
