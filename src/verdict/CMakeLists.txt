@@ -1,0 +1,1 @@
+add_library(kestrel_verdict INTERFACE)
