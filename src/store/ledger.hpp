@@ -33,6 +33,7 @@ struct Ledger : VersionStatus {
   std::int64_t proven_ns = 0;  // the latest time of change of any installed file, when they all had their signed bytes
   Stamps stamps;               // stamp_ns is one of them
   bool switching = false;      // while staged: the switch may have happened, so only the trees can tell
+  std::string arriving;        // while switching: the name of the home that the staged tree goes to
   Repair repair = Repair::none;
   std::map<std::uint32_t, std::uint32_t> restored;  // by entry: how often a repair has undone a program's change
   std::vector<Former> formers;                      // still to be copied from. Their segments count meanwhile

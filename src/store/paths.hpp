@@ -7,6 +7,7 @@
 namespace kestrel::store::paths {
 
 constexpr char kLabelMark = '@';
+constexpr std::string_view kVersionsFolder = "_versions";
 constexpr std::string_view kLeavingSuffix = ".leaving";
 constexpr std::string_view kSwitchingSuffix = ".switching";
 constexpr std::string_view kSavedLogSuffix = ".saved", kKeptLogSuffix = ".kept";
@@ -44,6 +45,13 @@ inline std::string label(const std::string& version_folder, const bundle::Head& 
 inline std::string workshop(const std::string& out) { return disk::join(out, ".kestrel"); }
 inline std::string bad_blocks(const std::string& out) { return disk::join(workshop(out), "bad"); }
 inline std::string ballast(const std::string& out) { return disk::join(workshop(out), "room"); }
+inline std::string door(const std::string& out, const std::string& bundle_name) {
+  return disk::join(disk::join(out, kVersionsFolder), bundle_name);
+}
+// How the paths of the notes about one bundle's homes begin.
+inline std::string memos(const std::string& out, const std::string& bundle_name) {
+  return disk::join(workshop(out), fmt::format("_home.{}{}", bundle_name, kLabelMark));
+}
 inline std::string aside(const std::string& out) { return disk::join(out, "_aside"); }
 inline std::string installed(const std::string& out, const bundle::SignedHead& head) {
   return disk::join(out, head->name);

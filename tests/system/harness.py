@@ -23,7 +23,7 @@ class BugShown(AssertionError):
 
 
 def known_bug(what):
-    """Marks the test of one of the README's known issues. It must fail, and only in a call of `expect`."""
+    """Marks the test of one of the known issues. It must fail, and only in a call of `expect`."""
     return pytest.mark.xfail(reason=what, raises=BugShown, strict=True)
 
 
@@ -73,8 +73,8 @@ def write_tree(folder, size=600_000, seed=1):
 
 
 def snapshot(path):
-    """All that a bundle carries of a file or tree, as a value to compare."""
-    if path.is_symlink():
+    """All that a bundle carries of a file or tree, as a value to compare. It follows only a peer's own link."""
+    if path.is_symlink() and not os.readlink(path).startswith("_versions/"):
         return ("link", os.readlink(path))
     if path.is_socket():
         return ("socket", path.stat().st_ino)

@@ -1,0 +1,46 @@
+// The permanent folders of one bundle's trees, and the link that names one of them. See docs/formats/state.md.
+//
+//   OUT/NAME -> _versions/NAME/NUMBER-DIGITS/NAME
+//               `--- door ---'
+//               `--------- home -----------'
+//               `------------ top --------------'
+//
+// What lies in a home is never written or moved, and the home's name is never used again.
+#pragma once
+
+#include "store/context.hpp"
+
+namespace kestrel::store {
+
+struct Home {
+  std::string folder, top;
+  std::uint32_t serial = 0;  // rises with each home of the bundle
+  bool adopted = false;      // its tree has had the name OUT/NAME itself, so programs may know it by that path alone
+  std::string id_digits;     // the first of its version's identity, as far as that was known
+
+  // Nothing unless `name` is of the form that homes have.
+  static std::optional<Home> named(const std::string& out, const std::string& bundle_name, const std::string& name);
+  [[nodiscard]] std::string name() const;
+  [[nodiscard]] bool is_of(const VersionId& version) const;
+  // The text of a link to its top, from the output folder.
+  [[nodiscard]] std::string link() const;
+  // A note about it in the workshop.
+  [[nodiscard]] std::string memo(std::string_view suffix) const;
+};
+
+// Oldest first.
+Result<std::vector<Home>> list_homes(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
+// The home that the link at `path`, in an output folder, leads to. Nothing if that is no such link.
+Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::string& path,
+                                        const std::string& bundle_name);
+// Where the files are that programs find at `path`, which is OUT/NAME. It follows only the peer's own link.
+std::string shown_top(disk::FileSystem& disk, const std::string& path);
+
+// A name for a new tree of this version. Nothing is made but the door.
+Result<Home> choose_home(const Context& context, const bundle::SignedHead& head);
+// Durably makes it, unless it is there.
+Status make_home(const Context& context, const Home& home, bool is_private);
+// Durably makes an empty home for what has had the name OUT/NAME. `head` is the version that it holds, or null.
+Result<Home> make_adoptive_home(const Context& context, const std::string& bundle_name, const bundle::SignedHead* head);
+
+}  // namespace kestrel::store

@@ -1,0 +1,20 @@
+// Takes over what the releases that moved trees have left in an output folder. See docs/formats/state.md.
+#pragma once
+
+#include "store/homes.hpp"
+#include "store/ledger.hpp"
+
+namespace kestrel::store {
+
+// For a ledger of such a release that foretells a switch: whether OUT/NAME has that version. Changes nothing.
+Result<bool> earlier_switch_was_made(disk::FileSystem& disk, const std::string& state, const Ledger& ledger);
+
+// Gives a home to each tree in the workshop that has been OUT/NAME, or may have been, and takes away what those
+// releases put beside databases. `ledgers` are all the bundle's, newest first. It can be cut short anywhere and called
+// again, and is quick when there is nothing to do. Fails with `busy` while that would harm a program.
+//
+// The staged tree of a ledger that is `switching` and names no `arriving` home goes to an adoptive home of that very
+// version. Afterwards, whatever has a staged name has never been shown.
+Status upgrade_workshop(const Context& context, const std::string& bundle_name, std::span<const Ledger* const> ledgers);
+
+}  // namespace kestrel::store
