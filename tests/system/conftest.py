@@ -1,6 +1,7 @@
 """Fixtures for tests through the real binary, which is $KESTREL or build/kestrel. See harness.py."""
 
 import pytest
+from barrier import Barrier
 from harness import Fleet
 from namespaces import Lab, withdraw_from_the_machine
 
@@ -40,5 +41,13 @@ def fleet(make_fleet):
 def lab():
     """Makes network namespaces, or skips the test if it may not."""
     made = Lab()
+    yield made
+    made.close()
+
+
+@pytest.fixture
+def barrier():
+    """Stops programs at the calls that the test names. See barrier.py."""
+    made = Barrier()
     yield made
     made.close()
