@@ -10,6 +10,11 @@ constexpr std::size_t kNameBytesMax = 255, kPathBytesMax = 4095;
 constexpr int kLinkDepthMax = 40;
 }  // namespace
 
+std::unique_lock<std::mutex> Device::begin_call(bool faulty, const std::string& path) {
+  if (faulty && before_call) before_call(path);
+  return std::unique_lock(mutex);
+}
+
 Status Device::admit(Call call, const std::string& path) {
   bool fails = !running;
   counts.looks += call == Call::look ? 1 : 0;
@@ -32,14 +37,18 @@ Status Device::admit(Call call, const std::string& path) {
 
 void Device::stop() {
   running = false;
-  ++epoch;
-  locked.clear();
-  opened.clear();
-  opened_to_write.clear();
+  for (const auto& [inode, handle] : handles) handle->alive = !handle->faulty;
+  std::erase_if(handles, [](const auto& it) { return !it.second->alive; });
+}
+
+void Device::stop_machine() {
+  running = false;
+  for (const auto& [inode, handle] : handles) handle->alive = false;
+  handles.clear();
 }
 
 void Device::cut_power(std::optional<double> keep) {
-  stop();
+  stop_machine();
   image.flush_all(keep ? *keep : draw_share(), random);
   image.reload();
   ++power_cuts;
@@ -83,6 +92,9 @@ Result<Device::Found> Device::locate(const std::string& path, Links links, Numbe
       at = KESTREL_TRY(locate(image[at.inode].target, Links::follow, folder, depth + 1));
     }
   }
+  if (path.back() == '/' && at.inode != DiskImage::kNowhere && image[at.inode].kind != Kind::folder) {
+    return failure(bad_input, "{} is not a folder", path);
+  }
   return at;
 }
 
@@ -105,15 +117,20 @@ Result<Device::Number> Device::create(const std::string& path, Kind kind, std::u
   return image.create(kind, mode, found.place, now_ns());
 }
 
-disk::Stat Device::stat(Number number) {
+Device::Number Device::mount_of(Number number) {
   Number top = mounts.empty() ? DiskImage::kRoot : number;
   while (top > DiskImage::kRoot && !mounts.contains(top)) top = image[top].place.folder;
+  return std::max(top, DiskImage::kRoot);
+}
+
+disk::Stat Device::stat(Number number) {
+  const Number mount = mount_of(number);
   number = image.content(number);
   const DiskImage::Inode& inode = image[number];
   return {.kind = inode.kind,
           .mode = inode.body.mode,
           .size = inode.body.bytes.size() + inode.target.size(),
-          .device = std::max(top, DiskImage::kRoot),
+          .device = mount,
           .inode = number,
           .modified_ns = inode.body.modified_ns,
           .changed_ns = inode.body.changed_ns,

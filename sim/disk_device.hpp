@@ -19,11 +19,28 @@ class Device {
     Number inode = DiskImage::kNowhere;  // if nothing has that name
   };
 
+  // One open file.
+  struct Handle {
+    bool writable;
+    bool faulty;  // it is of the program under test
+    bool alive = true, locked = false;
+    enum class Lease { none, against_writers, against_all } lease = Lease::none;
+    bool challenged = false;  // another open has met that lease
+
+    [[nodiscard]] bool keeps_waiting(const Handle& other) const {
+      return lease == Lease::against_all || (lease == Lease::against_writers && other.writable);
+    }
+  };
+
   explicit Device(std::uint64_t seed) : random(seed) {}
 
+  // Takes `mutex`, which must not be held yet. A call by the program under test is `faulty`.
+  std::unique_lock<std::mutex> begin_call(bool faulty, const std::string& path);
   // Counts a call by the program under test, and says whether it fails.
   Status admit(Call call, const std::string& path);
   void stop();
+  // Stops the other programs too.
+  void stop_machine();
   void cut_power(std::optional<double> keep);
   // The share of unsynced data that survives a mishap: often none or all, since those are the edge cases.
   double draw_share();
@@ -37,6 +54,7 @@ class Device {
   Result<Found> find(const std::string& path, Links links);
   Result<Number> find_folder(const std::string& path);
   Result<Number> create(const std::string& path, disk::Kind kind, std::uint32_t mode);
+  Number mount_of(Number number);
   disk::Stat stat(Number number);
 
   std::mutex mutex;
@@ -48,14 +66,13 @@ class Device {
   bool running = true;
   bool writeback_failed = false;  // since the last sync_all
   std::uint64_t power_cuts = 0;
-  std::uint64_t epoch = 0;  // files opened in an earlier one are dead
+  std::function<void(const std::string&)> before_call;
   std::optional<std::uint64_t> cut_at, kill_at;
   std::uint64_t failures_from = 0, failures_to = 0;
   Error::Kind failure_kind = Error::Kind::io;
   std::set<Number> mounts;
   std::set<Number> mapped;
-  std::set<Number> locked;
-  std::multiset<Number> opened, opened_to_write;  // once for each live handle
+  std::multimap<Number, std::shared_ptr<Handle>> handles;  // by inode
 };
 
 // `faulty` is false for other programs' files.

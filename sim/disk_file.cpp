@@ -6,71 +6,84 @@ namespace kestrel::sim {
 using enum Error::Kind;
 using Call = Device::Call;
 using Edit = DiskImage::Edit;
+using Handle = Device::Handle;
+using Lease = Handle::Lease;
 
 namespace {
 
-// No program runs while the store does, so none ever waits at it.
 class MemoryBarrier final : public disk::Barrier {
  public:
-  MemoryBarrier(std::vector<disk::Writers> found, bool leases) : found_(std::move(found)), leases_(leases) {}
+  struct Post {
+    std::shared_ptr<Handle> handle;
+    disk::Writers found;
+  };
 
-  [[nodiscard]] disk::Writers found(std::size_t file) const override { return found_[file]; }
-  [[nodiscard]] bool holds(std::size_t /*file*/) const override { return leases_; }
-  bool challenged(std::size_t /*file*/) override { return false; }
+  MemoryBarrier(std::shared_ptr<Device> device, std::vector<Post> posts)
+      : device_(std::move(device)), posts_(std::move(posts)) {}
+  MemoryBarrier(const MemoryBarrier&) = delete;
+  MemoryBarrier& operator=(const MemoryBarrier&) = delete;
+  ~MemoryBarrier() override {
+    const auto guard = device_->begin_call(posts_.empty() || posts_[0].handle->faulty, "a barrier");
+    for (const Post& post : posts_) post.handle->lease = Lease::none;
+  }
+
+  [[nodiscard]] disk::Writers found(std::size_t file) const override { return posts_[file].found; }
+  [[nodiscard]] bool holds(std::size_t file) const override {
+    const std::scoped_lock guard(device_->mutex);
+    return posts_[file].handle->lease != Lease::none;
+  }
+  bool challenged(std::size_t file) override {
+    const Handle& handle = *posts_[file].handle;
+    const auto guard = device_->begin_call(handle.faulty, "a barrier");
+    return handle.lease != Lease::none && handle.challenged;
+  }
   std::vector<std::size_t> with_new_readers(std::vector<std::size_t> /*files*/) override { return {}; }
   void keep_up(Duration /*time*/) override {}
 
  private:
-  std::vector<disk::Writers> found_;
-  bool leases_;
+  std::shared_ptr<Device> device_;
+  std::vector<Post> posts_;
 };
 
 class MemoryFile final : public disk::File {
  public:
-  MemoryFile(std::shared_ptr<Device> device, Device::Number inode, std::string path, bool writable, bool faulty)
+  MemoryFile(std::shared_ptr<Device> device, Device::Number inode, std::string path, std::shared_ptr<Handle> handle)
       : device_(std::move(device)),
         inode_(inode),
-        epoch_(device_->epoch),
         path_(std::move(path)),
-        writable_(writable),
-        faulty_(faulty) {
-    device_->opened.insert(inode_);
-    if (writable_) device_->opened_to_write.insert(inode_);
-  }
+        handle_(std::move(handle)),
+        entry_(device_->handles.emplace(inode_, handle_)) {}
   MemoryFile(const MemoryFile&) = delete;
   MemoryFile& operator=(const MemoryFile&) = delete;
   ~MemoryFile() override {
     const std::scoped_lock guard(device_->mutex);
-    if (!alive()) return;
-    device_->opened.erase(device_->opened.find(inode_));
-    if (writable_) device_->opened_to_write.erase(device_->opened_to_write.find(inode_));
-    if (holds_lock_) device_->locked.erase(inode_);
+    if (alive()) device_->handles.erase(entry_);
   }
 
   Result<std::size_t> read(std::uint64_t offset, ByteSpan out) override {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     KESTREL_TRY(admit(Call::read));
     const std::size_t count = content().read(offset, out);
-    if (faulty_) device_->counts.bytes_read += count;
+    if (handle_->faulty) device_->counts.bytes_read += count;
     return count;
   }
 
   Result<disk::ReadBack> read_medium(std::uint64_t offset, ByteSpan out) {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     KESTREL_TRY(admit(Call::read));
     if (device_->mapped.contains(inode_)) return disk::ReadBack{content().read(offset, out), true};
     const std::optional<std::size_t> count = device_->image.read_medium(inode_, offset, out);
     if (!count) return failure(io, "cannot read {}: input/output error", path_);
-    if (faulty_) device_->counts.bytes_read += *count;
-    if (faulty_) device_->counts.bytes_read_back += *count;
+    if (handle_->faulty) device_->counts.bytes_read += *count;
+    if (handle_->faulty) device_->counts.bytes_read_back += *count;
     return disk::ReadBack{*count};
   }
 
   Status write(std::uint64_t offset, ByteView bytes) override {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     KESTREL_TRY(check_writable());
     Status status = admit(Call::change);
-    if (!alive()) return status;
+    if (!alive() || waits()) return status;
     if (!status) bytes = bytes.first(device_->random.below(bytes.size() + 1));
     while (content().growth(offset, bytes.size()) > device_->free_bytes()) {
       bytes = bytes.first(bytes.size() / 2);
@@ -78,11 +91,11 @@ class MemoryFile final : public disk::File {
     }
     if (!bytes.empty()) edit({Edit::Kind::write, offset, to_bytes(bytes)});
     const MemoryDisk::Options& options = device_->options;
-    if (faulty_ && !bytes.empty() && options.lying_write > 0 && path_.starts_with(options.lies_beneath) &&
+    if (handle_->faulty && !bytes.empty() && options.lying_write > 0 && path_.starts_with(options.lies_beneath) &&
         device_->random.chance(options.lying_write)) {
       device_->image[inode_].unsynced.back().bytes[device_->random.below(bytes.size())] ^= 0xff;
     }
-    if (faulty_) device_->counts.bytes_written += bytes.size();
+    if (handle_->faulty) device_->counts.bytes_written += bytes.size();
     return status;
   }
 
@@ -102,45 +115,55 @@ class MemoryFile final : public disk::File {
   }
 
   bool begin_lease() override {
-    const std::scoped_lock guard(device_->mutex);
-    return admit(Call::look) && device_->options.leases && device_->opened.count(inode_) == 1;
+    const auto guard = begin_call();
+    return admit(Call::look) && take(Lease::against_all);
   }
-  bool end_lease() override { return true; }
+  bool end_lease() override {
+    const auto guard = begin_call();
+    handle_->lease = Lease::none;
+    return !handle_->challenged;
+  }
 
   disk::Writers writers() override {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     if (!admit(Call::look) || !device_->options.leases) return disk::Writers::unknown;
-    return device_->opened_to_write.contains(inode_) ? disk::Writers::some : disk::Writers::none;
+    return is_in_use(Lease::against_writers) ? disk::Writers::some : disk::Writers::none;
+  }
+  bool has_other_handle() override {
+    const auto guard = begin_call();
+    return alive() && device_->options.leases && is_in_use(Lease::against_all);
   }
 
   // Without leases it is as for root, who finds the writers in the process table.
-  std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration /*quiet*/) override {
-    const std::scoped_lock guard(device_->mutex);
-    std::vector<disk::Writers> found;
-    for (File* file : files) {
-      const bool open = device_->opened_to_write.contains(dynamic_cast<MemoryFile&>(*file).inode_);
-      found.push_back(open ? disk::Writers::some : disk::Writers::none);
+  std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration /*patience*/) override {
+    const auto guard = begin_call();
+    const Lease lease = Lease::against_writers;
+    std::vector<MemoryBarrier::Post> posts;
+    for (File* each : files) {
+      auto& file = dynamic_cast<MemoryFile&>(*each);
+      const bool in_use = !file.take(lease) && file.is_in_use(lease);
+      posts.push_back({file.handle_, in_use ? disk::Writers::some : disk::Writers::none});
     }
-    return std::make_unique<MemoryBarrier>(std::move(found), device_->options.leases);
+    return std::make_unique<MemoryBarrier>(device_, std::move(posts));
   }
 
   Status sync() override {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     Status status = admit(Call::sync);
-    if (!alive()) return status;
+    if (!alive() || waits()) return status;
     device_->image.flush_file(inode_, status ? 1 : device_->draw_share(), device_->random);
     if (!status) device_->writeback_failed = true;
     return status;
   }
 
   Result<disk::Stat> stat() override {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     KESTREL_TRY(admit(Call::look));
     return device_->stat(inode_);
   }
 
   Status clone(std::uint64_t offset, File& from, std::uint64_t from_offset, std::uint64_t size) override {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     KESTREL_TRY(check_writable());
     auto* source = dynamic_cast<MemoryFile*>(&from);
     if (source == nullptr || source->device_ != device_ || !device_->options.reflinks) {
@@ -155,33 +178,54 @@ class MemoryFile final : public disk::File {
     Bytes bytes(size);
     bytes.resize(source->content().read(from_offset, bytes));
     edit({Edit::Kind::write, offset, std::move(bytes)});
-    if (faulty_) device_->counts.bytes_cloned += size;
+    if (handle_->faulty) device_->counts.bytes_cloned += size;
     return {};
   }
 
   Status lock() override {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     KESTREL_TRY(admit(Call::look));
-    if (!holds_lock_ && !device_->locked.insert(inode_).second) return failure(busy, "{} is locked", path_);
-    holds_lock_ = true;
+    if (any_other([](const Handle& other) { return other.locked; })) return failure(busy, "{} is locked", path_);
+    handle_->locked = true;
     return {};
   }
 
  private:
-  [[nodiscard]] bool alive() const { return epoch_ == device_->epoch; }
+  [[nodiscard]] bool alive() const { return handle_->alive; }
+  std::unique_lock<std::mutex> begin_call() { return device_->begin_call(handle_->faulty, path_); }
   const SparseBytes& content() { return device_->image[inode_].body.bytes; }
   void edit(Edit edit) { device_->image.edit(inode_, std::move(edit), device_->now_ns()); }
 
+  template <class Test>
+  [[nodiscard]] bool any_other(Test test) const {
+    const auto [first, end] = device_->handles.equal_range(inode_);
+    return std::any_of(first, end, [&](const auto& it) { return it.second != handle_ && test(*it.second); });
+  }
+  [[nodiscard]] bool is_in_use(Lease lease) const {
+    return (lease == Lease::against_writers && handle_->writable) ||
+           any_other([&](const Handle& other) { return lease == Lease::against_all || other.writable; });
+  }
+  [[nodiscard]] bool waits() const {
+    return any_other([&](const Handle& other) { return other.keeps_waiting(*handle_); });
+  }
+  bool take(Lease lease) {
+    if (!alive() || !device_->options.leases || is_in_use(lease)) return false;
+    handle_->lease = lease;
+    handle_->challenged = false;
+    return true;
+  }
+
   Status admit(Call call) {
     if (!alive()) return failure(io, "{} was open before the machine stopped", path_);
-    return faulty_ ? device_->admit(call, path_) : Status{};
+    if (waits()) return failure(busy, "the open of {} still waits at a lease", path_);
+    return handle_->faulty ? device_->admit(call, path_) : Status{};
   }
   Status check_writable() const {
-    if (!writable_) return failure(denied, "{} is open only for reading", path_);
+    if (!handle_->writable) return failure(denied, "{} is open only for reading", path_);
     return {};
   }
   Status change(Edit wanted) {
-    const std::scoped_lock guard(device_->mutex);
+    const auto guard = begin_call();
     KESTREL_TRY(admit(Call::change));
     edit(std::move(wanted));
     return {};
@@ -189,9 +233,9 @@ class MemoryFile final : public disk::File {
 
   std::shared_ptr<Device> device_;
   Device::Number inode_;
-  std::uint64_t epoch_;
   std::string path_;
-  bool writable_, faulty_, holds_lock_ = false;
+  std::shared_ptr<Handle> handle_;
+  decltype(Device::handles)::iterator entry_;  // while it is alive
 };
 
 bool exclusive(disk::Access access) {
@@ -213,8 +257,12 @@ Result<std::unique_ptr<disk::File>> open_file(const std::shared_ptr<Device>& dev
     return failure(exists, "{} already exists", path);
   }
   if (device->image[found.inode].kind != disk::Kind::file) return failure(bad_input, "{} is not a file", path);
-  return std::make_unique<MemoryFile>(device, device->image.content(found.inode), path, access != disk::Access::read,
-                                      faulty);
+  const Device::Number inode = device->image.content(found.inode);
+  auto handle = std::make_shared<Handle>(Handle{.writable = access != disk::Access::read, .faulty = faulty});
+  for (auto [other, end] = device->handles.equal_range(inode); other != end; ++other) {
+    if (other->second->keeps_waiting(*handle)) other->second->challenged = true;
+  }
+  return std::make_unique<MemoryFile>(device, inode, path, std::move(handle));
 }
 
 Result<disk::ReadBack> read_medium(const disk::Range& range) {

@@ -17,7 +17,7 @@ namespace {
 
 // Locks the device for one call, which faults can strike only if `faulty`.
 Result<std::unique_lock<std::mutex>> enter(Device& device, bool faulty, Call call, const std::string& path) {
-  std::unique_lock guard(device.mutex);
+  std::unique_lock guard = device.begin_call(faulty, path);
   if (faulty) KESTREL_TRY(device.admit(call, path));
   return guard;
 }
@@ -27,6 +27,13 @@ Status check_not_within(DiskImage& image, Device::Number folder, Device::Number 
     if (folder == moved) return failure(bad_input, "{} cannot move into itself", path);
   }
   return {};
+}
+
+// Whether what has been found could get a name in `folder`.
+Status check_same_mount(Device& device, const Device::Found& found, Device::Number folder, const std::string& path) {
+  if (device.mounts.contains(found.inode)) return failure(io, "{} is a mount point", path);
+  if (device.mount_of(found.inode) == device.mount_of(folder)) return {};
+  return failure(bad_input, "{} is on another file system", path);
 }
 
 void flip_byte(SparseBytes& bytes, std::uint64_t offset) {
@@ -47,6 +54,10 @@ MemoryDisk::Options& MemoryDisk::options() { return device_->options; }
 MemoryDisk::Counts MemoryDisk::counts() const {
   const std::scoped_lock guard(device_->mutex);
   return device_->counts;
+}
+
+void MemoryDisk::before_each_call(std::function<void(const std::string&)> action) {
+  device_->before_call = std::move(action);
 }
 
 void MemoryDisk::kill() {
@@ -96,7 +107,7 @@ DiskImage MemoryDisk::snapshot() const {
 void MemoryDisk::restore(const DiskImage& image) {
   const std::scoped_lock guard(device_->mutex);
   const bool was_running = device_->running;
-  device_->stop();
+  device_->stop_machine();
   device_->image = image;
   device_->running = was_running;
 }
@@ -202,6 +213,7 @@ Result<std::unique_ptr<disk::File>> MemoryDisk::open(const std::string& path, di
 
 Result<std::unique_ptr<disk::File>> MemoryDisk::open_beneath(const std::string& folder, const std::string& relative,
                                                              disk::Access access) {
+  if (relative.empty()) return open(folder, access);
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::look, folder));
   const Device::Number top = KESTREL_TRY(device_->find_folder(folder));
   const Device::Found found = KESTREL_TRY(device_->locate(relative, Links::refuse, top));
@@ -249,6 +261,11 @@ Status MemoryDisk::make_folder(const std::string& path) {
 
 Status MemoryDisk::make_link(const std::string& path, const std::string& target) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
+  if (target.empty()) return failure(not_found, "the link {} would name nothing", path);
+  // Linux looks at the name before it asks the file system.
+  if (!device_->options.links && KESTREL_TRY(device_->locate(path, Links::keep_last)).inode == DiskImage::kNowhere) {
+    return failure(bad_input, "this file system cannot make the link {}", path);
+  }
   const Device::Number inode = KESTREL_TRY(device_->create(path, Kind::link, 0777));
   device_->image[inode].target = target;
   return {};
@@ -263,17 +280,19 @@ Status MemoryDisk::make_private_folder(const std::string& path) {
 Status MemoryDisk::make_hard_link(const std::string& path, const std::string& existing) {
   if (!device_->options.hard_links) return FileSystem::make_hard_link(path, existing);
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
-  const Device::Number file = KESTREL_TRY(device_->find(existing, Links::keep_last)).inode;
-  if (device_->image[file].kind != Kind::file) return failure(bad_input, "{} is not a file", existing);
+  const Device::Found file = KESTREL_TRY(device_->find(existing, Links::keep_last));
+  if (device_->image[file.inode].kind != Kind::file) return failure(bad_input, "{} is not a file", existing);
   const Device::Found found = KESTREL_TRY(device_->locate(path, Links::keep_last));
   if (found.inode != DiskImage::kNowhere) return failure(exists, "{} already exists", path);
-  device_->image.link(file, found.place, device_->now_ns());
+  if (outside_) KESTREL_TRY(check_same_mount(*device_, file, found.place.folder, existing));
+  device_->image.link(file.inode, found.place, device_->now_ns());
   return {};
 }
 
 Status MemoryDisk::set_folder_mode(const std::string& path, std::uint32_t mode) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
-  const Device::Number folder = KESTREL_TRY(device_->find_folder(path));
+  const Device::Number folder = KESTREL_TRY(device_->find(path, Links::keep_last)).inode;
+  if (device_->image[folder].kind != Kind::folder) return failure(bad_input, "{} is not a folder", path);
   device_->image.edit(folder, {DiskImage::Edit::Kind::set_mode, mode, {}}, device_->now_ns());
   return {};
 }
@@ -288,6 +307,7 @@ Status MemoryDisk::set_group(const std::string& path, std::uint32_t group) {
 Status MemoryDisk::remove(const std::string& path) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, path));
   const Device::Number inode = KESTREL_TRY(device_->find(path, Links::keep_last)).inode;
+  if (outside_ && device_->mounts.contains(inode)) return failure(io, "{} is a mount point", path);
   if (inode == DiskImage::kRoot || !device_->image[inode].entries.empty()) {
     return failure(exists, "{} is not empty", path);
   }
@@ -295,11 +315,19 @@ Status MemoryDisk::remove(const std::string& path) {
   return {};
 }
 
-Status MemoryDisk::rename(const std::string& from, const std::string& to) {
+Status MemoryDisk::rename(const std::string& from, const std::string& to) { return move(from, to, true); }
+
+Status MemoryDisk::rename_to_free(const std::string& from, const std::string& to) {
+  return device_->options.exchanges ? move(from, to, false) : FileSystem::rename_to_free(from, to);
+}
+
+Status MemoryDisk::move(const std::string& from, const std::string& to, bool replace) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, from));
   DiskImage& image = device_->image;
   const Device::Found source = KESTREL_TRY(device_->find(from, Links::keep_last));
   const Device::Found target = KESTREL_TRY(device_->locate(to, Links::keep_last));
+  if (outside_) KESTREL_TRY(check_same_mount(*device_, source, target.place.folder, from));
+  if (target.inode != DiskImage::kNowhere && !replace) return failure(exists, "{} already exists", to);
   if (target.inode != DiskImage::kNowhere && image.content(source.inode) == image.content(target.inode)) return {};
   KESTREL_TRY(check_not_within(image, target.place.folder, source.inode, from));
   std::vector<DiskImage::Move> moves{{source.inode, target.place}};
@@ -316,10 +344,12 @@ Status MemoryDisk::rename(const std::string& from, const std::string& to) {
 
 Status MemoryDisk::exchange(const std::string& first, const std::string& second) {
   const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::change, first));
-  if (!device_->options.exchanges) return failure(bad_input, "this file system cannot swap {} in one step", first);
   const Device::Found one = KESTREL_TRY(device_->find(first, Links::keep_last));
   const Device::Found other = KESTREL_TRY(device_->find(second, Links::keep_last));
   if (device_->image.content(one.inode) == device_->image.content(other.inode)) return {};
+  if (outside_) KESTREL_TRY(check_same_mount(*device_, one, other.place.folder, first));
+  if (outside_) KESTREL_TRY(check_same_mount(*device_, other, one.place.folder, second));
+  if (!device_->options.exchanges) return failure(bad_input, "this file system cannot swap {} in one step", first);
   KESTREL_TRY(check_not_within(device_->image, other.place.folder, one.inode, first));
   KESTREL_TRY(check_not_within(device_->image, one.place.folder, other.inode, second));
   device_->image.move({{one.inode, other.place}, {other.inode, one.place}}, device_->now_ns());
@@ -335,7 +365,7 @@ Status MemoryDisk::sync_folder(const std::string& folder) {
 }
 
 Status MemoryDisk::sync_all(const std::string& folder) {
-  const std::scoped_lock guard(device_->mutex);
+  const auto guard = device_->begin_call(!!outside_, folder);
   if (outside_) KESTREL_TRY(device_->admit(Call::look, folder));
   KESTREL_TRY(device_->find_folder(folder));
   Status status = outside_ ? device_->admit(Call::sync, folder) : Status{};

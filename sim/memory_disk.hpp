@@ -1,6 +1,7 @@
 // A file system in memory that is as unkind as disk/file_system.hpp allows. All its choices come from one seed.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/time.hpp"
@@ -17,17 +18,21 @@ class MemoryDisk final : public disk::FileSystem {
     std::uint64_t capacity_bytes = std::uint64_t{1} << 42;
     std::uint64_t inodes_max = UINT64_MAX;
     bool reflinks = true;
-    bool exchanges = true;
+    bool exchanges = true;  // otherwise rename_to_free takes two calls too, as on NFS
     bool hard_links = true;
+    bool links = true;
     bool whole_syncs = true;    // otherwise sync_all succeeds and keeps nothing, as on FUSE
     bool modes = true;          // otherwise it admits to showing modes that nobody set
-    bool leases = true;         // granted to a file's only handle. Nobody waits for one
+    bool leases = true;         // see outside()
     Duration clock_tick = 1ms;  // the grain of file times. Each changing call moves the clock on by 1 ms
     // The chance that a call of each sort fails with `io`.
     double read_failure = 0, write_failure = 0, sync_failure = 0;
     // The chance that a write beneath `lies_beneath` reaches the medium with one byte wrong, and the cache right.
     double lying_write = 0;
     std::string lies_beneath;
+
+    // As on exFAT.
+    void lack_links() { links = hard_links = exchanges = reflinks = false; }
   };
   // Of calls by the program under test.
   struct Counts {
@@ -46,7 +51,12 @@ class MemoryDisk final : public disk::FileSystem {
   Options& options();
   [[nodiscard]] Counts counts() const;
 
-  // Each of the next four stops the program: all its calls fail until restart(), and its open files for ever.
+  // Called before each call of the program under test, with that call's path. It may use all of this class but for
+  // the calls of that program. It may be changed when no thread is in a call.
+  void before_each_call(std::function<void(const std::string& path)> action);
+
+  // Each of the next four stops the program: all its calls fail until restart(), and its open files for ever. Other
+  // programs keep their open files through a kill.
   void kill();
   // Keeps a share `keep` of the unsynced sectors and changes of names. By default the seed picks the share.
   void cut_power(std::optional<double> keep = {});
@@ -68,6 +78,7 @@ class MemoryDisk final : public disk::FileSystem {
 
   // ---- Other programs. These are never counted, never fail by a fault, and work while the program is stopped ----
 
+  // An open that meets a lease does not wait. It gives a file whose calls fail with `busy` until that lease has ended.
   disk::FileSystem& outside();
   // Makes or replaces a file and its missing parents, durably. Throws if it cannot.
   void put(const std::string& path, ByteView bytes, std::uint32_t mode = 0644);
@@ -86,7 +97,8 @@ class MemoryDisk final : public disk::FileSystem {
   // While a file is mapped, only the cache answers for it, as on ext4 with data=journal.
   void set_mapped(const std::string& path, bool mapped);
 
-  // From now on this folder and all beneath it have a device number of their own, wherever it is moved.
+  // From now on this folder and all beneath it have a device number of their own, wherever it is moved. Only
+  // other programs can move it, or move anything in or out.
   void mount(const std::string& folder);
 
   // ---- disk::FileSystem ----
@@ -107,6 +119,7 @@ class MemoryDisk final : public disk::FileSystem {
   Status set_group(const std::string& path, std::uint32_t group) override;
   Status remove(const std::string& path) override;
   Status rename(const std::string& from, const std::string& to) override;
+  Status rename_to_free(const std::string& from, const std::string& to) override;
   Status exchange(const std::string& first, const std::string& second) override;
   Status sync_folder(const std::string& folder) override;
   Status sync_all(const std::string& folder) override;
@@ -118,6 +131,7 @@ class MemoryDisk final : public disk::FileSystem {
 
  private:
   explicit MemoryDisk(std::shared_ptr<Device> device);
+  Status move(const std::string& from, const std::string& to, bool replace);
 
   std::shared_ptr<Device> device_;
   std::unique_ptr<MemoryDisk> outside_;  // null in the outside view itself

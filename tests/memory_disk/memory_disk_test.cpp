@@ -130,5 +130,102 @@ TEST(MemoryDisk, FollowsLinksExceptBeneathAFolder) {
   EXPECT_THAT(disk.files(), ElementsAre("/a/b/f"));
 }
 
+TEST(MemoryDisk, CallsThatTakeNoLinkLeaveItsTargetAlone) {
+  MemoryDisk disk;
+  disk.put("/a/b/f", as_bytes("x"));
+  ASSERT_TRUE(disk.make_link("/a/folder", "b") && disk.make_link("/a/file", "folder/f"));
+  EXPECT_EQ(disk.set_folder_mode("/a/folder", 0700).error().kind, Error::Kind::bad_input);
+  EXPECT_EQ(disk.make_link("/a/file", "b").error().kind, Error::Kind::exists);
+  EXPECT_EQ(disk.rename_to_free("/a/folder", "/a/file").error().kind, Error::Kind::exists);
+  EXPECT_EQ(disk.rename("/a/file", "/a/b").error().kind, Error::Kind::bad_input);
+  EXPECT_EQ(disk.stat("/a/folder/")->kind, disk::Kind::folder);
+  EXPECT_EQ(disk.stat("/a/file/").error().kind, Error::Kind::bad_input);
+  EXPECT_TRUE(disk.open_beneath("/a/file", "", Access::read) && disk.open_beneath("/a/folder", "f", Access::read));
+  ASSERT_TRUE(disk.remove("/a/folder"));
+  EXPECT_EQ(disk.resolve("/a/file").error().kind, Error::Kind::not_found);
+  EXPECT_EQ(text_of(disk, "/a/b/f"), "x");
+}
+
+TEST(MemoryDisk, ALinkIsReplacedWholeAndASyncOfEitherFolderKeepsThat) {
+  for (const auto replace : {&MemoryDisk::rename, &MemoryDisk::exchange}) {
+    for (const std::string synced : {"/", "/a", "/b"}) {
+      const auto program = [&](MemoryDisk& disk) {
+        disk.put("/a/new", as_bytes("new"));
+        ASSERT_TRUE(disk.make_link("/a/name", "old") && disk.sync_folder("/a"));
+        ASSERT_TRUE(disk.make_folder("/b") && disk.make_link("/b/link", "new"));
+        ASSERT_TRUE((disk.*replace)("/b/link", "/a/name") && disk.sync_folder(synced));
+      };
+      EXPECT_EQ(outcomes("/a/name", program), (std::set<std::string>{"new", synced == "/" ? "old" : "new"}));
+    }
+  }
+}
+
+TEST(MemoryDisk, AFolderThatIsExchangedWithALinkToItsNewPlaceKeepsItsPathsOnlyIfThatPlaceIsDurable) {
+  for (const bool durable : {false, true}) {
+    const auto program = [&](MemoryDisk& disk) {
+      ASSERT_TRUE(disk.make_folder("/v") && disk.sync_folder("/") && disk.make_folder("/v/home"));
+      ASSERT_TRUE(disk.make_link("/v/home/a", "v/home/a") && disk.sync_folder(durable ? "/v" : "/"));
+      ASSERT_TRUE(disk.exchange("/v/home/a", "/a"));
+      EXPECT_EQ(disk.resolve("/a/old").value(), "/v/home/a/old");
+    };
+    EXPECT_EQ(outcomes("/a/old", program), (std::set<std::string>{"old", durable ? "old" : "missing"}));
+  }
+}
+
+TEST(MemoryDisk, WithoutLinksItOnlyRenames) {
+  MemoryDisk disk;
+  disk.options().lack_links();
+  disk.put("/f", as_bytes("f"));
+  disk.put("/g", as_bytes("g"));
+  EXPECT_EQ(disk.make_link("/l", "f").error().kind, Error::Kind::bad_input);
+  EXPECT_EQ(disk.make_link("/g", "f").error().kind, Error::Kind::exists);
+  EXPECT_EQ(disk.make_hard_link("/l", "/f").error().kind, Error::Kind::bad_input);
+  EXPECT_EQ(disk.exchange("/f", "/g").error().kind, Error::Kind::bad_input);
+  EXPECT_EQ(disk.rename_to_free("/f", "/g").error().kind, Error::Kind::exists);
+  EXPECT_TRUE(disk.rename_to_free("/f", "/l"));
+  EXPECT_THAT(disk.files(), ElementsAre("/g", "/l"));
+}
+
+TEST(MemoryDisk, NothingCrossesAMountPointAndItDoesNotMove) {
+  MemoryDisk disk;
+  disk.put("/drive/f", as_bytes("f"));
+  disk.put("/g", as_bytes("g"));
+  disk.mount("/drive");
+  EXPECT_EQ(disk.rename("/drive/f", "/f").error().kind, Error::Kind::bad_input);
+  EXPECT_EQ(disk.make_hard_link("/f", "/drive/f").error().kind, Error::Kind::bad_input);
+  EXPECT_EQ(disk.exchange("/g", "/drive").error().kind, Error::Kind::io);
+  EXPECT_TRUE(disk.rename("/drive/f", "/drive/g"));
+}
+
+TEST(MemoryDisk, AnotherProgramCanActBetweenAnyTwoCalls) {
+  MemoryDisk disk;
+  std::vector<std::string> paths;
+  disk.before_each_call([&](const std::string& path) {
+    paths.push_back(path);
+    disk.put("/f", as_bytes(std::string(paths.size(), 'x')));
+  });
+  EXPECT_EQ(disk.open("/f", Access::read).value()->stat()->size, 2);
+  EXPECT_TRUE(disk.sync_all("/"));
+  EXPECT_THAT(paths, ElementsAre("/f", "/f", "/"));
+}
+
+TEST(MemoryDisk, AWriterWaitsAtABarrierWithTheFileThatItChoseAndOutlivesAKill) {
+  MemoryDisk disk;
+  disk.put("/f", as_bytes("old"));
+  const auto file = disk.open("/f", Access::read).value();
+  const auto barrier = file->bar_writers(std::array{file.get()}, 0s);
+  EXPECT_EQ(text_of(disk, "/f"), "old");
+  EXPECT_TRUE(barrier->holds(0) && !barrier->challenged(0));
+  const auto writer = disk.outside().open("/f", Access::write).value();
+  EXPECT_TRUE(barrier->challenged(0));
+  EXPECT_EQ(writer->write(0, as_bytes("new")).error().kind, Error::Kind::busy);
+  ASSERT_TRUE(disk.rename("/f", "/g"));
+  disk.kill();
+  EXPECT_TRUE(writer->write(0, as_bytes("new")));
+  EXPECT_EQ(text_of(disk, "/g"), "new");
+  disk.cut_power();
+  EXPECT_FALSE(writer->sync());
+}
+
 }  // namespace
 }  // namespace kestrel::sim

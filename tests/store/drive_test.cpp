@@ -160,7 +160,7 @@ TEST_F(Drives, AnotherOutputFolderOrARemovedRecordEndsTheWait) {
     fresh.offer(folder_v1());
     must(fresh.start());
     ASSERT_TRUE(fresh.complete(folder_v1()));
-    must(fresh.disk.rename("/out", "/drawer"));
+    must(fresh.disk.outside().rename("/out", "/drawer"));
     if (other_folder) fresh.config.out = "/elsewhere";
     if (!other_folder) must(fresh.disk.remove("/state/drive"));
     must(fresh.start());
