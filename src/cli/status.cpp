@@ -10,7 +10,7 @@
 #include "cli/text.hpp"
 #include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
-#include "store/aside.hpp"
+#include "store/leftovers.hpp"
 #include "store/publications.hpp"
 #include "store/report.hpp"
 #include "store/stuck_list.hpp"

@@ -87,35 +87,22 @@ enum class Writers : std::uint8_t {
 // An open that has found a file shows at a barrier only when it gets there, and its thread may be held up between.
 constexpr Duration kOpenGrace = 50ms;
 
-// While it stands, a program on this machine that opens one of its files for writing waits in that call, where the
-// system allows: on Linux, by read leases. The program has chosen the file by then, whatever happens to the name
-// meanwhile.
+// Whom a barrier keeps out.
+enum class Bars : std::uint8_t { writers, everyone };
+
+// While it stands, such a program on this machine that opens one of its files waits in that call, where the system
+// allows: on Linux, by leases. The program has chosen the file by then, whatever happens to the name meanwhile.
 class Barrier {
  public:
   virtual ~Barrier() = default;
 
-  // Whether a file was open for writing when the barrier was raised. They are numbered in the order given.
+  // Whether such a program had a file open when the barrier was raised, or `unknown` if the file gives no lease. They are
+  // numbered in the order given. Once one had, the barrier stands at none of them.
   [[nodiscard]] virtual Writers found(std::size_t file) const = 0;
-  // Whether a program that opens it for writing is made to wait.
-  [[nodiscard]] virtual bool holds(std::size_t file) const = 0;
-  // Whether a program is waiting to write it.
+  // Whether a program is waiting for it.
   [[nodiscard]] virtual bool challenged(std::size_t file) = 0;
-  // Whether one has waited for so long that the system has let it through.
-  [[nodiscard]] virtual bool gave_way(std::size_t /*file*/) { return false; }
-  // Those of these files that a program is seen to have open, although it held no lock on them when the barrier was
-  // raised, or holds none now. A lock on an empty file makes no difference.
-  [[nodiscard]] virtual std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) = 0;
   // Returns after so long. The system lets a program through that has waited for about 45 s.
   virtual void keep_up(Duration time) = 0;
-};
-
-class FileSystem;
-
-// See File::appoint_heir. It is dismissed when this is destroyed.
-class Heir {
- public:
-  using Will = std::function<void(FileSystem&)>;
-  virtual ~Heir() = default;
 };
 
 // An open regular file. It outlives its name, as on POSIX.
@@ -167,16 +154,8 @@ class File {
   [[nodiscard]] virtual Writers writers() { return Writers::unknown; }
   // Whether a lease shows that the file is open through another handle, if only for reading.
   [[nodiscard]] virtual bool has_other_handle() { return false; }
-  // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it. It waits up to
-  // `patience` for a moment at which none has a writer. A file at which no program can be made to wait is watched for
-  // that long instead, and has a writer if one comes or goes.
-  virtual std::unique_ptr<Barrier> bar_writers(std::span<File* const> files, Duration patience) = 0;
-  // For `files`, of which this is one, and at each of which a barrier holds for as long as the heir lasts. If this
-  // process is killed, their programs go on waiting until `will` has been called, at once and after kOpenGrace. It may
-  // use only these files, their barriers and the file system that it is given. Null if there can be no heir.
-  virtual std::unique_ptr<Heir> appoint_heir(std::span<File* const> /*files*/, const Heir::Will& /*will*/) {
-    return nullptr;
-  }
+  // Raises a barrier at `files`, of which this is one. They must be open for reading, and outlast it.
+  virtual std::unique_ptr<Barrier> bar(std::span<File* const> files, Bars bars) = 0;
 
   // A write through a memory mapping moves the file's times only if its page is clean. This cleans a range, so that the
   // next such write shows. It may use up this handle's notice of a failed write, so the handle must be for reading.

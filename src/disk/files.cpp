@@ -32,6 +32,13 @@ std::string parent_of(std::string_view path) {
 
 std::string name_of(std::string_view path) { return std::string(path.substr(path.rfind('/') + 1)); }
 
+Result<bool> exists(FileSystem& disk, const std::string& path) {
+  const auto found = disk.stat(path);
+  if (found || found.error().kind == Error::Kind::not_found || found.error().kind == Error::Kind::bad_input)
+    return found.has_value();
+  return tl::unexpected(found.error());
+}
+
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out) {
   if (KESTREL_TRY(file.read(offset, out)) == out.size()) return {};
   return failure(Error::Kind::damaged, "the file is shorter than it should be");

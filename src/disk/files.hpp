@@ -14,6 +14,9 @@ std::string parent_of(std::string_view path);
 // All after the last '/'.
 std::string name_of(std::string_view path);
 
+// Whether anything has that name. Fails only if the disk cannot tell.
+Result<bool> exists(FileSystem& disk, const std::string& path);
+
 // Fails with `damaged` if the file ends first.
 Status read_exactly(File& file, std::uint64_t offset, ByteSpan out);
 // Reads up to kRangesMax ranges from the medium, and tries again where that fails. A range fails with `damaged` if its

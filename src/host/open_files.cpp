@@ -75,12 +75,7 @@ void OpenFiles::add_handles(const std::string& process) {
     struct statx file {};
     if (::lstat(it->path().c_str(), &link) < 0) continue;
     if (::statx(AT_FDCWD, it->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &file) < 0) continue;
-    const Inode inode{makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino};
-    if ((link.st_mode & S_IWUSR) != 0) {
-      inodes_.insert(inode);
-    } else {
-      readers_[inode][process].push_back(it->path().filename());
-    }
+    if ((link.st_mode & S_IWUSR) != 0) inodes_.emplace(makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino);
   }
   note_failure(error.value());
 }
@@ -101,19 +96,6 @@ void OpenFiles::add_mappings(const std::string& process) {
     inodes_.emplace(makedev(major, minor), inode);
     if (std::getline(in, path)) mapped_paths_.insert(std::move(path));
   }
-}
-
-bool OpenFiles::has_reader_without_lock(int fd) const {
-  struct stat file {};
-  const auto found = ::fstat(fd, &file) == 0 ? readers_.find({file.st_dev, file.st_ino}) : readers_.end();
-  if (found == readers_.end()) return false;
-  const std::string self = fmt::format("/proc/{}", ::getpid());
-  return std::ranges::any_of(found->second, [&](const auto& reader) {
-    std::stringstream details;  // empty if it has closed them since
-    for (const std::string& handle : reader.second)
-      details << std::ifstream(reader.first + "/fdinfo/" + handle).rdbuf();
-    return reader.first != self && !details.view().empty() && details.view().find("lock:") == std::string_view::npos;
-  });
 }
 
 bool OpenFiles::has_writer(int fd) const {

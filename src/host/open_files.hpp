@@ -2,12 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <set>
 #include <string>
 #include <utility>
-#include <vector>
 
 namespace kestrel::host {
 
@@ -22,8 +20,6 @@ class OpenFiles {
 
   // Whether a process was seen to have the file behind this descriptor open or mapped for writing.
   [[nodiscard]] bool has_writer(int fd) const;
-  // Whether another process was seen to have it open for reading, and now holds no lock on it.
-  [[nodiscard]] bool has_reader_without_lock(int fd) const;
   // Whether every process could be examined. Root may, and another user sees only their own.
   [[nodiscard]] bool complete() const { return complete_; }
 
@@ -34,7 +30,6 @@ class OpenFiles {
 
   using Inode = std::pair<std::uint64_t, std::uint64_t>;  // with its device
   std::set<Inode> inodes_;
-  std::map<Inode, std::map<std::string, std::vector<std::string>>> readers_;  // each process, and its descriptors
   std::set<std::string> mapped_paths_;  // an overlay's mappings may show the inodes beneath it
   bool complete_ = true;
 };

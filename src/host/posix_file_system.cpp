@@ -27,7 +27,6 @@
 #include "host/access.hpp"
 #include "host/boot.hpp"
 #include "host/closings.hpp"
-#include "host/heir.hpp"
 #include "host/medium.hpp"
 #include "host/mounts.hpp"
 #include "host/writers.hpp"
@@ -146,12 +145,8 @@ class PosixFile final : public disk::File {
 
   disk::Writers writers() override { return find_writers(fd_.get()); }
   bool has_other_handle() override { return finds_other_handle(fd_.get()); }
-  std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration quiet) override {
-    return host::bar_writers(descriptors_of(files), quiet);
-  }
-  std::unique_ptr<disk::Heir> appoint_heir(std::span<File* const> files, const disk::Heir::Will& will) override {
-    PosixFileSystem unshared;  // no other thread can have locked it
-    return host::appoint_heir(descriptors_of(files), [&] { will(unshared); });
+  std::unique_ptr<disk::Barrier> bar(std::span<File* const> files, disk::Bars bars) override {
+    return raise_barrier(descriptors_of(files), bars);
   }
 
   void expose_mapped_writes(std::uint64_t offset, std::uint64_t size) override {

@@ -2,16 +2,12 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <poll.h>
-#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <map>
-#include <optional>
 #include <thread>
 
 #include "host/fd.hpp"
@@ -92,51 +88,20 @@ bool meets_lock(int fd, short type) {
   return ::fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
-bool is_empty(int fd) {
-  struct stat file {};
-  return ::fstat(fd, &file) == 0 && file.st_size == 0;
-}
-
-// Tells which of some files a program of any user has opened or closed.
-class Activity {
- public:
-  void watch(std::size_t file, int fd, std::uint32_t events) {
-    if (!fd_) fd_ = Fd(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-    files_[::inotify_add_watch(fd_.get(), fmt::format("/proc/self/fd/{}", fd).c_str(), events)] = file;
-  }
-
-  std::optional<std::size_t> first_within(Duration patience) {
-    pollfd ready{.fd = fd_.get(), .events = POLLIN};
-    inotify_event event{};  // of a file, and so with no name
-    if (!fd_ || uninterrupted([&] { return ::poll(&ready, 1, static_cast<int>(patience / 1ms)); }) <= 0) return {};
-    if (::read(fd_.get(), &event, sizeof event) < 0 || !files_.contains(event.wd)) return {};
-    return files_.at(event.wd);
-  }
-
- private:
-  Fd fd_;
-  std::map<int, std::size_t> files_;  // by watch
-};
-
 class Leases final : public disk::Barrier {
  public:
-  Leases(std::vector<int> fds, Duration patience)
-      : fds_(std::move(fds)), found_(fds_.size()), held_(fds_.size()), locked_(fds_.size()) {
-    // The files that have no lease go first, since that takes time in which a lease would keep programs waiting.
-    std::vector<std::size_t> unleased;
+  Leases(std::vector<int> fds, disk::Bars bars)
+      : fds_(std::move(fds)), type_(bars == disk::Bars::writers ? F_RDLCK : F_WRLCK), found_(fds_.size(), Writers::unknown) {
     for (std::size_t file = 0; file < fds_.size(); ++file) {
-      if (take_lease(fds_[file], sight_of(fds_[file])) == Lease::unavailable) unleased.push_back(file);
-      ::fcntl(fds_[file], F_SETLEASE, F_UNLCK);
-    }
-    if (!unleased.empty()) look_elsewhere(unleased, std::min(patience, kQuietMax));
-    const auto deadline = std::chrono::steady_clock::now() + patience;
-    std::optional<std::size_t> open = take_leases(unleased);
-    for (; open && std::chrono::steady_clock::now() < deadline; open = take_leases(unleased)) {
+      const Sight sight = sight_of(fds_[file]);
+      const Lease lease = take_lease(fds_[file], sight, type_);
+      if (lease == Lease::granted) found_[file] = Writers::none;
+      // On a share, a lock may show a program of another machine.
+      if (lease != Lease::refused && (sight == Sight::all || !meets_lock(fds_[file], F_RDLCK))) continue;
       release();
-      std::this_thread::sleep_for(1ms);
+      found_[file] = Writers::some;
+      return;
     }
-    if (open) found_[*open] = Writers::some;
-    if (const auto opened = activity_.first_within({})) found_[*opened] = Writers::some;
   }
   Leases(const Leases&) = delete;
   Leases& operator=(const Leases&) = delete;
@@ -146,80 +111,23 @@ class Leases final : public disk::Barrier {
   }
 
   [[nodiscard]] Writers found(std::size_t file) const override { return found_[file]; }
-  [[nodiscard]] bool holds(std::size_t file) const override { return held_[file]; }
-  bool challenged(std::size_t file) override { return held_[file] && ::fcntl(fds_[file], F_GETLEASE) == F_UNLCK; }
-
-  // A lease is listed until it ends.
-  bool gave_way(std::size_t file) override {
-    if (!challenged(file)) return false;
-    const auto details = read_input(fmt::format("/proc/self/fdinfo/{}", fds_[file]), 1 << 12);
-    return !details || details->find("LEASE") == std::string::npos;
+  bool challenged(std::size_t file) override {
+    return found_[file] == Writers::none && ::fcntl(fds_[file], F_GETLEASE) != type_;
   }
-
-  std::vector<std::size_t> with_new_readers(std::vector<std::size_t> files) override {
-    std::shared_ptr<const OpenFiles> table;
-    std::erase_if(files, [&](std::size_t file) {
-      if (held_[file] && !has_other_handle(file)) return true;
-      if (held_[file] && (!locked_[file] || is_empty(fds_[file]))) return false;
-      if (!table) table = OpenFiles::read();
-      return !table->has_reader_without_lock(fds_[file]);
-    });
-    return files;
-  }
-
   void keep_up(Duration time) override { std::this_thread::sleep_for(time); }
 
  private:
-  static constexpr Duration kQuietMax = 1s;
-
-  // Only a file's sole handle gets a write lease. A program that waits to write does not count.
-  bool has_other_handle(std::size_t file) {
-    if (challenged(file)) return false;
-    if (::fcntl(fds_[file], F_SETLEASE, F_WRLCK) < 0) return errno == EAGAIN && !challenged(file);
-    ::fcntl(fds_[file], F_SETLEASE, F_RDLCK);
-    return false;
-  }
-
-  // Stops at the first file that has a writer, and returns it.
-  std::optional<std::size_t> take_leases(const std::vector<std::size_t>& skipped) {
-    for (std::size_t file = 0; file < fds_.size(); ++file) {
-      if (std::ranges::binary_search(skipped, file)) continue;
-      const Sight sight = sight_of(fds_[file]);
-      held_[file] = take_lease(fds_[file], sight) == Lease::granted;
-      if (!held_[file] || (sight != Sight::all && meets_lock(fds_[file], F_RDLCK))) return file;
-      locked_[file] = meets_lock(fds_[file], F_WRLCK);
-    }
-    return std::nullopt;
-  }
-
   void release() {
     for (std::size_t file = 0; file < fds_.size(); ++file) {
-      if (held_[file]) ::fcntl(fds_[file], F_SETLEASE, F_UNLCK);
-      held_[file] = false;
-    }
-  }
-
-  // Nothing makes a program wait here, so one that comes and goes counts as a writer too.
-  void look_elsewhere(const std::vector<std::size_t>& files, Duration quiet) {
-    for (const std::size_t file : files) activity_.watch(file, fds_[file], IN_CLOSE_WRITE | IN_MODIFY);
-    if (const auto written = activity_.first_within(quiet)) found_[*written] = Writers::some;
-    for (const std::size_t file : files) activity_.watch(file, fds_[file], IN_CLOSE_WRITE | IN_MODIFY | IN_OPEN);
-    const auto table = OpenFiles::read();
-    for (const std::size_t file : files) {
-      // A lock for reading may be a writer's too, so it counts unless the table would have shown that writer.
-      if (table->has_writer(fds_[file]) || meets_lock(fds_[file], table->complete() ? F_RDLCK : F_WRLCK)) {
-        found_[file] = Writers::some;
-      } else if (!table->complete() && found_[file] == Writers::none) {
-        found_[file] = Writers::unknown;
-      }
+      if (found_[file] != Writers::none) continue;
+      ::fcntl(fds_[file], F_SETLEASE, F_UNLCK);
+      found_[file] = Writers::unknown;
     }
   }
 
   std::vector<int> fds_;
+  int type_;
   std::vector<Writers> found_;
-  std::vector<bool> held_;
-  std::vector<bool> locked_;  // by another program, as the lease was taken
-  Activity activity_;
 };
 
 }  // namespace
@@ -247,8 +155,8 @@ bool has_only_local_writers(const std::string& path) {
   return file && sight_of(file.get()) <= Sight::handles;
 }
 
-std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration patience) {
-  return std::make_unique<Leases>(std::move(fds), patience);
+std::unique_ptr<disk::Barrier> raise_barrier(std::vector<int> fds, disk::Bars bars) {
+  return std::make_unique<Leases>(std::move(fds), bars);
 }
 
 }  // namespace kestrel::host

@@ -13,7 +13,7 @@ bool finds_other_handle(int fd);
 // Whether only programs on this machine can write the file, and this kernel dates their writes.
 bool has_only_local_writers(const std::string& path);
 
-// As disk::FileSystem::bar_writers. The descriptors must be for reading, and outlast the barrier.
-std::unique_ptr<disk::Barrier> bar_writers(std::vector<int> fds, Duration patience);
+// As disk::File::bar. The descriptors must be for reading, and outlast the barrier.
+std::unique_ptr<disk::Barrier> raise_barrier(std::vector<int> fds, disk::Bars bars);
 
 }  // namespace kestrel::host

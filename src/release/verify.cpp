@@ -10,9 +10,8 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "release/select.hpp"
-#include "store/eviction.hpp"
-#include "store/lone_logs.hpp"
-#include "store/past.hpp"
+#include "store/leftovers.hpp"
+#include "store/outer_logs.hpp"
 #include "store/paths.hpp"
 #include "store/read_back.hpp"
 #include "store/report.hpp"
@@ -38,7 +37,8 @@ std::string describe(const Entry& entry) {
 
 // NTFS and exFAT usually show every file as executable, even the lock that a peer made beside its installed copies.
 bool all_seem_executable(disk::FileSystem& disk, const std::string& top) {
-  const auto lock = disk.stat(store::paths::lock(store::paths::workshop(disk::parent_of(top))));
+  const std::string out = top.substr(0, top.rfind(fmt::format("/{}/", store::paths::kVersionsFolder)));
+  const auto lock = disk.stat(store::paths::lock(store::paths::workshop(out == top ? disk::parent_of(top) : out)));
   const auto copy = disk.stat(top);
   return disk.may_lack_modes(top) && lock && copy && lock->device == copy->device && (lock->mode & 0100) != 0;
 }
@@ -166,17 +166,7 @@ Status check_files_are_gone(disk::FileSystem& disk, const VerifyRequest& request
   std::string out = request.out;
   if (out.empty()) out = status.withdrawn ? disk::parent_of(status.withdrawn->path) : status.out;
   if (out.empty()) return {};
-  const std::string path = disk::join(disk.resolve(out).value_or(out), head->name);
-  const auto top = disk.stat(path);
-  if (!top || top->kind == disk::Kind::link || !store::is_listed(disk, path).value_or(true)) return {};
-  const auto versions = store::read_versions(disk, request.state, request.publisher);
-  const auto withdrawal = store::read_ledger(disk, request.state, to_hex(head.id()));
-  if (!versions || !withdrawal) return failure(Error::Kind::exists, kStillHere);
-  std::vector<const store::Ledger*> known;
-  for (const store::Ledger& ledger : versions->ledgers) known.push_back(&ledger);
-  if (store::find_withdrawn_copy(disk, request.state, path, *withdrawal, known))
-    return failure(Error::Kind::exists, kStillHere);
-  return store::check_is_users_own(disk, request.state, path, *withdrawal, known, store::Look::thorough);
+  return store::check_nothing_left(disk, std::array{disk::join(disk.resolve(out).value_or(out), head->name)});
 }
 
 // Which files a bundle's records point to. If this is not the same after a comparison, an update or a repair has come
@@ -184,7 +174,7 @@ Status check_files_are_gone(disk::FileSystem& disk, const VerifyRequest& request
 struct Subject {
   store::VersionStatus newest;
   std::optional<store::VersionStatus> version;  // that the files should be, if there are any
-  std::string path;
+  std::string path, top;  // the second is where the first leads
   std::optional<std::uint64_t> inode;
   Status gone;  // of a withdrawal that has been carried out
 
@@ -196,12 +186,13 @@ struct Subject {
     const std::string in_out = disk::join(request.out, version->head->name);
     const bool moved = !request.out.empty() && (version->place == Place::installed || disk.stat(in_out));
     path = moved ? in_out : version->path;
-    if (const auto top = disk.stat(path)) inode = top->inode;
+    top = store::shown_top(disk, path);
+    if (const auto found = disk.stat(top)) inode = found->inode;
   }
 
   [[nodiscard]] bool same_as(const Subject& other) const {
     const auto key = [](const Subject& it) {
-      return std::tuple(it.newest.head.id(), it.version ? it.version->head.id() : bundle::VersionId{}, it.path,
+      return std::tuple(it.newest.head.id(), it.version ? it.version->head.id() : bundle::VersionId{}, it.top,
                         it.inode);
     };
     return key(*this) == key(other);
@@ -257,7 +248,8 @@ Verdict judge(disk::FileSystem& disk, const VerifyRequest& request, const Subjec
   std::vector<std::string> doubtful;
   const OnFlaws on_flaws = request.on_flaws ? std::bind_front(request.on_flaws, head.id()) : OnFlaws{};
   for (Difference& found :
-       compare(disk, verdict.path, *index, request.parallel, request.progress, request.pause, on_flaws)) {
+       compare(disk, subject.top, *index, request.parallel, request.progress, request.pause, on_flaws)) {
+    found.path.replace(0, subject.top.size(), subject.path);
     if (found.kind == Difference::Kind::unchecked) {
       if (!std::exchange(unchecked, true)) add_problem(verdict, "not every byte could be checked: " + found.detail);
     } else if (found.kind == Difference::Kind::doubtful) {

@@ -24,6 +24,32 @@ void Account::set_place(Place place, const std::string& path) {
   ledger_.path = path;
 }
 
+void Account::set_arriving(const std::string& home) {
+  ledger_.arriving = home;
+  ledger_.switching = !home.empty();
+}
+
+void Account::set_placed() {
+  ledger_.unshown = !ledger_.in_out();
+  ledger_.place = Place::installed;
+  ledger_.home = ledger_.arriving;
+}
+
+void Account::set_shown(const std::string& home) {
+  ledger_.home = home;
+  ledger_.unshown = false;
+  ledger_.repair = Repair::none;
+}
+
+void Account::set_evicted() {
+  ledger_.place = Place::installed;
+  ledger_.home.clear();
+  ledger_.unshown = true;
+  ledger_.repair = Repair::none;
+  ledger_.complete = false;
+  set_arriving("");
+}
+
 void Account::set_held(const Bitmap& held, std::uint64_t held_bytes, std::uint64_t packet_bytes) {
   ledger_.held = held;
   ledger_.decoded_bytes = held_bytes;
@@ -54,7 +80,9 @@ void Account::start_copy() {
   if (ledger_.served_in_place()) ledger_.proven_ns = 0;
   ledger_.place = Place::staged;
   ledger_.held = Bitmap(ledger_.held.size());
-  ledger_.switching = false;
+  set_arriving("");
+  ledger_.home.clear();
+  ledger_.unshown = false;
   ledger_.repair = Repair::none;
   ledger_.modified.clear();
   ledger_.complete = false;
@@ -63,6 +91,7 @@ void Account::start_copy() {
 void Account::start_move(const std::string& top) {
   std::vector<Former>& formers = ledger_.formers;
   if (ledger_.held.count() > 0 && formers.size() < kFormersMax) formers.push_back({top, ledger_.held});
+  if (ledger_.held.count() > 0) ledger_.left.insert(ledger_.path);
   start_copy();
 }
 

@@ -24,7 +24,17 @@ class Account {
   void set_modified(const std::string& modified) { ledger_.modified = modified; }
   void set_origin(const std::string& origin) { ledger_.origin = origin; }
   void set_waiting(bool waiting) { ledger_.waiting = waiting; }
-  void set_switching(bool switching) { ledger_.switching = switching; }
+  // The staged tree is to go to this home. Empty once that is durable, or is not to be.
+  void set_arriving(const std::string& home);
+  // It is there.
+  void set_placed();
+  // OUT/NAME leads to the tree in this home, or is that tree if the name is empty.
+  void set_shown(const std::string& home);
+  void set_home(const std::string& home) { ledger_.home = home; }
+  // A withdrawal has taken it away from OUT/NAME.
+  void set_evicted();
+  // The same as store::learn_switch.
+  Status learn_switch() { return store::learn_switch(context_.disk, context_.config.state, ledger_); }
   void set_repair(Repair repair) { ledger_.repair = repair; }
   void count_restored(std::uint32_t entry) { ++ledger_.restored[entry]; }
   void set_held(const Bitmap& held, std::uint64_t held_bytes, std::uint64_t packet_bytes);

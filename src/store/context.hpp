@@ -10,7 +10,6 @@
 namespace kestrel::store {
 
 class Server;
-struct AccessRecord;
 
 // Among all bundles, which are stepped on several threads at once.
 struct Shared {
@@ -26,7 +25,6 @@ struct Shared {
 struct Context : Shared {
   Outputs& outputs;
   Server& server;
-  mutable std::shared_ptr<const AccessRecord> unsaved_access{};  // which the disk has refused: see Wishes::note
 };
 
 }  // namespace kestrel::store

@@ -5,10 +5,10 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/in_use.hpp"
-#include "store/paths.hpp"
 #include "store/proof.hpp"
 
 namespace kestrel::store {
+namespace {
 
 // An encrypted database has no header, and no log until its program first reads it. It has at least two pages, and even
 // its first bytes look random, which those of hardly any other format do.
@@ -20,23 +20,22 @@ bool looks_encrypted(disk::FileSystem& disk, const std::string& path, std::uint6
   return file && disk::read_exactly(**file, 0, first) && std::set(first.begin(), first.end()).size() >= kValuesMin;
 }
 
+// All that shows of one that is still empty, or is encrypted and idle.
 bool has_database_name(std::string path) {
   constexpr std::array kEndings{".db", ".db3", ".s3db", ".sqlite", ".sqlite3", ".sqlitedb", ".gpkg", ".mbtiles"};
   std::ranges::transform(path, path.begin(), [](unsigned char letter) { return std::tolower(letter); });
   return std::ranges::any_of(kEndings, [&](std::string_view ending) { return path.ends_with(ending); });
 }
 
-Status Databases::search(const std::string& top) {
-  top_ = top;
-  folders_.clear();
-  found_.clear();
-  closed_.clear();
-  empty_.clear();
-  return refresh();
+}  // namespace
+
+bool may_be_database(disk::FileSystem& disk, const std::string& path, std::uint64_t size) {
+  if (size % kLeastPageBytes != 0) return false;
+  return size == 0 || has_database_name(path) || disk::journal_of(disk, path) != disk::Journal::none ||
+         looks_encrypted(disk, path, size);
 }
 
 Status Databases::refresh() {
-  if (top_.empty()) return {};
   const Result<disk::Stat> top = disk_.stat(top_);
   if (!top && !means_absent(top.error())) return tl::unexpected(top.error());
   if (!top || top->kind != disk::Kind::folder) {
@@ -59,7 +58,6 @@ Status Databases::search_folders(std::vector<std::string> todo) {
     folders_[folder] = disk_.stat(folder).value_or(disk::Stat{});
     const auto entries = disk_.list(folder);
     if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
-    if (!entries && entries.error().kind == Error::Kind::denied) closed_.push_back(folder);
     if (!entries) continue;
     std::set<std::string> files;
     for (const disk::Entry& entry : *entries) {
@@ -92,17 +90,13 @@ void Databases::examine(const std::string& path, const std::function<bool(const 
   }
 }
 
-void Databases::suppose(const Database& database) {
-  const auto hides = [&](const std::string& folder) { return paths::within(database.path, folder); };
-  if (empty_.contains(database.path)) found_.insert({database.path, false});
-  if (std::ranges::any_of(closed_, hides)) found_.insert({database.path, database.write_ahead});
-}
-
-std::vector<Database> Databases::list() const {
+std::vector<Database> Databases::list(bool with_empty_files) const {
   std::vector<Database> all;
   all.reserve(found_.size());
   for (const auto& [path, write_ahead] : found_) all.push_back({path, write_ahead});
-  std::ranges::stable_partition(all, &Database::write_ahead);
+  for (const std::string& path : empty_) {
+    if (with_empty_files && !found_.contains(path)) all.push_back({path});
+  }
   return all;
 }
 

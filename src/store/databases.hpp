@@ -12,10 +12,9 @@ namespace kestrel::store {
 
 constexpr std::uint64_t kLeastPageBytes = 512;
 
-// All that shows of one that is still empty, or is encrypted and idle.
-bool has_database_name(std::string path);
-
-bool looks_encrypted(disk::FileSystem& disk, const std::string& path, std::uint64_t size);
+// Whether a file is empty, has SQLite's header, or looks encrypted. Such a file must never have two names: each would
+// get a log of its own, and SQLite would apply each to the other's pages.
+bool may_be_database(disk::FileSystem& disk, const std::string& path, std::uint64_t size);
 
 struct Database {
   std::string path;
@@ -24,17 +23,12 @@ struct Database {
 
 class Databases {
  public:
-  explicit Databases(disk::FileSystem& disk) : disk_(disk) {}
+  // `top` need not exist.
+  Databases(disk::FileSystem& disk, std::string top) : disk_(disk), top_(std::move(top)) {}
 
-  // Looks at every file at or beneath `top`, which need not exist, and may be empty.
-  Status search(const std::string& top);
-  // Looks again, but only where names have changed since.
+  // Looks at every file at or beneath the top. Later calls look only where names have changed since.
   Status refresh();
-  [[nodiscard]] bool may_hide_some() const { return !closed_.empty() || !empty_.empty(); }
-  // Counts this one too, if it is an empty file or would lie in a folder that could not be listed.
-  void suppose(const Database& database);
-  // Those with a write-ahead log come first.
-  [[nodiscard]] std::vector<Database> list() const;
+  [[nodiscard]] std::vector<Database> list(bool with_empty_files) const;
 
  private:
   Status search_folders(std::vector<std::string> todo);
@@ -43,7 +37,6 @@ class Databases {
   disk::FileSystem& disk_;
   std::string top_;
   std::map<std::string, disk::Stat> folders_;
-  std::vector<std::string> closed_;
   std::set<std::string> empty_;        // as SQLite makes for a program that comes before its database
   std::map<std::string, bool> found_;  // by path: whether it has a write-ahead log
 };

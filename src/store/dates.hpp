@@ -3,7 +3,8 @@
 
 #include <set>
 
-#include "disk/file_system.hpp"
+#include "bundle/index.hpp"
+#include "disk/files.hpp"
 
 namespace kestrel::store {
 
@@ -27,6 +28,18 @@ inline bool is_stamped(const disk::Stat& file) { return file.modified_ns % kStam
 
 // The dates that the files of one version were given: by that version, or by earlier ones that it shares files with.
 using Stamps = std::set<std::int64_t>;
+
+// Whether some file of a sample at `top` has one of these dates.
+inline bool bears_stamps(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree, const Stamps& stamps) {
+  constexpr std::size_t kFilesTriedMax = 1000;
+  const std::vector<bundle::Entry>& entries = tree.entries();
+  for (std::uint32_t at = 0; at < entries.size(); at += entries.size() / kFilesTriedMax + 1) {
+    if (entries[at].kind != bundle::Entry::Kind::file) continue;
+    const auto found = disk.stat(disk::join(top, tree.path(at)));
+    if (found && found->kind == disk::Kind::file && stamps.contains(found->modified_ns)) return true;
+  }
+  return false;
+}
 
 // Whether a file's times show that it is the store's own, and that no program has touched it since `proven_ns`, when
 // it had its signed bytes. Decay moves neither time, and no program can put back the time of change. A new name moves

@@ -4,7 +4,9 @@
 #include <set>
 
 #include "crypto/hash.hpp"
-#include "store/aside.hpp"
+#include "store/databases.hpp"
+#include "disk/database_log.hpp"
+#include "store/paths.hpp"
 #include "store/proof.hpp"
 
 namespace kestrel::store {
@@ -32,7 +34,7 @@ class Watch {
       watched_.push_back(&item);
     }
     if (files.empty()) return;
-    barrier_ = files.front()->bar_writers(files, {});
+    barrier_ = files.front()->bar(files, disk::Bars::writers);
     for (std::size_t at = 0; at < files.size(); ++at) broken_ = broken_ || barrier_->found(at) == disk::Writers::some;
   }
 
@@ -53,7 +55,7 @@ class Watch {
 
 }  // namespace
 
-// The file's own name is for whoever finds it in _aside.
+// The file's own name is for whoever finds it after a crash.
 std::string Disposal::going(const std::string& relative) const {
   constexpr std::size_t kHashBytes = 8, kNameBytesMax = 64;
   const crypto::Hash hash = crypto::sha256(as_bytes(relative));
@@ -72,6 +74,9 @@ Disposal::Outcome Disposal::remove(std::span<const Item> items) {
     const Watch watch(disk_, top_, items);
     const auto as_checked = [&](const Item& item, const std::string& path, bool renamed) {
       const disk::Stat now = disk_.stat(path).value_or(disk::Stat{});
+      // A program may have written its log, and died.
+      const std::string name = disk::join(top_, item.relative);
+      if (renamed && now.size % kLeastPageBytes == 0 && disk::unfolded_log(disk_, name).value_or(name)) return false;
       if (item.shared) return now.inode == item.checked.inode && now.names > 1;
       const bool same = renamed ? only_renamed(item.checked, now) : Proof::digest(now) == Proof::digest(item.checked);
       return same && !watch.wanted(item);
@@ -84,7 +89,7 @@ Disposal::Outcome Disposal::remove(std::span<const Item> items) {
         taken.push_back(&item);
       } else {
         // Where there is no room even for a name, nothing else could make some.
-        note(moved.error().kind == Error::Kind::no_space && as_checked(item, path, false) ? disk_.remove(path) : moved);
+        note(moved.error().kind == Error::Kind::no_space && as_checked(item, path, true) ? disk_.remove(path) : moved);
       }
     }
     watch.linger();
@@ -102,15 +107,15 @@ Disposal::Outcome Disposal::remove(std::span<const Item> items) {
 Status Disposal::put_back(const std::string& relative) {
   const std::string path = disk::join(top_, relative);
   KESTREL_TRY(disk::make_folders(disk_, disk::parent_of(path)));
-  KESTREL_TRY(move_tree(disk_, going(relative), path));
+  KESTREL_TRY(disk_.rename_to_free(going(relative), path));
   return disk_.sync_folder(disk::parent_of(path));
 }
 
 Result<std::vector<std::string>> Disposal::recover(const bundle::Tree& tree) {
-  const std::string workshop = disk::parent_of(top_), prefix = top_ + std::string(paths::kGoingMark);
+  const std::string home = disk::parent_of(top_), prefix = top_ + std::string(paths::kGoingMark);
   std::set<std::string> left;
-  for (const disk::Entry& entry : KESTREL_TRY(disk_.list(workshop))) {
-    if (std::string path = disk::join(workshop, entry.name); path.starts_with(prefix)) left.insert(std::move(path));
+  for (const disk::Entry& entry : KESTREL_TRY(disk_.list(home))) {
+    if (std::string path = disk::join(home, entry.name); path.starts_with(prefix)) left.insert(std::move(path));
   }
   for (std::uint32_t entry = 0; !left.empty() && entry < tree.entries().size(); ++entry) {
     const auto found = left.find(going(tree.path(entry)));

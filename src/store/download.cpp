@@ -3,16 +3,14 @@
 #include <cassert>
 
 #include "bundle/names.hpp"
-#include "disk/database_log.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
-#include "store/lone_logs.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
 
-// Each leaves a whole copy in _aside, and a program that has changed a file this often will do so again.
+// Each leaves a whole copy of the file behind, and a program that has changed a file this often will do so again.
 constexpr std::uint32_t kRestoresMax = 3;
 constexpr std::ptrdiff_t kDecayedCopiesMax = 10;  // of one file, which would otherwise fill a failing disk
 constexpr std::size_t kFilesCountedMax = 1000;    // in the ledger. All others share the count of entry 0
@@ -37,7 +35,7 @@ std::string name_files(const std::vector<std::string>& paths, std::string_view o
 
 }  // namespace
 
-Download::Download(const Context& context, Account& account, std::shared_ptr<Location> location,
+Download::Download(const Context& context, Account& account, History& history, std::shared_ptr<Location> location,
                    std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier)
     : context_(context),
       account_(account),
@@ -45,10 +43,12 @@ Download::Download(const Context& context, Account& account, std::shared_ptr<Loc
       location_(std::move(location)),
       scrubber_(context.disk, *location_),
       stager_(context, account, *location_, scrubber_, std::move(copies)),
-      installer_(context, account, *location_),
+      installer_(context, account, history, *location_),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
-      put_back_(context.disk, *location_->index, ledger_.path) {
+      put_back_(context.disk, *location_->index) {
+  put_back_.look_at(ledger_.top());
   if (installed()) {
+    watch();
     scrubber_.proof().carry_on_from(ledger_.proven_ns);
     return;
   }
@@ -106,9 +106,6 @@ Result<Time> Download::step(Time now) {
       if (!stager_.whole()) return take_turns(now);
       KESTREL_TRY(finish_staged());
       return now;
-    case Phase::installing:
-      KESTREL_TRY(undo_install());
-      return now;
     case Phase::verifying:
     case Phase::modified:
       if (!stager_.whole() || damaged()) return take_turns(now);
@@ -129,7 +126,7 @@ Result<Time> Download::take_turns(Time now) {
     if (next <= now) return {};
     const Result<Time> due = task();
     if (phase_ == Phase::complete && !held().all()) phase_ = Phase::verifying;  // the stager's Lost has said so
-    if (!due || !watcher_.faults().empty() || unread() || scrubber_.proof().written()) withdraw_completion();
+    if (!due || !watcher_.faults().empty() || watcher_.lacks_name() || unread() || scrubber_.proof().written()) withdraw_completion();
     next = std::min(next, KESTREL_TRY(Result<Time>(due)));
     return {};
   };
@@ -148,6 +145,10 @@ Status Download::prepare() {
     return has_no_modes(ledger_.head, ledger_.path);
   }
   KESTREL_TRY(installed() ? installer_.settle() : stager_.prepare());
+  if (installed() && phase_ == Phase::preparing) {
+    installer_.adopt();
+    watch();
+  }
   if (phase_ == Phase::preparing) phase_ = installed() ? Phase::verifying : Phase::staging;
   return {};
 }
@@ -155,7 +156,6 @@ Status Download::prepare() {
 Status Download::recover() {
   if (phase_ == Phase::linking) KESTREL_TRY(linker_->step());
   if (phase_ == Phase::linking || phase_ == Phase::planning) return {};
-  if (phase_ == Phase::installing) KESTREL_TRY(undo_install());
   if (phase_ == Phase::relinking) {
     // Somebody may have put things right meanwhile.
     const std::set<std::uint32_t> faults = watcher_.faults();
@@ -165,17 +165,20 @@ Status Download::recover() {
   }
   Status ready = commit();
   // A program may hold the switch for days, and what follows looks at every file.
-  if (ready && !installed() && stager_.whole()) {
+  if (ready && stager_.whole()) {
     if (Status free = installer_.recheck(); !free) return give_way(std::move(free));
   }
   if (ready) ready = prepare();
   // A repair that has no room needs none, once what was missing has been put back.
-  if (!ready && ready.error().kind == Error::Kind::no_space && !installed() && ledger_.in_out() && !ledger_.switching &&
+  if (!ready && ready.error().kind == Error::Kind::no_space && !installed() && ledger_.in_out() &&
       !held().all() && put_back_.is_whole(held())) {
     ready = go_back_to_installed();
   }
   KESTREL_TRY(std::move(ready));
-  if (installed()) return watcher_.run();
+  if (installed()) {
+    KESTREL_TRY(watcher_.run());
+    return installer_.is_unsynced() || (must_show() && !damaged() && stager_.whole()) ? show() : Status{};
+  }
   while (!KESTREL_TRY(stager_.files().survey_step())) continue;
   KESTREL_TRY(scrubber_.retry_cached());
   stager_.files().review_dates();
@@ -185,16 +188,18 @@ Status Download::recover() {
 // A repair need not wait for a program once the copy is whole again. It gives way only once, since a copy may be faulty
 // in ways that do not show here.
 Status Download::give_way(Status ready) {
-  const bool waits = !ready && ready.error().kind == Error::Kind::busy && ledger_.in_out() && !ledger_.switching;
+  const bool waits = !ready && ready.error().kind == Error::Kind::busy && ledger_.in_out() && !installed();
   if (!waits || gave_way_ || !installed_seems_whole()) return ready;
   gave_way_ = true;
   return go_back_to_installed();
 }
 
 bool Download::installed_seems_whole() {
-  Location installed{.index = location_->index, .top = ledger_.path};
+  Location installed{.index = location_->index, .top = ledger_.top()};
   Scrubber apart(context_.disk, installed);  // the other proof is about the staged tree
   Watcher watcher(context_.disk, installed.index->tree, apart.proof(), ledger_.path);
+  watcher.look_at(installed.top, true);
+  put_back_.look_at(installed.top);
   return watcher.run() && watcher.faults().empty() && put_back_.is_whole(held());
 }
 
@@ -205,11 +210,6 @@ Result<Time> Download::survey(Time now) {
   if (now < scrubber_.survey_at()) return scrubber_.survey_at();
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
   scrubber_.end_survey(now + watcher_.pause());
-  // What is closed now may be removed before the next switch.
-  if (installed() && watcher_.touched_ns() != wishes_noted_ns_ &&
-      Wishes(context_, ledger_.head->name).note(ledger_.head->is_private)) {
-    wishes_noted_ns_ = watcher_.touched_ns();
-  }
   // Pruning moves the time of change of each file that an earlier tree shared.
   if (completed() && !damaged() && stager_.whole() && account_.note_proven(watcher_.changed_ns()))
     stager_.mark_unsaved();
@@ -232,31 +232,22 @@ Status Download::finish_staged() {
   KESTREL_TRY(scrubber_.retry_cached());
   if (!stager_.whole()) return {};
   KESTREL_TRY(installer_.approach());
-  // This commit also tells a restart that an install may follow. Later ones do not, unless it has been tried.
-  const bool tried = ledger_.switching;
+  KESTREL_TRY(installer_.foretell());
   stager_.mark_unsaved();
-  account_.set_switching(true);
-  Status done = commit();
-  if (done) done = installer_.mark_switch();
-  account_.set_switching(tried);
-  stager_.mark_unsaved();
-
-  // Nothing slow may come between this last look and the switch.
-  if (done) done = files.survey_run();
-  const bool ready = done && !files.dirty() && stager_.whole();
-  if (ready) done = install();
-  if (!installed() && !ledger_.switching && !unmark_switch(context_, ledger_.head)) account_.set_switching(true);
-  KESTREL_TRY(std::move(done));
-  if (!ready) return commit();
-  if (installer_.left_stoppers()) withdraw_completion();
+  KESTREL_TRY(commit());
+  // Nothing slow may come between this last look and the move, after which the tree cannot be put right.
+  KESTREL_TRY(files.survey_run());
+  if (files.dirty() || !stager_.whole()) return commit();
+  KESTREL_TRY(place());
+  if (!stager_.whole()) return {};
+  KESTREL_TRY(show());
   // The switch may have waited for a disk or a program, while others could already write to the new files.
-  if (installer_.left_stoppers() || !stager_.whole() || !KESTREL_TRY(looks_sound())) return installer_.settle();
-  return announce_complete(files.changed_ns());
+  return stager_.whole() && KESTREL_TRY(looks_sound()) ? announce_complete() : commit();
 }
 
 Result<bool> Download::looks_sound() {
   Status surveyed = watcher_.run();
-  if (!surveyed || damaged() || scrubber_.proof().written()) withdraw_completion();
+  if (!surveyed || damaged() || watcher_.lacks_name() || scrubber_.proof().written()) withdraw_completion();
   KESTREL_TRY(std::move(surveyed));
   return !damaged() && stager_.whole();
 }
@@ -264,53 +255,47 @@ Result<bool> Download::looks_sound() {
 Status Download::finish_installed() {
   resume_repairs();
   if (!KESTREL_TRY(looks_sound())) return {};
+  if (must_show()) KESTREL_TRY(show());
   stager_.mark_unsaved();
   account_.set_complete(true);
   KESTREL_TRY(commit());
   if (!KESTREL_TRY(looks_sound())) return {};  // again, since the sync took time
-  return announce_complete(watcher_.changed_ns());
+  return announce_complete();
 }
 
-Status Download::announce_complete(std::int64_t changed_ns) {
+Status Download::announce_complete() {
   assert(installed() && stager_.whole());
-  // A lone file's logs must have left with the file that they belong to.
-  const bool lone_file = location_->index->tree.entries().front().kind == bundle::Entry::Kind::file;
-  if (lone_file && KESTREL_TRY(disk::unfolded_log(context_.disk, ledger_.path))) {
-    KESTREL_TRY(installer_.settle());
-    if (KESTREL_TRY(own_log(context_.disk, ledger_.path))) {
-      withdraw_completion();
-      return watcher_.run();
-    }
-  }
+  if (must_show()) return {};
   phase_ = Phase::complete;
   gave_way_ = false;
   account_.set_complete(true);
   account_.set_modified("");
-  context_.outputs.notify(Completed{account_.id(), location_->top});
+  context_.outputs.notify(Completed{account_.id(), ledger_.path});
   stager_.stop_reusing();
   waiting_.clear();
   waiting_bytes_ = 0;
   stager_.mark_unsaved();
-  KESTREL_TRY(installer_.settle());
-  account_.note_proven(changed_ns);
+  account_.note_proven(watcher_.changed_ns());
   return commit();
 }
 
-Status Download::install() {
-  Status switched = stager_.files().follow_move([&] { return installer_.install(); });
-  watcher_.forget();
-  if (installed()) {
-    phase_ = switched ? Phase::verifying : Phase::installing;
-    give_up_room();
-  }
-  return switched;
+void Download::watch() { watcher_.look_at(location_->top, !installer_.is_pending()); }
+
+Status Download::place() {
+  Status placed = stager_.files().follow_move([&] { return installer_.place(); });
+  stager_.mark_unsaved();
+  if (!installed()) return placed;
+  phase_ = Phase::verifying;
+  watch();
+  give_up_room();
+  return placed;
 }
 
-Status Download::undo_install() {
-  Status undone = installer_.undo();
+Status Download::show() {
+  Status shown = installer_.show();
   stager_.mark_unsaved();
-  if (!installed()) phase_ = Phase::staging;
-  return undone;
+  watch();
+  return shown;
 }
 
 // ---- Repairs ----
@@ -325,24 +310,27 @@ Download::Damage Download::assess() const {
   Damage damage{.entries = watcher_.faults()};
   for (const auto& [segment, entries] : stager_.blamed()) damage.entries.insert(entries.begin(), entries.end());
   std::vector<std::string> open, given_up, decayed;
-  const std::vector<std::string> aside = list_aside(context_.disk, context_.config.out, ledger_.head->name);
+  const std::string& out = context_.config.out;
+  const std::vector<Home> homes = list_homes(context_.disk, out, ledger_.head->name).value_or(std::vector<Home>{});
+  // Messages give the path that users know, and something else may have taken that.
+  const std::string& top = installer_.is_pending() ? location_->top : ledger_.path;
+  const bool usurped = top == ledger_.path && shown_top(context_.disk, top) == top;
   for (const std::uint32_t entry : damage.entries) {
-    const std::string path = disk::join(ledger_.path, location_->index->tree.path(entry));
+    const std::string relative = location_->index->tree.path(entry), named = disk::join(top, relative);
+    const std::string path = entry == 0 && usurped ? top : disk::join(location_->top, relative);
     const auto found = context_.disk.stat(path);
     if (!found) continue;
-    if (in_use(context_.disk, path)) open.push_back(path);
+    if (in_use(context_.disk, path)) open.push_back(named);
     if (untouched(*found, ledger_.stamps, ledger_.proven_ns) && !watcher_.faults().contains(entry)) {
-      const auto has_copy = [&](const std::string& folder) {
-        return context_.disk
-            .stat(disk::join(folder, entry == 0 ? ledger_.head->name : location_->index->tree.path(entry)))
-            .has_value();
-      };
-      if (std::ranges::count_if(aside, has_copy) >= kDecayedCopiesMax) decayed.push_back(path);
+      const auto has_copy = [&](const Home& home) { return context_.disk.stat(disk::join(home.top, relative)); };
+      if (std::ranges::count_if(homes, [&](const Home& it) { return it.top != location_->top && has_copy(it); }) >=
+          kDecayedCopiesMax)
+        decayed.push_back(named);
       continue;
     }
     damage.changed.push_back(entry);
     const auto restored = ledger_.restored.find(counted_as(ledger_, entry));
-    if (restored != ledger_.restored.end() && restored->second >= kRestoresMax) given_up.push_back(path);
+    if (restored != ledger_.restored.end() && restored->second >= kRestoresMax) given_up.push_back(named);
   }
   for (const auto& [segment, cached] : scrubber_.proof().cached()) damage.entries.insert(cached.begin(), cached.end());
   if (!open.empty()) {
@@ -356,7 +344,7 @@ Download::Damage Download::assess() const {
   } else if (!decayed.empty()) {
     damage.left =
         name_files(decayed, "has", "have") +
-        " decayed again: have the disk checked. Repairs go on once you have removed the earlier copies from _aside";
+        " decayed again: have the disk checked. Repairs go on once you have removed the earlier copies that status lists";
   }
   return damage;
 }
@@ -369,11 +357,7 @@ Result<Time> Download::tend(Time now) {
   tend_at_ = now + (settled || phase_ == Phase::modified ? watcher_.pause() : kTendSoon);
   // A repair needs bytes that only a neighbour can give, unless every segment is still here.
   const bool can_begin = settled && (held().all() || !waiting_.empty());
-  bool tidied = false;
-  for (const std::uint32_t entry : watcher_.faults()) {
-    tidied |= KESTREL_TRY(return_stray_log(context_, ledger_.head, location_->index->tree.path(entry)));
-  }
-  if (tidied || (can_begin && phase_ != Phase::modified)) KESTREL_TRY(watcher_.run());
+  if (can_begin && phase_ != Phase::modified) KESTREL_TRY(watcher_.run());
   Damage damage = assess();
   if (!damage.left.empty()) {
     leave_modified(damage.left);
@@ -423,12 +407,14 @@ void Download::resume_repairs() {
 
 Status Download::begin_repair(Damage damage) {
   KESTREL_TRY(installer_.settle());
+  KESTREL_TRY(installer_.clear_way());
   account_.set_modified("");
   account_.set_repair(Repair::linking);
   stager_.mark_unsaved();
   KESTREL_TRY(commit());  // first, so that a restart does not take the new tree for one that was replaced
   KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
-  Earlier damaged = Earlier::of(context_.disk, ledger_.path, ledger_, location_->index);
+  Earlier damaged = Earlier::of(context_.disk, location_->top, ledger_, location_->index);
+  put_back_.look_at(damaged.top);
   stager_.files().begin(&damaged);
   linker_.emplace(context_, *location_->index, stager_.files(), paths::staged(context_.config.out, ledger_.head),
                   std::move(damaged), std::move(damage.entries));
@@ -442,7 +428,7 @@ Status Download::relink_step() {
   // From here on the ledger speaks of the staged tree, which must therefore be durable first.
   move_top(paths::staged(context_.config.out, ledger_.head));
   if (Status synced = stager_.files().sync(); !synced) {
-    move_top(ledger_.path);
+    move_top(ledger_.top());
     std::ignore = abandon_repair();
     return synced;
   }
@@ -471,11 +457,13 @@ Status Download::abandon_repair() {
 }
 
 Status Download::go_back_to_installed() {
-  move_top(ledger_.path);
+  move_top(ledger_.top());
+  account_.set_arriving("");
   account_.set_place(Place::installed, ledger_.path);
   account_.set_repair(Repair::linking);  // so the staged tree counts for nothing
   for (std::uint32_t segment = 0; segment < held().size(); ++segment) scrubber_.proof().suspect(segment);
   stager_.give_up_staging();
+  watch();
   phase_ = Phase::verifying;
   // On a full disk the ledger can be saved only once that tree has gone. Until then a restart finds its segments lost.
   std::ignore = commit();

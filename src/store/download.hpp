@@ -1,8 +1,8 @@
 // A version that this peer fetches into its own files. It leads the linker, the stager, the installer and the watcher
 // through the phases below.
 //
-// An installed tree is never written. A repair is an update to the same version: it stages a new tree, and exchanges
-// the two. It begins only when it can get somewhere, so a file that was just busy or away needs none.
+// An installed tree is never written. A repair is an update to the same version: it stages a new tree, and shows
+// that. It begins only when it can get somewhere, so a file that was just busy or away needs none.
 #pragma once
 
 #include <deque>
@@ -19,7 +19,7 @@ class Download final : public Holding {
  public:
   // Carries on from the account's ledger, whose place must be staged or installed. `copies` may have some of the bytes.
   // `earlier` is OUT/NAME if that exists, and may have whole files.
-  Download(const Context& context, Account& account, std::shared_ptr<Location> location,
+  Download(const Context& context, Account& account, History& history, std::shared_ptr<Location> location,
            std::vector<bundle::LocalCopy> copies, std::optional<Earlier> earlier);
 
   // Each answers its request, even if it fails.
@@ -43,10 +43,8 @@ class Download final : public Holding {
   [[nodiscard]] bool planned() const { return phase_ > Phase::planning; }
   // Durable or not.
   [[nodiscard]] const Bitmap& held() const { return stager_.held(); }
-  // The install's sync failed, and so did the move back. recover() needs what it replaced, to try that again.
-  [[nodiscard]] bool install_unsynced() const { return phase_ == Phase::installing; }
-  [[nodiscard]] bool is_rereading() const { return !completed() && scrubber_.proof().has_suspects(); }
-  [[nodiscard]] Duration survey_pause() const { return watcher_.pause(); }
+  // A power cut may still take back the install, so nothing that it replaced may go.
+  [[nodiscard]] bool install_unsynced() const { return installer_.is_unsynced(); }
   // Whether whole segments are being copied from local files. None is, until there is room for the whole version.
   [[nodiscard]] bool copying() const { return phase_ != Phase::preparing && stager_.copying(); }
 
@@ -56,8 +54,7 @@ class Download final : public Holding {
     planning,    // finding out what else local files have
     preparing,   // waiting for room, and for a top to write beneath
     staging,     // writing and proving segments, in the workshop
-    installing,  // the files are in the output folder, but not durably
-    verifying,   // they are installed, and not all known to be right
+    verifying,   // they are placed, and not all known to be right or not yet shown
     complete,
     modified,   // a program has changed them, and they are left so
     relinking,  // a repair's first part, during which the installed tree still counts
@@ -70,9 +67,10 @@ class Download final : public Holding {
   Status finish_staged();
   Status finish_installed();
   Result<bool> looks_sound();
-  Status announce_complete(std::int64_t changed_ns);
-  Status install();
-  Status undo_install();
+  Status announce_complete();
+  Status place();
+  Status show();
+  void watch();
 
   // What is wrong with the installed tree.
   struct Damage {
@@ -80,6 +78,7 @@ class Download final : public Holding {
     std::vector<std::uint32_t> changed;  // those that a program has written
     std::string left;                    // why they are to be left so, if they are
   };
+  [[nodiscard]] bool must_show() const { return installer_.is_pending() || watcher_.lacks_name(); }
   [[nodiscard]] bool damaged() const { return !held().all() || !watcher_.faults().empty() || unread(); }
   // A mapping keeps it from being proven, so a copy must take that file's place.
   [[nodiscard]] bool unread() const { return !completed() && !scrubber_.proof().cached().empty(); }
@@ -118,7 +117,6 @@ class Download final : public Holding {
   bool gave_way_ = false;                 // a repair that waited has been given up since the copy was last complete
   Time tend_at_ = kLongAgo;
   Time check_at_ = kLongAgo;
-  std::int64_t wishes_noted_ns_ = 0;
 };
 
 }  // namespace kestrel::store

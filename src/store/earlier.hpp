@@ -1,4 +1,4 @@
-// A tree that has, or once had, the name OUT/NAME.
+// A tree that OUT/NAME shows, or once did.
 #pragma once
 
 #include "store/ledger.hpp"
@@ -13,11 +13,13 @@ struct Earlier {
   std::int64_t stamp_ns = 0;
   Stamps stamps;
   std::int64_t proven_ns = 0;  // 0 where the file system's times are not to be trusted
+  std::optional<bundle::SignedHead> head;
 
   static Earlier of(disk::FileSystem& disk, std::string top, const Ledger& ledger,
                     std::shared_ptr<const bundle::Index> index) {
     const std::int64_t proven_ns = disk.may_lack_modes(top) ? 0 : ledger.proven_ns;
-    return {std::move(top), std::move(index), ledger.head->is_private, ledger.stamp_ns, ledger.stamps, proven_ns};
+    return {std::move(top), std::move(index), ledger.head->is_private, ledger.stamp_ns, ledger.stamps, proven_ns,
+ ledger.head};
   }
 };
 

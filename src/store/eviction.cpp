@@ -2,131 +2,145 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
-#include "store/installer.hpp"
-#include "store/past.hpp"
+#include "store/leftovers.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
-#include "store/wishes.hpp"
+#include "store/upgrade.hpp"
 
 namespace kestrel::store {
 namespace {
 
 constexpr Duration kLookEvery = 2s;
-constexpr Duration kClearedFor = 1min;  // a change deep in a tree does not show at its top
+constexpr Duration kVisitEvery = 1min;
 
 Config with_out(Config config, const std::string& out) {
   config.out = out;
   return config;
 }
 
+// Null if it is no output folder any more. Fails with `busy` if it is another peer's.
+Result<std::unique_ptr<disk::File>> lock_former(disk::FileSystem& disk, const std::string& place) {
+  auto lock = disk.open(paths::lock(paths::workshop(disk::parent_of(place))), disk::Access::write);
+  if (!lock) return means_absent(lock.error()) ? decltype(lock)(nullptr) : tl::unexpected(lock.error());
+  KESTREL_TRY((*lock)->lock());
+  return lock;
+}
+
 }  // namespace
 
-Result<bool> is_listed(disk::FileSystem& disk, const std::string& path) {
-  if (!KESTREL_TRY(exists(disk, path))) return false;
-  const std::vector<disk::Entry> entries = KESTREL_TRY(disk.list(disk::parent_of(path)));
-  return std::ranges::count(entries, disk::name_of(path), &disk::Entry::name) > 0;
-}
-
-Error cannot_remove(const std::string& path) {
-  return {Error::Kind::bad_input,
-          fmt::format("{} has been withdrawn, but cannot be removed, since a seed, published files or the state folder "
-                      "lie in or around it: move them",
-                      bundle::shown(path))};
-}
-
-Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock)
+Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock,
+                       History& history, const Ledger& target)
     : lock(std::move(out_lock)),
       config(with_out(home.config, out)),
       context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck}, home.outputs, home.server},
-      history(context, {}) {}
+      judgement(home, history, out),
+      retention(context, out, target.head->name, judgement) {
+  judgement.set_target(target);
+}
 
 Eviction::Eviction(const Context& context, History& history) : context_(context), history_(history) {}
 
-Result<Time> Eviction::step(Time now, const Ledger& target) {
-  if (now < look_at_) return look_at_;
-  const std::vector<std::string> withdrawn = suspects(target);
-  if (withdrawn.empty()) {
-    visit_.reset();
-    return kNever;
+std::vector<std::string> Eviction::places(const Ledger& target) const {
+  std::vector<std::string> found{paths::installed(context_.config.out, target.head)};
+  for (std::string& place : history_.former_places(target)) {
+    const auto lock = lock_former(context_.disk, place);
+    if (lock || lock.error().kind != Error::Kind::busy) found.push_back(std::move(place));
   }
-  // The target may need their room before its index is here.
-  History& trees = visit_ ? visit_->history : history_;
-  if (!empty_) empty_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
-  pruning_ = pruning_ && trees.prune_step(now, target, empty_, false).value_or(kNever) <= now;
-  if (pruning_) return now;
-  visit_.reset();
-  for (const std::string& path : withdrawn) {
-    const std::optional<Ledger> found = KESTREL_TRY(find_at(now, path, target));
-    pruning_ = found && KESTREL_TRY(evict(path, *found, target));
-    if (pruning_) return now;
-  }
-  Wishes(context_, target.head->name).save_refused();  // the removal may have made room
-  return look_at_ = now + kLookEvery;
-}
-
-std::vector<std::string> Eviction::suspects(const Ledger& target) const {
-  std::vector<std::string> found;
-  std::set<std::string> taken;
-  if (target.in_out() || target.switching) taken.insert(target.path);
-  for (const auto& version : history_.versions()) {
-    const Ledger& ledger = version->ledger();
-    if (ledger.in_out() && taken.insert(ledger.path).second && history_.withdrawn(ledger, target)) {
-      found.push_back(ledger.path);
-    }
-  }
-  std::string own = paths::installed(context_.config.out, target.head);
-  const bool named = std::ranges::count(found, own) > 0;
-  if (target.head->withdrawn ? !named : !found.empty() && !taken.contains(own)) found.push_back(std::move(own));
   return found;
 }
 
-Result<std::optional<Ledger>> Eviction::find_at(Time now, const std::string& path, const Ledger& target) {
-  const auto top = context_.disk.stat(path);
-  if (!top && means_absent(top.error())) return std::nullopt;
-  if (!top) return tl::unexpected(top.error());
-  Cleared& cleared = cleared_[path];
-  if (cleared.digest == Proof::digest(*top) && now < cleared.until) return std::nullopt;
-  // A later version is served from a seed or published files there, or else they hold up its install.
-  const bool left_to_target = !target.head->withdrawn && context_.originals.in_the_way(path, false) == path;
-  if (top->kind != disk::Kind::link && !left_to_target && KESTREL_TRY(is_listed(context_.disk, path))) {
-    std::vector<const Ledger*> known;
-    for (const auto& version : history_.versions()) known.push_back(&version->ledger());
-    const bool former = path != paths::installed(context_.config.out, target.head);
-    if (auto found = find_withdrawn_copy(context_.disk, context_.config.state, path, target, known, former))
-      return found;
-    // A go must not stand while much that is new is read. A brief look that cannot tell fails, which ends the go.
-    const Look look = target.complete && cleared.digest != Proof::digest(*top) ? Look::brief : Look::thorough;
-    if (target.head->withdrawn && !former)
-      KESTREL_TRY(check_is_users_own(context_.disk, context_.config.state, path, target, known, look));
+Result<Time> Eviction::step(Time now, const Ledger& target) {
+  if (now < look_at_) return look_at_;
+  if (!target.head->withdrawn && !history_.has_withdrawn(target)) {
+    visit_.reset();
+    return kNever;
   }
-  cleared = {Proof::digest(*top), now + kClearedFor};
-  return std::nullopt;
+  if (!empty_) empty_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
+  if (prune_step(now, target)) return now;
+  pruning_ = KESTREL_TRY(clear_own_folder(target));
+  if (pruning_) return now;
+  for (const std::string& place : history_.former_places(target)) {
+    Time& visit_at = visit_at_.try_emplace(place, kLongAgo).first->second;
+    if (now < visit_at) continue;
+    KESTREL_TRY(visit(place, target));
+    visit_at = now + kVisitEvery;
+    return now;
+  }
+  return look_at_ = now + kLookEvery;
 }
 
-Result<bool> Eviction::evict(const std::string& path, const Ledger& ledger, const Ledger& target) {
-  if (!context_.originals.check_way(ledger.head, path, false)) return tl::unexpected(cannot_remove(path));
-  const std::string out = disk::parent_of(path);
-  if (out == context_.config.out) {
-    KESTREL_TRY(history_.settle_unless_full());
-    KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(out)));
-    std::ignore = Wishes(context_, ledger.head->name).note(ledger.head->is_private);  // a full disk must not hold it up
-    KESTREL_TRY(uninstall(context_, target.head));
-    history_.restart_pruning();
-  } else {
-    auto lock = context_.disk.open(paths::lock(paths::workshop(out)), disk::Access::write);
-    const Status locked = lock ? (*lock)->lock() : tl::unexpected(lock.error());
-    // It is no output folder any more, or it is another peer's.
-    if (!locked && (means_absent(locked.error()) || locked.error().kind == Error::Kind::busy)) return false;
-    KESTREL_TRY(Status(locked));
-    visit_.emplace(context_, out, std::move(*lock));
-    for (const auto& version : history_.versions()) {
-      visit_->history.add(std::make_unique<SavedVersion>(context_.disk, context_.config.state, version->ledger()));
+// The target may need their room before its index is here.
+bool Eviction::prune_step(Time now, const Ledger& target) {
+  if (in_place_ && in_place_->step().value_or(true)) in_place_.reset();
+  if (in_place_ || (visit_ && visit_->retention.step(now, empty_).value_or(kNever) <= now)) return true;
+  visit_.reset();
+  return pruning_ = pruning_ && history_.prune_step(now, target, empty_, false).value_or(kNever) <= now;
+}
+
+Result<bool> Eviction::clear_own_folder(const Ledger& target) {
+  const std::string path = paths::installed(context_.config.out, target.head);
+  KESTREL_TRY(history_.settle_unless_full(target));
+  bool taken = KESTREL_TRY(take_away_link(context_, target));
+  const Ledger* recorded = history_.recorded_at_name(target);
+  if (recorded == nullptr || !history_.withdrawn(*recorded, target)) return taken;
+
+  const bool carried_out = target.head->withdrawn && target.is_carried_out();  // perhaps by an earlier release
+  const auto found = context_.disk.stat(path);
+  if (!found && !means_absent(found.error())) return tl::unexpected(found.error());
+  if (found && found->kind != disk::Kind::link && recorded->home.empty() && !carried_out &&
+      KESTREL_TRY(is_listed(context_.disk, path))) {
+    if (!context_.originals.check_way(recorded->head, path, false)) return false;
+    const Earlier shown = history_.shown(target);
+    const Status gone = take_away(context_, shown, target);
+    if (!gone && gone.error().kind == Error::Kind::no_space && shown.index) {
+      const std::string memo = paths::memos(context_.config.out, target.head->name) + std::string(paths::kBootMemoSuffix);
+      in_place_.emplace(context_.disk, shown, Pruner::Others{{""}, empty_}, Pruner::Goal::withdraw, memo);
     }
-    KESTREL_TRY(uninstall(visit_->context, target.head));
+    KESTREL_TRY(Status(gone));
   }
-  context_.outputs.notify(Remark{fmt::format("version {} of {} has been withdrawn, so {} is removed",
-                                             ledger.head->number, ledger.head->name, bundle::shown(path))});
+  history_.forget_name(target);
   return true;
+}
+
+Result<bool> Eviction::take_away_link(const Context& context, const Ledger& target) {
+  const std::string path = paths::installed(context.config.out, target.head);
+  const std::optional<Home> linked = KESTREL_TRY(linked_home(context.disk, path, target.head->name));
+  if (!linked) return false;
+  const Ledger* record = history_.record_of(*linked, target);
+  // A state folder that has been set back knows nothing of later versions, and a former folder may have a new owner.
+  const bool is_earlier = target.head->withdrawn && &context == &context_ && linked->number < target.head->number;
+  if (record != nullptr ? !history_.withdrawn(*record, target) : !is_earlier) return false;
+  KESTREL_TRY(take_away(context, history_.describe(linked->top, record), target));
+  return true;
+}
+
+Status Eviction::take_away(const Context& context, const Earlier& shown, const Ledger& target) {
+  KESTREL_TRY(disk::make_folders(context.disk, paths::workshop(context.config.out)));
+  KESTREL_TRY(Switch(context, target.head).take_away(shown));
+  history_.restart_pruning();
+  const std::string version = shown.head ? fmt::format("version {} of ", (*shown.head)->number) : "";
+  context_.outputs.notify(Remark{fmt::format("{}{} has been withdrawn, so {} is removed", version, target.head->name,
+                                             bundle::shown(paths::installed(context.config.out, target.head)))});
+  return {};
+}
+
+Status Eviction::visit(const std::string& place, const Ledger& target) {
+  auto lock = lock_former(context_.disk, place);
+  if (!lock && lock.error().kind != Error::Kind::busy) return tl::unexpected(lock.error());
+  if (!lock || !*lock) return {};
+  const Context& former = visit_.emplace(context_, disk::parent_of(place), std::move(*lock), history_, target).context;
+  const auto clear = [&]() -> Status {
+    KESTREL_TRY(upgrade_workshop(former, target.head->name, history_.all_ledgers(target)));
+    KESTREL_TRY(take_away_link(former, target));
+    for (const MarkedTree& tree : list_never_installed(former, target.head->name)) {
+      if (tree.number < target.head->number && target.head->withdrawn)
+        KESTREL_TRY(disk::remove_tree(former.disk, tree.top));
+    }
+    return {};
+  };
+  Status cleared = clear();
+  if (!cleared) visit_.reset();
+  return cleared;
 }
 
 }  // namespace kestrel::store

@@ -1,59 +1,54 @@
-// Sees to it that no withdrawn version stays installed, whichever version is the target. A machine may hear of the
-// withdrawal only through a later head's floor, hear of it with another output folder, or get the files back from a
-// backup.
+// Takes the withdrawn versions of one bundle out of the present output folder and the former ones, whichever version is
+// the target. A machine may hear of a withdrawal only through a later head's floor.
 //
-// The name alone proves nothing, since the user may take it after a withdrawal. What cannot be told from a withdrawn
-// version stays too, but the withdrawal does not count as carried out.
+// It goes by the records: it removes the peer's own link, or else the tree that a ledger has in the present folder, and
+// that only once. Whatever else has the name is left alone.
 #pragma once
 
 #include "store/history.hpp"
+#include "store/switch.hpp"
 
 namespace kestrel::store {
-
-// Whether something has exactly this name. Where letter case is ignored, the path may lead to another bundle.
-Result<bool> is_listed(disk::FileSystem& disk, const std::string& path);
-
-// Why a withdrawal cannot take away what is at `path`.
-Error cannot_remove(const std::string& path);
 
 class Eviction {
  public:
   Eviction(const Context& context, History& history);
 
-  // Does one short piece of work, and returns when to come back. A later time than `now` says that no withdrawn version
-  // is installed. After a failure the next step tries again.
+  // Does one short piece of work, and returns when to come back. A later time than `now` says that all that may go has
+  // gone. After a failure the next step tries again.
   Result<Time> step(Time now, const Ledger& target);
+  // OUT/NAME, and the same in each former output folder that no other peer has taken.
+  [[nodiscard]] std::vector<std::string> places(const Ledger& target) const;
 
  private:
   // Another output folder than the peer's, locked for as long as this lives.
   struct Visit {
-    Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock);
+    Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock, History& history,
+          const Ledger& target);
 
     std::unique_ptr<disk::File> lock;
     Config config;
     Context context;
-    History history;
-  };
-  // Something under a bundle's name that has been found not to be the withdrawn version.
-  struct Cleared {
-    std::uint64_t digest = 0;
-    Time until = kLongAgo;
+    Judgement judgement;
+    Retention retention;
   };
 
-  // OUT/NAME in each output folder whose last version is withdrawn. The peer's own folder may have one whose record has
-  // since moved to another, or to the past.
-  [[nodiscard]] std::vector<std::string> suspects(const Ledger& target) const;
-  // The record of the withdrawn version that is there.
-  Result<std::optional<Ledger>> find_at(Time now, const std::string& path, const Ledger& target);
-  // Returns whether it has been taken away.
-  Result<bool> evict(const std::string& path, const Ledger& ledger, const Ledger& target);
+  // Returns whether it has begun to.
+  Result<bool> clear_own_folder(const Ledger& target);
+  Status visit(const std::string& place, const Ledger& target);
+  // Returns whether there was one.
+  Result<bool> take_away_link(const Context& context, const Ledger& target);
+  Status take_away(const Context& context, const Earlier& shown, const Ledger& target);
+  // Returns whether there is more to do.
+  bool prune_step(Time now, const Ledger& target);
 
   const Context& context_;
   History& history_;
   std::shared_ptr<const bundle::Index> empty_;
+  std::optional<Pruner> in_place_;  // of a real OUT/NAME, on a disk that has no room even for its home
   std::optional<Visit> visit_;
-  std::map<std::string, Cleared> cleared_;  // by path
-  bool pruning_ = true;                     // an earlier process may have left off
+  std::map<std::string, Time> visit_at_;  // by place
+  bool pruning_ = true;                   // an earlier process may have left off
   Time look_at_ = kLongAgo;
 };
 

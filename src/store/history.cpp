@@ -2,18 +2,23 @@
 
 #include "bundle/target.hpp"
 #include "store/guarded.hpp"
-#include "store/installer.hpp"
-#include "store/likeness.hpp"
-#include "store/past.hpp"
 #include "store/paths.hpp"
-#include "store/stoppers.hpp"
-#include "store/switch_check.hpp"
+#include "store/upgrade.hpp"
+#include "store/account.hpp"
 
 namespace kestrel::store {
 namespace {
 
-bool may_foretell_switch(const Ledger& ledger) {
-  return ledger.switching || (ledger.place == Place::staged && ledger.held.all());
+// Leaves only what can prove a version's files, and none of their bytes.
+Status strip(disk::FileSystem& disk, const SavedVersion& version) {
+  const std::string& folder = version.folder();
+  const std::set stay{paths::ledger(folder), paths::pages(folder), disk::join(folder, "slices"),
+                      paths::label(folder, *version.head())};
+  for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
+    if (const std::string path = disk::join(folder, entry.name); !stay.contains(path))
+      KESTREL_TRY(disk::remove_tree(disk, path));
+  }
+  return {};
 }
 
 }  // namespace
@@ -57,27 +62,86 @@ const Ledger* History::forbidder_of(const Ledger& ledger, const Ledger& newest) 
 }
 
 bool History::withdrawn(const Ledger& ledger, const Ledger& newest) const {
-  return forbidder_of(ledger, newest) != nullptr;
+  return ledger.publisher == newest.publisher ? forbidder_of(ledger, newest) != nullptr : newest.head->withdrawn;
 }
 
-const Ledger* History::successor_of(const Replaced& tree, const Ledger& newest) const {
-  for (const auto& version : versions_) {
-    if (tree.replaced_by(context_.config.out, version->head())) return &version->ledger();
-  }
-  return tree.replaced_by(context_.config.out, newest.head) ? &newest : nullptr;
+bool History::has_withdrawn(const Ledger& newest) const {
+  return std::ranges::any_of(versions_, [&](const auto& it) { return withdrawn(it->ledger(), newest); });
 }
 
-const Ledger* History::held_by(const Replaced& tree, const Ledger& newest) const {
-  const Ledger* successor = successor_of(tree, newest);
-  if (tree.damaged) return successor;
-  if (successor != nullptr) return installed_before(successor->head);
-  for (const Ledger& dropped : list_past(context_.disk, context_.config.state, newest.head->name)) {
-    if (tree.replaced_by(context_.config.out, dropped.head)) return installed_before(dropped.head);
+std::vector<std::unique_ptr<SavedVersion>>& History::foreign(const Ledger& newest) {
+  if (foreign_) return *foreign_;
+  auto& found = foreign_.emplace();
+  const std::string& state = context_.config.state;
+  for (const disk::Entry& folder : context_.disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
+    auto other = read_saved_ledger(context_.disk, state, folder.name);
+    if (!other || other->publisher == newest.publisher || other->head->name != newest.head->name) continue;
+    std::ignore = learn_switch(context_.disk, state, *other);
+    found.push_back(std::make_unique<SavedVersion>(context_.disk, state, std::move(*other)));
   }
-  // A withdrawal on a full disk leaves no record. Trees go oldest first, and their records with them.
-  const auto oldest =
-      std::find_if(versions_.rbegin(), versions_.rend(), [](auto& it) { return it->ledger().in_out(); });
-  return oldest == versions_.rend() ? nullptr : &(*oldest)->ledger();
+  std::ranges::sort(found, std::greater{}, [](const auto& it) {
+    return std::pair(it->ledger().stamp_ns, it->head()->number);
+  });
+  return found;
+}
+
+std::vector<const Ledger*> History::all_ledgers(const Ledger& newest) {
+  std::vector<const Ledger*> all{&newest};
+  for (const auto& version : versions_) all.push_back(&version->ledger());
+  std::ranges::sort(all, [](const Ledger* a, const Ledger* b) { return a->head.supersedes(b->head); });
+  if (!foreign_ && !newest.head->withdrawn) return all;
+  for (const auto& version : foreign(newest)) all.push_back(&version->ledger());
+  return all;
+}
+
+const Ledger* History::record_of(const Home& home, const Ledger& newest) {
+  const auto find_in = [](const std::vector<const Ledger*>& all, const auto& test) {
+    const auto found = std::ranges::find_if(all, test);
+    return found == all.end() ? nullptr : *found;
+  };
+  const auto names_it = [&](const Ledger* it) { return home.is_of(it->head.id()); };
+  if (const Ledger* own = find_in(all_ledgers(newest), names_it)) return own;
+  if (!home.is_of({})) foreign(newest);
+  const std::vector<const Ledger*> all = all_ledgers(newest);
+  const Ledger* named = find_in(all, names_it);
+  return named != nullptr ? named : find_in(all, [&](const Ledger* it) { return it->home == home.name(); });
+}
+
+const Ledger* History::recorded_at_name(const Ledger& newest) {
+  const std::string path = paths::installed(context_.config.out, newest.head);
+  const auto has_name = [&](const Ledger* it) { return it->in_out() && it->path == path; };
+  if (std::ranges::none_of(all_ledgers(newest), has_name) && context_.disk.stat(path)) foreign(newest);
+  const std::vector<const Ledger*> all = all_ledgers(newest);
+  const auto found = std::ranges::find_if(all, has_name);
+  return found == all.end() ? nullptr : *found;
+}
+
+void History::forget_name(const Ledger& newest) {
+  const std::string path = paths::installed(context_.config.out, newest.head);
+  for (const auto* versions : {&versions_, &foreign(newest)}) {
+    for (const auto& version : *versions) {
+      const Ledger& ledger = version->ledger();
+      if (!ledger.in_out() || ledger.path != path || !withdrawn(ledger, newest)) continue;
+      Account(context_, *version).set_evicted();
+      std::ignore = version->save();
+      version->close();
+    }
+  }
+}
+
+bool History::lies_elsewhere(const Ledger& ledger) const {
+  return (ledger.in_out() || ledger.unshown) && ledger.path != paths::installed(context_.config.out, ledger.head);
+}
+
+std::vector<std::string> History::former_places(const Ledger& newest) {
+  std::set<std::string> places;
+  for (const Ledger* ledger : all_ledgers(newest)) {
+    if (!withdrawn(*ledger, newest)) continue;
+    places.insert(ledger->left.begin(), ledger->left.end());
+    if (lies_elsewhere(*ledger)) places.insert(ledger->path);
+  }
+  places.erase(paths::installed(context_.config.out, newest.head));
+  return {places.begin(), places.end()};
 }
 
 std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) const {
@@ -85,43 +149,21 @@ std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) con
   return index ? std::make_shared<const bundle::Index>(std::move(*index)) : nullptr;
 }
 
-Earlier History::describe(const std::string& top, const Ledger* ledger, const Ledger& newest) const {
-  const std::string& state = context_.config.state;
-  const std::string target = paths::installed(context_.config.out, newest.head);
-  if (ledger != nullptr && ledger->path == target) return Earlier::of(context_.disk, top, *ledger, index_of(*ledger));
-  // The output folder may be a copy of the one that the ledger is about.
-  const auto index = ledger != nullptr ? index_of(*ledger) : nullptr;
-  if (index && bears_stamps(context_.disk, top, *ledger, *index)) {
-    Earlier copy = Earlier::of(context_.disk, top, *ledger, index);
-    copy.proven_ns = 0;
-    return copy;
-  }
-  std::optional<Ledger> latest;
-  for (const disk::Entry& folder : context_.disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
-    auto other = read_ledger(context_.disk, state, folder.name);
-    if (!other || other->publisher == newest.publisher || !other->in_out() || other->path != target) continue;
-    if (!latest || other->proven_ns > latest->proven_ns) latest = std::move(*other);
-  }
-  return latest ? Earlier::of(context_.disk, top, *latest, index_of(*latest)) : Earlier{.top = top};
+Earlier History::describe(const std::string& top, const Ledger* ledger) const {
+  if (ledger == nullptr) return {.top = top};
+  Earlier tree = Earlier::of(context_.disk, top, *ledger, index_of(*ledger));
+  if (top != ledger->top()) tree.proven_ns = 0;  // the ledger's times are about another copy
+  return tree;
 }
 
-std::optional<Earlier> History::earlier(const Ledger& newest) const {
-  const std::string target = paths::installed(context_.config.out, newest.head);
-  if (!context_.disk.stat(target)) return std::nullopt;
-  Earlier found = describe(target, newest.repair == Repair::staging ? &newest : installed_before(newest.head), newest);
-  if (found.stamp_ns != 0) return found;
-  // The output folder may have been renamed. The modes of a private version are then still not the owner's wish.
-  const auto was_installed = [](const Ledger& ledger) { return ledger.proven_ns != 0 && !ledger.served_in_place(); };
-  const Ledger* last = was_installed(newest) ? &newest : nullptr;
-  for (const auto& version : versions_) {
-    if (last == nullptr && was_installed(version->ledger())) last = &version->ledger();
-  }
-  const auto index = last != nullptr && last->head->is_private ? index_of(*last) : nullptr;
-  for (std::uint32_t entry = 0; index && !found.is_private && entry < index->tree.entries().size(); ++entry) {
-    const auto stat = context_.disk.stat(disk::join(target, index->tree.path(entry)));
-    found.is_private = stat && last->stamps.contains(stat->modified_ns);
-  }
-  return found;
+Earlier History::shown(const Ledger& newest) {
+  const std::string path = paths::installed(context_.config.out, newest.head);
+  if (const auto linked = linked_home(context_.disk, path, newest.head->name).value_or(std::nullopt))
+    return describe(linked->top, record_of(*linked, newest));
+  if (const Ledger* recorded = recorded_at_name(newest)) return describe(path, recorded->home.empty() ? recorded : nullptr);
+  // The output folder may be a copy of the one that a ledger is about.
+  Earlier copy = describe(path, installed_before(newest.head));
+  return copy.index && bears_stamps(context_.disk, path, copy.index->tree, copy.stamps) ? copy : Earlier{.top = path};
 }
 
 std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
@@ -129,12 +171,14 @@ std::optional<std::string> History::top_of(const VersionId& id, const Ledger& ne
   if (version == nullptr) return std::nullopt;
   const Ledger& ledger = version->ledger();
   if (ledger.place == Place::published || ledger.place == Place::seed) return ledger.path;
-  if (!ledger.in_out()) return paths::staged(context_.config.out, ledger.head);
-  if (!newest.in_out() && installed_before(newest.head) == &ledger) return ledger.path;
-  for (const Replaced& tree : list_replaced(context_, ledger.head->name).value_or(std::vector<Replaced>{})) {
-    if (!tree.damaged && held_by(tree, newest) == &ledger) return tree.top;
+  if (ledger.place == Place::staged && !ledger.in_out()) return paths::staged(context_.config.out, ledger.head);
+  if (!ledger.home.empty()) return ledger.top();
+  if (!newest.in_out() && installed_before(newest.head) == &ledger) return shown_top(context_.disk, ledger.path);
+  std::optional<std::string> top;
+  for (Home& home : list_homes(context_.disk, context_.config.out, ledger.head->name).value_or(std::vector<Home>{})) {
+    if (home.is_of(id)) top = std::move(home.top);
   }
-  return std::nullopt;
+  return top;
 }
 
 void History::keep(std::set<VersionId> ids) {
@@ -164,12 +208,12 @@ std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::
          index && !ledger.held.all() && ledger.repair == Repair::none ? std::optional(ledger.held) : std::nullopt});
   }
   std::vector<std::string> others = seeds;
-  others.push_back(paths::installed(out, newest.head));
-  if (newest.place != Place::published) others.push_back(newest.path);
+  others.push_back(shown_top(context_.disk, paths::installed(out, newest.head)));
+  if (newest.place != Place::published) others.push_back(newest.top());
   if (newest.stamp_ns == 0 && !newest.in_out()) {  // its ledger may have been lost
     others.push_back(paths::staged(out, newest.head));
-    for (const Replaced& tree : list_replaced(context_, newest.head->name).value_or(std::vector<Replaced>{})) {
-      if (tree.replaced_by(out, newest.head)) others.push_back(tree.top);
+    for (const Home& home : list_homes(context_.disk, out, newest.head->name).value_or(std::vector<Home>{})) {
+      if (home.is_of(newest.head.id()) || home.is_of({})) others.push_back(home.top);
     }
   }
   for (const MarkedTree& orphan : orphans(newest)) others.push_back(orphan.top);
@@ -191,39 +235,24 @@ std::vector<MarkedTree> History::orphans(const Ledger& newest) const {
   return trees;
 }
 
-Status History::clear_staged_name(const Ledger& newest) {
-  const std::string top = paths::staged(context_.config.out, newest.head);
-  if (newest.stamp_ns != 0 || newest.in_out() || !KESTREL_TRY(exists(context_.disk, top))) return {};
-  if (std::ranges::count(list_never_installed(context_, newest.head->name), top, &MarkedTree::top) > 0) return {};
-  KESTREL_TRY(hand_to_pruner(top, newest));
-  return context_.disk.sync_folder(disk::parent_of(top));
-}
-
-Status History::hand_to_pruner(const std::string& top, const Ledger& newest, bool damaged) {
-  restart_pruning();
-  return context_.disk.rename(top, KESTREL_TRY(next_replaced_path(context_, newest.head, damaged)));
-}
-
-Status History::spare_work(const Ledger& ledger) {
-  if (ledger.place != Place::staged || !KESTREL_TRY(may_hold_work(context_.disk, context_.config.state, ledger)))
-    return {};
-  KESTREL_TRY(hand_to_pruner(paths::staged(context_.config.out, ledger.head), ledger, true));
-  return context_.disk.sync_folder(paths::workshop(context_.config.out));
-}
-
-Status History::settle() {
+Status History::settle(const Ledger& newest) {
+  if (settled_) return {};
+  KESTREL_TRY(upgrade_workshop(context_, newest.head->name, all_ledgers(newest)));
   for (const auto& version : versions_) {
-    KESTREL_TRY(settle_switch(context_, version->ledger()));
-    // Whether its switch has happened may be known only from the output folder, which is about to change.
-    if (version->ledger().place != Place::installed && !may_foretell_switch(version->ledger())) continue;
+    if (version->ledger().switching && version->ledger().path == paths::installed(context_.config.out, newest.head))
+      KESTREL_TRY(Account(context_, *version).learn_switch());
+    // Whether it has been shown may be known only from the output folder, which is about to change.
+    if (version->ledger().place != Place::installed) continue;
     KESTREL_TRY(version->save());
     version->close();
   }
+  settled_ = true;
+  restart_pruning();
   return {};
 }
 
-Status History::settle_unless_full() {
-  Status settled = settle();
+Status History::settle_unless_full(const Ledger& newest) {
+  Status settled = settle(newest);
   return settled || settled.error().kind == Error::Kind::no_space ? Status{} : settled;
 }
 
@@ -231,24 +260,9 @@ Status History::drop(std::size_t at) {
   const SavedVersion& version = *versions_[at];
   const Ledger& ledger = version.ledger();
   KESTREL_TRY(context_.stuck.save_successor_of(ledger.head));  // or `status` would go back to an earlier version
-  KESTREL_TRY(settle_switch(context_, ledger));
-  KESTREL_TRY(spare_work(ledger));
-  KESTREL_TRY(unmark_switch(context_, ledger.head));
-  const bool seeded_out =
-      ledger.place == Place::seed && ledger.path == paths::installed(context_.config.out, ledger.head);
   // A tree that a power cut brought back without its record would be taken for somebody's work.
-  if (ledger.in_out()) KESTREL_TRY(context_.disk.sync_folder(paths::workshop(context_.config.out)));
-  // A withdrawn tree is named after the version that evicted it, and only that one's head tells what it holds.
-  const bool names_tree = std::ranges::any_of(
-      list_replaced(context_, ledger.head->name).value_or(std::vector<Replaced>{}),
-      [&](const Replaced& tree) { return !tree.damaged && tree.replaced_by(context_.config.out, ledger.head); });
-  // A full disk must not hold it up.
-  if (ledger.in_out() || seeded_out || names_tree || ledger.head->withdrawn)
-    std::ignore = move_to_past(context_.disk, context_.config.state, ledger.head);
-  if (may_foretell_switch(ledger)) {  // without its staged tree, such a ledger would seem to be installed
-    KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
-    KESTREL_TRY(context_.disk.sync_folder(disk::parent_of(version.folder())));
-  }
+  const std::string door = paths::door(context_.config.out, ledger.head->name);
+  if (ledger.place == Place::installed && KESTREL_TRY(exists(context_.disk, door))) KESTREL_TRY(context_.disk.sync_folder(door));
   if (ledger.place == Place::staged) {
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
   }
@@ -272,10 +286,9 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
   for (const auto& version : versions_) {
     const Ledger& ledger = version->ledger();
     if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
+    if (!settled_ && (ledger.switching || ledger.in_out())) continue;  // an earlier release may have shown that tree
     if (newest.in_out() && ledger.saved_bytes > 0 && ledger.head.supersedes(newest.head)) continue;
     if (ledger.in_out()) {
-      KESTREL_TRY(settle_switch(context_, ledger));
-      KESTREL_TRY(spare_work(ledger));
       KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));  // a repair
     } else if (version != versions_.front() || newest.head.supersedes(ledger.head)) {
       unfinished.push_back(&ledger);
@@ -302,19 +315,8 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
 }
 
 Retention& History::retention(const Ledger& newest) {
-  newest_ = &newest;
-  if (retention_) return *retention_;
-  const auto describe_tree = [this](const Replaced& tree) {
-    Earlier described = describe(tree.top, held_by(tree, *newest_), *newest_);
-    // The ledger's own times have moved on with the repair.
-    if (tree.damaged) described.proven_ns = 0;
-    return described;
-  };
-  const auto needed = [this](const Replaced& tree) {
-    const Ledger* held = held_by(tree, *newest_);
-    return held != nullptr && !tree.damaged && kept_.contains(held->head.id());
-  };
-  return retention_.emplace(context_, newest.head->name, describe_tree, needed);
+  judgement_.set_target(newest);
+  return retention_ ? *retention_ : retention_.emplace(context_, context_.config.out, newest.head->name, judgement_);
 }
 
 void History::restart_pruning() {
@@ -325,9 +327,7 @@ void History::restart_pruning() {
 Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
                                  bool complete) {
   now_ = now;
-  const Ledger* previous = installed_before(newest.head);
-  retention(newest).set_ended(newest.head->withdrawn || (previous != nullptr && withdrawn(*previous, newest)));
-  const Time next = KESTREL_TRY(retention_->step(now, index));
+  const Time next = KESTREL_TRY(retention(newest).step(now, index));
   if (next <= now) swept_ = false;
   if (next <= now || swept_ || !complete) return next;
   KESTREL_TRY(sweep(newest));
@@ -335,79 +335,62 @@ Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shar
 }
 
 bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index) {
-  const auto count = [&] {
-    return list_replaced(context_, newest.head->name).value_or(std::vector<Replaced>{}).size();
+  const auto free = [&] {
+    const disk::Space space = context_.disk.space(context_.config.out).value_or(disk::Space{});
+    return std::pair(space.bytes, space.inodes);
   };
-  const std::size_t before = count();
-  if (before == 0) {
-    const auto removed = [&](const MarkedTree& tree) { return disk::remove_tree(context_.disk, tree.top).has_value(); };
-    return std::ranges::any_of(orphans(newest), removed);
-  }
-  const auto free_bytes = [&] { return context_.disk.space(context_.config.out).value_or(disk::Space{}).bytes; };
-  const std::uint64_t free_before = free_bytes();
+  const auto before = free();
   retention(newest).give_up();
   while (retention_->step(now_, index).value_or(kNever) <= now_) continue;
   swept_ = false;
-  return count() < before || free_bytes() > free_before;  // a tree may stay for one file that is open
+  const auto removed = [&](const MarkedTree& tree) { return disk::remove_tree(context_.disk, tree.top).has_value(); };
+  return free() > before || std::ranges::any_of(orphans(newest), removed);
 }
 
-// Removes the records that no tree needs, and the scraps that a crash has left in the workshop.
+// Removes the records that no tree needs.
 Status History::sweep(const Ledger& newest) {
-  const std::string &out = context_.config.out, &name = newest.head->name;
-  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(out)));
-  const std::size_t settled = KESTREL_TRY(list_replaced(context_, name)).size();
-  KESTREL_TRY(settle());
-  const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context_, name));
-  if (trees.size() != settled) {
-    restart_pruning();
-    return {};
-  }
-
+  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
+  if (!settled_) return settle(newest);
+  const std::vector<Home> homes = KESTREL_TRY(list_homes(context_.disk, context_.config.out, newest.head->name));
   const Ledger* installed = newest.in_out() ? nullptr : installed_before(newest.head);
-  // Nothing else says that its files have gone, if a rival of the withdrawal has won.
-  const Ledger* forbidder = installed != nullptr ? forbidder_of(*installed, newest) : nullptr;
-  std::set<const Ledger*> needed{installed, forbidder};
-  std::vector<std::string> tops;
-  for (const Replaced& tree : trees) {
-    needed.insert({successor_of(tree, newest), held_by(tree, newest)});
-    tops.push_back(tree.top);
-  }
+  // Nothing else says that its files must go, if a rival of the withdrawal has won.
+  std::set<const Ledger*> needed{installed, installed != nullptr ? forbidder_of(*installed, newest) : nullptr};
+  for (const Home& home : homes) needed.insert(record_of(home, newest));
   for (std::size_t at = versions_.size(); at-- > 0;) {
     const Ledger& ledger = versions_[at]->ledger();
-    const bool forbids_with_files = &ledger == forbidder && !ledger.head->withdrawn;
-    if (ledger.head.supersedes(newest.head) || kept_.contains(ledger.head.id()) || forbids_with_files) {
-      if (!ledger.in_out()) tops.push_back(paths::staged(out, ledger.head));
-    } else if (!needed.contains(&ledger)) {
+    if (ledger.head.supersedes(newest.head) || kept_.contains(ledger.head.id())) continue;
+    if (!needed.contains(&ledger) && !lies_elsewhere(ledger) && ledger.left.empty()) {
       KESTREL_TRY(drop(at));
-    }
-  }
-  if (KESTREL_TRY(list_replaced(context_, name)).size() != settled) return {};  // a dropped tree has joined them
-  // The records may have been set back, and the peer hear of a later version again.
-  for (const MarkedTree& orphan : orphans(newest)) {
-    if (orphan.number <= newest.head->number) KESTREL_TRY(disk::remove_tree(context_.disk, orphan.top));
-    if (orphan.number > newest.head->number) tops.push_back(orphan.top);
-  }
-  std::vector<disk::Entry> entries = KESTREL_TRY(context_.disk.list(paths::workshop(out)));
-  std::ranges::sort(entries, {}, &disk::Entry::name);  // so each tree comes before its mark
-  for (const disk::Entry& entry : entries) {
-    const std::string path = disk::join(paths::workshop(out), entry.name);
-    const auto owns = [&](const std::string& top) { return path.starts_with(top); };
-    if (!entry.name.starts_with(name + '@') || std::ranges::any_of(tops, owns)) continue;
-    // For a moment after an exchange, the replaced tree has the staged one's name.
-    const bool has_staged_name = entry.name.find('.', name.size()) == std::string::npos;
-    if (!has_staged_name && !path.ends_with(paths::kLeavingSuffix) && !is_kept_log(path)) {
-      // The last move that such a memo or mark was for may not be durable yet.
-      if (path.ends_with(paths::kAsideMemoSuffix) || path.ends_with(paths::kSwitchingSuffix)) {
-        KESTREL_TRY(context_.disk.sync_folder(paths::workshop(out)));
-      }
-      KESTREL_TRY(disk::remove_tree(context_.disk, path));
       continue;
     }
-    return hand_to_pruner(path, newest);  // it may have been installed once, by a version whose record is lost
+    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
+    if (withdrawn(ledger, newest)) KESTREL_TRY(strip(context_.disk, *versions_[at]));
   }
-  KESTREL_TRY(remove_idle_marks(context_, name));
+  for (std::size_t at = 0; newest.head->withdrawn && at < foreign(newest).size(); ++at)
+    KESTREL_TRY(strip(context_.disk, *foreign(newest)[at]));
+  KESTREL_TRY(sweep_workshop(newest, homes));
   swept_ = true;
   return {};
+}
+
+// Removes the scraps that a crash has left.
+Status History::sweep_workshop(const Ledger& newest, std::span<const Home> homes) {
+  const std::string &out = context_.config.out, &name = newest.head->name;
+  // The records may have been set back, and the peer hear of a later version again.
+  for (const MarkedTree& orphan : orphans(newest)) {
+    if (orphan.number <= newest.head->number || newest.head->withdrawn)
+      KESTREL_TRY(disk::remove_tree(context_.disk, orphan.top));
+  }
+  for (const disk::Entry& entry : KESTREL_TRY(context_.disk.list(paths::workshop(out)))) {
+    const std::string path = disk::join(paths::workshop(out), entry.name);
+    const auto ends = [&](std::string_view suffix) { return path.ends_with(suffix); };
+    const auto owns = [&](const Home& home) { return path.starts_with(home.memo("")); };
+    const bool is_scratch = entry.name.starts_with(name + paths::kLabelMark) &&
+                            std::ranges::any_of(std::array{paths::kCopySuffix, paths::kProbeSuffix, paths::kSpareSuffix}, ends);
+    if (is_scratch || (path.starts_with(paths::memos(out, name)) && std::ranges::none_of(homes, owns)))
+      KESTREL_TRY(disk::remove_tree(context_.disk, path));
+  }
+  return remove_idle_marks(context_, name);
 }
 
 }  // namespace kestrel::store

@@ -2,13 +2,13 @@
 // `newest` is the target. The history may have later versions too, which wait for their turn.
 //
 // Until the newest is complete, the installed version stays, and so do a few unfinished ones. After that a
-// record stays only while a tree needs it. See retention.hpp for the trees.
+// record stays only while a tree needs it. See judgement.hpp for the trees.
 #pragma once
 
 #include <set>
 
 #include "bundle/reuse.hpp"
-#include "store/retention.hpp"
+#include "store/judgement.hpp"
 #include "store/staging_mark.hpp"
 
 namespace kestrel::store {
@@ -18,7 +18,7 @@ class History {
   // Called just before drop_unfinished removes a version, with the number that it keeps.
   using OnDrop = std::function<void(const SavedVersion&, std::size_t kept)>;
 
-  History(const Context& context, OnDrop on_drop) : context_(context), on_drop_(std::move(on_drop)) {}
+  History(const Context& context, OnDrop on_drop) : context_(context), on_drop_(std::move(on_drop)), judgement_(context, *this, context.config.out) {}
 
   void add(std::unique_ptr<SavedVersion> version);
   // Requires that it is here.
@@ -35,21 +35,34 @@ class History {
   [[nodiscard]] const Ledger* installed_before(const bundle::SignedHead& head) const;
   // Whether a head that is known here forbids this version.
   [[nodiscard]] bool withdrawn(const Ledger& ledger, const Ledger& newest) const;
-  // OUT/NAME, with which `newest` may share whole files. Those of older trees would bring their older dates.
-  [[nodiscard]] std::optional<Earlier> earlier(const Ledger& newest) const;
+  [[nodiscard]] bool has_withdrawn(const Ledger& newest) const;
+  // The record of the version that a home holds. Here and below it may be another publisher's, if the machine has moved
+  // to a new fleet.
+  const Ledger* record_of(const Home& home, const Ledger& newest);
+  // The record that has OUT/NAME, in the present output folder.
+  const Ledger* recorded_at_name(const Ledger& newest);
+  // From now on no withdrawn version's record has that name. This lasts if the disk allows.
+  void forget_name(const Ledger& newest);
+  // Where the bundle has been installed before the output folder was changed. Of withdrawn versions only.
+  std::vector<std::string> former_places(const Ledger& newest);
+  // Newest first, and then other publishers'.
+  std::vector<const Ledger*> all_ledgers(const Ledger& newest);
+  // `ledger` is that of the version which the tree holds, or null.
+  [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger) const;
+  // What OUT/NAME shows, with which `newest` may share whole files. Those of older trees would bring their older dates.
+  Earlier shown(const Ledger& newest);
   // Where a version's files lie now, if it has any.
   [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
   // Null if its pages are not all here.
   [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const;
   // The trees and records of these versions stay, for as long as there is room.
   void keep(std::set<VersionId> ids);
+  [[nodiscard]] bool is_kept(const VersionId& id) const { return kept_.contains(id); }
 
-  // Before `newest` is staged: a tree under that name for which nothing vouches becomes a replaced one.
-  Status clear_staged_name(const Ledger& newest);
-  // Ends the switches that a crash may have cut short.
-  Status settle();
+  // Comes before anything is staged, shown or removed: takes over what earlier releases and crashes have left.
+  Status settle(const Ledger& newest);
   // The same before a removal, which must work on a full disk.
-  Status settle_unless_full();
+  Status settle_unless_full(const Ledger& newest);
   // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
   // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
   // Nothing that is saved of a later version goes for the sake of an installed one.
@@ -67,27 +80,24 @@ class History {
  private:
   // `newest` if that forbids this version, or else the oldest that does.
   [[nodiscard]] const Ledger* forbidder_of(const Ledger& ledger, const Ledger& newest) const;
-  [[nodiscard]] const Ledger* successor_of(const Replaced& tree, const Ledger& newest) const;
-  [[nodiscard]] const Ledger* held_by(const Replaced& tree, const Ledger& newest) const;
-  // Without a record of this publisher's, it tries that of another: the machine may have moved to a new fleet.
-  [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger, const Ledger& newest) const;
+  std::vector<std::unique_ptr<SavedVersion>>& foreign(const Ledger& newest);
+  [[nodiscard]] bool lies_elsewhere(const Ledger& ledger) const;
   [[nodiscard]] std::size_t count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const;
   // Staged trees whose versions have no record.
   [[nodiscard]] std::vector<MarkedTree> orphans(const Ledger& newest) const;
-  Status hand_to_pruner(const std::string& top, const Ledger& newest, bool damaged = false);
-  // Comes before a staged tree is removed.
-  Status spare_work(const Ledger& ledger);
   Retention& retention(const Ledger& newest);
   Status sweep(const Ledger& newest);
+  Status sweep_workshop(const Ledger& newest, std::span<const Home> homes);
   Status drop(std::size_t at);
 
   const Context& context_;
   OnDrop on_drop_;
   std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
   std::set<VersionId> kept_;
-  const Ledger* newest_ = nullptr;  // during a call that prunes
+  std::optional<std::vector<std::unique_ptr<SavedVersion>>> foreign_;  // read when first needed
+  Judgement judgement_;
   std::optional<Retention> retention_;
-  bool swept_ = false;
+  bool settled_ = false, swept_ = false;
   Time now_ = kLongAgo;
 };
 

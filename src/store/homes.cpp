@@ -43,6 +43,7 @@ std::optional<Home> Home::named(const std::string& out, const std::string& bundl
             .id_digits = digits.substr(kSerialDigits, kIdDigits)};
   home.top = disk::join(home.folder, bundle_name);
   std::from_chars(digits.data(), &digits[kSerialDigits], home.serial, 16);
+  std::from_chars(name.data(), &name[dash], home.number);
   return home;
 }
 
@@ -104,6 +105,19 @@ Result<Home> make_adoptive_home(const Context& context, const std::string& bundl
   Home home = KESTREL_TRY(choose(context, bundle_name, 0, head != nullptr ? head->id() : VersionId{}));
   KESTREL_TRY(make_home(context, home, false));  // the tree has modes of its own
   return home;
+}
+
+Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
+  const std::vector<disk::Entry> entries = KESTREL_TRY(disk.list(home.folder));
+  const bool has_link = entries.size() == 1 && entries.front().kind == disk::Kind::link;
+  if (has_link ? !disk.read_link(home.top).value_or("").starts_with(paths::kVersionsFolder) : !entries.empty())
+    return false;
+  KESTREL_TRY(disk.sync_folder(home.folder));  // or a power cut could bring back what has just left it
+  if (has_link) KESTREL_TRY(disk.remove(home.top));
+  KESTREL_TRY(disk.remove(home.folder));
+  for (const std::string_view suffix : {paths::kBootMemoSuffix, paths::kKeptMemoSuffix, paths::kJoinedMemoSuffix})
+    std::ignore = disk.remove(home.memo(suffix));
+  return true;
 }
 
 }  // namespace kestrel::store

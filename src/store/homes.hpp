@@ -14,6 +14,7 @@ namespace kestrel::store {
 
 struct Home {
   std::string folder, top;
+  std::uint64_t number = 0;  // of its version, or 0 if it is adopted
   std::uint32_t serial = 0;  // rises with each home of the bundle
   bool adopted = false;      // its tree has had the name OUT/NAME itself, so programs may know it by that path alone
   std::string id_digits;     // the first of its version's identity, as far as that was known
@@ -42,5 +43,7 @@ Result<Home> choose_home(const Context& context, const bundle::SignedHead& head)
 Status make_home(const Context& context, const Home& home, bool is_private);
 // Durably makes an empty home for what has had the name OUT/NAME. `head` is the version that it holds, or null.
 Result<Home> make_adoptive_home(const Context& context, const std::string& bundle_name, const bundle::SignedHead* head);
+// Removes a home that holds nothing, or only a link that OUT/NAME had or was to have. Returns whether it has gone.
+Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home);
 
 }  // namespace kestrel::store

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "bundle/names.hpp"
 #include "disk/files.hpp"
-#include "store/paths.hpp"
 
 namespace kestrel::store {
 
@@ -43,22 +41,7 @@ bool has_writer(disk::FileSystem& disk, const std::string& path) {
   });
 }
 
-Status held_by_writer(const std::string& database) {
-  return failure(Error::Kind::busy,
-                 "a program has the database {} open for writing, and could lose rows if it were moved now. The peer "
-                 "carries on by itself once that program has closed it",
-                 bundle::shown(database));
-}
-
-Status held_by_reader(const std::string& database) {
-  return failure(Error::Kind::busy,
-                 "a program has the database {} open without its log, and could read wrong rows if it were "
-                 "moved now. The peer carries on by itself once that program has closed it",
-                 bundle::shown(database));
-}
-
-bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path) {
-  if (!is_empty_file(disk, path)) return false;
+bool has_handle(disk::FileSystem& disk, const std::string& path) {
   const auto file = disk.open(path, disk::Access::read);
   return file && (*file)->has_other_handle();
 }
@@ -75,15 +58,9 @@ bool hides_writers(disk::FileSystem& disk, const std::string& path) {
   return !file || (*file)->writers() != disk::Writers::none;
 }
 
-bool hides_others_writers(disk::FileSystem& disk, const std::string& path) {
-  return any_file(disk, path, [&](const std::string& at, const disk::Stat& stat) {
-    return stat.owner != disk.user().id && hides_writers(disk, at);
-  });
-}
-
-bool has_outlasted_programs(disk::FileSystem& disk, const std::string& top) {
+bool has_outlasted_programs(disk::FileSystem& disk, const std::string& memo) {
   constexpr std::uint64_t kMemoBytesMax = 256;
-  const std::string memo = top + std::string(paths::kBootMemoSuffix), boot = disk.boot_id();
+  const std::string boot = disk.boot_id();
   if (boot.empty()) return false;
   const Result<Bytes> noted = disk::read_file(disk, memo, kMemoBytesMax);
   if (noted && !noted->empty()) return as_text(*noted) != boot;

@@ -23,19 +23,13 @@ bool is_empty_file(disk::FileSystem& disk, const std::string& path);
 bool has_writer(disk::FileSystem& disk, const std::string& path);
 // The same, for the files that go with it too.
 bool in_use(disk::FileSystem& disk, const std::string& path);
-// The failures of a switch that waits for a program.
-Status held_by_writer(const std::string& database);
-Status held_by_reader(const std::string& database);
-// Whether this is an empty file that a program has open, if only for reading, as far as a lease shows. SQLite deletes
-// any log that it finds by the path of such a file.
-bool is_empty_with_reader(disk::FileSystem& disk, const std::string& path);
+// Whether a lease shows that a program has this file open, if only for reading.
+bool has_handle(disk::FileSystem& disk, const std::string& path);
 
 // Whether nothing proves that this file has no writer, as on a share, or for another user's file.
 bool hides_writers(disk::FileSystem& disk, const std::string& path);
-// Whether that is so of another user's file at or beneath `path`.
-bool hides_others_writers(disk::FileSystem& disk, const std::string& path);
-// Whether the machine has been started since the first call for the replaced tree at `top`, which a memo beside it
-// records. No program then has its files open any more.
-bool has_outlasted_programs(disk::FileSystem& disk, const std::string& top);
+// Whether the machine has been started since the first call with this `memo`, which records that. No program then has
+// a file open that it had open before.
+bool has_outlasted_programs(disk::FileSystem& disk, const std::string& memo);
 
 }  // namespace kestrel::store

@@ -1,60 +1,55 @@
-// The switch of OUT/NAME from what it was to a staged tree. The two are exchanged whole, so a program that has one of
-// the old files open goes on using that file, and loses nothing.
+// Takes a proven tree from the workshop to OUT/NAME, in two steps that the ledger follows. It is *placed* in a new
+// home, and never written again. Then it is *shown*. A crash between the two leaves only the second to be done.
 #pragma once
 
 #include "store/account.hpp"
-#include "store/gate.hpp"
-#include "store/server.hpp"
+#include "store/history.hpp"
+#include "store/switch.hpp"
 
 namespace kestrel::store {
 
 class Installer {
  public:
-  Installer(const Context& context, Account& account, Location& location);
+  Installer(const Context& context, Account& account, History& history, Location& location);
 
-  // Comes first. Fails with `busy` while OUT/NAME must stay as it is, and so may install() and undo().
+  // Gives a home to the version's own tree, if an earlier release installed that and it can be done.
+  void adopt();
+  // Fails with `busy` while OUT/NAME must stay as it is, and so may show().
   Status approach();
   // Fails as that did, if the same file still holds OUT/NAME. This is quick.
-  Status recheck() { return gate_.recheck(); }
-  // An exchange gives the installed tree the staged one's name. This says so beforehand, beside the trees themselves,
-  // since the records may not outlast them. The ledger must foretell the switch for as long as the mark is there.
-  Status mark_switch();
-  // Moves the staged files into place, durably, and updates the location and the ledger's place. After a failure both
-  // are still right. If they say installed, the move is not durable, and must be undone before the call is repeated.
-  Status install();
-  Status undo();
-  // While installed: gives what was replaced its lasting name, or removes a repair that was only begun.
+  Status recheck() { return switch_.recheck(); }
+  // Names the home in the ledger, which must be saved before place().
+  Status foretell();
+  // Updates the location and the ledger's place. After a failure both are still right.
+  Status place();
+  // Durably. Where there are no links, this moves the tree.
+  Status show();
+  // Whether the tree is placed, and has yet to be shown.
+  [[nodiscard]] bool is_pending() const { return account_.ledger().is_pending(); }
+  // A sync has failed, so a power cut may bring back any earlier state of the names.
+  [[nodiscard]] bool is_unsynced() const { return unsynced_; }
+  // Comes before a repair takes the staged name.
+  Status clear_way() { return history_.settle(ledger_); }
+  // While installed: removes a repair that was only begun.
   Status settle();
-  [[nodiscard]] bool left_stoppers() const { return gate_.left_stoppers(); }
 
  private:
-  Status move_in();
-  Status move_out();
-  Status move_top(const std::string& to, bool exchange);
+  Result<const Earlier*> shown();
+  Status move_to(const std::string& top);
+  Status sync_place();
 
   const Context& context_;
   Account& account_;
+  const Ledger& ledger_;
+  History& history_;
   Location& location_;
-  Gate gate_;
+  Switch switch_;
+  std::optional<Earlier> shown_;
+  bool unsynced_ = false;
 };
 
-// Durably takes the mark away. The tree under the staged name, if there is one, must never have been installed.
-Status unmark_switch(const Context& context, const bundle::SignedHead& head);
-
-// Ends a switch, which a crash may have cut short. If the version is installed, what it replaced becomes one of the
-// replaced trees. If not, that goes back into place.
-Status settle_switch(const Context& context, const Ledger& ledger);
-
-// Makes OUT/NAME one of the replaced trees, with nothing in its place. `successor` is the version that ends it.
-// Fails with `busy` while the tree must stay.
-Status uninstall(const Context& context, const bundle::SignedHead& successor);
-
-// SQLite opens a log by its path. So a program that has had a database open since before a switch may begin its log
-// beside the new file. If that is so at `relative`, this moves the log to the file that it belongs to, and returns
-// true.
-Result<bool> return_stray_log(const Context& context, const bundle::SignedHead& head, const std::string& relative);
-
-// Fails only if the disk cannot tell.
-Result<bool> exists(disk::FileSystem& disk, const std::string& path);
+// If the version's tree is gone, or OUT/NAME leads to a later one, the ledger takes what OUT/NAME has for its copy. So
+// a state folder that has been set back never brings an older tree back.
+Status follow_name(const Context& context, Account& account);
 
 }  // namespace kestrel::store

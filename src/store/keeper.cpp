@@ -5,7 +5,6 @@
 #include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
-#include "store/wishes.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -129,21 +128,7 @@ Time Keeper::step(Time now) {
   // The head that forbids a version must be on record before that version's files go.
   const bool recorded = saved_ || problem_ || version_->ledger().place == Place::published;
   const Time evict_at = head()->withdrawn || !recorded ? kNever : evict(now);
-  return evict_at <= now ? now : std::min({evict_at, pursue(now), note_unwatched_wishes(now)});
-}
-
-// No survey goes over the installed tree while its version is blocked, being repaired or being read again.
-Time Keeper::note_unwatched_wishes(Time now) {
-  if (const auto began = std::exchange(walk_began_, std::nullopt); began && download_) {
-    note_wishes_at_ = now + std::max(download_->survey_pause(), now - *began);
-  }
-  if (!download_ || !version_->ledger().in_out() || (!problem_ && !staging() && !download_->is_rereading()))
-    return kNever;
-  if (download_->install_unsynced()) return kNever;  // the old tree is to come back, and the record must still know it
-  if (now < note_wishes_at_) return note_wishes_at_;
-  std::ignore = Wishes(context_, head()->name).note(head()->is_private);
-  walk_began_ = now;  // the next step shows how long it took
-  return now;
+  return evict_at <= now ? now : std::min(evict_at, pursue(now));
 }
 
 Time Keeper::evict(Time now) {
@@ -168,10 +153,11 @@ Time Keeper::pursue(Time now) {
     }
     // A program may hold the switch up for days, and other bundles may need the room of earlier versions meanwhile.
     // Nor do withdrawn files stay because of what has taken their name since.
-    const bool prunes = problem_->kind == Error::Kind::busy || (removal_ && removal_->has_uninstalled());
+    const bool prunes = problem_->kind == Error::Kind::busy || removal_;
     if (now < retry_at_) return prunes ? std::min(retry_at_, prune(now)) : retry_at_;
     unblocked_at_ = now;
     retry_at_ = kNever;
+    if (removal_) removal_->set_time(now);
     if (const Status recovered = recover()) {
       unblock();
     } else {
@@ -222,7 +208,6 @@ Status Keeper::save_first() {
   const Ledger& ledger = version_->ledger();
   // A publication's totals are reported only once it is known that it stays where it is.
   if (saved_ || (ledger.place == Place::published && !head()->withdrawn && !out_checked_)) return {};
-  if (ledger.place == Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
   // What went wrong may have kept the ledger from saying so, and only reading the files shows that it is over.
   const bool troubled =
       !ledger.problem.empty() || std::ranges::count(context_.stuck.heads(), head().id(), &bundle::SignedHead::id) > 0;
@@ -310,20 +295,25 @@ std::string Keeper::serve_origin() {
   return ledger.origin;
 }
 
+Result<bool> Keeper::find_own_tree() {
+  const Ledger& ledger = version_->ledger();
+  const bool is_here = ledger.path == paths::installed(context_.config.out, head());
+  if (ledger.place != Place::installed || !is_here) KESTREL_TRY(history_.settle(ledger));
+  if (!is_here) return false;
+  KESTREL_TRY(account_->learn_switch());
+  if (ledger.unshown && ledger.home.empty()) account_->start_afresh("it had been withdrawn");
+  KESTREL_TRY(follow_name(context_, *account_));
+  return ledger.place == Place::installed;
+}
+
 Status Keeper::download() {
   const Ledger& ledger = version_->ledger();
   const std::string origin = serve_origin();
   if (ledger.place == Place::seed) account_->set_complete(false);  // even if it cannot be replaced
   const std::string target = paths::installed(context_.config.out, head());
-  const bool installed = ledger.place == Place::installed && ledger.path == target;
   KESTREL_TRY(check_way(ledger.in_out() && ledger.path == target));
-  if (!installed) {
-    KESTREL_TRY(history_.settle());
-    if (ledger.place != Place::installed) KESTREL_TRY(settle_switch(context_, ledger));
-    KESTREL_TRY(history_.clear_staged_name(ledger));
-    KESTREL_TRY(drop_unfinished());
-    note_former_wishes();
-  }
+  const bool installed = KESTREL_TRY(find_own_tree());
+  if (!installed) KESTREL_TRY(drop_unfinished());
   const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
@@ -340,31 +330,23 @@ Status Keeper::download() {
     copies.insert(copies.begin(), {former.top, index_, former.held});
   }
   account_->set_place(ledger.place, target);
-  const std::string top = installed ? target : paths::staged(context_.config.out, head());
+  const std::string top = installed ? ledger.top() : paths::staged(context_.config.out, head());
   std::optional<Earlier> earlier;
-  if (!installed) earlier = history_.earlier(ledger);
+  if (!installed && context_.disk.stat(target)) earlier = history_.shown(ledger);
   offer(top, origin);
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
-  download_.emplace(feed_ ? feed_->context() : context_, *account_, location_, std::move(copies), std::move(earlier));
+  download_.emplace(feed_ ? feed_->context() : context_, *account_, history_, location_, std::move(copies), std::move(earlier));
   return {};
-}
-
-// The owner may have closed files there while the peer was stopped. A move that has begun is past that.
-void Keeper::note_former_wishes() {
-  const Ledger& ledger = version_->ledger();
-  const bool moving = ledger.place == Place::staged && ledger.proven_ns != 0;
-  const Ledger* last = ledger.in_out() ? &ledger : moving ? nullptr : history_.installed_before(head());
-  if (last != nullptr) std::ignore = Wishes(context_, head()->name).note_former(last->path, last->head->is_private);
 }
 
 void Keeper::move_out_folder() {
   const Ledger& ledger = version_->ledger();
   const std::string top =
-      ledger.place == Place::installed ? ledger.path : paths::staged(disk::parent_of(ledger.path), head());
+      ledger.place == Place::installed ? ledger.top() : paths::staged(disk::parent_of(ledger.path), head());
   if (ledger.held.count() > 0) {
     context_.outputs.notify(Remark{fmt::format(
         "{} is copied to the new output folder. The peer leaves {} as it is: remove it once the bundle is complete",
-        head()->name, bundle::shown(top))});
+        head()->name, bundle::shown(ledger.home.empty() ? top : paths::door(disk::parent_of(ledger.path), head()->name)))});
   }
   account_->start_move(top);
 }
@@ -385,7 +367,7 @@ void Keeper::return_to_place() {
 
 Status Keeper::leave_place_if_out_exists() {
   const std::string target = paths::installed(context_.config.out, head());
-  const Result<bool> needed = copy_owed_ || location_->top == target ? copy_owed_ : exists(context_.disk, target);
+  const Result<bool> needed = copy_owed_ || location_->top == shown_top(context_.disk, target) ? copy_owed_ : exists(context_.disk, target);
   copy_owed_ = needed.value_or(false);
   const Status way = !needed ? tl::unexpected(needed.error()) : copy_owed_ ? check_way(false) : Status{};
   source_->set_obstacle(way ? "" : way.error().message);
@@ -444,7 +426,7 @@ Result<Time> Keeper::step_holding(Time now) {
 Time Keeper::prune(Time now) {
   if (holding() == nullptr || (download_ && download_->install_unsynced())) return kNever;
   if (now < prune_at_) return prune_at_;
-  const bool complete = holding()->completed();
+  const bool complete = removal_ ? removal_->is_recorded() : holding()->completed();
   const Status committed = complete ? holding()->commit() : Status{};
   const Result<Time> next =
       committed ? history_.prune_step(now, version_->ledger(), index_, complete) : tl::unexpected(committed.error());
@@ -476,9 +458,9 @@ void Keeper::note(const Status& status) {
   const bool hopeless = error.kind == Error::Kind::bad_input || version_->ledger().saved_bytes == 0;
   if (download_ && hopeless && error.kind != Error::Kind::no_space) download_->give_up_room();
   if (!problem_) retry_at_ = kNever;
-  // A switch may be held by one file after another.
-  const bool same = problem_ && problem_->kind == error.kind &&
-                    (error.kind != Error::Kind::busy || problem_->message == error.message);
+  // A switch or a withdrawal may be held by one file after another.
+  const bool names_files = error.kind == Error::Kind::busy || error.kind == Error::Kind::exists;
+  const bool same = problem_ && problem_->kind == error.kind && (!names_files || problem_->message == error.message);
   if (same && stage_ != Stage::refused) return;
   problem_ = error;
   context_.outputs.notify(Blocked{head().id(), problem_});

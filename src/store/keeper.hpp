@@ -77,14 +77,13 @@ class Keeper {
   std::optional<std::string> find_difference(const std::string& top, Place place);
   // The ledger is about another output folder than the peer's.
   void move_out_folder();
-  void note_former_wishes();
-  // Returns when to come back.
-  Time note_unwatched_wishes(Time now);
   void start_over();
   std::shared_ptr<Location> offer(const std::string& top, const std::string& origin = "");
   [[nodiscard]] Status check_way(bool installed) const;
   // The files that were published here, if they are still to be copied. They are served whatever holds that up.
   std::string serve_origin();
+  // Returns whether the version has a tree in this output folder that is not to be written.
+  Result<bool> find_own_tree();
   Status download();
   [[nodiscard]] bool staging() const { return download_ && version_->ledger().place == Place::staged; }
   Result<Time> step_holding(Time now);
@@ -117,8 +116,7 @@ class Keeper {
   std::shared_ptr<Location> location_;
   bool out_checked_ = false;
   bool copy_owed_ = false;  // OUT/NAME has been seen
-  Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo, note_wishes_at_ = kLongAgo;
-  std::optional<Time> walk_began_;  // for wishes
+  Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo;
   std::string eviction_problem_;    // the last one told
 
   std::optional<Error> problem_;

@@ -2,7 +2,7 @@
 
 #include "base/tagged.hpp"
 #include "store/paths.hpp"
-#include "store/switch_check.hpp"
+#include "store/upgrade.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -12,7 +12,7 @@ constexpr std::size_t kSaveBytesGoal = 32 << 10;  // a long ledger is written in
 constexpr std::size_t kTextBytesMax = 16 << 10;
 
 // Format 1 is the same without these fields.
-enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps, formers };
+enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps, formers, home, arriving, unshown, left };
 
 // The lengths of runs of non-members and members, by turns.
 void write_runs(Writer& out, const Bitmap& set) {
@@ -60,6 +60,12 @@ void write_fields(Writer& out, const Ledger& ledger) {
     write_runs(list, former.held);
   }
   if (!formers.empty()) write_field(out, Tag::formers, formers);
+  write_text_field(out, Tag::home, ledger.home);
+  write_text_field(out, Tag::arriving, ledger.arriving);
+  if (ledger.unshown) write_field(out, Tag::unshown);
+  Bytes left;
+  for (const std::string& place : ledger.left) Writer(left).sized(as_bytes(place));
+  if (!left.empty()) write_field(out, Tag::left, left);
 }
 
 void read_field(Ledger& ledger, Tag tag, Reader& value) {
@@ -67,6 +73,12 @@ void read_field(Ledger& ledger, Tag tag, Reader& value) {
   if (tag == Tag::origin) ledger.origin = as_text(value.rest());
   if (tag == Tag::modified) ledger.modified = as_text(value.rest());
   if (tag == Tag::repair) ledger.repair = static_cast<Repair>(value.varint(static_cast<std::uint8_t>(Repair::staging)));
+  if (tag == Tag::home || tag == Tag::arriving) {
+    const std::string name(as_text(value.rest()));
+    if (Home::named("", "", name)) (tag == Tag::home ? ledger.home : ledger.arriving) = name;
+  }
+  if (tag == Tag::unshown) ledger.unshown = true;
+  while (tag == Tag::left && value.ok() && value.left() > 0) ledger.left.emplace(as_text(value.sized(kTextBytesMax)));
   while (tag == Tag::stamps && value.left() > 0)
     ledger.stamps.insert(static_cast<std::int64_t>(value.fixed<std::uint64_t>()));
   while (tag == Tag::restored && value.left() > 0) {
@@ -89,7 +101,52 @@ std::optional<bundle::VersionId> version_named(std::string_view name) {
   return id;
 }
 
+// The home that the staged tree has gone to, if it has. An earlier release's has been given an adoptive one.
+Result<std::optional<Home>> find_placed(disk::FileSystem& disk, const Ledger& ledger) {
+  const std::string out = disk::parent_of(ledger.path);
+  if (KESTREL_TRY(exists(disk, paths::staged(out, ledger.head)))) return std::nullopt;
+  std::optional<Home> found;
+  for (Home& home : KESTREL_TRY(list_homes(disk, out, ledger.head->name))) {
+    if (ledger.arriving.empty() ? home.adopted && home.is_of(ledger.head.id()) : home.name() == ledger.arriving)
+      found = std::move(home);
+  }
+  return found;
+}
+
+Status learn_placing(disk::FileSystem& disk, const std::string& state, Ledger& ledger) {
+  const std::optional<Home> home = KESTREL_TRY(find_placed(disk, ledger));
+  if (!home && !(ledger.arriving.empty() && KESTREL_TRY(earlier_switch_was_made(disk, state, ledger)))) return {};
+  std::ignore = disk.sync_folder(home ? home->folder : disk::parent_of(ledger.path));  // or a power cut could take it back
+  ledger.unshown = home && !ledger.in_out();
+  ledger.place = Place::installed;
+  ledger.home = home ? home->name() : "";
+  ledger.arriving.clear();
+  ledger.switching = ledger.complete = false;
+  ledger.problem = "its install was cut short: the peer checks the files, and finishes it";
+  return {};
+}
+
+// Where there are no links, the tree has left its home for OUT/NAME.
+Status learn_showing(disk::FileSystem& disk, Ledger& ledger) {
+  const Home home = ledger.home_named(ledger.home);
+  const std::optional<Home> linked = KESTREL_TRY(linked_home(disk, ledger.path, ledger.head->name));
+  const bool moved = !linked && !KESTREL_TRY(exists(disk, home.top)) && KESTREL_TRY(exists(disk, home.folder)) &&
+                     KESTREL_TRY(exists(disk, ledger.path));
+  if (!moved && !(linked && linked->top == home.top)) return {};
+  std::ignore = disk.sync_folder(disk::parent_of(ledger.path));
+  if (moved) ledger.home.clear();
+  ledger.unshown = false;
+  ledger.repair = Repair::none;
+  ledger.complete = ledger.held.all();  // it was proven just before
+  ledger.problem.clear();
+  return {};
+}
+
 }  // namespace
+
+Home Ledger::home_named(const std::string& name) const {
+  return Home::named(disk::parent_of(path), head->name, name).value_or(Home{});
+}
 
 Ledger Ledger::empty(const crypto::PublicKey& publisher, const bundle::SignedHead& head) {
   return {{.head = head}, publisher, Bitmap(head->segment_count)};
@@ -164,15 +221,10 @@ Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& stat
 }
 
 Status learn_switch(disk::FileSystem& disk, const std::string& state, Ledger& ledger) {
-  const Switch found = ledger.switching ? KESTREL_TRY(check_switch(disk, state, ledger)) : Switch::to_come;
-  if (found != Switch::to_come) {
-    std::ignore = disk.sync_folder(disk::parent_of(ledger.path));  // or a power cut could take back what this tells
-    ledger.place = Place::installed;
-    ledger.switching = false;
-    ledger.complete = found == Switch::made;
-    ledger.problem =
-        ledger.complete ? "" : "its files were changed while an install was cut short: the peer checks them";
-  }
+  if (ledger.switching) KESTREL_TRY(learn_placing(disk, state, ledger));
+  if (!ledger.is_pending()) return {};
+  if (!ledger.home.empty()) return learn_showing(disk, ledger);
+  ledger.repair = Repair::none;  // an earlier release has made the exchange
   return {};
 }
 

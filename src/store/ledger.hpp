@@ -5,6 +5,7 @@
 #include "store/dates.hpp"
 #include "store/records.hpp"
 #include "store/state_folder.hpp"
+#include "store/homes.hpp"
 
 namespace kestrel::store {
 
@@ -14,7 +15,7 @@ using Place = VersionStatus::Place;
 enum class Repair : std::uint8_t {
   none,
   linking,  // the sound files are being linked into a staged tree, which counts for nothing yet
-  staging,  // that tree is being filled, or has just taken the place of the damaged one
+  staging,  // that tree is being filled, or has been placed and is yet to be shown
 };
 
 // What a version had in another output folder.
@@ -24,7 +25,7 @@ struct Former {
 };
 constexpr std::size_t kFormersMax = 8;
 
-// While the version is staged, `path` is where it will be installed.
+// Unless the version is served in place, `path` is OUT/NAME, where it is or will be installed.
 struct Ledger : VersionStatus {
   crypto::PublicKey publisher{};
   Bitmap held;                 // segments whose bytes are durable in the files
@@ -32,8 +33,11 @@ struct Ledger : VersionStatus {
   std::int64_t stamp_ns = 0;   // the time of modification that the store gives the files that it writes, or 0
   std::int64_t proven_ns = 0;  // the latest time of change of any installed file, when they all had their signed bytes
   Stamps stamps;               // stamp_ns is one of them
-  bool switching = false;      // while staged: the switch may have happened, so only the trees can tell
+  bool switching = false;      // the staged tree may have gone to its home, or has and that is not durable
   std::string arriving;        // while switching: the name of the home that the staged tree goes to
+  std::string home;            // the name of its tree's home. Empty if OUT/NAME itself is the tree
+  bool unshown = false;        // it has been placed, but OUT/NAME does not have it
+  std::set<std::string> left;  // each OUT/NAME that it has been copied from, for the sake of a withdrawal
   Repair repair = Repair::none;
   std::map<std::uint32_t, std::uint32_t> restored;  // by entry: how often a repair has undone a program's change
   std::vector<Former> formers;                      // still to be copied from. Their segments count meanwhile
@@ -45,16 +49,24 @@ struct Ledger : VersionStatus {
 
   void hold_all();
   // Whether this machine has had all of it, and so must never go back to an earlier version.
-  [[nodiscard]] bool whole() const { return place != Place::staged || in_out() || complete || !origin.empty(); }
+  [[nodiscard]] bool whole() const { return served_in_place() || in_out() || complete || !origin.empty(); }
   [[nodiscard]] bool served_in_place() const { return place == Place::published || place == Place::seed; }
   // Whether OUT/NAME holds this version, sound or not.
-  [[nodiscard]] bool in_out() const { return place == Place::installed || repair != Repair::none; }
+  [[nodiscard]] bool in_out() const { return !unshown && (place == Place::installed || repair != Repair::none); }
+  // Whether its tree has been placed, and is yet to be shown.
+  [[nodiscard]] bool is_pending() const { return place == Place::installed && (unshown || repair == Repair::staging); }
+  // Of a withdrawal. Any problem ends `complete`, but the path stays. An earlier release left that empty.
+  [[nodiscard]] bool is_carried_out() const { return place == Place::staged && (complete || !path.empty()); }
+  // Where its installed tree is. During a repair that is the damaged one.
+  [[nodiscard]] std::string top() const { return home.empty() ? path : home_named(home).top; }
+  // `name` must be `home` or `arriving`, and not empty.
+  [[nodiscard]] Home home_named(const std::string& name) const;
 };
 
 // Reads the ledger in one of the folders under paths::versions.
 Result<Ledger> read_saved_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name,
                                  Unreadable unreadable = Unreadable::fail);
-// An install is one rename, which the ledger hears of later, so this looks at its output folder.
+// The ledger hears of each step of an install only later, so this looks at its output folder.
 Status learn_switch(disk::FileSystem& disk, const std::string& state, Ledger& ledger);
 // Does both.
 Result<Ledger> read_ledger(disk::FileSystem& disk, const std::string& state, const std::string& folder_name);

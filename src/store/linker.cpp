@@ -7,7 +7,6 @@
 #include "store/databases.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
-#include "store/stray_logs.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -26,6 +25,7 @@ Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& f
       files_(files),
       top_(std::move(top)),
       from_(std::move(installed)),
+      is_original_(context.originals.in_the_way(from_.top, false)),
       damaged_(std::move(damaged)),
       made_(static_cast<std::uint32_t>(tree_.entries().size())) {}
 
@@ -112,8 +112,7 @@ Result<bool> Linker::link() {
   disk::File& file = *candidate_->file;
   const std::string source = path_in(from_.top);
   if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
-  // Each name of a database would get a log of its own, and SQLite would apply each to the other's pages.
-  if (candidate_->stat.size % kLeastPageBytes == 0 && is_database(disk_, source)) return false;
+  if (may_be_database(disk_, source, candidate_->stat.size)) return false;
   if (principal_of(source) != source) return false;  // nor may two databases share a log that was signed
   if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
   const Modes::Wanted wanted = KESTREL_TRY(files_.modes().wanted(entry_));
@@ -122,7 +121,7 @@ Result<bool> Linker::link() {
   if (!files_.modes().satisfied(wanted, read_only, source)) return false;
   // A file behind a link, or with another name, may be a published one or a seed, and those are never changed.
   if (KESTREL_TRY(disk_.stat(from_.top)).kind == disk::Kind::link) return false;
-  if (candidate_->stat.names > 1 && candidate_->stat.mode != read_only.mode) return false;
+  if (candidate_->stat.mode != read_only.mode && (candidate_->stat.names > 1 || is_original_)) return false;
 
   if (!from_.index) KESTREL_TRY(file.sync());  // no record says that it is durable
   const disk::Stat before = KESTREL_TRY(file.stat());

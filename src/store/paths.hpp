@@ -8,15 +8,8 @@ namespace kestrel::store::paths {
 
 constexpr char kLabelMark = '@';
 constexpr std::string_view kVersionsFolder = "_versions";
-constexpr std::string_view kLeavingSuffix = ".leaving";
-constexpr std::string_view kSwitchingSuffix = ".switching";
-constexpr std::string_view kSavedLogSuffix = ".saved", kKeptLogSuffix = ".kept";
-constexpr std::string_view kBootMemoSuffix = ".boot";
-constexpr std::string_view kClosedMemoSuffix = ".closed";
-constexpr std::string_view kAsideMemoSuffix = ".aside";
-constexpr std::string_view kCopySuffix = ".copy";
-constexpr std::string_view kCopiesMemoSuffix = ".copied";
-constexpr std::string_view kPartSuffix = ".part";
+constexpr std::string_view kCopySuffix = ".copy", kProbeSuffix = ".probe", kSpareSuffix = ".spare";  // of staged names
+constexpr std::string_view kBootMemoSuffix = ".boot", kKeptMemoSuffix = ".kept", kJoinedMemoSuffix = ".joined";
 constexpr std::string_view kGoingMark = ".going.";
 
 // Held by the peer, to keep out a second one.
@@ -32,10 +25,6 @@ inline std::string version(const std::string& state, const bundle::VersionId& id
 }
 inline std::string ledger(const std::string& version_folder) { return disk::join(version_folder, "ledger"); }
 inline std::string pages(const std::string& version_folder) { return disk::join(version_folder, "pages"); }
-// It is laid out as a state folder is.
-inline std::string past(const std::string& state, const std::string& bundle_name) {
-  return disk::join(disk::join(state, "past"), bundle_name);
-}
 // An empty file, whose name says whose folder this is even when all that is written there has been destroyed.
 inline std::string label(const std::string& version_folder, const bundle::Head& head) {
   return disk::join(version_folder, fmt::format("{}{}{}", head.name, kLabelMark, head.number));
@@ -63,14 +52,6 @@ inline std::string staged(const std::string& out, const bundle::SignedHead& head
 inline bool is_staged_name(std::string_view name) {
   const std::size_t mark = name.find(kLabelMark);
   return mark != std::string::npos && name.find('.', mark) == std::string::npos;
-}
-// Where what was in the output folder lies while `head` takes its place, if the two cannot be exchanged.
-inline std::string leaving(const std::string& out, const bundle::SignedHead& head) {
-  return staged(out, head) + std::string(kLeavingSuffix);
-}
-// An empty file. While it exists, the tree under the staged name may be the one that was installed.
-inline std::string switching(const std::string& out, const bundle::SignedHead& head) {
-  return staged(out, head) + std::string(kSwitchingSuffix);
 }
 
 // Whether `path` is `folder` or lies beneath it. Both must be resolved.

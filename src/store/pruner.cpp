@@ -6,10 +6,7 @@
 #include "store/databases.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
-#include "store/lone_logs.hpp"
 #include "store/proof.hpp"
-#include "store/stoppers.hpp"
-#include "store/stray_logs.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -17,72 +14,72 @@ namespace {
 constexpr std::uint32_t kStepEntries = 256;
 constexpr std::size_t kWatchedMax = 64;
 
+bool is_scrap(disk::FileSystem& disk, const std::string& path) {
+  if (principal_of(path) == path) return false;
+  if (is_empty_file(disk, path)) return true;
+  const disk::Stat found = disk.stat(path).value_or(disk::Stat{});
+  return path.ends_with("-shm") && found.kind == disk::Kind::file &&
+         disk::has_index_header(disk, path).value_or(false);
+}
+
 }  // namespace
 
-Pruner::Pruner(const Context& context, const std::string& bundle_name, Earlier tree, std::vector<Replaced> newer,
-               std::shared_ptr<const bundle::Index> newest, Signed signed_files, StrayLogs stray_logs)
-    : disk_(context.disk),
+Pruner::Pruner(disk::FileSystem& disk, Earlier tree, Others others, Goal goal, std::string boot_memo)
+    : disk_(disk),
       tree_(std::move(tree)),
       index_(*tree_.index),
-      newer_(std::move(newer)),
-      newest_(std::move(newest)),
-      signed_files_(signed_files),
-      stray_logs_(stray_logs),
+      others_(std::move(others)),
+      goal_(goal),
+      boot_memo_(std::move(boot_memo)),
       survey_(disk_, index_.tree, *this),
-      aside_(context, bundle_name, tree_.top),
       disposal_(disk_, tree_.top),
       findings_(index_.tree.entries().size(), Finding::sound),
       digests_(findings_.size()),
-      to_check_(static_cast<std::uint32_t>(index_.segments.size())) {
-  // The installer puts a lone file's companions beside it.
-  for (const std::string_view suffix : kCompanionSuffixes) to_set_aside_.push_back(tree_.top + std::string(suffix));
-}
+      to_check_(static_cast<std::uint32_t>(index_.segments.size())) {}
 
 Result<bool> Pruner::step() {
   const auto entries = static_cast<std::uint32_t>(findings_.size());
   switch (stage_) {
     case Stage::recovering:
-      KESTREL_TRY(join_kept_log(disk_, tree_.top));
-      for (std::string& path : KESTREL_TRY(disposal_.recover(index_.tree))) to_set_aside_.push_back(std::move(path));
-      stage_ = Stage::surveying;
+      for (std::string& path : KESTREL_TRY(disposal_.recover(index_.tree))) work_.insert(std::move(path));
+      for (const std::string_view suffix : kCompanionSuffixes) {  // of a bundle of one file
+        const std::string path = tree_.top + std::string(suffix);
+        if (KESTREL_TRY(exists(disk_, path))) sort_stranger(path);
+      }
+      begin(Stage::surveying);
       break;
     case Stage::surveying:
-      if (KESTREL_TRY(survey_.step(tree_.top))) stage_ = Stage::checking;
+      if (KESTREL_TRY(survey_.step(tree_.top))) begin(Stage::checking);
       break;
     case Stage::checking:
       if (next_ = to_check_.find(true, next_); next_ < to_check_.size()) {
         KESTREL_TRY(check(next_++));
         break;
       }
-      std::ranges::sort(to_set_aside_);  // so each file comes before its companions
-      stage_ = Stage::setting_aside;
-      next_ = 0;
-      break;
-    case Stage::setting_aside:
-      if (next_ < to_set_aside_.size()) {
-        note(set_aside(to_set_aside_[next_++]));
-        break;
-      }
-      stage_ = Stage::removing_files;
-      next_ = 0;
+      keep_companions_of_work();
+      begin(goal_ == Goal::list ? Stage::done : Stage::removing_files);
       break;
     case Stage::removing_files:
       remove_some_files();
-      if (next_ < entries) break;
-      stage_ = Stage::removing_folders;
-      next_ = 0;
+      if (next_ == entries) begin(Stage::removing_scraps);
+      break;
+    case Stage::removing_scraps:
+      next_ < scraps_.size() ? remove_scrap(scraps_[next_++]) : begin(Stage::removing_folders);
       break;
     case Stage::removing_folders:
       for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;)
         note(remove_folder(entries - ++next_));
-      if (next_ < entries) break;
-      if (trouble_ && in_use_.empty()) note(aside_.finish());
-      stage_ = Stage::done;
+      if (next_ == entries) begin(Stage::done);
       break;
     case Stage::done:
       break;
   }
   return stage_ == Stage::done;
+}
+
+void Pruner::begin(Stage stage) {
+  stage_ = stage;
+  next_ = 0;
 }
 
 void Pruner::note(Status status) {
@@ -93,33 +90,20 @@ void Pruner::wait_for(const std::string& path) {
   if (in_use_.size() < kWatchedMax) in_use_.push_back(path);
 }
 
+std::string Pruner::path_of(std::uint32_t entry) const { return disk::join(tree_.top, index_.tree.path(entry)); }
+
 // ---- Finding out whose work each file is ----
 
-bool Pruner::has_newer_name(const std::string& relative, const disk::Stat& stat) {
-  return std::ranges::any_of(newer_, [&](auto& it) { return same_file(disk_, stat, disk::join(it.top, relative)); });
-}
-
-// Each name of a database gets a log of its own, which ruins it. One that is encrypted cannot be told from other random
-// bytes, so it is linked like those. No log may then be begun by its old name, for as long as it has that.
-bool Pruner::needs_stoppers(const std::string& relative) {
-  if (relative.empty()) return false;
-  const std::string path = disk::join(tree_.top, relative);
-  const auto stat = disk_.stat(path);
-  return stat && looks_encrypted(disk_, path, stat->size) && has_newer_name(relative, *stat);
-}
-
-bool Pruner::has_reader_to_come(const std::string& path) {
-  if (is_empty_with_reader(disk_, path)) return true;
-  const std::string old(principal_of(path));
-  return paths::within(old, tree_.top) && stops_reader(disk_, newer_.front().top + old.substr(tree_.top.size()), old);
+bool Pruner::has_other_name(std::uint32_t entry, const disk::Stat& stat) {
+  return std::ranges::any_of(others_.tops, [&](const std::string& top) {
+    return same_file(disk_, stat, disk::join(top, index_.tree.path(entry)));
+  });
 }
 
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   digests_[entry] = Proof::digest(stat);
-  if (has_newer_name(index_.tree.path(entry), stat)) {
+  if (has_other_name(entry, stat)) {
     findings_[entry] = Finding::shared;
-    if (const std::string relative = index_.tree.path(entry); needs_stoppers(relative))
-      place_stoppers(disk_, disk::join(tree_.top, relative));
     return {};
   }
   if (stat.size != index_.tree.entries()[entry].size) return on_wrong(entry);
@@ -129,7 +113,7 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
     knows_file_system_ = true;
   }
   // Times can only put the reading off, until the pass that deletes.
-  if (signed_files_ == Signed::keep && untouched(stat, tree_.stamps, tree_.proven_ns)) return {};
+  if (goal_ == Goal::list && untouched(stat, tree_.stamps, tree_.proven_ns)) return {};
   findings_[entry] = Finding::doubtful;
   const auto [first, end] = index_.segments_of(entry);
   for (std::uint32_t segment = first; segment < end; ++segment) to_check_.set(segment);
@@ -138,7 +122,7 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
 
 // What is beneath a mount belongs to somebody else, whatever its bytes are.
 Status Pruner::on_folder(std::uint32_t entry, const disk::Stat& /*stat*/) {
-  return disk::check_not_mounted(disk_, disk::join(tree_.top, index_.tree.path(entry)));
+  return disk::check_not_mounted(disk_, path_of(entry));
 }
 
 Status Pruner::on_missing(std::uint32_t entry) {
@@ -147,18 +131,20 @@ Status Pruner::on_missing(std::uint32_t entry) {
 }
 
 Status Pruner::on_wrong(std::uint32_t entry) {
-  findings_[entry] = Finding::changed;
-  return on_stranger(index_.tree.path(entry));
+  work_.insert(path_of(entry));
+  return on_missing(entry);
+}
+
+void Pruner::sort_stranger(const std::string& path) {
+  const std::string_view principal = principal_of(path);
+  const std::string_view relative = principal.substr(std::min(principal.size(), tree_.top.size() + 1));
+  const bool has_signed_principal = relative.empty() || index_.tree.find(relative);
+  has_signed_principal && is_scrap(disk_, path) ? scraps_.push_back(path) : void(work_.insert(path));
 }
 
 Status Pruner::on_stranger(const std::string& relative) {
-  to_set_aside_.push_back(disk::join(tree_.top, relative));
+  sort_stranger(disk::join(tree_.top, relative));
   return {};
-}
-
-Status Pruner::on_stopper(const std::string& relative) {
-  if (needs_stoppers(std::string(principal_of(relative)))) return {};
-  return remove_stopper(disk_, disk::join(tree_.top, relative));
 }
 
 Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
@@ -179,19 +165,20 @@ Status Pruner::check(std::uint32_t segment) {
 }
 
 bool Pruner::is_in_newest(const bundle::Slice& slice) {
-  const auto twin = newest_->tree.find(index_.tree.path(slice.entry));
-  if (!twin || newest_->tree.entries()[*twin].size != index_.tree.entries()[slice.entry].size) return false;
+  const bundle::Index& newest = *others_.newest;
+  const auto twin = newest.tree.find(index_.tree.path(slice.entry));
+  if (!twin || newest.tree.entries()[*twin].size != index_.tree.entries()[slice.entry].size) return false;
   Bytes own(slice.size);
   const auto file = bundle::open_entry(disk_, tree_.top, index_.tree, slice.entry, disk::Access::read);
   if (!file || disk::read_patiently(**file, slice.file_offset, own) != own.size()) return false;
-  std::uint64_t offset = newest_->tree.entries()[*twin].offset + slice.file_offset;
+  std::uint64_t offset = newest.tree.entries()[*twin].offset + slice.file_offset;
   for (ByteView rest = own; !rest.empty();) {
-    const std::uint32_t segment = newest_->segment_at(offset);
+    const std::uint32_t segment = newest.segment_at(offset);
     if (std::exchange(signed_segment_, segment) != segment) {
-      signed_bytes_ = bundle::read_segment(disk_, newer_.front().top, *newest_, segment).value_or(nullptr);
+      signed_bytes_ = bundle::read_segment(disk_, others_.tops.front(), newest, segment).value_or(nullptr);
     }
     if (!signed_bytes_) return false;
-    const ByteView right = ByteView(*signed_bytes_).subspan(offset - newest_->segments[segment].offset);
+    const ByteView right = ByteView(*signed_bytes_).subspan(offset - newest.segments[segment].offset);
     const std::size_t size = std::min(rest.size(), right.size());
     if (!std::ranges::equal(rest.first(size), right.first(size))) return false;
     rest = rest.subspan(size);
@@ -200,132 +187,85 @@ bool Pruner::is_in_newest(const bundle::Slice& slice) {
   return true;
 }
 
+// A database and its logs are of use only together, whatever the bytes of each.
+void Pruner::keep_companions_of_work() {
+  const auto keep = [&](const std::string& path) {
+    const auto entry = path.size() <= tree_.top.size() ? 0 : index_.tree.find(path.substr(tree_.top.size() + 1));
+    const bool is_file = disk_.stat(path).value_or(disk::Stat{}).kind == disk::Kind::file;
+    if (!is_file || std::ranges::count(scraps_, path) > 0) return;
+    work_.insert(path);
+    if (entry && path == path_of(*entry)) findings_[*entry] = Finding::absent;
+  };
+  for (const std::string& path : std::set(work_)) {
+    const std::string principal(principal_of(path));
+    if (principal != path && !disk::logged_file(path)) continue;
+    keep(principal);
+    for (const std::string_view suffix : kCompanionSuffixes) keep(principal + std::string(suffix));
+  }
+}
+
 // ---- Acting on it ----
-
-Status Pruner::set_aside(const std::string& path) {
-  const auto found = disk_.stat(path);
-  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  if (store::in_use(disk_, path) || has_reader_to_come(path)) {
-    wait_for(path);
-    return {};
-  }
-  // A log with content makes the file beside it somebody's work too, whatever its own bytes are.
-  const bool is_log = found->kind == disk::Kind::file && found->size > 0 && disk::logged_file(path);
-  const std::string first = is_log ? std::string(principal_of(path)) : path;
-  std::vector<std::string> together{first};
-  for (const std::string_view suffix : kCompanionSuffixes) together.push_back(first + std::string(suffix));
-  const auto hidden = [&](const std::string& it) { return hides_others_writers(disk_, it); };
-  if (std::ranges::any_of(together, hidden) && !has_outlasted_programs()) return set_copies_aside(std::move(together));
-  if (is_log) KESTREL_TRY(unshare(first));
-  KESTREL_TRY(pair_with_stray_logs(first));
-  return aside_.move(together);
-}
-
-// Whoever collects _aside removes its folders, and a program that had a file open there would write to nothing.
-Status Pruner::set_copies_aside(std::vector<std::string> paths) {
-  const Status copied = aside_.copy(std::move(paths));
-  return failure(Error::Kind::denied,
-                 "the peer cannot tell whether a program still has these files open, and another user has added or "
-                 "changed some. They move to _aside once this machine has been restarted. {}",
-                 copied ? "The copies that are there until then may lack later writes"
-                        : "No copy could be put there meanwhile: " + copied.error().message);
-}
-
-Status Pruner::unshare(const std::string& path) {
-  const auto found = disk_.stat(path);
-  if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
-  const std::string relative = path == tree_.top ? "" : aside_.name_for(path);
-  if (found->kind != disk::Kind::file || !has_newer_name(relative, *found)) return {};
-  return replace_with_copy(disk_, tree_.top, path);
-}
-
-Result<bool> Pruner::pair_with_stray_logs(const std::string& path) {
-  if (stray_logs_ == StrayLogs::none) return false;
-  if (is_database(disk_, path)) {
-    has_database_ = true;
-  } else if (!has_whole_pages(disk_, path)) {
-    return false;
-  }
-  const std::string& installed = newer_.front().top;
-  bool any = false;
-  for (const Replaced& tree : newer_) {
-    // What is aside may also come from this version's own time, or from earlier ones.
-    const bool is_aside = paths::within(tree.top, paths::aside(disk::parent_of(installed)));
-    const std::string successor =
-        is_aside ? disk::join(tree.top, aside_.name_for(path)) : tree.top + path.substr(tree_.top.size());
-    const auto log = KESTREL_TRY(find_stray_log(disk_, successor, is_aside ? tree_.stamp_ns : 0));
-    if (!log) continue;
-    const std::string pair = path + ".with-later-log";
-    KESTREL_TRY(copy_with_log(disk_, path, disk::name_of(aside_.name_for(path)), *log, pair));
-    KESTREL_TRY(aside_.move({pair}));
-    any = true;
-  }
-  return any;
-}
-
-bool Pruner::has_outlasted_programs() {
-  if (!outlasted_programs_) outlasted_programs_ = store::has_outlasted_programs(disk_, tree_.top);
-  return *outlasted_programs_;
-}
 
 void Pruner::remove_some_files() {
   const auto entries = static_cast<std::uint32_t>(findings_.size());
   std::vector<Disposal::Item> items;
+  // Backwards, so that a signed log goes before its database.
   for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;) note(choose(entries - ++next_, items));
+  dispose_of(items);
+}
+
+void Pruner::dispose_of(std::span<const Disposal::Item> items) {
   const Disposal::Outcome outcome = disposal_.remove(items);
   for (const std::string& path : outcome.kept) wait_for(path);
   note(outcome.trouble);
-  for (const Disposal::Item& item : items) {
-    const std::string path = disk::join(tree_.top, item.relative);
-    if (item.shared && !item.relative.empty() && item.checked.size % kLeastPageBytes == 0 && !disk_.stat(path))
-      note(remove_stoppers(disk_, path));
-  }
+}
+
+Status Pruner::check_writers_show(const std::string& path) {
+  if (!hides_writers(disk_, path)) return {};
+  if (!outlasted_programs_) outlasted_programs_ = has_outlasted_programs(disk_, boot_memo_);
+  if (*outlasted_programs_) return {};
+  return failure(Error::Kind::denied,
+                 "the peer cannot tell whether a program still has these files open, so it removes them once this "
+                 "machine has been restarted. If none has, you may remove them now");
 }
 
 Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
-  const Finding finding = findings_[entry];
   const bundle::Entry& signed_entry = index_.tree.entries()[entry];
-  if (finding == Finding::absent || finding == Finding::changed || signed_entry.kind == bundle::Entry::Kind::folder)
-    return {};
-  const bool shared = finding == Finding::shared, is_file = signed_entry.kind == bundle::Entry::Kind::file;
-  if (signed_files_ == Signed::keep && (shared || !is_file)) return {};
-  const std::string relative = index_.tree.path(entry), path = disk::join(tree_.top, relative);
+  if (findings_[entry] == Finding::absent || signed_entry.kind == bundle::Entry::Kind::folder) return {};
+  const bool shared = findings_[entry] == Finding::shared, is_file = signed_entry.kind == bundle::Entry::Kind::file;
+  const std::string path = path_of(entry), principal(principal_of(path));
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
 
   // A program that still has the old files open may write at any time, and may have since they were checked.
   // On FUSE a writer shows only on the name that it opened.
-  const bool goes =
-      !is_file ? disk_.read_link(path) == signed_entry.target
-      : shared ? has_newer_name(relative, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
-               : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path) && !has_reader_to_come(path);
-  if (!goes) wait_for(path);
-  const bool left_aside = !trouble_ || !in_use_.empty();
-  if (!goes || (is_file && left_aside && KESTREL_TRY(disk::unfolded_log(disk_, path)))) return {};
-  if (is_file && !shared && hides_writers(disk_, path) && !has_outlasted_programs()) {
-    if (signed_files_ == Signed::keep) return {};
-    return failure(Error::Kind::denied,
-                   "the peer cannot tell whether a program still has these files open, so it removes them once this "
-                   "machine has been restarted. If none has, you may remove them now");
-  }
-  // One that has been paired goes even from a tree that stays, or each restart would copy it again.
-  const bool paired = is_file && !shared && KESTREL_TRY(pair_with_stray_logs(path));
-  if (paired || signed_files_ == Signed::remove) items.push_back({relative, *found, shared});
+  bool goes = !is_file ? disk_.read_link(path) == signed_entry.target
+              : shared ? has_other_name(entry, *found) && !(disk_.may_lack_modes(path) && has_writer(disk_, path))
+                       : Proof::digest(*found) == digests_[entry] && !has_writer(disk_, path);
+  goes = goes && (principal == path || !has_writer(disk_, principal));
+  if (goes && is_file && goal_ == Goal::prune && may_be_database(disk_, path, found->size))
+    goes = shared || !has_handle(disk_, path);
+  if (goes && is_file && !shared) KESTREL_TRY(check_writers_show(path));
+  goes ? items.push_back({index_.tree.path(entry), *found, shared}) : wait_for(path);
   return {};
+}
+
+void Pruner::remove_scrap(const std::string& path) {
+  if (exists(disk_, std::string(principal_of(path))).value_or(true)) return;
+  if (has_writer(disk_, path)) return wait_for(path);
+  if (is_scrap(disk_, path)) note(disk_.remove(path));
 }
 
 Status Pruner::remove_folder(std::uint32_t entry) {
   const bool is_folder = index_.tree.entries()[entry].kind == bundle::Entry::Kind::folder;
-  if (!is_folder || findings_[entry] != Finding::sound || signed_files_ == Signed::keep) return {};
-  const std::string path = disk::join(tree_.top, index_.tree.path(entry));
+  if (!is_folder || findings_[entry] != Finding::sound) return {};
+  const std::string path = path_of(entry);
   const auto found = disk_.stat(path);
   if (!found) return means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
   if (found->kind != disk::Kind::folder || !KESTREL_TRY(disk_.list(path)).empty()) {
-    if (trouble_ && in_use_.empty()) wait_for(path);  // it has been added to since the survey
+    if (trouble_ && in_use_.empty() && work_.empty()) wait_for(path);  // it has been added to since the survey
     return {};
   }
-  // A move aside that has missed its sync must be durable before the folder that it left is removed.
-  if (!trouble_ || !disk_.can_sync_all(path)) KESTREL_TRY(disk_.sync_folder(path));
   return disk_.remove(path);
 }
 

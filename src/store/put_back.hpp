@@ -18,8 +18,10 @@ class PutBack {
     SharedBytes plain;
   };
 
-  PutBack(disk::FileSystem& disk, const bundle::Index& index, std::string top)
-      : disk_(disk), index_(index), top_(std::move(top)) {}
+  PutBack(disk::FileSystem& disk, const bundle::Index& index) : disk_(disk), index_(index) {}
+
+  // Comes first.
+  void look_at(std::string top) { top_ = std::move(top); }
 
   // Looks at the next segment that is not held, and reads it unless its files are as they were at the last read.
   std::optional<Segment> step(const Bitmap& held);

@@ -11,8 +11,9 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::array<std::uint8_t, 4> kMagic{'K', 'S', 'R', 2};       // the last byte is the format's version
-constexpr std::array<std::uint8_t, 4> kFirstMagic{'K', 'S', 'R', 1};  // whose records are still read
+using Magic = std::array<std::uint8_t, 4>;  // the last byte is the format's version
+constexpr std::array kMagicsRead{Magic{'K', 'S', 'R', 1}, Magic{'K', 'S', 'R', 2}, Magic{'K', 'S', 'R', 3}};
+constexpr Magic kMagic = kMagicsRead.back();
 constexpr std::size_t kWindowBytes = 256 << 10;
 constexpr std::size_t kSectorBytes = 4096;
 constexpr std::uint64_t kCheckedBytesMax = 64 << 20;
@@ -25,7 +26,7 @@ std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
 std::size_t framed_length(ByteView header) {
   Reader in(header);
   const auto magic = in.array<kMagic.size()>();
-  const bool marked = magic == kMagic || magic == kFirstMagic;
+  const bool marked = std::ranges::count(kMagicsRead, magic) > 0;
   const auto length = in.fixed<std::uint32_t>();
   return marked && in.ok() && length <= Records::kBodyBytesMax ? Records::kHeaderBytes + length : 0;
 }
@@ -73,7 +74,7 @@ class Window {
 bool is_past_first_format(disk::FileSystem& disk, const std::string& path) {
   std::array<std::uint8_t, kMagic.size()> magic{};
   const auto file = disk.open(path, disk::Access::read);
-  return file && (*file)->read(0, magic) && magic == kMagic;
+  return file && (*file)->read(0, magic) && std::ranges::count(kMagicsRead, magic) > 0 && magic != kMagicsRead.front();
 }
 
 Status check_format(disk::FileSystem& disk, const std::string& path) {
@@ -84,7 +85,7 @@ Status check_format(disk::FileSystem& disk, const std::string& path) {
   if (first != kMagic || format <= kMagic.back()) return {};
   // A flipped bit looks the same, but leaves the file's other copies of the record as they were.
   const Result<Bytes> all = disk::read_file(disk, path, kCheckedBytesMax);
-  if (!all || !std::ranges::search(*all, kMagic).empty() || !std::ranges::search(*all, kFirstMagic).empty()) return {};
+  if (!all || std::ranges::any_of(kMagicsRead, [&](const Magic& it) { return !std::ranges::search(*all, it).empty(); })) return {};
   return failure(Error::Kind::bad_input,
                  "{} has format {}, and this program reads {}: upgrade it, or use another state folder",
                  bundle::shown(path), format, kMagic.back());

@@ -1,4 +1,4 @@
-// A version that ends its bundle: it takes OUT/NAME away, and has all the bundle's files pruned.
+// A version that ends its bundle. It is complete only while nothing of the bundle is left on this machine.
 //
 // It needs no room on the disk. Its record may well be saved only once the files have gone.
 #pragma once
@@ -18,22 +18,22 @@ class Removal final : public Holding {
   Status recover() override;
   Status commit() override { return {}; }
   void doubt(std::uint32_t /*segment*/) override {}
-  [[nodiscard]] bool completed() const override { return phase_ == Phase::complete; }
+  [[nodiscard]] bool completed() const override { return complete_; }
   void withdraw_completion() override;
-  [[nodiscard]] bool has_uninstalled() const { return phase_ != Phase::uninstalling; }
+  // Comes before recover().
+  void set_time(Time now) { now_ = now; }
+  // Whether its record is durable, so that the others may go.
+  [[nodiscard]] bool is_recorded() const { return recorded_; }
 
  private:
-  enum class Phase : std::uint8_t { uninstalling, pruning, complete };
-
-  void note_carried_out();
-  Status uninstall_bundle();
+  Result<Time> clear_step(Time now);
 
   const Context& context_;
   Account& account_;
   History& history_;
   Eviction& eviction_;
   std::shared_ptr<const bundle::Index> empty_;
-  Phase phase_;
+  bool begun_ = false, recorded_ = false, complete_ = false;
   Time now_ = kLongAgo;  // of the last step
 };
 

@@ -2,7 +2,8 @@
 
 #include "bundle/names.hpp"
 #include "store/in_use.hpp"
-#include "store/installer.hpp"
+#include "store/leftovers.hpp"
+#include "store/outer_logs.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -11,22 +12,21 @@ namespace {
 constexpr Duration kLookEvery = 2s;
 constexpr Duration kRetryAfterFault = 8s;
 constexpr Duration kRetryAfterRefusal = 10min;  // only a person can mend that
+constexpr std::size_t kToldMax = 100;           // files of one pass
 
-std::string closed_memo(const std::string& top) { return top + std::string(paths::kClosedMemoSuffix); }
-
-bool running_low(const Context& context) {
+bool running_low(disk::FileSystem& disk, const std::string& out) {
   constexpr std::uint64_t kLowBytes = 64 << 20, kLowInodes = 1000;
-  const auto free = context.disk.space(context.config.out);
+  const auto free = disk.space(out);
   return free && (free->bytes < kLowBytes || free->inodes < kLowInodes);
 }
 
 }  // namespace
 
-Retention::Retention(const Context& context, std::string bundle_name, Describe describe, Needed needed)
+Retention::Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge)
     : context_(context),
+      out_(std::move(out)),
       name_(std::move(bundle_name)),
-      describe_(std::move(describe)),
-      needed_(std::move(needed)),
+      judge_(judge),
       shortages_seen_(context.room.shortages()) {}
 
 void Retention::stop() {
@@ -42,7 +42,7 @@ void Retention::give_up() {
   giving_up_ = true;
 }
 
-Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index>& guess) {
+Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index>& newest) {
   if (glance_) {
     if (glance_->step()) end_glance(now);
     return now;
@@ -53,23 +53,26 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
     return now;
   }
   if (!listed_) {
-    listed_ = !KESTREL_TRY(start_next(now, guess));
+    listed_ = !KESTREL_TRY(start_next(now, newest));
     return now;
   }
-  if (left_.empty()) return kNever;
+  const auto is_idle = [](const auto& home) {
+    return home.second.in_use.empty() && std::min(home.second.retry_at, home.second.glance_at) == kNever;
+  };
+  if (std::ranges::all_of(left_, is_idle)) return kNever;
   if (now < look_at_) return look_at_;
   look_at_ = now + kLookEvery;
   // Another bundle, or another program, needs the room more.
-  const bool keeps_any = std::ranges::any_of(left_, [](const auto& tree) { return tree.second.whole; });
-  if (keeps_any && (context_.room.shortages() != shortages_seen_ || running_low(context_))) give_up();
-  const auto due = [&](const auto& tree) {
+  const bool has_spare = std::ranges::any_of(left_, [](const auto& home) { return home.second.is_spare; });
+  if (has_spare && (context_.room.shortages() != shortages_seen_ || running_low(context_.disk, out_))) give_up();
+  const auto due = [&](const auto& home) {
     const auto free = [&](const std::string& path) {
-      return !in_use(context_.disk, path) && !is_empty_with_reader(context_.disk, path);
+      return !in_use(context_.disk, path) && (goal_ == Pruner::Goal::withdraw || !has_handle(context_.disk, path));
     };
-    return now >= tree.second.retry_at || std::ranges::any_of(tree.second.in_use, free);
+    return now >= home.second.retry_at || std::ranges::any_of(home.second.in_use, free);
   };
   if (std::erase_if(left_, due) > 0) listed_ = false;
-  const auto watched = std::ranges::find_if(left_, [&](const auto& tree) { return now >= tree.second.glance_at; });
+  const auto watched = std::ranges::find_if(left_, [&](const auto& home) { return now >= home.second.glance_at; });
   if (watched != left_.end()) glance_.emplace(context_.disk, watched->first);
   return listed_ && !glance_ ? look_at_ : now;
 }
@@ -83,69 +86,103 @@ void Retention::end_glance(Time now) {
   glance_.reset();
 }
 
-bool Retention::stays(const std::vector<Replaced>& trees, std::size_t at) const {
-  // Without hard links each tree is a whole copy, which a stick can seldom spare.
-  if (giving_up_ || ended_ || context_.disk.may_lack_modes(context_.config.out)) return false;
-  if (needed_(trees[at])) return true;
-  if (trees[at].damaged) {
-    return at + 1 == trees.size() &&
-           context_.disk.stat(trees[at].top).value_or(disk::Stat{}).kind == disk::Kind::folder;
+Result<bool> Retention::tidy(const Home& home, Left& left) {
+  disk::FileSystem& disk = context_.disk;
+  const std::string path = disk::join(out_, name_);
+  if (awaits_logs(disk, home) && disk.stat(path).value_or(disk::Stat{}).kind != disk::Kind::file) {
+    if (has_handle(disk, home.top) && own_log(disk, path).value_or(path)) left.in_use = {home.top};
+    if (has_writer(disk, home.top)) left.in_use = {home.top};
+    if (!left.in_use.empty()) return false;
+    KESTREL_TRY(send_logs_after(disk, path, home));
   }
-  return std::ranges::all_of(std::span(trees).subspan(at + 1), &Replaced::damaged);
+  return !KESTREL_TRY(remove_if_vacant(disk, home));
 }
 
-Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle::Index>& guess) {
-  const std::string& out = context_.config.out;
-  const std::vector<Replaced> trees = KESTREL_TRY(list_replaced(context_, name_));
-  const auto next = std::ranges::find_if(trees, [&](const Replaced& tree) { return !left_.contains(tree.top); });
-  if (next == trees.end()) return false;
+Pruner::Others Retention::others_than(const Home& home, std::span<const Home> homes) const {
+  Pruner::Others others{{judge_.newest_top(), shown_top(context_.disk, disk::join(out_, name_))}};
+  for (const Home& later : homes) {
+    if (later.serial > home.serial) others.tops.push_back(later.top);
+  }
+  std::erase(others.tops, home.top);
+  others.tops.push_back(disk::join(out_, name_));
+  return others;
+}
 
-  // A move aside that a kill parted from its sync must be durable before the folder that it left is removed.
-  // Where this sync promises nothing, the Pruner syncs each folder.
-  if (KESTREL_TRY(exists(context_.disk, paths::aside(out)))) KESTREL_TRY(context_.whole_sync.sync(out));
-  std::vector<Replaced> newer{{.top = disk::join(out, name_)}};
-  newer.insert(newer.end(), next + 1, trees.end());
-  for (std::string& folder : list_aside(context_.disk, out, name_)) newer.push_back({.top = std::move(folder)});
+Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle::Index>& newest) {
+  const std::vector<Home> homes = KESTREL_TRY(list_homes(context_.disk, out_, name_));
+  const auto next = std::ranges::find_if(homes, [&](const Home& home) { return !left_.contains(home.folder); });
+  if (next == homes.end()) return false;
 
-  giving_up_ = giving_up_ || running_low(context_);
-  Earlier tree = describe_(*next);
-  const bool whole = tree.index && stays(trees, next - trees.begin());
-  if (!tree.index) tree = {.top = tree.top, .index = guess};
-  top_ = tree.top;
-  left_[top_].whole = whole;
-  glance_.emplace(context_.disk, top_);  // also at one that is to go, since that may be refused
+  const Fate fate = judge_.fate_of(*next, homes);
+  Left left;
+  const bool is_settled = fate == Fate::replaced && settled_.contains(next->folder);
+  const bool needs_pass = fate != Fate::in_service && !is_settled && KESTREL_TRY(tidy(*next, left));
+  if (!needs_pass) {
+    left_[next->folder] = std::move(left);
+    return true;
+  }
+
+  Earlier tree = judge_.describe(*next);
+  giving_up_ = giving_up_ || running_low(context_.disk, out_);
+  // Without hard links each tree is a whole copy, which a stick can seldom spare.
+  left.is_spare = fate == Fate::spare && tree.index && !giving_up_ && !context_.disk.may_lack_modes(out_);
+  goal_ = left.is_spare || fate == Fate::named ? Pruner::Goal::list
+          : fate == Fate::withdrawn            ? Pruner::Goal::withdraw
+                                               : Pruner::Goal::prune;
+  if (goal_ != Pruner::Goal::list || (judge_.is_private() && !tree.is_private))
+    std::ignore = context_.disk.set_folder_mode(next->folder, 0700);
+  if (!tree.index) tree = {.top = tree.top, .index = newest};
+  Pruner::Others others = others_than(*next, homes);
+  others.newest = newest;
+  home_ = *next;
+  left_[home_.folder] = std::move(left);
+  glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since that may be refused
   look_at_ = now;
-  const bool closed = closed_.contains(top_) || context_.disk.stat(closed_memo(top_));
-  pruner_.emplace(context_, name_, std::move(tree), std::move(newer), guess,
-                  whole ? Pruner::Signed::keep : Pruner::Signed::remove,
-                  closed ? Pruner::StrayLogs::none : Pruner::StrayLogs::possible);
+  pruner_.emplace(context_.disk, std::move(tree), std::move(others), goal_, home_.memo(paths::kBootMemoSuffix));
   return true;
 }
 
+// A file that is still being written is listed too, since that may go on for weeks.
+void Retention::list_work() {
+  std::set<std::string> kept = pruner_->work();
+  std::ranges::copy_if(pruner_->in_use(), std::inserter(kept, kept.end()),
+                       [&](const std::string& path) { return has_writer(context_.disk, path); });
+  const std::vector<std::string> before = read_kept(context_.disk, home_);
+  if (std::ranges::equal(kept, before)) return;
+  std::size_t told = 0;
+  for (const std::string& path : pruner_->work()) {
+    if (++told > kToldMax) break;
+    if (std::ranges::count(before, path) > 0) continue;
+    context_.outputs.notify(Remark{fmt::format("{} was added or changed on this machine, and stays at {}",
+                                               bundle::shown(path.substr(home_.folder.size() + 1)),
+                                               bundle::shown(path))});
+  }
+  if (told > kToldMax)
+    context_.outputs.notify(Remark{fmt::format("more such files stay in {}", bundle::shown(home_.folder))});
+  if (!save_kept(context_.disk, home_, {kept.begin(), kept.end()})) left_[home_.folder].retry_at = look_at_;
+}
+
 void Retention::end_pass(Time now, const Status& trouble) {
-  Left& left = left_[top_];
+  Left& left = left_[home_.folder];
   left.in_use = pruner_->in_use();
   look_at_ = now + kLookEvery;
   const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
-  if (!left.whole && !refused) left.glance_at = kNever;
-  // Its reader begins no log.
-  const auto is_only_read = [&](const std::string& path) {
-    return is_empty_with_reader(context_.disk, path) && !in_use(context_.disk, path);
-  };
+  // A user who deletes a withdrawn file may free another, such as its database.
+  const bool watched = goal_ != Pruner::Goal::prune || refused || !left.in_use.empty();
+  if (!watched) left.glance_at = kNever;
+  if (trouble || refused) list_work();
   if (!trouble) {
     left.retry_at = now + (refused ? kRetryAfterRefusal : kRetryAfterFault);
-    if (std::exchange(named_[top_], trouble.error().message) != trouble.error().message) {
+    if (std::exchange(named_[home_.folder], trouble.error().message) != trouble.error().message) {
       context_.outputs.notify(Remark{fmt::format("part of an earlier copy of {} stays in {} for now: {}", name_,
-                                                 bundle::shown(top_), trouble.error().message)});
+                                                 bundle::shown(home_.top), trouble.error().message)});
     }
-  } else if (std::ranges::all_of(left.in_use, is_only_read) && exists(context_.disk, top_).value_or(true)) {
-    closed_.insert(top_);
-    // Without this, a restart would take any later log for one that may be theirs.
-    if (pruner_->cleared_databases()) std::ignore = context_.disk.open(closed_memo(top_), disk::Access::create);
-  } else if (left.in_use.empty()) {
-    closed_.erase(top_);
-    left_.erase(top_);
-    named_.erase(top_);
+  } else if (goal_ != Pruner::Goal::list && left.in_use.empty()) {
+    const Result<bool> removed = remove_if_vacant(context_.disk, home_);
+    if (removed.value_or(false)) left = {};
+    if (!removed) left.retry_at = now + kRetryAfterFault;
+    if (removed == false && left.retry_at == kNever) settled_.insert(home_.folder);
+    named_.erase(home_.folder);
   }
   pruner_.reset();
 }

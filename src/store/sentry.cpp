@@ -2,8 +2,6 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
-#include "store/paths.hpp"
-#include "store/wishes.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -16,6 +14,7 @@ constexpr Duration kPauseAfterFlaw = 50ms;  // a database in use would otherwise
 Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index)
     : context_(context),
       head_(ledger.head),
+      path_(ledger.path),
       location_{.index = std::move(index), .top = ledger.path},
       scrubber_(context.disk, location_),
       watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
@@ -44,9 +43,9 @@ Time Sentry::step(Time now) {
 Result<Time> Sentry::look(Time now) {
   Proof& proof = scrubber_.proof();
   if (now >= scrubber_.survey_at()) {
+    watcher_.look_at(location_.top = shown_top(context_.disk, path_), false);
     if (!KESTREL_TRY(watcher_.step())) return now;
     scrubber_.end_survey(now + watcher_.pause());
-    note_wishes();
     return now;
   }
   if (!proof.has_suspects()) {
@@ -64,13 +63,6 @@ Result<Time> Sentry::look(Time now) {
   }
   right_.set(segment, !wrong_.contains(segment));
   return now;
-}
-
-// What is closed now may be removed before the switch.
-void Sentry::note_wishes() {
-  if (watcher_.touched_ns() == wishes_noted_ns_ || location_.top != paths::installed(context_.config.out, head_))
-    return;
-  if (Wishes(context_, head_->name).note(head_->is_private)) wishes_noted_ns_ = watcher_.touched_ns();
 }
 
 std::string Sentry::find_problem() const {

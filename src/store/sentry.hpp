@@ -22,7 +22,6 @@ class Sentry {
 
  private:
   Result<Time> look(Time now);
-  void note_wishes();
   [[nodiscard]] bool complete(const Ledger& ledger) const;
   [[nodiscard]] std::string find_problem() const;
   [[nodiscard]] std::string not_whole(const std::string& reason) const;
@@ -30,6 +29,7 @@ class Sentry {
 
   const Context& context_;
   bundle::SignedHead head_;
+  std::string path_;
   Location location_;
   Scrubber scrubber_;
   Watcher watcher_;
@@ -37,7 +37,6 @@ class Sentry {
   std::map<std::uint32_t, std::string> wrong_;  // by segment
   std::optional<std::string> problem_;          // empty once every byte has passed
   bool blemished_ = false;
-  std::int64_t wishes_noted_ns_ = 0;
   std::optional<std::uint32_t> failed_;
   Time paused_until_ = kNever, read_at_ = kLongAgo;
 };

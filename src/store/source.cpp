@@ -236,9 +236,12 @@ Status Source::finish() {
   KESTREL_TRY(commit());
   if (!sound() || !obstacle_.empty()) return {};  // again, since the sync took time
   // No copy could take the place of a seed at OUT/NAME, so that is waited for.
-  if (location_->top == paths::installed(context_.config.out, account_.version().head())) set_guard({});
+  const std::string name = paths::installed(context_.config.out, account_.version().head());
+  if (location_->top == name) set_guard({});
+  const bool is_shown = paths::within(location_->top, paths::door(context_.config.out, disk::name_of(name))) &&
+ shown_top(context_.disk, name) == location_->top;
   completed_ = was_whole_ = true;
-  context_.outputs.notify(Completed{account_.id(), location_->top});
+  context_.outputs.notify(Completed{account_.id(), is_shown ? name : location_->top});
   return {};
 }
 

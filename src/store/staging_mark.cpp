@@ -2,7 +2,6 @@
 
 #include <charconv>
 
-#include "store/installer.hpp"
 #include "store/paths.hpp"
 
 namespace kestrel::store {
@@ -46,7 +45,8 @@ Status mark_staging(const Context& context, const bundle::SignedHead& head) {
 std::vector<MarkedTree> list_never_installed(const Context& context, const std::string& bundle_name) {
   std::vector<MarkedTree> trees;
   for (auto& [path, tree] : list_marks(context, bundle_name)) {
-    const bool switching = exists(context.disk, tree.top + std::string(paths::kSwitchingSuffix)).value_or(true);
+    // An earlier release has then exchanged it with OUT/NAME, or was about to.
+    const bool switching = exists(context.disk, tree.top + ".switching").value_or(true);
     if (!switching && context.disk.stat(tree.top)) trees.push_back(std::move(tree));
   }
   return trees;

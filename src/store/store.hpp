@@ -51,6 +51,7 @@ struct Config {
   bundle::Guard seed_guard;                     // without one, a seed that hangs while it is read holds up that bundle
   std::shared_ptr<disk::FileSystem> seed_disk;  // comes with the guard, for tasks that may outlast the store
   std::shared_ptr<SwitchLock> switch_lock;      // if there is an --on-complete command
+  bool database_wait = true;                    // see wait.hpp. Only programs with SQLite before 3.39 need it
   std::size_t open_files_max = 1600;            // of the process
 };
 

@@ -5,7 +5,6 @@
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
 #include "store/proof.hpp"
-#include "store/stoppers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -57,11 +56,8 @@ Result<bool> Survey::step(const std::string& top) {
 
 Status Survey::visit_and_list(const std::string& top, std::uint32_t entry) {
   if (!KESTREL_TRY(visit(top, entry))) return {};
-  for (const std::string& name : KESTREL_TRY(list(top, entry))) {
-    const std::string relative = disk::join(tree_.path(entry), name);
-    KESTREL_TRY(is_stopper(disk_, disk::join(top, relative)) ? visitor_.on_stopper(relative)
-                                                             : visitor_.on_stranger(relative));
-  }
+  for (const std::string& name : KESTREL_TRY(list(top, entry)))
+    KESTREL_TRY(visitor_.on_stranger(disk::join(tree_.path(entry), name)));
   return {};
 }
 

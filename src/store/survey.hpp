@@ -21,8 +21,6 @@ class Survey {
     virtual Status on_wrong(std::uint32_t entry) = 0;
     // A name, relative to the top, that the index does not have.
     virtual Status on_stranger(const std::string& relative) = 0;
-    // The same for a link of the gate's, which is nobody's work. See stoppers.hpp.
-    virtual Status on_stopper(const std::string& /*relative*/) { return {}; }
     // The entry cannot be looked at or listed. Unless this fails, the pass goes on without what is beneath it.
     virtual Status on_failure(std::uint32_t /*entry*/, const Error& error) { return tl::unexpected(error); }
   };

@@ -1,5 +1,4 @@
 #include "store/tree_writer.hpp"
-#include "disk/database_log.hpp"
 
 #include <cassert>
 
@@ -9,7 +8,7 @@
 #include "store/in_use.hpp"
 #include "store/paths.hpp"
 #include "store/staging_mark.hpp"
-#include "store/stoppers.hpp"
+#include "store/leftovers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -32,7 +31,6 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
       ledger_(account.ledger()),
       proof_(proof),
       survey_(context.disk, index_.tree, *this),
-      aside_(context, ledger_.head->name, paths::staged(context.config.out, ledger_.head)),
       modes_(context, ledger_.head, index_.tree),
       linked_(static_cast<std::uint32_t>(index_.tree.entries().size())),
       can_sync_all_(context.disk.can_sync_all(context.config.out)),
@@ -51,7 +49,6 @@ TreeWriter::TreeWriter(const Context& context, Location& location, Account& acco
 
 void TreeWriter::begin(const Earlier* installed) {
   marked_ = false;
-  modes_.follow(installed);
   earlier_stamp_ns_ = installed != nullptr ? installed->stamp_ns : 0;
   linked_ = Bitmap(linked_.size());
   twins_.clear();
@@ -152,7 +149,7 @@ Status TreeWriter::choose_stamp() {
 }
 
 bool TreeWriter::outdate(std::uint32_t entry, const disk::Stat& stat) {
-  const auto old = context_.disk.stat(disk::join(ledger_.path, index_.tree.path(entry)));
+  const auto old = context_.disk.stat(disk::join(shown_top_, index_.tree.path(entry)));
   if (!old || old->kind != disk::Kind::file || old->modified_ns < stat.modified_ns) return false;
   // An unchanged file has been given the old one's date on purpose.
   const bool inherited = stat.modified_ns != ledger_.stamp_ns || twins_.contains(entry) || old->inode == stat.inode;
@@ -170,11 +167,10 @@ std::int64_t TreeWriter::date_of(std::uint32_t entry) const {
 // A file's time of change moves with its name, and so would hide a write whose date is put back. Such a write shows
 // again a tick after the move, so writers are kept out until then, or else the file is read once more.
 Status TreeWriter::follow_move(const std::function<Status()>& move) {
-  reclaimed_.clear();
   if (index_.tree.entries().front().kind != Entry::Kind::file) return move();
   const auto file = context_.disk.open(location_.top, disk::Access::read);
   const bool has_leases = file && (*file)->writers() == disk::Writers::none;  // first, since asking ends a barrier
-  const auto barrier = has_leases ? (*file)->bar_writers(std::array{file->get()}, {}) : nullptr;
+  const auto barrier = has_leases ? (*file)->bar(std::array{file->get()}, disk::Bars::writers) : nullptr;
   const bool barred = barrier && barrier->found(0) == disk::Writers::none && (*file)->stat() == top_file_;
   Status moved = move();
   const disk::Stat top = context_.disk.stat(location_.top).value_or(disk::Stat{});
@@ -253,11 +249,10 @@ Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
   }
   if (!file) return tl::unexpected(file.error());
   const disk::Stat stat = KESTREL_TRY((*file)->stat());
-  if (const bool used = may_be_used(entry, stat); used || linked_.test(entry) || stat.names > 1) {
-    KESTREL_TRY(unshare(entry, **file, used));
+  if (linked_.test(entry) || stat.names > 1) {
+    KESTREL_TRY(unshare(entry, **file));
     file = KESTREL_TRY(open_to_read());
   }
-  if (ledger_.switching) reclaimed_.insert(entry);
   return &keep_open(entry, KESTREL_TRY(open_to_write(entry, **file)));
 }
 
@@ -276,36 +271,16 @@ Result<std::unique_ptr<disk::File>> TreeWriter::open_to_write(std::uint32_t entr
   return file;
 }
 
-bool TreeWriter::may_be_used(std::uint32_t entry, const disk::Stat& stat) const {
-  if (!ledger_.switching || reclaimed_.contains(entry) || stat.names > 1) return false;  // it keeps its other name
-  const std::string path = path_of(entry);
-  if (in_use(context_.disk, path) || disk::unfolded_log(context_.disk, path).value_or(path)) return true;
-  if (stat.size == 0) return false;
-  if (stat.size != index_.tree.entries()[entry].size) return true;
-  for (auto [segment, end] = index_.segments_of(entry); segment < end; ++segment) {
-    const Result<SegmentCheck> check = read_back(context_.disk, location_.top, index_, segment);
-    if (!check || !proves_right(index_, segment, *check, entry))
-      return !ledger_.stamps.contains(stat.modified_ns) || coarsely_dated(stat);
-  }
-  return false;
-}
-
-Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared, bool set_aside) {
+Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared) {
   disk::FileSystem& disk = context_.disk;
   to_reshape_.insert(entry);  // so it counts as needing room
-  const std::string spare = location_.top + ".copy";
+  const std::string spare = location_.top + std::string(paths::kCopySuffix);
   KESTREL_TRY(disk::remove_tree(disk, spare));
   const auto copy_over = [&]() -> Status {
     const auto copy = KESTREL_TRY(modes_.make_file(entry, disk::parent_of(spare), disk::name_of(spare)));
     const disk::Stat stat = KESTREL_TRY(shared.stat());
     if (!copy->clone(0, shared, 0, stat.size)) KESTREL_TRY(copy_range(shared, *copy, 0, stat.size));
     KESTREL_TRY(copy->sync());
-    if (set_aside) {
-      KESTREL_TRY(remove_stoppers(disk, path_of(entry)));
-      std::vector paths{path_of(entry)};
-      for (const std::string_view suffix : kCompanionSuffixes) paths.push_back(path_of(entry) + std::string(suffix));
-      KESTREL_TRY(aside_.move(std::move(paths)));
-    }
     KESTREL_TRY(disk.rename(spare, path_of(entry)));
     linked_.set(entry, false);
     return disk.sync_folder(disk::parent_of(path_of(entry)));
@@ -386,7 +361,7 @@ Status TreeWriter::sync_each() {
 Result<bool> TreeWriter::survey_step() { return survey_.step(location_.top); }
 
 Status TreeWriter::survey_run() {
-  KESTREL_TRY(modes_.remember_wishes());
+  shown_top_ = shown_top(context_.disk, ledger_.path);
   strict_ = true;
   changed_ns_ = 0;
   Status surveyed = survey_.run(location_.top);
@@ -406,7 +381,7 @@ Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
   if (entry == 0) top_file_ = stat;
   if (strict_ && linked(entry) && has_writer(context_.disk, path_of(entry))) {
     // Its program must go on with the old tree's file alone. The copy has the same bytes, if it is proven.
-    if (is_stamped(stat)) keep_date(entry, ledger_.path, stat.modified_ns);
+    if (is_stamped(stat)) keep_date(entry, shown_top_, stat.modified_ns);
     distrust(entry);
   }
   bool misshapen = (strict_ && outdate(entry, stat)) || stat.size > wanted.size;
@@ -458,7 +433,6 @@ Status TreeWriter::make_file(std::uint32_t entry) {
   auto made = KESTREL_TRY(entry == 0 ? modes_.make_file(0, disk::parent_of(location_.top), disk::name_of(location_.top))
                                      : modes_.make_file(entry, location_.top, index_.tree.path(entry)));
   linked_.set(entry, false);
-  if (ledger_.switching) reclaimed_.insert(entry);
   proof_.observe(entry, {});
   // Its first write will bring a sync, so one now would double the cost of syncing each file.
   if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
@@ -473,25 +447,15 @@ Status TreeWriter::make_file(std::uint32_t entry) {
   return sized;
 }
 
+Status TreeWriter::take_out(const std::string& relative) {
+  return keep_stranger(context_, ledger_.head->name, disk::join(location_.top, relative), relative);
+}
+
 Status TreeWriter::on_wrong(std::uint32_t entry) {
-  if (const std::string path = path_of(entry); displaces_signed_file(context_.disk, path)) {
-    const std::string stopped = disk::join(ledger_.path, stopped_by(index_.tree.path(entry)));
-    if (has_writer(context_.disk, stopped)) return held_by_writer(stopped);
-    if (stops_reader(context_.disk, stopped_by(path), stopped)) return held_by_reader(stopped);
-    KESTREL_TRY(remove_stoppers(context_.disk, stopped_by(path)));
-    return on_file(entry, KESTREL_TRY(context_.disk.stat(path)));
-  }
-  KESTREL_TRY(aside_.move({path_of(entry)}));
+  KESTREL_TRY(take_out(index_.tree.path(entry)));
   return on_missing(entry);
 }
 
-Status TreeWriter::on_stranger(const std::string& relative) {
-  if (!strict_) return {};
-  // A log must take its database along.
-  const auto database = ledger_.switching ? index_.tree.find(principal_of(relative)) : std::nullopt;
-  if (database && index_.tree.entries()[*database].kind == Entry::Kind::file) KESTREL_TRY(open(*database));
-  const std::string path = disk::join(location_.top, relative);
-  return database && !context_.disk.stat(path) ? Status{} : aside_.move({path});
-}
+Status TreeWriter::on_stranger(const std::string& relative) { return strict_ ? take_out(relative) : Status{}; }
 
 }  // namespace kestrel::store

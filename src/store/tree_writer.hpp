@@ -8,7 +8,6 @@
 #include <set>
 
 #include "store/account.hpp"
-#include "store/aside.hpp"
 #include "store/modes.hpp"
 #include "store/proof.hpp"
 #include "store/server.hpp"
@@ -52,7 +51,7 @@ class TreeWriter : private Survey::Visitor {
   // After a failure, nothing written since the last success is durable until it is written again.
   Status sync();
 
-  // Both make what is missing and put right what is wrong. Only `run` looks at every mode and date, sets aside what a
+  // Both make what is missing and put right what is wrong. Only `run` looks at every mode and date, takes out what a
   // user has added, and parts from linked files that have a writer.
   Result<bool> survey_step();
   Status survey_run();
@@ -69,6 +68,7 @@ class TreeWriter : private Survey::Visitor {
   Status on_wrong(std::uint32_t entry) override;
   Status on_stranger(const std::string& relative) override;
 
+  Status take_out(const std::string& relative);
   Status close_top();
   Status make_names_that_may_clash();
   Status choose_stamp();
@@ -82,9 +82,7 @@ class TreeWriter : private Survey::Visitor {
   Result<disk::File*> open(std::uint32_t entry);
   Result<std::unique_ptr<disk::File>> open_to_write(std::uint32_t entry, disk::File& reading);
   // Puts a copy in the place of a file that has other names.
-  Status unshare(std::uint32_t entry, disk::File& shared, bool set_aside);
-  // After a switch that was undone, a program may have written the file as part of OUT/NAME, or still have it open.
-  [[nodiscard]] bool may_be_used(std::uint32_t entry, const disk::Stat& stat) const;
+  Status unshare(std::uint32_t entry, disk::File& shared);
   // The store has changed a file's mode or names, and not its bytes.
   void note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after);
   [[nodiscard]] bool has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const;
@@ -105,8 +103,6 @@ class TreeWriter : private Survey::Visitor {
   const Ledger& ledger_;
   Proof& proof_;
   Survey survey_;
-  Aside aside_;
-  std::set<std::uint32_t> reclaimed_;  // files that are known to be the store's own again since the last move
   Modes modes_;
   bool strict_ = false;     // within survey_run
   bool dates_work_ = true;  // false once a file could not be finely dated, after which only reading proves a segment
@@ -120,6 +116,7 @@ class TreeWriter : private Survey::Visitor {
   std::map<std::uint32_t, Twin> twins_;
   std::map<std::uint32_t, std::int64_t> later_dates_;  // by entry
   std::set<std::uint32_t> redated_;  // each only once, or a file that keeps being written would hold up the switch
+  std::string shown_top_;  // at the last survey_run
   disk::Stat top_file_;              // of a bundle of one file, at the last look
 
   const bool can_sync_all_;

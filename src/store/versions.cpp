@@ -29,6 +29,7 @@ std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
   for (Ledger& ledger : ledgers) {
     VersionStatus& version = ledger;
     if (ledger.in_out()) version.place = Place::installed;  // a repair leaves the damaged tree there until its end
+    if (ledger.unshown) version.place = Place::staged;
     const bool staged = version.place == Place::staged, installed = version.place == Place::installed;
     const std::string out = (staged || installed) && !version.path.empty() ? disk::parent_of(version.path) : "";
     if (staged) version.path.clear();

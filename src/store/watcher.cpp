@@ -6,22 +6,24 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/in_use.hpp"
-#include "store/lone_logs.hpp"
+#include "store/outer_logs.hpp"
 #include "store/modes.hpp"
-#include "store/stoppers.hpp"
 
 namespace kestrel::store {
 
-Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, Proof& proof, std::string top)
-    : disk_(disk), tree_(tree), proof_(proof), top_(std::move(top)), survey_(disk, tree, *this) {}
+Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, Proof& proof, std::string name)
+    : disk_(disk), tree_(tree), proof_(proof), name_(std::move(name)), top_(name_), survey_(disk, tree, *this) {}
 
 Result<bool> Watcher::step() {
   if (!survey_.under_way()) {
-    modes_tried_ns_ = try_modes(disk_, disk::parent_of(top_), modes_tried_ns_);
-    changed_ns_ = folders_changed_ns_ = 0;
+    modes_tried_ns_ = try_modes(disk_, disk::parent_of(name_), modes_tried_ns_);
+    changed_ns_ = 0;
     top_is_wrong_ = false;
   }
   if (!KESTREL_TRY(survey_.step(top_))) return false;
+  const bool astray = is_shown_ && top_ != name_ && shown_top(disk_, name_) != top_;
+  lacks_name_ = astray && !KESTREL_TRY(exists(disk_, name_));
+  if (astray && !lacks_name_) found_.insert(0);
   faults_ = std::exchange(found_, {});
   return true;
 }
@@ -31,6 +33,12 @@ Status Watcher::run() {
   found_.clear();
   while (!KESTREL_TRY(step())) continue;
   return {};
+}
+
+void Watcher::look_at(std::string top, bool is_shown) {
+  is_shown_ = is_shown;
+  lacks_name_ = false;
+  if (std::exchange(top_, std::move(top)) != top_) forget();
 }
 
 void Watcher::forget() {
@@ -68,14 +76,9 @@ Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
   KESTREL_TRY(look_for_hidden_writes(entry, stat));
   changed_ns_ = std::max(changed_ns_, stat.changed_ns);
   const bundle::Entry& wanted = tree_.entries()[entry];
-  if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(top_), wanted, stat)) return fault(entry);
+  if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(name_), wanted, stat)) return fault(entry);
   if (entry != 0) return {};
-  return !KESTREL_TRY(lift_stoppers(disk_, top_, top_)) || KESTREL_TRY(own_log(disk_, top_)) ? fault(entry) : Status{};
-}
-
-Status Watcher::on_folder(std::uint32_t /*entry*/, const disk::Stat& stat) {
-  folders_changed_ns_ = std::max(folders_changed_ns_, stat.changed_ns);
-  return {};
+  return KESTREL_TRY(own_log(disk_, top_)) ? fault(entry) : Status{};
 }
 
 Status Watcher::on_missing(std::uint32_t entry) {
@@ -88,13 +91,6 @@ Status Watcher::on_wrong(std::uint32_t entry) {
   KESTREL_TRY(on_missing(entry));
   top_is_wrong_ = top_is_wrong_ || entry == 0;
   return {};
-}
-
-Status Watcher::on_stopper(const std::string& relative) {
-  const std::string database = stopped_by(relative);
-  if (KESTREL_TRY(lift_stoppers(disk_, top_, disk::join(top_, database)))) return {};
-  const std::optional<std::uint32_t> entry = tree_.find(database);
-  return entry ? fault(*entry) : Status{};
 }
 
 Status Watcher::on_stranger(const std::string& relative) {

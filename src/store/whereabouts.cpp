@@ -1,8 +1,7 @@
 #include "store/whereabouts.hpp"
 
-#include "store/installer.hpp"
-#include "store/likeness.hpp"
 #include "store/paths.hpp"
+#include "store/dates.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -16,9 +15,12 @@ bool lies_in(const Context& context, const std::string& out, const Ledger& ledge
   disk::FileSystem& disk = context.disk;
   if (ledger.place == Place::staged && disk.stat(paths::staged(out, ledger.head))) return true;
   const std::string top = paths::installed(out, ledger.head);
+  for (const std::string& name : {ledger.home, ledger.arriving}) {
+    if (const auto home = Home::named(out, ledger.head->name, name); home && disk.stat(home->top)) return true;
+  }
   if ((!ledger.in_out() && !ledger.switching) || !disk.stat(top)) return false;
   const auto index = read_index(disk, context.config.state, ledger.head);
-  return index && bears_stamps(disk, top, ledger, *index);
+  return index && bears_stamps(disk, shown_top(disk, top), index->tree, ledger.stamps);
 }
 
 // By way of a link or a bind mount.
@@ -37,7 +39,7 @@ void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
     ledger.complete = false;  // a version hands its dates on, so only reading shows which one this is
     if (!ledger.in_out()) continue;
     for (Ledger& replaced : ledgers) {
-      if (replaced.in_out() && replaced.path == from && ledger.head.supersedes(replaced.head))
+      if ((replaced.in_out() || replaced.unshown) && replaced.path == from && ledger.head.supersedes(replaced.head))
         replaced.path = ledger.path;
     }
   }
@@ -46,7 +48,7 @@ void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
 }  // namespace
 
 Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable unreadable) {
-  const auto in_doubt = [&](const Ledger& it) { return it.switching || is_about_another_folder(context, it); };
+  const auto in_doubt = [&](const Ledger& it) { return it.switching || it.is_pending() || is_about_another_folder(context, it); };
   if (std::ranges::none_of(ledgers, in_doubt)) return {};
   const auto check_out = [&]() -> Status {
     KESTREL_TRY(exists(context.disk, paths::workshop(context.config.out)));
@@ -66,6 +68,7 @@ Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable u
     }
     KESTREL_TRY(unreadable == Unreadable::fail ? Status(known) : check_out());
     if (is_about_another_folder(context, *ledger)) {  // nothing there is written, so either answer is safe
+      ledger->arriving.clear();
       ledger++->switching = false;
       continue;
     }
