@@ -1,0 +1,102 @@
+"""Holds a download at a chosen point, by dropping its packets until the test releases them.
+
+    with HeldLink(source, 500_000) as link:
+        laptop.start(peers=[link]).wait_for("progress", lambda event: event["saved_bytes"])
+        ...  # however long this takes, no more than 500 kB have come
+        link.release()
+        laptop.wait_for("complete")
+
+The peers stay connected, and news, reports and the fleet's view still cross. A third peer that is connected to both
+ends could tell the laptop the source's own address, or serve it, so put every receiver behind the link.
+"""
+
+import math
+import selectors
+import socket
+import threading
+
+from harness import wait_until
+
+DATA_BYTES_MIN = 1000  # only the packets of a bundle's index and files are this large
+BUFFER_BYTES = 4 << 20
+
+
+def loopback_socket():
+    made = socket.socket(type=socket.SOCK_DGRAM)
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
+    made.bind(("127.0.0.1", 0))
+    return made
+
+
+class HeldLink:
+    """A relay on loopback to the Machine `source`, at whatever address that has now. Give it as one of `peers`.
+
+    It passes `allowance` bytes of the source's data packets, to all receivers together. Those include headers, the
+    index and a few packets that add nothing, so wait for clearly less progress than that.
+    """
+
+    def __init__(self, source, allowance=0):
+        self._source = source
+        self._allowance = allowance
+        self._dropped = 0
+        self._lock = threading.Lock()  # of those two
+        self._front = loopback_socket()
+        self._backs = {}  # by receiver, as in a NAT
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(self._front, selectors.EVENT_READ)
+        self.address = "{}:{}".format(*self._front.getsockname())
+        self._closed = False
+        self._thread = threading.Thread(target=self._relay, daemon=True)
+        self._thread.start()
+
+    def hold(self, after=0):
+        """From now, passes this many more bytes."""
+        with self._lock:
+            self._allowance, self._dropped = after, 0
+
+    def release(self):
+        self.hold(after=math.inf)
+
+    def wait_until_held(self):
+        """Returns once a packet has been dropped. The receiver may not yet have saved all that came before it."""
+        wait_until(lambda: self._dropped, "the link to hold a packet")
+
+    def close(self):
+        self._closed = True
+        self._front.sendto(b"", self._front.getsockname())
+        self._thread.join()
+        for opened in (self._selector, self._front, *self._backs.values()):
+            opened.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def _relay(self):
+        while not self._closed:
+            for key, _ in self._selector.select():
+                datagram, sender = key.fileobj.recvfrom(65536)
+                if key.fileobj is not self._front:
+                    if self._passes(datagram):
+                        self._front.sendto(datagram, key.data)
+                elif datagram:
+                    port = int(self._source.address.rpartition(":")[2])
+                    self._back_for(sender).sendto(datagram, ("127.0.0.1", port))
+
+    def _back_for(self, receiver):
+        if receiver not in self._backs:
+            self._backs[receiver] = loopback_socket()
+            self._selector.register(self._backs[receiver], selectors.EVENT_READ, receiver)
+        return self._backs[receiver]
+
+    def _passes(self, datagram):
+        if len(datagram) < DATA_BYTES_MIN:
+            return True
+        with self._lock:
+            if len(datagram) > self._allowance:
+                self._dropped += 1
+                return False
+            self._allowance -= len(datagram)
+            return True
