@@ -33,42 +33,16 @@ void add_replaced(const std::map<Key, std::vector<const census::Row*>>& machines
   }
 }
 
-// Those of one boot may be peers that share the machine, so only other boots are past lives. Where the rows disagree,
-// a wrong date could have put the boots in the wrong order.
-void add_earlier_boots(const std::map<const census::Row*, std::uint64_t>& boots, std::set<link::PeerId>& replaced) {
-  std::vector<const census::Row*> lives;
-  lives.reserve(boots.size());
-  for (const auto& [row, boot] : boots) lives.push_back(row);
-  const census::Row* latest = *std::ranges::min_element(lives, {}, &census::Row::unheard_for);
-  const auto of_latest_boot = [&](const census::Row* row) { return boots.at(row) == boots.at(latest); };
-  if (std::ranges::all_of(lives, of_latest_boot)) return;
-  const bool is_sure = latest->unheard_for == 0s || undisputed(lives) != nullptr;
-  for (const census::Row* row : lives) {
-    if (row->unheard_for > 0s && !(is_sure && of_latest_boot(row))) replaced.insert(row->id);
-  }
-}
-
 }  // namespace
 
 std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows) {
   std::map<std::pair<std::string_view, std::string>, std::vector<const census::Row*>> by_name;
-  std::map<std::uint64_t, std::vector<const census::Row*>> by_mark;
-  std::map<std::uint64_t, std::map<const census::Row*, std::uint64_t>> boots_by_machine;
   for (const census::Row& row : rows) {
     by_name[{row.status.name, bundle::fold_case(row.status.site)}].push_back(
         &row);  // earlier releases folded only ASCII
-    for (const std::uint64_t mark : row.status.marks) {
-      if (const std::uint64_t boot = mark >> census::kMachineMarkBits; boot != 0) {
-        boots_by_machine[mark - (boot << census::kMachineMarkBits)][&row] = boot;
-      } else {
-        by_mark[mark].push_back(&row);
-      }
-    }
   }
   std::set<link::PeerId> replaced;
   add_replaced(by_name, replaced);
-  add_replaced(by_mark, replaced);
-  for (const auto& [machine, boots] : boots_by_machine) add_earlier_boots(boots, replaced);
   return replaced;
 }
 

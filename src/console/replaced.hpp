@@ -10,7 +10,7 @@
 
 namespace kestrel::console {
 
-// Of the rows with one name and site, or with one machine's mark, those that are heard now are believed, or else one,
+// Of the rows with one name and site, those that are heard now are believed, or else one,
 // if all bear it out. This gives the rest.
 std::set<link::PeerId> find_replaced(const std::vector<census::Row>& rows);
 

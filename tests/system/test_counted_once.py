@@ -8,95 +8,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import events_in, kestrel, write_random
+from harness import kestrel
 from test_field import on_a_worse_machine
-from test_fleet import ask, ask_json, by_name, join
+from test_fleet import ask, ask_json, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 
 # ruff: noqa: F811
-
-
-@pytest.mark.parametrize("wiped", [["state"], ["state", "out"]])
-def test_a_machine_that_was_wiped_and_renamed_counts_once(fleet, office, wiped):
-    laptop = join(fleet, office, "laptop", "--exit-when-complete")
-    assert laptop.wait_for_exit() == 0
-    for folder in wiped:
-        shutil.rmtree(laptop.folder / folder)
-    laptop.start("--name", "north", "--site", "camp", peers=[office]).wait_for("complete")
-    assert ask_json(fleet, office, "--expect", "3", code=1)["verified"] == 2
-
-
-def test_a_machine_that_is_set_up_anew_with_its_files_elsewhere_counts_once(fleet, office):
-    laptop = join(fleet, office, "laptop", "--exit-when-complete")
-    assert laptop.wait_for_exit() == 0
-    shutil.rmtree(laptop.state)
-    laptop.out = laptop.out.rename(laptop.folder / "elsewhere")
-    laptop.start("--name", "north", peers=[office]).wait_for("complete")
-    assert ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 2
-
-
-def with_cards(folder, built_in=(), **addresses):
-    """The start of a command line that shows a program these network cards."""
-    for name, address in addresses.items():
-        (folder / name).mkdir(parents=True)
-        (folder / name / "address").write_text(address + "\n")
-        if name.startswith("br"):
-            (folder / name / "bridge").mkdir()
-        if name in built_in:
-            (folder / name / "addr_assign_type").write_text("0\n")
-            (folder / name / "device").symlink_to("/")
-    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /sys/class/net && exec "$@"', folder]
-
-
-@pytest.mark.usefixtures("lab")
-@pytest.mark.parametrize("alike", [{"tun0": ""}, {"sit0": "00:00:00:00"}, {"br0": "00:16:3e:00:00:00"}])
-def test_boxes_of_one_image_count_each_though_they_have_a_tunnel_or_bridge(fleet, office, tmp_path, alike):
-    box = fleet.machine()
-    for name in ("01", "02"):
-        cards = with_cards(tmp_path / name, eth0=f"02:00:00:00:00:{name}", **alike)
-        box.launch([*cards, *box.command("--name", name, peers=[office])])
-        ask(fleet, office, "--expect", "2" if name == "01" else "3", "--wait", "--timeout", "60")
-        box.stop()
-        for folder in (box.state, box.out):
-            shutil.rmtree(folder)
-    assert ask_json(fleet, office, "--expect", "3")["verified"] == 3
-
-
-def after_a_reboot(file):
-    """The start of a command line that shows a program another boot of the machine."""
-    file.write_text("0b5e55ed-0000-4000-8000-000000000001\n")
-    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', file]
-
-
-def count_after_a_new_set_up(fleet, lab, tmp_path, card, port, rebooted=False):
-    """The office, a laptop with card 01 on port 7400, and then one with a new name and folders."""
-    network, office = lab.namespace(), fleet.machine()
-    office.publish(write_random(tmp_path / "small", 100))
-    network.start(office, "--name", "office", listen="127.0.0.1:7500")
-
-    def view():
-        return events_in(kestrel("fleet", *office.places[:6], "--json", code=1, under=network.enter).stdout)[-1]
-
-    for name, its_card, its_port in [("old", "01", 7400), ("new", card, port)]:
-        laptop = fleet.machine()
-        cards = with_cards(tmp_path / name, ["eth0"], eth0=f"02:00:00:00:00:{its_card}")
-        command = laptop.command("--name", name, "--no-lan", peers=["127.0.0.1:7500"], listen=f"0.0.0.0:{its_port}")
-        boot = after_a_reboot(tmp_path / "boot") if rebooted and name == "new" else []
-        laptop.launch([*network.enter, *cards, *boot, *command])
-        laptop.wait_for("complete")
-        assert by_name(view())[name]["state"] == "verified"
-        laptop.stop()
-    return view()["verified"]
-
-
-@pytest.mark.parametrize(("card", "port", "counted"), [("01", 7400, 2), ("02", 7400, 3), ("01", 7401, 3)])
-def test_a_machine_with_all_new_folders_is_known_by_its_card_and_port(fleet, lab, cache, tmp_path, card, port, counted):
-    assert count_after_a_new_set_up(fleet, lab, tmp_path, card, port) == counted
-
-
-@pytest.mark.parametrize(("card", "counted"), [("01", 2), ("02", 3)])
-def test_a_machine_with_a_fresh_system_is_known_by_its_card_alone(fleet, lab, cache, tmp_path, card, counted):
-    assert count_after_a_new_set_up(fleet, lab, tmp_path, card, 7401, rebooted=True) == counted
 
 
 @pytest.mark.parametrize("starts_before", [1, 3])
@@ -210,3 +127,16 @@ def test_more_watchers_than_the_fleet_serves_wait_for_their_turns(fleet, office)
     with ThreadPoolExecutor(20) as pool:
         answers = list(pool.map(lambda _: ask(fleet, office, "--expect", "2").stdout, range(20)))
     assert all(answer.startswith("GO") for answer in answers)
+
+
+def with_cards(folder, built_in=(), **addresses):
+    """The start of a command line that shows a program these network cards."""
+    for name, address in addresses.items():
+        (folder / name).mkdir(parents=True)
+        (folder / name / "address").write_text(address + "\n")
+        if name.startswith("br"):
+            (folder / name / "bridge").mkdir()
+        if name in built_in:
+            (folder / name / "addr_assign_type").write_text("0\n")
+            (folder / name / "device").symlink_to("/")
+    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /sys/class/net && exec "$@"', folder]

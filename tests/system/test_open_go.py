@@ -4,12 +4,7 @@ import os
 import shutil
 
 from harness import expect, known_bug, write_random, write_tree
-from test_counted_once import (
-    after_a_reboot,
-    count_after_a_new_set_up,
-    counts_after_a_loss_that_only_a_saved_roster_has,
-    with_cards,
-)
+from test_counted_once import counts_after_a_loss_that_only_a_saved_roster_has
 from test_field import on_a_worse_machine
 from test_fleet import ask_json, by_name, join
 from test_saved_roster import HOUR_S, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
@@ -49,25 +44,6 @@ def test_a_backup_from_before_many_unchanged_publications_prevents_no_go(fleet, 
     source.publish(write_random(tmp_path / "v2", 100, seed=2))
     restored.start(peers=[source.start()]).wait_for("complete", version=2)
     expect(restored.status()[0]["obstacle"] is None, "it calls its first version ignored")
-
-
-@known_bug("a machine that gets a new state folder, name, output folder and port with no reboot counts twice")
-def test_a_machine_that_changes_its_port_with_all_else_counts_once(fleet, lab, cache, tmp_path):
-    expect(count_after_a_new_set_up(fleet, lab, tmp_path, "01", 7401) == 2, "its earlier copy counts too")
-
-
-@known_bug("of two peers on one machine, one that has not run since a reboot does not count")
-def test_two_peers_of_one_machine_both_count_after_a_reboot(fleet, lab, office, tmp_path):
-    cards = with_cards(tmp_path / "cards", ["eth0"], eth0="02:00:00:00:00:01")
-    one, two = fleet.machine(), fleet.machine()
-    for peer, name in [(one, "one"), (two, "two")]:
-        peer.launch([*cards, *peer.command("--name", name, peers=[office])])
-    ask_json(fleet, office, "--expect", "3", "--wait")
-    for peer in (one, two):
-        peer.stop()
-    one.launch([*cards, *after_a_reboot(tmp_path / "boot"), *one.command("--name", "one", peers=[office])])
-    one.wait_for("complete")
-    expect(ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 3, "the other is taken for a past life")
 
 
 @known_bug("a laptop whose whole disk is restored can be credited with a lost copy if two dates are wrong")
