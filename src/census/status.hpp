@@ -55,6 +55,8 @@ struct PeerStatus {
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
   std::uint64_t unlisted = 0, unlisted_unready = 0;  // names for which its card had no room
   ListDigest digest;
+  bool source = false;               // it is a publisher, or a first contact with nobody further to ask
+  bool cloned = false;               // its key has run in two places at once
   std::vector<std::uint64_t> marks;  // a row that has one of these is the same machine, under any key and name
   // Not on the card.
   SharedList list;                            // the one that has this digest, where it is known
@@ -93,16 +95,21 @@ struct Row {
   Duration unheard_for{};
   double last_bytes_per_second = 0;  // at which this watcher last saw it receive
   bool twin = false;                 // another row has this id
+  bool answered = false;             // this watch, though it may have gone off since
+  std::uint64_t answer_number = 0;   // higher for a key that answered this watcher later. 0 if it never did
 
   [[nodiscard]] bool silent() const { return unheard_for >= kSilentAfter; }
 };
 
 struct View {
-  std::vector<Row> rows;   // every peer ever heard of, in order of id
-  bool settled = false;    // the first wave of answers has passed
-  bool reached = false;    // at least one neighbour is answering
-  bool refused = false;    // none is, though some are connected
-  std::vector<Row> twins;  // see Roster::twins
+  std::vector<Row> rows;    // every peer ever heard of, in order of id
+  bool settled = false;     // the first wave of answers has passed
+  bool reached = false;     // at least one neighbour is answering
+  bool refused = false;     // none is, though some are connected
+  bool overdue = false;     // it has not settled within its time limit. It still may
+  bool full = false;        // cards were dropped for want of room
+  bool has_source = false;  // a publisher or a first contact has just answered, so no newer version is out of sight
+  std::vector<Row> twins;   // see Roster::twins
 };
 
 }  // namespace kestrel::census
