@@ -161,12 +161,17 @@ class Demo final : public Command {
     if (!room && now >= started_at_ + kLogEvery) screen_->inform(picture.front());
   }
 
+  Status compare(const DemoMember& peer) {
+    const std::string copy = KESTREL_TRY(disk_.resolve(peer.path));  // it may be a link to the version
+    return compare_copy(disk_, original_, copy, left_out_);
+  }
+
   Exit conclude(std::span<const DemoMember> members) {
     screen_->show({"Comparing every copy with the original"});
     const auto peers = members.subspan(job_.sources);
     std::vector<Status> faults(peers.size());
     host::parallel_for(peers.size(), [&](std::size_t i) {
-      if (peers[i].completed_at) faults[i] = compare_copy(disk_, original_, peers[i].path, left_out_);
+      if (peers[i].completed_at) faults[i] = compare(peers[i]);
     });
     for (const DemoMember& member : members) {
       if (member.ending.code != 0)

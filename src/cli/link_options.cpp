@@ -35,8 +35,11 @@ void describe_link(Options& options, const std::string& prefix, host::Impairment
 }
 
 std::vector<std::string> link_arguments(const host::Impairment& link) {
-  return {fmt::format("--link-up={}bit", link.up_bits_per_second),
-          fmt::format("--link-down={}bit", link.down_bits_per_second),
+  const auto rate = [](double bits_per_second) {
+    return bits_per_second > 0 ? fmt::format("{}bit", bits_per_second) : "none";
+  };
+  return {"--link-up=" + rate(link.up_bits_per_second),
+          "--link-down=" + rate(link.down_bits_per_second),
           fmt::format("--link-loss={}", link.loss * 100),
           fmt::format("--link-burst={}", link.burst),
           fmt::format("--link-rtt={}s", to_seconds(link.round_trip)),

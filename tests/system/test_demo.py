@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 
+import pytest
 from harness import KESTREL, PATIENCE_S, kestrel, snapshot, wait_until, write_tree
 
 
@@ -17,6 +18,13 @@ def test_delivers_a_folder_and_sums_up(tmp_path):
     assert summary["last_s"] >= summary["p50_s"] > 0
     for peer in (1, 2, 3):
         assert snapshot(tmp_path / f"run/peer{peer}/out/demo") == snapshot(tree)
+
+
+@pytest.mark.parametrize("option", ["--rate", "--up", "--down"])
+def test_a_link_may_have_no_limit(option):
+    done = kestrel("demo", "--size", "300kB", "--peers", 1, option, "none", "--loss", 0, "--rtt", 0)
+    assert "unlimited" in done.stdout
+    assert "Every copy matches" in done.stdout
 
 
 def test_speaks_to_people_and_cleans_up(tmp_path):
