@@ -26,6 +26,7 @@ std::string explanation(const node::BundleStatus& bundle, const node::NodeStatus
     case Phase::disk_full:
       return "is stuck: the disk is full. It carries on by itself once there is room";
     case Phase::disk_error:
+    case Phase::blocked:
       return "is stuck: it cannot be stored or installed, as an earlier line explains. Once that is mended, it carries "
              "on";
     case Phase::bad_data:
@@ -46,23 +47,26 @@ std::string_view phase_text(Phase phase) {
   constexpr std::array kTexts{"complete",         "receiving",      "fetching the index", "checking files",
                               "no peer in reach", "no peer has it", "slow disk",          "disk full",
                               "disk error",       "bad data",       "modified",           "waiting for a turn",
-                              "files in use"};
-  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::in_use) + 1);
+                              "files in use",     "blocked"};
+  static_assert(kTexts.size() == static_cast<std::size_t>(Phase::blocked) + 1);
   return kTexts.at(static_cast<std::size_t>(phase));
 }
 
 std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& health, const LastContact& contact) {
   const node::NodeStatus& peer = health.node;
-  if (now > std::exchange(reviewed_at_, now) + kPatience) causes_.clear();  // the machine slept: judge afresh
+  if (now > std::exchange(reviewed_at_, now) + kPatience) episodes_.clear();  // the machine slept: judge afresh
   if (peer.foreign_initiations > std::exchange(strangers_, peer.foreign_initiations)) stranger_at_ = now;
   if (health.refusal) std::tie(refusal_, refused_at_) = std::tie(*health.refusal, now);
 
   std::vector<node::LogEvent> notes;
-  std::map<std::string, Cause> present;
-  const auto observe = [&](const std::string& key, Level level, std::string message) {
-    Cause& cause = present[key] = causes_.contains(key) ? causes_.at(key) : Cause{now};
-    if (now < cause.since + kPatience || now < cause.told_at + kRemindEvery) return;
-    cause.told_at = now;
+  std::map<std::string, Episode> present;
+  standing_.clear();
+  const auto observe = [&](const std::string& key, Level level, std::string message, const std::string& bundle = {}) {
+    Episode& episode = present[key] = episodes_.contains(key) ? episodes_.at(key) : Episode{now};
+    if (now < episode.since + kPatience) return;
+    standing_.push_back({bundle, message});
+    if (now < episode.told_at + kRemindEvery) return;
+    episode.told_at = now;
     notes.push_back({level, std::move(message)});
   };
 
@@ -79,7 +83,13 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
     const bool deferred = peer.currency == census::Currency::awaited;
     observe("alone", cut_level,
             (deferred ? "a contact is busy, and has said to come back later" : why_alone(now)) + since);
-    if (present.at("alone").told_at != kLongAgo) connected_ = false;
+    if (present.at("alone").told_at != kLongAgo) {
+      connected_ = false;
+      for (const node::BundleStatus& bundle : peer.bundles) {
+        if (bundle.phase == Phase::no_peers || bundle.phase == Phase::waiting)
+          standing_.push_back({bundle.head->name, standing_.front().message});
+      }
+    }
   } else if (peer.bundles.empty()) {
     observe("empty", Level::info, "no neighbour offers a bundle signed by this fleet's publisher yet");
   }
@@ -94,9 +104,9 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
     const std::string why = unreached ? why_unreached(now, peer) : explanation(bundle, peer);
     if (why.empty()) continue;
     observe(fmt::format("{} {}", phase_text(bundle.phase), bundle.head->name), Level::warning,
-            fmt::format("{} {}", version_text(*bundle.head), why));
+            fmt::format("{} {}", version_text(*bundle.head), why), bundle.head->name);
   }
-  causes_ = std::move(present);
+  episodes_ = std::move(present);
   return notes;
 }
 

@@ -20,9 +20,11 @@ class Diagnosis {
 
   // Call about once a second. Returns what to log now.
   std::vector<node::LogEvent> review(Time now, const host::Health& health, const LastContact& contact = {});
+  // All that has been logged and still stands, as of the last review. `kestrel status` shows these.
+  [[nodiscard]] const std::vector<node::Cause>& causes() const { return standing_; }
 
  private:
-  struct Cause {
+  struct Episode {
     Time since;
     Time told_at = kLongAgo;
   };
@@ -33,7 +35,8 @@ class Diagnosis {
 
   std::vector<host::HostPort> contacts_;
   std::string fingerprint_;
-  std::map<std::string, Cause> causes_;
+  std::map<std::string, Episode> episodes_;
+  std::vector<node::Cause> standing_;
   std::string refusal_;
   Time refused_at_ = kLongAgo, stranger_at_ = kLongAgo, reviewed_at_ = kLongAgo;
   std::uint64_t strangers_ = 0;

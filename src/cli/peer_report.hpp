@@ -22,6 +22,7 @@ class PeerReport final : public host::Observer {
   void on_event(Time now, const node::Event& event, const node::NodeStatus& status) override;
   void on_tick(Time now, const host::Health& health) override;
   void await_output() override { unheard_.settle(); }
+  [[nodiscard]] const Diagnosis& diagnosis() const { return diagnosis_; }
 
  private:
   void on_progress(Time now, const node::BundleStatus& bundle, const node::NodeStatus& peer);

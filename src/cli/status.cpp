@@ -8,6 +8,7 @@
 #include "cli/peer_word.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
+#include "host/control_socket.hpp"
 #include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
 #include "store/aside.hpp"
@@ -29,6 +30,7 @@ JsonValue or_null(const std::string& text) { return text.empty() ? JsonValue{} :
 struct Peer {
   bool running = false;
   LastContact contact;
+  host::control::Causes causes;
 
   [[nodiscard]] bool in_touch() const { return running && contact.in_touch; }
   [[nodiscard]] JsonFields after(JsonFields fields) const {
@@ -47,16 +49,37 @@ struct Peer {
   }
 };
 
-// Why a complete copy does not count for a go. Empty if nothing is known against it.
-std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
+// What the running peer's log has said, and still stands. Empty if it does not answer.
+host::control::Causes ask_causes(const std::string& state) {
+  constexpr Duration kPatience = 2s;
+  const auto answer = host::control::ask(state, host::control::AskCauses{}, kPatience);
+  const auto* causes = answer ? std::get_if<host::control::Causes>(&*answer) : nullptr;
+  return causes != nullptr ? *causes : host::control::Causes{};
+}
+
+// The records go first, since they name the path and the error. Empty if nothing holds it up.
+std::string problem_text(const store::BundleStatus& bundle, const Peer& peer) {
+  const store::VersionStatus& newest = bundle.newest;
+  if (!newest.problem.empty()) return newest.problem;
+  if (bundle.fetching && !bundle.fetching->problem.empty()) return bundle.fetching->problem;
+  const auto cause = std::ranges::find(peer.causes, newest.head->name, &node::Cause::bundle);
+  return newest.complete || cause == peer.causes.end() ? "" : cause->message;
+}
+
+bool has_version(const store::Report& report, const std::string& name) {
+  return std::ranges::any_of(report.bundles, [&](const auto& it) { return it.newest.head->name == name; });
+}
+
+// Why a copy does not count for a go, even once it is complete. Empty if nothing is known against it.
+std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const store::VersionStatus& version,
                           const store::Report& report, std::span<const store::Publication> publications) {
+  const bundle::SignedHead& head = version.head;
   for (const store::Publication& own : publications) {
-    const auto has_its_name = [&](const store::BundleStatus& it) { return it.newest.head->name == own.bundle; };
-    // A bundle of which no version is left has no status of its own to say so.
-    if (own.lost &&
-        (own.bundle == head->name ? own.ignored_for(head) : std::ranges::none_of(report.bundles, has_its_name)))
+    // A bundle of which no version is left keeps every other from counting.
+    if (own.lost && (own.bundle == head->name ? own.ignored_for(head) : !has_version(report, own.bundle)))
       return own.complaint() + ". Publish again";
   }
+  if (!version.complete) return "";
   const auto published = store::read_publication(disk, state, head->name);
   if (published && (published->damaged || bundle::SignedHead::parse(head.bytes(), published->publisher)) &&
       published->ignored_for(head)) {
@@ -65,15 +88,12 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
   return HookRecords(disk, state).owed(head) ? "its --on-complete command has not succeeded yet" : "";
 }
 
-// A lost publication of which no version is left is named under each complete bundle. With none, it stands by itself.
+// A lost publication of which no version is left stands by itself.
 std::vector<store::DamagedRecord> damaged_or_lost(const store::Report& report,
                                                   std::span<const store::Publication> publications) {
   std::vector<store::DamagedRecord> records = report.damaged;
   for (const store::Publication& own : publications) {
-    const auto speaks_for_it = [&](const store::BundleStatus& it) {
-      return it.newest.complete || it.newest.head->name == own.bundle;
-    };
-    if (own.lost && std::ranges::none_of(report.bundles, speaks_for_it) &&
+    if (own.lost && !has_version(report, own.bundle) &&
         std::ranges::count(records, own.bundle, &store::DamagedRecord::name) == 0)
       records.push_back({own.bundle, own.number, own.complaint() + ". Publish again"});
   }
@@ -107,7 +127,7 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
   const store::VersionStatus& newest = bundle.newest;
   const bundle::Head& head = *newest.head;
   const std::string path = head.withdrawn ? "" : newest.path;
-  const std::string& problem = newest.problem.empty() && bundle.fetching ? bundle.fetching->problem : newest.problem;
+  const std::string problem = problem_text(bundle, peer);
   const std::string& modified = bundle.installed ? bundle.installed->modified : newest.modified;
   const JsonFields fields{{"content_hash", content_hash(head)},
                           {"complete", newest.complete},
@@ -171,13 +191,12 @@ class ShowStatus final : public Command {
     }
     const auto publisher = KESTREL_TRY(choose_publisher(disk));
     const std::vector<store::Publication> publications =
-        store::read_publications(disk, state_, publisher.value_or(store::StuckList::read(disk, state_).publisher));
+        store::read_publications(disk, state_, publisher ? publisher : publisher_of_peer(disk));
     const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher, ask_peer(state_)));
-    const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_)};
+    const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_), ask_causes(state_)};
     Screen screen(json_);
     std::set<std::string> hung;
     for (store::BundleStatus bundle : report.bundles) {
-      const bundle::SignedHead& head = bundle.newest.head;
       // A version that is served in place is complete only once the output folder has no older one.
       if (bundle.newest.complete) bundle.installed.reset();
       const auto aside = hung.contains(bundle.out) ? std::nullopt : find_aside(bundle);
@@ -186,25 +205,34 @@ class ShowStatus final : public Command {
         bundle.newest.complete = false;
         bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
       }
-      show(screen, bundle, bundle.newest.complete ? obstacle_text(disk, state_, head, report, publications) : "",
+      show(screen, bundle, obstacle_text(disk, state_, bundle.newest, report, publications),
            aside.value_or(std::vector<std::string>{}), peer);
     }
     const std::vector<store::DamagedRecord> damaged = damaged_or_lost(report, publications);
     for (const store::DamagedRecord& record : damaged) show(screen, record, peer);
     const bool none = report.bundles.empty() && damaged.empty();
     if (none) screen.say("No bundles yet.");
+    for (const node::Cause& cause : peer.causes) {
+      if (cause.bundle.empty()) screen.say("The peer's log says: " + cause.message);
+    }
     screen.say(peer.text());
     if (!peer.running && !none) screen.say("This is as of the last check. kestrel verify reads the files again.");
     return Exit::done;
   }
 
  private:
+  // Nothing if no peer has run.
+  std::optional<crypto::PublicKey> publisher_of_peer(disk::FileSystem& disk) const {
+    const crypto::PublicKey key = store::StuckList::read(disk, state_).publisher;
+    return key == crypto::PublicKey{} ? std::nullopt : std::optional(key);
+  }
+
   // Only a machine that has been in several fleets needs the fleet file, to tell which records still count. One that
   // has just moved has only the old fleet's, but its peer has left the new key in the list of what is stuck.
   Result<std::optional<crypto::PublicKey>> choose_publisher(disk::FileSystem& disk) const {
     const bool several = KESTREL_TRY(store::has_several_publishers(disk, state_));
-    const crypto::PublicKey of_peer = store::StuckList::read(disk, state_).publisher;
-    if (!several && of_peer == crypto::PublicKey{}) return std::nullopt;
+    const auto of_peer = publisher_of_peer(disk);
+    if (!several && !of_peer) return std::nullopt;
     if (!several && store::peer_is_running(disk, state_)) return of_peer;
     const Result<Fleet> fleet = Fleet::read(fleet_path_);
     if (!several && (!fleet || fleet->publisher != of_peer)) return std::nullopt;

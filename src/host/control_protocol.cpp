@@ -43,6 +43,14 @@ PeerStatus read_status(Reader& in) {
   return status;
 }
 
+Causes read_causes(Reader& in) {
+  Causes causes;
+  for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
+    causes.push_back({read_text(in), read_text(in)});
+  }
+  return causes;
+}
+
 // Gives the message's kind.
 Result<std::uint8_t> read_header(Reader& in) {
   const std::uint8_t format = in.u8(), kind = in.u8();
@@ -59,7 +67,7 @@ tl::unexpected<Error> malformed() { return failure(Error::Kind::damaged, "a cont
 Bytes encode_request(const Request& request) {
   Bytes bytes{kFormat, static_cast<std::uint8_t>(request.index())};
   Writer out(bytes);
-  std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); },
+  std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); }, [](const AskCauses&) {},
                         [&](const ServeFrom& move) {
                           out.sized(move.head);
                           out.sized(as_bytes(move.top));
@@ -105,6 +113,9 @@ Result<Request> parse_request(ByteView bytes) {
     case kPlace<ReadAgain, Request>:
       request = read_again(in);
       break;
+    case kPlace<AskCauses, Request>:
+      request = AskCauses{};
+      break;
     default:
       return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");
   }
@@ -120,6 +131,12 @@ Bytes encode_answer(const Result<Answer>& answer) {
     out.sized(as_bytes(answer.error().message));
   } else if (const auto* known = std::get_if<KnownRepeats>(&*answer)) {
     out.sized(bundle::encode_repeats(known->repeats));
+  } else if (const auto* causes = std::get_if<Causes>(&*answer)) {
+    out.varint(causes->size());
+    for (const node::Cause& cause : *causes) {
+      out.sized(as_bytes(cause.bundle));
+      out.sized(as_bytes(cause.message));
+    }
   } else if (const auto* status = std::get_if<PeerStatus>(&*answer)) {
     out.varint(status->neighbours);
     out.varint(status->versions.size());
@@ -144,6 +161,9 @@ Result<Answer> parse_answer(ByteView bytes) {
       break;
     case kPlace<KnownRepeats, Answer>:
       answer = Answer{KnownRepeats{bundle::parse_repeats(in.sized())}};
+      break;
+    case kPlace<Causes, Answer>:
+      answer = Answer{read_causes(in)};
       break;
     case kRefusal:
       answer = tl::unexpected(Error{read_enum(in, Error::Kind::io), read_text(in)});

@@ -47,10 +47,16 @@ struct ReadAgain {
   std::vector<std::uint32_t> segments;
   bool operator==(const ReadAgain&) const = default;
 };
-using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain>;
+// Answered by Causes.
+struct AskCauses {
+  bool operator==(const AskCauses&) const = default;
+};
+using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses>;
 
-// Any user may ask for the status. All else is for the peer's own user and root.
-[[nodiscard]] inline bool is_public(const Request& request) { return std::holds_alternative<AskStatus>(request); }
+// Any user may ask for the status and the causes. All else is for the peer's own user and root.
+[[nodiscard]] inline bool is_public(const Request& request) {
+  return std::holds_alternative<AskStatus>(request) || std::holds_alternative<AskCauses>(request);
+}
 
 struct Done {
   bool operator==(const Done&) const = default;
@@ -71,7 +77,8 @@ struct KnownRepeats {
   std::vector<bundle::Repeat> repeats;
   bool operator==(const KnownRepeats&) const = default;
 };
-using Answer = std::variant<Done, PeerStatus, KnownRepeats>;
+using Causes = std::vector<node::Cause>;
+using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes>;
 
 Bytes encode_request(const Request& request);
 Result<Request> parse_request(ByteView bytes);

@@ -67,13 +67,16 @@ Result<Answer> check_readable(const CheckReadable& check) {
 
 }  // namespace
 
-Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit) {
-  return [loop = std::move(post), to_store = std::move(submit)](const Request& request) {
+Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit,
+                             std::function<Causes()> causes) {
+  const auto list_causes = [list = std::move(causes)](node::Node&, Time) { return Answer{list()}; };
+  return [loop = std::move(post), to_store = std::move(submit), list_causes](const Request& request) {
     return std::visit(
         Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
                    [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
                    [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
                    [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },
+                   [&](const AskCauses&) { return on_loop(loop, list_causes); },
                    [](const CheckReadable& check) { return check_readable(check); }},
         request);
   };

@@ -9,7 +9,9 @@ namespace kestrel::host::control {
 // Has a task run on the loop's thread, or drops it if the loop has ended. It may be called after that.
 using PostToLoop = std::function<void(std::function<void(node::Node&, Time)>)>;
 
-// `submit` passes a request to the store, and is called only on the loop's thread.
-Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit);
+// `submit` passes a request to the store. It and `causes` are called only on the loop's thread.
+Server::Handler make_handler(
+    PostToLoop post, std::function<void(store::Request)> submit,
+    std::function<Causes()> causes = [] { return Causes{}; });
 
 }  // namespace kestrel::host::control

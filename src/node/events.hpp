@@ -32,6 +32,7 @@ enum class Phase : std::uint8_t {
   modified,  // a program has changed the installed files, and they are left as they are
   waiting,   // for its turn at the only peers that it can reach
   in_use,    // the installed files must stay for now, since a program is using them
+  blocked,   // the disk is sound, but something is in the bundle's way, or the file system cannot hold it
 };
 
 struct BundleStatus {
@@ -80,6 +81,12 @@ struct CulpritEvent {
   link::PeerId peer;
   link::Address address;
   std::string reason;
+};
+// What has held up a bundle, or the whole peer, for long enough to be in the log.
+struct Cause {
+  std::string bundle;  // empty for the whole peer
+  std::string message;
+  bool operator==(const Cause&) const = default;
 };
 struct LogEvent {
   enum class Level { info, warning };

@@ -10,6 +10,20 @@ constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s
 constexpr Duration kSilentAfter = 5s;   // of pings. The connection itself lasts for over a minute
 constexpr Duration kNarrowLasts = 30s;  // the sender repeats its finding every 5 s
 
+Phase phase_for(Error::Kind refusal) {
+  switch (refusal) {
+    case Error::Kind::busy:
+      return Phase::in_use;
+    case Error::Kind::no_space:
+      return Phase::disk_full;
+    case Error::Kind::bad_input:
+    case Error::Kind::exists:
+      return Phase::blocked;
+    default:
+      return Phase::disk_error;
+  }
+}
+
 }  // namespace
 
 bool Progress::notify(Time now, const store::Notice& notice) {
@@ -119,8 +133,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (record.complete) return Phase::complete;
   const bool repairing = assembly.lacking() && now - assembly.gained_at < kStalledAfter;
   if (record.modified && !repairing) return Phase::modified;
-  if (assembly.blocked && assembly.blocked->kind == Error::Kind::busy) return Phase::in_use;
-  if (assembly.blocked) return assembly.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
+  if (assembly.blocked) return phase_for(assembly.blocked->kind);
   if (!assembly.lacking()) return Phase::checking;
   const auto silent = [&](const auto& neighbour) { return neighbour->remote().unanswered_since < now - kSilentAfter; };
   if (std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;

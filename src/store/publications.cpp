@@ -52,7 +52,7 @@ std::optional<Publication> read_file(disk::FileSystem& disk, const std::string& 
   return publication && publication->bundle == bundle ? publication : Publication{.bundle = bundle, .damaged = true};
 }
 
-void mark_lost(disk::FileSystem& disk, const std::string& state, const crypto::PublicKey& publisher,
+void mark_lost(disk::FileSystem& disk, const std::string& state, const std::optional<crypto::PublicKey>& publisher,
                std::vector<Publication>& publications) {
   if (publications.empty()) return;
   const Result<Versions> versions = read_versions(disk, state, publisher, IfDenied::leave_out);  // as the peer does
@@ -129,7 +129,9 @@ std::optional<bundle::Repeat> Publication::joining(const bundle::SignedHead& new
 }
 
 std::string Publication::complaint() const {
-  if (damaged) return "the record of what was last published here is damaged, so the fleet may have ignored it";
+  if (damaged)
+    return fmt::format("the record of what was last published here as {} is damaged, so the fleet may have ignored it",
+                       bundle);
   if (lost) return fmt::format("the records of {} v{}, which was signed here, are damaged or gone", bundle, number);
   return fmt::format("the fleet ignored v{} as it was {} here", number,
                      kind == Kind::withdrawal ? "withdrawn" : "published");
@@ -230,7 +232,7 @@ std::optional<Publication> read_publication(disk::FileSystem& disk, const std::s
 }
 
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
-                                           const crypto::PublicKey& publisher) {
+                                           const std::optional<crypto::PublicKey>& publisher) {
   std::set<std::string> names;
   const auto entries = disk.list(publications_folder(state));
   if (!entries && entries.error().kind != Error::Kind::not_found) {  // any bundle may then have been signed here
@@ -245,7 +247,7 @@ std::vector<Publication> read_publications(disk::FileSystem& disk, const std::st
   std::vector<Publication> publications;
   for (const std::string& name : names) {
     auto publication = bundle::check_bundle_name(name) ? read_publication(disk, state, name) : std::nullopt;
-    if (!publication || (!publication->damaged && publication->publisher != publisher)) continue;
+    if (!publication || (!publication->damaged && publisher && publication->publisher != *publisher)) continue;
     publications.push_back(std::move(*publication));
   }
   mark_lost(disk, state, publisher, publications);

@@ -81,9 +81,9 @@ std::string publications_folder(const std::string& state);
 // Nothing if there is no record.
 std::optional<Publication> read_publication(disk::FileSystem& disk, const std::string& state,
                                             const std::string& bundle);
-// Leaves out what was signed for another fleet.
+// With `publisher`, leaves out what was signed for another fleet.
 std::vector<Publication> read_publications(disk::FileSystem& disk, const std::string& state,
-                                           const crypto::PublicKey& publisher);
+                                           const std::optional<crypto::PublicKey>& publisher);
 // What the ledgers show to have been published here, of the newest versions. Release 0.1.0 kept no other record.
 std::vector<Publication> infer_publications(disk::FileSystem& disk, const std::string& state,
                                             const crypto::PublicKey& publisher);

@@ -45,6 +45,26 @@ TEST_F(Diagnosing, OnlyALastingCauseIsLogged) {
   EXPECT_THAT(watch(1min, in(node::Phase::no_holder)), ElementsAre(HasSubstr("maps v1 is stuck")));
 }
 
+TEST_F(Diagnosing, WhateverIsLoggedOfABundleStandsUntilItEnds) {
+  const auto of_maps = [&] { return std::ranges::count(diagnosis.causes(), "maps", &node::Cause::bundle); };
+  int stuck = 0;
+  for (std::uint8_t number = 0; number <= static_cast<std::uint8_t>(node::Phase::blocked); ++number) {
+    watch(1s, {{.bundles = {bundle_in(node::Phase::receiving)}, .neighbours = 2}});
+    EXPECT_EQ(of_maps(), 0);
+    const auto logged = watch(1min, {{.bundles = {bundle_in(static_cast<node::Phase>(number))}, .neighbours = 2}});
+    ASSERT_EQ(diagnosis.causes().size(), logged.size());
+    if (logged.empty()) continue;
+    EXPECT_EQ(diagnosis.causes().front(), (node::Cause{"maps", logged.front()}));
+    ++stuck;
+  }
+  EXPECT_GT(stuck, 5);
+}
+
+TEST_F(Diagnosing, BeingAloneIsTheCauseOfABundleThatLacksData) {
+  const auto logged = watch(1min, {{.bundles = {bundle_in(node::Phase::no_peers)}}});
+  EXPECT_THAT(diagnosis.causes(), ElementsAre(node::Cause{"", logged.at(0)}, node::Cause{"maps", logged.at(0)}));
+}
+
 TEST(DemoJob, TheBoundIsTheTightestCut) {
   DemoJob job{.peers = 9,
               .link = {.up_bits_per_second = 8e6, .down_bits_per_second = 8e6, .loss = 0.5},

@@ -85,6 +85,12 @@ TEST_F(Control, ThePeerNamesWhatItCannotFindAsItWasDescribed) {
   EXPECT_THAT(check({"tiles", disk::Kind::file, 5}).error().message, HasSubstr("/tiles"));
 }
 
+TEST(ControlProtocol, CarriesCausesToAnyUser) {
+  EXPECT_TRUE(is_public(parse_request(encode_request(AskCauses{})).value()));
+  const Answer causes = Causes{{"", "no contact answers"}, {"maps", "maps v1 is stuck"}};
+  EXPECT_EQ(parse_answer(encode_answer(causes)).value(), causes);
+}
+
 TEST(ControlProtocol, RefusesAnotherFormatAnUnknownKindAndACutShortMessage) {
   const Bytes sound = encode_request(CheckReadable{"/maps", {{"a", disk::Kind::file, 300}}});
   EXPECT_TRUE(parse_request(sound));

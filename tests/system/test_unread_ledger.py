@@ -5,7 +5,8 @@ import subprocess
 from contextlib import suppress
 
 import pytest
-from harness import KESTREL, WITHOUT_OVERRIDE, expect, kestrel, known_bug, write_random
+from harness import KESTREL, WITHOUT_OVERRIDE, kestrel, wait_until, write_random
+from held_link import HeldLink
 from test_fleet import join
 
 EXIT = "--exit-when-complete"
@@ -54,13 +55,12 @@ def test_status_names_the_only_publication_if_it_is_lost(office):
     assert "maps" in kestrel("status", *office.start().places[:6]).stdout, "it says that there are no bundles yet"
 
 
-@known_bug("status does not name a lost publication before the peer's first start")
 def test_status_names_it_though_no_peer_has_run(fleet, tmp_path):
     office = fleet.machine()
     office.publish(write_random(tmp_path / "v1", 1000))
     [label] = office.state.glob("versions/*/maps@1")
     shutil.rmtree(label.parent)
-    expect("maps" in kestrel("status", *office.places[:6]).stdout, "it says that there are no bundles yet")
+    assert "maps" in kestrel("status", *office.places[:6]).stdout, "it says that there are no bundles yet"
 
 
 def damage_the_record_of_a_bundle_that_is_gone(office, tmp_path):
@@ -79,7 +79,21 @@ def test_a_damaged_record_of_a_bundle_that_is_gone_is_named_and_prevents_a_go(of
     kestrel("fleet", *office.places[:6], "--expect", "1", "--wait", "--timeout", "10s", code=1)
 
 
-@known_bug("status tells of a damaged record under another bundle, and does not name its own")
 def test_status_names_that_bundle_too(office, tmp_path):
     damage_the_record_of_a_bundle_that_is_gone(office, tmp_path)
-    expect("tools" in office.status()[0]["obstacle"], "it seems to be about maps")
+    maps, tools = office.status()
+    assert "tools" in maps["obstacle"], "it seems to be about maps"
+    assert (tools["name"], tools["complete"]) == ("tools", False)
+
+
+def test_status_names_a_lost_version_while_the_one_before_is_incomplete(office, tmp_path):
+    laptop = office.fleet.machine()
+    with HeldLink(office) as link:
+        laptop.start(peers=[link]).wait_for("progress")
+        wait_until(laptop.status)
+        laptop.stop()
+    laptop.publish(write_random(tmp_path / "v2", 4_000_000, seed=2))
+    [label] = laptop.state.glob("versions/*/maps@2")
+    shutil.rmtree(label.parent)
+    [maps] = laptop.status()
+    assert "maps v2" in (maps["obstacle"] or maps["problem"])
