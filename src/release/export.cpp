@@ -1,5 +1,3 @@
-#include <mutex>
-
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
 #include "bundle/pages.hpp"
@@ -64,20 +62,18 @@ class PartWriter {
   std::uint64_t written_ = 0;
 };
 
-using ReadSegment = std::function<Result<SharedBytes>(std::uint32_t)>;  // thread-safe
-
-Status copy_stream(const ExportRequest& request, const ReadSegment& read_segment, const bundle::Index& index,
-                   Berth& berth, PartWriter& writer) {
-  const crypto::Secret key = berth.label().key.value();
+Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const store::VersionStatus& version,
+                   const bundle::Index& index, const crypto::Secret& key, PartWriter& writer) {
   for (std::uint32_t first = 0; first < index.segments.size(); first += kSegmentsPerBatch) {
     std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
       const auto segment = static_cast<std::uint32_t>(first + i);
-      batch[i] = seal(key, segment, *KESTREL_TRY(read_segment(segment)));
+      Result<SharedBytes> plain = bundle::read_segment(disk, version.path, index, segment);
+      if (!plain && request.on_flaws) request.on_flaws(version.head.id(), {segment});
+      batch[i] = seal(key, segment, *KESTREL_TRY(std::move(plain)));
       return {};
     };
     KESTREL_TRY(bundle::for_each(request.parallel, batch.size(), read));
-    if (first == 0) KESTREL_TRY(berth.mark_as_sealed(batch.front()));
     for (const Bytes& sealed : batch) KESTREL_TRY(writer.append(sealed));
     if (request.writing) request.writing(index.segments[first + batch.size() - 1].end(), index.tree.total_bytes());
   }
@@ -98,11 +94,13 @@ Result<store::VersionStatus> choose_version(disk::FileSystem& disk, const store:
 }
 
 // All but the label.
-Result<std::unique_ptr<Berth>> write_contents(disk::FileSystem& disk, const ExportRequest& request,
-                                              const bundle::SignedHead& head, const bundle::Index& index,
-                                              const ReadSegment& read_segment) {
+Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const ExportRequest& request,
+                                             const store::VersionStatus& version) {
+  const bundle::SignedHead& head = version.head;
+  const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
+                                              : KESTREL_TRY(store::read_index(disk, request.state, head));
   std::unique_ptr<Berth> berth = KESTREL_TRY(Berth::take(disk, request, head));
-  const std::string& folder = berth->workplace();
+  const std::string& folder = berth->folder();
   const Label& label = berth->label();
   const Bytes pages = seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
 
@@ -113,21 +111,9 @@ Result<std::unique_ptr<Berth>> write_contents(disk::FileSystem& disk, const Expo
                    head->name, needed, shown(request.to), free, needed - free);
   }
   KESTREL_TRY(disk::make_folders(disk, folder));
-  KESTREL_TRY(copy_stream(request, read_segment, index, *berth, writer));
+  KESTREL_TRY(copy_stream(disk, request, version, index, label.key.value(), writer));
   KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
   return berth;
-}
-
-Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const ExportRequest& request,
-                                             const store::VersionStatus& version) {
-  const bundle::Index index = version.head->withdrawn
-                                  ? KESTREL_TRY(bundle::build_empty()).index
-                                  : KESTREL_TRY(store::read_index(disk, request.state, version.head));
-  return write_contents(disk, request, version.head, index, [&](std::uint32_t segment) {
-    Result<SharedBytes> plain = bundle::read_segment(disk, version.path, index, segment);
-    if (!plain && request.on_flaws) request.on_flaws(version.head.id(), {segment});
-    return plain;
-  });
 }
 
 // An update may replace the files while they are read. It then begins again, and `status` is that of the last try.
@@ -150,13 +136,13 @@ Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const Export
 
 // Reads it as an import would, but from the medium, and then writes the label that vouches for it.
 Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Berth& berth) {
-  Parcel parcel(disk, berth.workplace(), berth.label(), Parcel::Reading::from_medium);
+  Parcel parcel(disk, berth.folder(), berth.label(), Parcel::Reading::from_medium);
   const bundle::Index index = KESTREL_TRY(parcel.read_index());
   for (std::uint32_t segment = 0; segment < index.segments.size(); ++segment) {
     KESTREL_TRY(parcel.read_segment(index, segment));
     if (request.checking) request.checking(index.segments[segment].end(), index.tree.total_bytes());
   }
-  const std::string path = disk::join(berth.workplace(), kLabelFile);
+  const std::string path = disk::join(berth.folder(), kLabelFile);
   const Bytes label = berth.label().encode(request.fleet.secret);
   KESTREL_TRY(disk::replace_file(disk, path, label));
   const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
@@ -166,66 +152,33 @@ Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request,
   return failure(Error::Kind::damaged, "{} is damaged", shown(path));
 }
 
-Status seal_again(disk::FileSystem& disk, const ExportRequest& request, const std::string& folder, const Label& clear) {
-  std::optional<Parcel> parcel(std::in_place, disk, folder, clear);
-  const bundle::Index index = KESTREL_TRY(parcel->read_index());
-  std::mutex mutex;
-  const auto read = [&](std::uint32_t segment) {
-    const std::scoped_lock lock(mutex);
-    return parcel->read_segment(index, segment);
-  };
-  const std::unique_ptr<Berth> berth = KESTREL_TRY(write_contents(disk, request, clear.head, index, read));
-  parcel.reset();
-  KESTREL_TRY(read_back_and_label(disk, request, *berth));
-  KESTREL_TRY(berth->finish());
-  return berth->folder() == folder ? Status{}
-                                   : failure(Error::Kind::exists, "{} is its sealed copy", shown(berth->folder()));
+// Removing or writing over a file erases nothing on flash, so no change that export could make would help.
+Error readable_by_anyone(const std::string& folder) {
+  return {
+      Error::Kind::damaged,
+      fmt::format("anyone can read {}, since release 0.1.0 did not encrypt it, and deleting it does not erase it. "
+                  "Import it if it is your only copy, then wipe the stick by overwriting all of it, and export again",
+                  shown(folder))};
 }
 
-// An earlier release wrote them, and they may be the only copies of their versions.
-void seal_exports_in_the_clear(disk::FileSystem& disk, const ExportRequest& request, Outcome& outcome) {
+void report_old_exports(disk::FileSystem& disk, const ExportRequest& request, Outcome& outcome) {
   for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
-    const bool is_spare = entry.name.ends_with(fmt::format("{}{}", kParcelSuffix, Berth::kSpareSuffix));
-    if (!is_spare && !entry.name.ends_with(kParcelSuffix)) continue;
     const std::string folder = disk::join(request.to, entry.name);
-    const Result<Label> label = read_label(disk, folder, request.fleet);
-    if (!label || is_spare) {
-      // Nothing tells one that was cut short from one that another program is still copying here, so it stays.
-      if (entry.kind != disk::Kind::folder || !Berth::may_be_readable_scrap(disk, folder)) continue;
-      outcome.failed.push_back(
-          {Error::Kind::damaged,
-           fmt::format(
-               "anyone may be able to read {}, since release 0.1.0 sealed nothing and it "
-               "cannot be sealed now: delete the data and index files in it, unless it is still being copied there",
-               shown(folder))});
-      continue;
-    }
-    if (label->key) continue;
-    if (const Status sealed = seal_again(disk, request, folder, *label); !sealed) {
-      outcome.failed.push_back({sealed.error().kind, fmt::format("anyone can still read {}, so erase it: {}",
-                                                                 shown(folder), sealed.error().message)});
+    if (is_in_the_clear(disk, folder)) {
+      outcome.failed.push_back(readable_by_anyone(folder));
+    } else if (entry.name.ends_with(kParcelSuffix) && !disk.stat(disk::join(folder, kLabelFile))) {
+      outcome.outdated.push_back(
+          {Error::Kind::damaged, fmt::format("{} is an unfinished export. If release 0.1.0 wrote it, anyone can read "
+                                             "it, so wipe the stick",
+                                             shown(folder))});
     }
   }
-}
-
-// Only the old bytes show what is a copy of them, so this comes before any sealing.
-std::vector<Error> find_stray_copies(disk::FileSystem& disk, const ExportRequest& request) {
-  std::vector<Error> found;
-  for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
-    if (!entry.name.ends_with(kParcelSuffix)) continue;
-    const std::string folder = disk::join(request.to, entry.name);
-    if (const Result<Label> label = read_label(disk, folder, request.fleet); !label || label->key) continue;
-    for (const std::string& copy : Berth::stray_copies(disk, folder)) {
-      found.push_back({Error::Kind::damaged,
-                       fmt::format("{} is not sealed: delete it if it is a copy of the old export's", shown(copy))});
-    }
-  }
-  return found;
 }
 
 }  // namespace
 
 Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request) {
+  if (is_in_the_clear(disk, request.to)) return Outcome{.failed = {readable_by_anyone(request.to)}};
   Outcome outcome;
   const store::Report report =
       KESTREL_TRY(select(disk, request.state, request.fleet.publisher, request.name, request.words));
@@ -234,7 +187,6 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
         {Error::Kind::damaged,
          fmt::format("{} is not exported: {}", record.name.empty() ? "A bundle" : record.name, record.problem)});
   }
-  const std::vector<Error> strays = find_stray_copies(disk, request);
   std::vector<std::unique_ptr<Berth>> all;
   for (store::BundleStatus status : report.bundles) {
     auto written = write_newest(disk, request, status);
@@ -251,8 +203,7 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
   }
   // Only now, since a stick that claims more room than it has writes the last bytes over the first.
   for (const std::unique_ptr<Berth>& berth : all) {
-    Status checked = read_back_and_label(disk, request, *berth);
-    if (checked) checked = berth->finish();
+    const Status checked = read_back_and_label(disk, request, *berth);
     if (checked) {
       outcome.carried.push_back({berth->label().head, berth->folder()});
     } else if (checked.error().kind == Error::Kind::damaged) {
@@ -263,9 +214,7 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
       outcome.failed.push_back(checked.error());
     }
   }
-  all.clear();
-  if (outcome.failed.empty()) seal_exports_in_the_clear(disk, request, outcome);
-  outcome.failed.insert(outcome.failed.end(), strays.begin(), strays.end());
+  report_old_exports(disk, request, outcome);
   return outcome;
 }
 

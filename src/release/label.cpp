@@ -79,9 +79,9 @@ Result<Label> Label::parse(ByteView bytes, const FleetKeys& fleet) {
   return Label{KESTREL_TRY(bundle::SignedHead::parse(in.rest(), fleet.publisher))};
 }
 
-bool Label::shows_sealing(ByteView bytes) {
+bool Label::is_in_the_clear(ByteView bytes) {
   Reader in(bytes);
-  return in.array<kMagic.size()>() == kMagic && in.u8() >= kFormat;
+  return in.array<kMagic.size()>() == kMagic && in.u8() == kClearFormat && !has_only_its_format_damaged(bytes);
 }
 
 Bytes Label::encode(const crypto::Secret& fleet_secret) const {

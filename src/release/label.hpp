@@ -21,8 +21,8 @@ struct Label {
 
   // Fails with `denied` if it is sound, but another fleet's.
   static Result<Label> parse(ByteView bytes, const FleetKeys& fleet);
-  // By its first bytes alone.
-  static bool shows_sealing(ByteView bytes);
+  // Whether it has format 1, even if it is cut short or another fleet's.
+  static bool is_in_the_clear(ByteView bytes);
   // Requires a key.
   [[nodiscard]] Bytes encode(const crypto::Secret& fleet_secret) const;
 };

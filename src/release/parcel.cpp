@@ -59,6 +59,11 @@ Result<Label> read_label(disk::FileSystem& disk, const std::string& folder, cons
   return label;
 }
 
+bool is_in_the_clear(disk::FileSystem& disk, const std::string& folder) {
+  return Label::is_in_the_clear(
+      disk::read_file(disk, disk::join(folder, kLabelFile), kLabelBytesMax).value_or(Bytes{}));
+}
+
 Parcel::Parcel(disk::FileSystem& disk, std::string folder, Label label, Reading reading)
     : disk_(&disk),
       folder_(std::move(folder)),

@@ -25,6 +25,8 @@ std::uint64_t stored_bytes(const Label& label);
 
 // Fails with `damaged` if there is none, as in an export that was cut short.
 Result<Label> read_label(disk::FileSystem& disk, const std::string& folder, const FleetKeys& fleet);
+// Whether `folder` has a label of format 1.
+bool is_in_the_clear(disk::FileSystem& disk, const std::string& folder);
 
 // It opens all its files at once, so it stays readable after the process has dropped root. All that it gives has passed
 // its hash, and all else fails with `damaged`. For one thread at a time.

@@ -52,12 +52,12 @@ struct Carried {
 struct Outcome {
   std::vector<Carried> carried;
   std::vector<Error> failed;
-  std::vector<Error> outdated;  // exports that a newer version replaces, on the stick or on this machine
+  std::vector<Error> outdated;  // exports that are of no use, and no failure, as when a newer version replaces them
 };
 
 // Exports the newest complete version of each bundle. Those that are carried have been synced, and read back from the
 // medium. One that did not read back right fails with `damaged`. If a newer version is known than the one that is
-// carried, that is a failure too.
+// carried, that is a failure too, as is each export in the clear that lies there, which is never changed.
 Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request);
 
 // Installs the newest sound version of each bundle in `from`, as a download would, so that a peer on this state folder

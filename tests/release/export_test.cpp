@@ -29,44 +29,25 @@ class Export : public Office {
   }
 
   const bundle::SignedHead first;
-  const std::string label = "/stick/kit-v1.kestrel/head";
+  const std::string folder = "/stick/kit-v1.kestrel", label = folder + "/head";
 };
 
-TEST_F(Export, AnOlderVersionInTheClearIsSealedAndKept) {
+TEST_F(Export, OneInTheClearIsNamedAndNeverChanged) {
   put_one_in_the_clear();
-  publish_changed(1);
-  EXPECT_TRUE(all_of(export_bundles(disk, {.state = "/office", .fleet = fleet(), .to = "/stick"})));
-  EXPECT_TRUE(must(Label::parse(*disk.get(label), fleet())).key);
-  must(disk::remove_tree(disk, "/stick/kit-v2.kestrel"));
-  EXPECT_TRUE(from_stick());
-}
-
-TEST_F(Export, OneThatFailsLeavesAnExportInTheClearWhole) {
-  put_one_in_the_clear();
-  const std::vector<std::string> before = disk.files("/stick");
-  const std::uint64_t capacity = disk.options().capacity_bytes;
-  ExportRequest failing{.state = "/office", .fleet = fleet(), .to = "/stick"};
-  failing.writing = [&](std::uint64_t, std::uint64_t) {
-    disk.options().capacity_bytes = capacity - must(disk.free_bytes("/"));
+  const auto contents = [&] {
+    std::vector<Bytes> all;
+    for (const char* name : {"data0000", "index", "head"}) all.push_back(*disk.get(disk::join(folder, name)));
+    return all;
   };
-  EXPECT_FALSE(all_of(export_bundles(disk, failing)));
-  disk.options().capacity_bytes = capacity;
-  EXPECT_EQ(disk.files("/stick"), before);
-  EXPECT_TRUE(from_stick());
-}
-
-TEST_F(Export, PulledOutAtAnyPointOverAnExportInTheClearTheStickStillImports) {
-  put_one_in_the_clear();
-  const sim::DiskImage before = disk.snapshot();
-  for (std::uint64_t changes = 0;; ++changes) {
-    disk.restore(before);
-    disk.cut_power_after(changes);
-    const bool exported = to_stick().has_value();
-    disk.cut_power();
-    disk.restart();
-    EXPECT_TRUE(from_stick()) << changes;
-    if (exported) break;
-  }
+  const std::vector<Bytes> before = contents();
+  EXPECT_TRUE(must(export_all()).carried.empty());
+  publish_changed(1);
+  const Outcome outcome = must(export_all());
+  EXPECT_EQ(outcome.carried.at(0).head->number, 2);
+  EXPECT_THAT(all_of(outcome), FailsWith("anyone can read \"/stick/kit-v1.kestrel\""));
+  EXPECT_EQ(contents(), before);
+  EXPECT_TRUE(from_stick(folder));
+  EXPECT_TRUE(verdict("/laptop").ok());
 }
 
 TEST_F(Export, ASecondAtTheSameTimeIsRefused) {
@@ -83,10 +64,12 @@ TEST_F(Export, ASecondAtTheSameTimeIsRefused) {
 
 TEST_F(Export, ALaterFormatIsLeftAloneButADamagedFormatByteIsMended) {
   must(to_stick());
-  Bytes changed = *disk.get(label);
-  changed[4] = 3;
-  disk.put(label, changed);
-  must(to_stick());
+  for (const std::uint8_t format : {1, 3}) {
+    Bytes changed = *disk.get(label);
+    changed[4] = format;
+    disk.put(label, changed);
+    must(to_stick());
+  }
   must(from_stick());
 
   const Bytes later = to_bytes(as_bytes("KSEX\3 and whatever a later release puts after that"));

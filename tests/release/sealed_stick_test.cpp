@@ -1,5 +1,4 @@
 // A stick is safe to trust and to lose, and one bad export on it stops only itself.
-#include "bundle/pages.hpp"
 #include "release/parcel.hpp"
 #include "release/sealed_seeds.hpp"
 #include "store/state_folder.hpp"
@@ -141,19 +140,6 @@ TEST_F(SealedStick, TwoDamagedCopiesOfOneVersionMakeAWholeOne) {
   disk.flip("/stick/copy.kestrel/data0000", 10);
   disk.flip(data, first->total_bytes);
   EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 1"));
-}
-
-TEST_F(SealedStick, AnExportOfFormatOneStillOpensAndIsSealedByExportingAgain) {
-  Bytes label = to_bytes(as_bytes("KSEX\1")), stream = *disk.get("/in/bin/setup");
-  Writer(label).raw(first.bytes());
-  for (const char* path : {"/in/maps/north", "/in/stock.csv"}) Writer(stream).raw(*disk.get(path));
-  disk.put(data, stream);
-  disk.put("/stick/kit-v1.kestrel/index", bundle::join_pages(index().pages));
-  disk.put("/stick/kit-v1.kestrel/head", label);
-  must(from_stick());
-  EXPECT_TRUE(verdict("/laptop").ok());
-  must(to_stick());
-  EXPECT_FALSE(shows(data, ByteView(stream).last(16)));
 }
 
 TEST_F(SealedStick, AsASeedItGivesItsPlainBytes) {

@@ -51,21 +51,6 @@ def test_an_export_that_was_cut_short_fails_an_import_unless_a_later_one_replace
     assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v2")
 
 
-@pytest.mark.parametrize("stale_lock", [False, True])
-@pytest.mark.parametrize("cut_short", ["maps-v1", "maps-v3", "map-v1"])
-def test_an_export_that_was_cut_short_in_the_clear_is_named(fleet, tmp_path, cut_short, stale_lock):
-    office, stick = fleet.machine(), tmp_path / "stick"
-    office.publish(write_random(tmp_path / "v2/a", 1000).parent, "maps", "--number", 2)
-    plain = write_random(stick / f"{cut_short}.kestrel/data0000", 100)
-    own = write_random(plain.with_name("notes"), 100)
-    if stale_lock:
-        (stick / f"{cut_short}.kestrel.lock").touch()
-    assert f"{cut_short}.kestrel" in kestrel("export", stick, *office.places[:6], code=1).stderr
-    assert plain.exists()
-    assert own.exists()
-    kestrel("import", stick / "maps-v2.kestrel", *fleet.machine().places)
-
-
 def test_an_older_export_that_is_still_being_copied_there_is_kept(fleet, tmp_path):
     office, camp, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
     office.publish(write_random(tmp_path / "v1/a", 1000).parent)
@@ -73,15 +58,14 @@ def test_an_older_export_that_is_still_being_copied_there_is_kept(fleet, tmp_pat
     office.publish(write_random(tmp_path / "v2/a", 1000, seed=2).parent)
     original, copy = tmp_path / "archive/maps-v1.kestrel", stick / "maps-v1.kestrel"
     shutil.copytree(original, copy, ignore=shutil.ignore_patterns("head"))
-    assert "still being copied" in kestrel("export", stick, *office.places[:6], code=1).stderr
+    assert f'{copy}" is an unfinished export' in kestrel("export", stick, *office.places[:6]).stderr
     shutil.copy(original / "head", copy)
     kestrel("import", copy, *camp.places)
     assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v1")
     kestrel("export", stick, *office.places[:6])
 
 
-@pytest.mark.parametrize("in_the_clear", ["never", "before", "after"])
-def test_an_export_that_failed_halfway_fails_the_next_only_if_it_may_be_readable(fleet, tmp_path, in_the_clear):
+def test_an_export_that_failed_halfway_does_not_fail_the_next(fleet, tmp_path):
     office, stick = fleet.machine(), tmp_path / "stick"
     office.publish(write_random(tmp_path / "maps/a", 100_000_000).parent, "maps")
     office.publish(write_random(tmp_path / "notes/a", 1000).parent, "notes")
@@ -89,12 +73,8 @@ def test_an_export_that_failed_halfway_fails_the_next_only_if_it_may_be_readable
         file.seek(99_000_000)  # past the first batch
         file.write(b"edited")
     export, data = ["export", stick, *office.places[:6], "--name"], stick / "maps-v1.kestrel/data0000"
-    if in_the_clear == "before":
-        write_random(data, 99_000_000)
     for _ in range(2):
         kestrel(*export, "maps", code=1)
     assert data.exists()
-    if in_the_clear == "after":
-        write_random(data, 1000)
-    kestrel(*export, "notes", code=0 if in_the_clear == "never" else 1)
+    kestrel(*export, "notes")
     assert sorted(path.name for path in stick.glob("notes*/*")) == ["data0000", "head", "index"]
