@@ -62,7 +62,8 @@ void Daemon::open_lan(const crypto::Secret& fleet_secret) {
 
 void Daemon::open_control() {
   if (!current_mark_) current_mark_ = mark_as_current(state_);  // the store may have made the folder
-  auto server = control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this)));
+  auto server = control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this),
+                                                                    std::bind_front(&Observer::causes, &observer_)));
   if (server) {
     control_ = std::move(*server);
   } else {

@@ -36,6 +36,8 @@ class Observer {
   virtual void on_event(Time now, const node::Event& event, const node::NodeStatus& status) = 0;
   // Once a second, right after a bundle completes, and at the end.
   virtual void on_tick(Time now, const Health& health) = 0;
+  // What holds the peer up now, for other commands that ask.
+  [[nodiscard]] virtual std::vector<node::Cause> causes() const { return {}; }
   // The exception: called on another thread, to wait a moment until the losses so far have left this process.
   virtual void await_output() = 0;
 };
