@@ -100,6 +100,8 @@ class Machine:
 
     def command(self, *options, peers=(), listen="127.0.0.1:0"):
         contacts = [part for peer in peers for part in ("--peer", getattr(peer, "address", peer))]
+        if not any(str(word).startswith("--name") for word in options):
+            options = ("--name", self.folder.name, *options)
         return [KESTREL, "run", *map(str, [*self.places, "--listen", listen, "--json", *contacts, *options])]
 
     def start(self, *options, peers=(), listen="127.0.0.1:0", **launch_options):
