@@ -29,7 +29,7 @@ check_installation() {
     kestrel run --fleet keys/fleet.toml --state source --out unused --listen 127.0.0.1:7401 >/dev/null &
     trap "kill $!" EXIT
     timeout 120 kestrel run --fleet keys/fleet.toml --state peer --out out --listen 127.0.0.1:7402 --exit-when-complete
-    diff -r --no-dereference /srv/sample out/doc'
+    diff -r --no-dereference /srv/sample out/doc/.'
 
   [[ $(zcat "$1/share/man/man1/kestrel-run.1.gz") == *'\-\-listen'* ]]
   # shellcheck source=packaging/completion.bash

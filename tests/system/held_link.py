@@ -78,12 +78,12 @@ class HeldLink:
         while not self._closed:
             for key, _ in self._selector.select():
                 datagram, sender = key.fileobj.recvfrom(65536)
+                source = ("127.0.0.1", int(self._source.address.rpartition(":")[2]))
                 if key.fileobj is not self._front:
-                    if self._passes(datagram):
+                    if sender == source and self._passes(datagram):
                         self._front.sendto(datagram, key.data)
                 elif datagram:
-                    port = int(self._source.address.rpartition(":")[2])
-                    self._back_for(sender).sendto(datagram, ("127.0.0.1", port))
+                    self._back_for(sender).sendto(datagram, source)
 
     def _back_for(self, receiver):
         if receiver not in self._backs:
@@ -100,3 +100,15 @@ class HeldLink:
                 return False
             self._allowance -= len(datagram)
             return True
+
+
+class HeldHost:
+    """The same for a network namespace, whose firewall lets `allowance` bytes of data packets in."""
+
+    def __init__(self, namespace, allowance):
+        self._namespace = namespace
+        rule = f"udp length >= {DATA_BYTES_MIN} quota over {allowance} bytes drop"
+        namespace.nft(f"table inet held {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}")
+
+    def release(self):
+        self._namespace.nft("delete table inet held")

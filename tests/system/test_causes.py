@@ -7,6 +7,7 @@ import socket
 import subprocess
 
 from harness import KESTREL, events_in, wait_until, write_random
+from held_link import HeldHost, HeldLink
 from small_disk import SmallDisk
 from test_fleet import by_name, get
 
@@ -44,9 +45,9 @@ def test_a_repair_without_a_source_says_so(fleet, tmp_path):
 
 def test_the_metrics_keep_their_progress_over_a_restart(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "maps", 6_000_000)), fleet.machine()
-    with SmallDisk(laptop.folder / "disk", "16M") as disk:
+    with SmallDisk(laptop.folder / "disk", "16M") as disk, HeldLink(source, 4_000_000) as link:
         laptop.state, laptop.out = laptop.folder / "disk/state", laptop.folder / "disk/out"
-        laptop.launch([*disk.enter, *laptop.command("--down", "4mbit", peers=[source])])
+        laptop.launch([*disk.enter, *laptop.command(peers=[link])])
         laptop.wait_for("progress", under_way)
         laptop.stop()
         source.stop()
@@ -59,8 +60,8 @@ def test_the_metrics_keep_their_progress_over_a_restart(fleet, tmp_path):
 
 def test_an_unreadable_ledger_is_named_though_its_version_is_stuck(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "maps", 6_000_000)), fleet.machine()
-    with SmallDisk(laptop.state, "16M") as disk:
-        laptop.launch([*disk.enter, *laptop.command("--down", "2mbit", peers=[source])])
+    with SmallDisk(laptop.state, "16M") as disk, HeldLink(source, 4_000_000) as link:
+        laptop.launch([*disk.enter, *laptop.command(peers=[link])])
         laptop.wait_for("progress", under_way)
         ledgers = list(disk.folder.glob("versions/*/ledger*"))
         assert ledgers
@@ -70,6 +71,7 @@ def test_an_unreadable_ledger_is_named_though_its_version_is_stuck(fleet, tmp_pa
             ledger.unlink()
             ledger.mkdir()
         disk.fill()
+        link.release()
         wait_until(lambda: (disk.folder / "stuck").read_bytes() != quiet)
         laptop.kill()
         command = [*disk.enter, KESTREL, "status", "--config", "/dev/null", "--state", laptop.state, "--json"]
@@ -82,11 +84,12 @@ def test_an_unreadable_ledger_is_named_though_its_version_is_stuck(fleet, tmp_pa
 def test_a_laptop_that_goes_offline_says_so(fleet, tmp_path, lab):
     office, camp, source = cabled(fleet, tmp_path, lab)
     office.start(source, "--no-lan")
-    laptop = camp.start(fleet.machine(), "--down", "4mbit", "--no-lan", peers=["10.9.0.1"])
+    HeldHost(camp, 10_000_000)
+    laptop = camp.start(fleet.machine(), "--no-lan", peers=["10.9.0.1"])
     laptop.wait_for("progress", under_way)
     camp.ip("link set eth0 down", "address flush dev eth0")
-    wait_until(lambda: "offline" in laptop.log() or "has the missing parts" in laptop.log())
-    assert "offline" in laptop.log(), "it blames the sources"
+    laptop.wait_for_log("offline")
+    assert laptop.events("progress")[-1]["phase"] == "no peer in reach", "it blames the sources"
 
 
 def test_a_laptop_behind_a_narrow_path_says_so(fleet, tmp_path, lab):

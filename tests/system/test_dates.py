@@ -4,6 +4,7 @@ import os
 
 import pytest
 from harness import write_random
+from held_link import HeldLink
 
 
 @pytest.mark.parametrize("updated", [False, True])
@@ -33,8 +34,9 @@ def test_dates_go_forward_after_a_fall_back(fleet, tmp_path):
     relay.start(peers=[source]).wait_for("complete")
     relay.stop()
     source.publish(write_random(tmp_path / "next/tiles", 4_000_000, seed=2).parent)
-    peer.start("--down", "2mbit", peers=[source]).wait_for("progress", lambda e: e["decoded_bytes"], version=2)
-    source.kill()
+    with HeldLink(source, 1_500_000) as link:
+        peer.start(peers=[link]).wait_for("progress", lambda event: event["saved_bytes"], version=2)
+        source.kill()
     relay.start(peers=[peer])
     peer.wait_for("complete", version=1)
     earlier = (peer.out / "maps/tiles").stat().st_mtime

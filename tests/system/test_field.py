@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import KESTREL, events_in, kestrel, snapshot, wait_until, write_random, write_tree
+from held_link import HeldHost, HeldLink
 
 SLOW = ("--link-rate", "8mbit")
 
@@ -98,9 +99,11 @@ def test_segmented_sends_that_start_failing_are_replaced_and_logged_once(fleet, 
     source = fleet.machine()
     source.publish(file)
     island.start(source)
-    peer = island.start(fleet.machine(), *SLOW, peers=["127.0.0.1"], listen="127.0.0.1:0")
+    held = HeldHost(island, 2_000_000)
+    peer = island.start(fleet.machine(), peers=["127.0.0.1"], listen="127.0.0.1:0")
     peer.wait_for("progress", under_way)
     island.ip("link set lo mtu 1000")  # the kernel refuses to segment, but still cuts plain sends into fragments
+    held.release()
     peer.wait_for("complete")
     island.start(fleet.machine(), peers=["127.0.0.1"], listen="127.0.0.1:0").wait_for("complete")
     assert source.log().count("segmented") == 1
@@ -129,12 +132,14 @@ def test_a_date_that_jumps_by_years_changes_nothing(fleet, file):
 
 
 def test_a_paused_peer_carries_on_where_it_was(fleet, file):
-    peer = fleet.machine().start(*SLOW, peers=[fleet.source(file)])
-    peer.wait_for("progress", under_way)
-    peer.process.send_signal(signal.SIGSTOP)
-    time.sleep(5)
-    peer.process.send_signal(signal.SIGCONT)
-    peer.wait_for("complete")
+    with HeldLink(fleet.source(file), 2_000_000) as link:
+        peer = fleet.machine().start(peers=[link])
+        peer.wait_for("progress", under_way)
+        peer.process.send_signal(signal.SIGSTOP)
+        link.release()
+        time.sleep(5)  # the pause itself, which outlasts the source's patience. A longer one does no harm
+        peer.process.send_signal(signal.SIGCONT)
+        peer.wait_for("complete")
     saved = [event["saved_bytes"] for event in peer.events("progress")]
     assert saved == sorted(saved)
     assert snapshot(peer.out / "maps") == snapshot(file)
@@ -146,12 +151,14 @@ def test_a_peer_that_starts_offline_waits_and_then_follows_its_new_address(fleet
     source = fleet.machine()
     source.publish(file)
     office.start(source, "--no-lan")
-    peer = laptop.start(fleet.machine(), *SLOW, "--no-lan", peers=["10.9.0.1"])
+    held = HeldHost(laptop, 2_000_000)
+    peer = laptop.start(fleet.machine(), "--no-lan", peers=["10.9.0.1"])
     peer.wait_for_log("offline")
 
     laptop.plug(office, "lan", "10.9.0.2/24")
     peer.wait_for("progress", under_way)
     laptop.ip("address del 10.9.0.2/24 dev eth0", "address add 10.9.0.3/24 dev eth0")
+    held.release()
     peer.wait_for("complete")
     assert peer.log().count("offline") == 1
     assert snapshot(peer.out / "maps") == snapshot(file)

@@ -2,7 +2,6 @@
 
 import shutil
 import subprocess
-import time
 
 import pytest
 from harness import kestrel, wait_until, write_random
@@ -13,21 +12,22 @@ from test_medium import laptop_on, make_volume, named_by_verify  # noqa: F401 (a
 def decaying(make_volume, fleet, tmp_path):  # noqa: F811
     """A source, a laptop, and a function that spoils the start of its copy."""
     signed = write_random(tmp_path / "v1/app", 300_000).read_bytes()
-    volume = make_volume()
+    volume = make_volume("strictatime")
     source, laptop = fleet.source(tmp_path / "v1"), laptop_on(volume, fleet)
     return source, laptop, lambda: volume.decay(signed[5000:5032])
 
 
-def let_the_first_patrol_pass():
+def let_the_first_patrol_pass(laptop):
     """It would find the decay too. It comes 10 s after `complete`, and the next a day later."""
-    time.sleep(12)
+    installed_at = (laptop.out / "maps").lstat().st_ctime
+    wait_until(lambda: (laptop.out / "maps/app").stat().st_atime > installed_at + 9, "the patrol to read the file")
 
 
 def test_a_running_peer_mends_what_verify_has_found(decaying):
     source, laptop, decay = decaying
     laptop.start(peers=[source]).wait_for("complete")
     source.stop()
-    let_the_first_patrol_pass()
+    let_the_first_patrol_pass(laptop)
     decay()
     laptop.verify(code=1)
     wait_until(lambda: not laptop.status()[0]["complete"])
@@ -40,7 +40,7 @@ def test_a_running_peer_mends_what_export_has_found(decaying, tmp_path):
     source, laptop, decay = decaying
     laptop.start(peers=[source]).wait_for("complete")
     source.stop()
-    let_the_first_patrol_pass()
+    let_the_first_patrol_pass(laptop)
     decay()
     subprocess.run(["dd", f"if={laptop.out}/maps/app", "iflag=nocache", "count=0"], check=True)
     export = ["export", tmp_path / "stick", *laptop.places[:6]]
@@ -59,7 +59,7 @@ def test_a_hook_is_not_tried_again_on_a_copy_that_has_decayed_since(decaying, tm
     laptop.start("--on-complete", hook, peers=[source])
     try:
         wait_until(waiting.exists)
-        let_the_first_patrol_pass()
+        let_the_first_patrol_pass(laptop)
         decay()
     finally:
         ready.touch()

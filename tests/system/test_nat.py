@@ -2,6 +2,7 @@
 
 import pytest
 from harness import snapshot, write_random
+from held_link import HeldHost
 
 OUTBOUND_ONLY = """
 table ip site {
@@ -75,10 +76,13 @@ def test_a_transfer_goes_on_when_the_sites_public_address_changes(fleet, world, 
     bundle = write_random(tmp_path / "maps.bin", 8_000_000)
     source = fleet.machine()
     source.publish(bundle)
-    world.public_host(1).start(source, "--up", "16mbit")
+    world.public_host(1).start(source)
     router = world.router(20)
-    laptop = world.laptop(router, 2).start(fleet.machine(), peers=[CONTACT])
+    host = world.laptop(router, 2)
+    held = HeldHost(host, 2_000_000)
+    laptop = host.start(fleet.machine(), peers=[CONTACT])
     laptop.wait_for("progress", lambda event: event["packets_received"] > 0)
     router.ip("address delete 198.51.100.20/24 dev eth0", "address add 198.51.100.21/24 dev eth0")
+    held.release()
     laptop.wait_for("complete")
     assert snapshot(laptop.out / "maps") == snapshot(bundle)

@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 from harness import snapshot, wait_until, write_random, write_tree
+from held_link import HeldLink
 from small_disk import SmallDisk
 from test_fleet import get
 
@@ -26,12 +27,13 @@ def verified_in_fleet(machine, name):
 
 def test_the_installed_version_is_watched_while_a_newer_one_cannot_be_had(fleet, tmp_path):
     source = fleet.source(write_tree(tmp_path / "v1"))
-    peer = fleet.machine().start("--name", "laptop", "--down", "8mbit", "--http", "0", peers=[source])
-    peer.wait_for("complete")
-    write_random(write_tree(tmp_path / "v2") / "more", 100_000_000, 5)
-    source.publish(tmp_path / "v2")
-    peer.wait_for("progress", version=2)
-    source.stop()
+    with HeldLink(source, 3_000_000) as link:
+        peer = fleet.machine().start("--name", "laptop", "--http", "0", peers=[link])
+        peer.wait_for("complete")
+        write_random(write_tree(tmp_path / "v2") / "more", 10_000_000, 5)
+        source.publish(tmp_path / "v2")
+        peer.wait_for("progress", version=2)
+        source.stop()
     wait_until(lambda: verified_in_fleet(peer, "laptop") == [1])
 
     notes = peer.out / "maps/notes.txt"
@@ -135,14 +137,15 @@ def test_unchanged_files_make_no_new_version_while_their_copy_is_unfinished(flee
 
 def test_the_installed_version_is_repaired_while_a_newer_one_cannot_be_had(fleet, tmp_path):
     source = fleet.source(write_tree(tmp_path / "v1"))
-    other = fleet.machine().start("--down", "8mbit", peers=[source])
-    peer = fleet.machine().start("--down", "8mbit", peers=[source, other])
-    for machine in (other, peer):
-        machine.wait_for("complete")
-    write_random(write_tree(tmp_path / "v2") / "more", 30_000_000, 5)
-    source.publish(tmp_path / "v2")
-    peer.wait_for("progress", version=2)
-    source.stop()
+    with HeldLink(source, 4_000_000) as link:
+        other = fleet.machine().start(peers=[link])
+        peer = fleet.machine().start(peers=[link, other])
+        for machine in (other, peer):
+            machine.wait_for("complete")
+        write_random(write_tree(tmp_path / "v2") / "more", 30_000_000, 5)
+        source.publish(tmp_path / "v2")
+        peer.wait_for("progress", version=2)
+        source.stop()
     (peer.out / "maps/maps/north.bin").unlink()
     wait_until(lambda: len(peer.events("complete")) > 1, "the repair")
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
