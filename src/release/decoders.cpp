@@ -51,6 +51,7 @@ class Xz final : public Decoder {
     if (codec_.internal == nullptr && ::lzma_stream_decoder(&codec_, UINT64_MAX, 0) != LZMA_OK) return State::no_memory;
     const lzma_ret result = run(codec_, in, out, [&] { return ::lzma_code(&codec_, LZMA_RUN); });
     if (result == LZMA_OK || result == LZMA_STREAM_END) return result == LZMA_OK ? State::running : State::ended;
+    if (result == LZMA_OPTIONS_ERROR) return State::no_method;  // in a header whose checksum is right
     return result == LZMA_MEM_ERROR ? State::no_memory : State::broken;
   }
 
@@ -117,6 +118,11 @@ std::unique_ptr<Decoder> Decoder::of(Embedded::Kind kind, Stream& packed) {
     default:
       return nullptr;
   }
+}
+
+std::string_view Decoder::shortcoming() const {
+  if (state_ == State::no_memory) return "there is too little memory to unpack it";
+  return state_ == State::no_method ? "it is packed by a method that this program lacks" : "";
 }
 
 ByteView Decoder::next() {

@@ -21,10 +21,11 @@ class Decoder : public Stream {
   ByteView next() final;
   // 0 unless it has come to its proper end.
   [[nodiscard]] std::uint64_t packed_bytes() const { return state_ == State::ended ? packed_bytes_ : 0; }
-  [[nodiscard]] bool lacked_memory() const { return state_ == State::no_memory; }
+  // If not empty, why it has stopped at data that other programs may well read.
+  [[nodiscard]] std::string_view shortcoming() const;
 
  protected:
-  enum class State : std::uint8_t { running, ended, broken, no_memory };
+  enum class State : std::uint8_t { running, ended, broken, no_memory, no_method };
 
  private:
   // Shortens both by what it has used.

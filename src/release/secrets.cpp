@@ -47,12 +47,12 @@ Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder
     if (tree.entries()[entry].kind != bundle::Entry::Kind::file) return {};
     const auto file = KESTREL_TRY(bundle::open_entry(disk, input.top, tree, entry, disk::Access::read));
     const Search search{[&](ByteView bytes) { return finder.is_in(bytes); }, SecretFinder::kCopyBytesMax};
-    const Finding finding = KESTREL_TRY(search_unpacked(*file, tree.entries()[entry].size, search));
+    const Finding finding = KESTREL_TRY(search_unpacked(*file, 0, tree.entries()[entry].size, search));
     if (finding.found) return would_leak(input.top, disk::join(input.top, tree.path(entry)));
     if (finding.obstacle.empty()) return {};
     return failure(Error::Kind::bad_input,
-                   "{} cannot be searched for the fleet's secrets ({}): unpack it, or pack it again as a plain zip "
-                   "or tar.gz",
+                   "{} cannot be searched for the fleet's secrets ({}): unpack it, pack it again as one plain zip "
+                   "or tar.gz, or leave it out with --exclude",
                    shown(disk::join(input.top, tree.path(entry))), finding.obstacle);
   });
 }

@@ -1,6 +1,7 @@
 #include "release/unpack.hpp"
 
 #include <archive.h>
+#include <archive_entry.h>
 
 #include <cstdio>
 #include <utility>
@@ -93,7 +94,7 @@ class Window {
       bytes_.insert(bytes_.end(), block.begin(), block.end());
       ended_ = block.empty();
     }
-    return ByteView(bytes_).subspan(std::min(at, end()) - begin_);
+    return ByteView(bytes_).subspan(std::clamp(at, begin_, end()) - begin_);
   }
 
   // What lies well before `at` may go. A reader takes less than kWindowBytes beyond what it uses.
@@ -132,6 +133,13 @@ class OnwardStream final : public Stream {
   std::uint64_t at_;
 };
 
+// Of a search within a search.
+struct Layer {
+  int depth = 0;
+  // It is known to be an archive, or a file or member as a whole, and is no chance find amid other data.
+  bool is_sure = false;
+};
+
 struct Walk {
   const Search& search;
   std::uint64_t bytes_left;
@@ -142,12 +150,19 @@ struct Walk {
     bytes_left -= std::min(bytes_left, bytes);
     if (bytes_left == 0) obstacle = "it unpacks to too much";
   }
-  // What is broken, no other program reads either. libarchive tells that from its own limits only in words.
+  void give_up(std::string_view why) {
+    if (!over()) obstacle = why;
+  }
+  // What is missing may be in another file, and another program may read what this one cannot.
+  void stop_short(Layer layer) {
+    if (layer.is_sure) give_up("it is or holds an archive that is in volumes, cut short, damaged or encrypted");
+  }
+  // libarchive tells its own limits from broken data only in words.
   void note_failure(archive* reader) {
     const char* error = archive_error_string(reader);
     if (error == nullptr) return;
     for (const char* limit : {"ZIP compression method", "codec ID", "many filters", "memory", "Truncated lzma"}) {
-      if (std::string_view(error).find(limit) != std::string_view::npos) obstacle = error;
+      if (std::string_view(error).find(limit) != std::string_view::npos) give_up(error);
     }
   }
 };
@@ -161,23 +176,61 @@ class MemberStream final : public Stream {
     const void* data = nullptr;
     std::size_t size = 0;
     for (la_int64_t offset = 0; size == 0;) {
-      if (ended_ || walk_.over()) return {};
-      const int result = archive_read_data_block(from_, &data, &size, &offset);
-      if (result < ARCHIVE_OK) walk_.note_failure(from_);
+      if (result_ != ARCHIVE_OK || walk_.over()) return {};
+      result_ = archive_read_data_block(from_, &data, &size, &offset);
+      if (result_ < ARCHIVE_OK) walk_.note_failure(from_);
       // A warning, as of a wrong checksum, may come with bytes.
-      ended_ = result != ARCHIVE_OK;
-      is_whole_ = result == ARCHIVE_EOF;
-      if (ended_ && (result != ARCHIVE_WARN || data == nullptr)) return {};
+      if (result_ != ARCHIVE_OK && (result_ != ARCHIVE_WARN || data == nullptr)) return {};
     }
     return {static_cast<const std::uint8_t*>(data), size};
   }
 
-  [[nodiscard]] bool is_whole() const { return is_whole_; }
+  [[nodiscard]] bool is_whole() const { return result_ == ARCHIVE_EOF; }
+  // Likewise, or but for a checksum or a length.
+  [[nodiscard]] bool came_to_its_end() const { return is_whole() || result_ == ARCHIVE_WARN; }
 
  private:
   archive* from_;
   Walk& walk_;
-  bool ended_ = false, is_whole_ = false;
+  int result_ = ARCHIVE_OK;
+};
+
+// What a decoder gives. An archive may be several streams in a row, as parallel packers write it, and is read as one.
+class DecodedStream final : public Stream {
+ public:
+  DecodedStream(Window& window, std::uint64_t at, Embedded::Kind kind, Layer layer)
+      : window_(window), kind_(kind), joins_(layer.is_sure) {
+    begin(at);
+  }
+
+  ByteView next() override {
+    for (;;) {
+      const ByteView block = decoder_->next();
+      if (!block.empty() || !joins_ || !end()) return block;
+      const std::optional<Embedded> more = recognise_archive(window_.from(*end(), kBlockBytes));
+      if (!more || more->kind != kind_) return {};
+      begin(*end() + more->start);
+    }
+  }
+
+  // Where it ends in the window's stream, if it has come to a proper end.
+  [[nodiscard]] std::optional<std::uint64_t> end() const {
+    return decoder_->packed_bytes() == 0 ? std::nullopt : std::optional(at_ + decoder_->packed_bytes());
+  }
+  [[nodiscard]] std::string_view shortcoming() const { return decoder_->shortcoming(); }
+
+ private:
+  void begin(std::uint64_t at) {
+    at_ = at;
+    decoder_ = Decoder::of(kind_, packed_.emplace(window_, at));
+  }
+
+  Window& window_;
+  Embedded::Kind kind_;
+  bool joins_;
+  std::uint64_t at_ = 0;
+  std::optional<OnwardStream> packed_;
+  std::unique_ptr<Decoder> decoder_;
 };
 
 // What has been unpacked. All that is read of it is searched.
@@ -224,69 +277,101 @@ Archive open(Stream& stream, std::initializer_list<Support> supports, bool seeka
   return {nullptr, archive_read_free};
 }
 
-void search_within(Stream& stream, FileStream* file, Walk& walk, int layer);
+void search_within(Stream& stream, FileStream* file, Walk& walk, Layer layer);
 
-void search_output(Stream& unpacked, Walk& walk, int layer) {
+void search_output(Stream& unpacked, Walk& walk, Layer layer) {
   SearchedStream searched(unpacked, walk);
-  if (layer < kLayersMax) return search_within(searched, nullptr, walk, layer);
-  if (!searched.next().empty()) walk.obstacle = "its archives lie too deep within each other";
+  if (layer.depth < kLayersMax) return search_within(searched, nullptr, walk, layer);
+  if (!searched.next().empty()) walk.give_up("its archives lie too deep within each other");
 }
 
-void search_7z(Stream& whole, Walk& walk, int layer) {
+// Whether all of it was read.
+bool search_7z(Stream& whole, Walk& walk, Layer layer) {
   const Archive reader = open(whole, {archive_read_support_format_7zip}, true, walk);
+  bool all = true;
   for (archive_entry* entry = nullptr; reader && !walk.over(); walk.spend(kHeaderBytes)) {
     const int result = archive_read_next_header(reader.get(), &entry);
-    if (result == ARCHIVE_FATAL) walk.note_failure(reader.get());
-    if (result == ARCHIVE_EOF || result == ARCHIVE_FATAL) break;
+    if (result == ARCHIVE_EOF) return all;
+    if (result < ARCHIVE_WARN) walk.note_failure(reader.get());
+    if (result < ARCHIVE_WARN) break;
     MemberStream member(reader.get(), walk);
-    if (result == ARCHIVE_OK || result == ARCHIVE_WARN) search_output(member, walk, layer);
+    search_output(member, walk, layer);
+    all = all && member.is_whole();
+    // Its list of members has passed a checksum, so it is no fragment. libarchive skips some filters in silence.
+    if (!member.is_whole() && archive_entry_is_encrypted(entry) == 0)
+      walk.give_up("it is or holds a 7z archive that is damaged, or packed by a method that this program lacks");
   }
+  return false;
 }
 
-void search_qcow2(SeekableStream& whole, const Qcow2Stream::Header& header, Walk& walk, int layer) {
+// Likewise. The disk in it may hold fragments of anything.
+bool search_qcow2(SeekableStream& whole, const Qcow2Stream::Header& header, Walk& walk, Layer layer) {
+  bool all = true;
   Qcow2Stream disk(header, [&](std::uint64_t at, std::size_t count) {
     walk.spend(count);
+    all = all && (at < whole.size() || count == 0);
     if (walk.over() || at >= whole.size()) return Bytes{};
     return to_bytes(whole.read(at, std::min<std::uint64_t>(count, whole.size() - at)));
   });
-  search_output(disk, walk, layer);
+  search_output(disk, walk, {.depth = layer.depth});
+  return all;
 }
 
-// This and the next return how many bytes need no other look. A zip's next member is found by its own header.
-std::uint64_t search_one_member(Stream& packed, Embedded::Kind kind, Walk& walk, int layer) {
+// This and the next four return how many bytes need no other look.
+std::uint64_t search_one_member(Embedded::Kind kind, std::uint64_t at, Window& window, Walk& walk, Layer layer) {
   const bool is_zip = kind == Embedded::Kind::zip_member;
   const Support filter =
       kind == Embedded::Kind::lz4 ? archive_read_support_filter_lz4 : archive_read_support_filter_bzip2;
+  OnwardStream packed(window, at);
   const Archive reader = is_zip ? open(packed, {archive_read_support_format_zip_streamable}, false, walk)
                                 : open(packed, {filter, archive_read_support_format_raw}, false, walk);
-  if (!reader || (!is_zip && archive_filter_count(reader.get()) == 1)) return 0;
-  archive_entry* entry = nullptr;
-  if (archive_read_next_header(reader.get(), &entry) < ARCHIVE_WARN) {
-    walk.note_failure(reader.get());
-    return 0;
+  if (reader && (is_zip || archive_filter_count(reader.get()) > 1)) {
+    archive_entry* entry = nullptr;
+    if (archive_read_next_header(reader.get(), &entry) >= ARCHIVE_WARN) {
+      MemberStream member(reader.get(), walk);
+      search_output(member, walk, layer);
+      // Some programs write a wrong length for a zip's member of over 4 GiB. A folder's data is read only by a skip.
+      const bool read = layer.is_sure ? member.came_to_its_end() && archive_read_data_skip(reader.get()) >= ARCHIVE_WARN
+                                      : member.is_whole();
+      if (read) return std::max<la_int64_t>(archive_filter_bytes(reader.get(), -1), 0);
+    } else {
+      walk.note_failure(reader.get());
+    }
   }
-  MemberStream member(reader.get(), walk);
-  search_output(member, walk, layer);
-  return member.is_whole() ? std::max<la_int64_t>(archive_filter_bytes(reader.get(), -1), 0) : 0;
+  walk.stop_short(layer);
+  return 0;
+}
+
+// A zip is read by its members' own headers, which its list of them must follow.
+std::uint64_t search_zip(std::uint64_t start, Window& window, Walk& walk, Layer layer) {
+  constexpr std::size_t kListBytesMin = 46;
+  for (std::uint64_t at = start;; walk.spend(kHeaderBytes)) {
+    const std::uint64_t searched = search_one_member(Embedded::Kind::zip_member, at, window, walk, layer);
+    at += searched;
+    if (searched == 0 || walk.over()) return at - start;
+    const ByteView next = window.from(at, kListBytesMin);
+    if (as_text(next).starts_with("PK\x03\x04")) continue;
+    if (next.size() < kListBytesMin) walk.stop_short(layer);
+    return at - start;
+  }
+}
+
+std::uint64_t search_decoded(Embedded::Kind kind, std::uint64_t at, Window& window, Walk& walk, Layer layer) {
+  DecodedStream decoded(window, at, kind, layer);
+  search_output(decoded, walk, layer);
+  if (!decoded.shortcoming().empty()) walk.give_up(decoded.shortcoming());
+  if (!decoded.end()) walk.stop_short(layer);
+  return decoded.end().value_or(at) - at;
 }
 
 // `file` is the window's stream, if that is a file.
-std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& window, FileStream* file, Walk& walk,
-                           int layer) {
-  walk.spend(kAttemptBytes);
+std::uint64_t search_by_seeking(const Embedded& found, std::uint64_t at, Window& window, FileStream* file, Walk& walk,
+                                Layer layer) {
   const bool is_7z = found.kind == Embedded::Kind::seven_zip;
-  if (!is_7z && found.kind != Embedded::Kind::qcow2) {
-    OnwardStream onward(window, at);
-    const std::unique_ptr<Decoder> decoder = Decoder::of(found.kind, onward);
-    if (!decoder) return search_one_member(onward, found.kind, walk, layer);
-    search_output(*decoder, walk, layer);
-    if (decoder->lacked_memory()) walk.obstacle = "there is too little memory to unpack it";
-    return decoder->packed_bytes();
-  }
   const auto image = is_7z ? std::nullopt : Qcow2Stream::Header::parse(window.from(at, 0));
   if (!is_7z && !image) return 0;
   const auto search = [&](SeekableStream& whole) {
-    image ? search_qcow2(whole, *image, walk, layer) : search_7z(whole, walk, layer);
+    if (!(image ? search_qcow2(whole, *image, walk, layer) : search_7z(whole, walk, layer))) walk.stop_short(layer);
   };
   if (file != nullptr) {
     FileStream whole = file->from(at);
@@ -297,28 +382,76 @@ std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& wind
   const std::size_t wanted = is_7z ? std::min(found.size, kHeldBytesMax + 1) : kHeldBytesMax + 1;
   MemoryStream whole(window.from(at, wanted));
   if (std::min(wanted, whole.size()) > kHeldBytesMax) {
-    walk.obstacle = "it has a 7z archive or a qcow2 image of over 256 MiB inside packed data";
+    walk.give_up("it has a 7z archive or a qcow2 image of over 256 MiB inside packed data");
   }
   search(whole);
   return 0;
 }
 
+std::uint64_t search_found(const Embedded& found, std::uint64_t at, Window& window, FileStream* file, Walk& walk,
+                           Layer layer) {
+  walk.spend(kAttemptBytes);
+  switch (found.kind) {
+    case Embedded::Kind::rar:
+      walk.give_up("it is or holds a RAR archive, which this program cannot read");
+      return 0;
+    case Embedded::Kind::seven_zip:
+    case Embedded::Kind::qcow2:
+      return search_by_seeking(found, at, window, file, walk, layer);
+    case Embedded::Kind::zip_member:
+      if (layer.is_sure) return search_zip(at, window, walk, layer);
+      [[fallthrough]];
+    case Embedded::Kind::bzip2:
+    case Embedded::Kind::lz4:
+      return search_one_member(found.kind, at, window, walk, layer);
+    default:
+      return search_decoded(found.kind, at, window, walk, layer);
+  }
+}
+
+// The places in a stream at which a file begins: its start and, if it is a tar, each member's.
+class FileStarts {
+ public:
+  explicit FileStarts(Layer layer) : header_(layer.is_sure ? 0 : kNone), start_(header_) {}
+
+  // Whether `at` is one. `ahead` has the bytes from there.
+  bool reach(std::uint64_t at, ByteView ahead) {
+    if (const auto member = at == header_ ? TarMember::parse(ahead) : std::nullopt) {
+      constexpr std::size_t kBytes = TarMember::kHeaderBytes;
+      start_ = member->is_file ? at + kBytes : kNone;
+      header_ = at + kBytes + divide_up(member->size, kBytes) * kBytes;
+    }
+    return at == start_;
+  }
+  // How far a search may go from `at` before it must call reach().
+  [[nodiscard]] std::uint64_t room(std::uint64_t at) const {
+    return std::min(header_ > at ? header_ : kNone, start_ > at ? start_ : kNone) - at;
+  }
+
+ private:
+  static constexpr std::uint64_t kNone = UINT64_MAX;
+  std::uint64_t header_, start_;
+};
+
 // Reads all of the stream. What only holds files, as a tar or a disk image does, needs no reader of its own.
-void search_within(Stream& stream, FileStream* file, Walk& walk, int layer) {
+void search_within(Stream& stream, FileStream* file, Walk& walk, Layer layer) {
   Window window(stream);
   Base64Run run;
+  FileStarts starts(layer);
   for (std::uint64_t at = 0; !walk.over();) {
     window.pass(at);
     const ByteView ahead = window.from(at, 2 * kHeaderBytesMax);
     if (ahead.empty()) return;
-    const std::size_t span = std::min(ahead.size(), kHeaderBytesMax);
-    const std::optional<Embedded> found = find_embedded(ahead, span);
+    const std::optional<Embedded> archive = starts.reach(at, ahead) ? recognise_archive(ahead) : std::nullopt;
+    const std::size_t span = std::min({ahead.size(), kHeaderBytesMax, starts.room(at)});
+    const std::optional<Embedded> found = archive ? archive : find_embedded(ahead, span);
     run.pass(ahead.first(found ? found->start : span));
     at += found ? found->start : span;
     if (!found) continue;
     const bool is_new = found->kind != Embedded::Kind::base64 || run.take_start();
     run.pass(ahead.subspan(found->start, 1));
-    const std::uint64_t searched = is_new ? search_found(*found, at, window, file, walk, layer + 1) : 0;
+    const Layer inner{layer.depth + 1, archive.has_value()};
+    const std::uint64_t searched = is_new ? search_found(*found, at, window, file, walk, inner) : 0;
     const std::uint64_t next = std::max({at + 1, at + searched, window.begin()});
     if (next > at + 1) run.end();
     at = next;
@@ -327,10 +460,10 @@ void search_within(Stream& stream, FileStream* file, Walk& walk, int layer) {
 
 }  // namespace
 
-Result<Finding> search_unpacked(disk::File& file, std::uint64_t size, const Search& search) {
-  FileStream stream(file, 0, size);
+Result<Finding> search_unpacked(disk::File& file, std::uint64_t start, std::uint64_t size, const Search& search) {
+  FileStream stream(file, start, size);
   Walk walk{search, kAllowedBytes + kAllowedGrowth * size};
-  search_within(stream, &stream, walk, 0);
+  search_within(stream, &stream, walk, {.is_sure = true});
   KESTREL_TRY(stream.status);
   return Finding{walk.found, walk.obstacle};
 }

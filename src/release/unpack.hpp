@@ -14,13 +14,17 @@ struct Search {
 
 struct Finding {
   bool found;
-  std::string obstacle;  // if not empty, why a part that other programs can read was not searched
+  std::string obstacle;  // if not empty, why the search could not be finished
 };
 
 // Whether the search finds anything in what is packed anywhere in `file`, or in that. It knows zip, 7z, gzip, bzip2,
-// xz, zstd, lz4, zlib and qcow2, and base64 of the first six. It passes over what is encrypted or broken, and gives up
-// at 16 layers, or at 1 GiB plus 100,000 times the file's size, so that no file can keep it busy for ever. Fails only
-// if the file cannot be read.
-Result<Finding> search_unpacked(disk::File& file, std::uint64_t size, const Search& search);
+// xz, zstd, lz4, zlib and qcow2, and base64 of the first six.
+//
+// If the file is an archive, all of it must be read, and so must each member that is one. What seems packed amid other
+// data may be chance or a fragment, so there only a method that this program lacks is an obstacle.
+//
+// It gives up at 16 layers, or at 1 GiB plus 100,000 times the size, so that no file can keep it busy for ever. Fails
+// only if the `size` bytes from `start` cannot be read.
+Result<Finding> search_unpacked(disk::File& file, std::uint64_t start, std::uint64_t size, const Search& search);
 
 }  // namespace kestrel::release
