@@ -73,6 +73,7 @@ Status make_segments(disk::FileSystem& disk, const std::string& top, Index& inde
     KESTREL_TRY(for_each(options.parallel, cut.size(), [&](std::size_t i) {
       segments[i].offset = start + (cut[i].data() - batch.data());
       chunk_lists[i] = describe(segments[i], index.tree, cut[i], options.compress);
+      if (options.copy) options.copy(segments[i].offset, cut[i]);
       const std::vector<Slice> slices = index.tree.slices(segments[i].offset, cut[i].size());
       if (slices.size() > 1) hashes[i] = hash_slices(slices, cut[i]);
       return Status{};
@@ -145,7 +146,8 @@ Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Sca
     return failure(Error::Kind::bad_input, "that would be more than {} segments: use larger ones", kSegmentsMax);
   }
 
-  const Status read = make_segments(disk, path, index, options);
+  Status read = make_segments(disk, path, index, options);
+  if (read && options.after_reading) read = options.after_reading(index.tree);
   KESTREL_TRY(check_same_names_and_times(disk, path, built, options));  // it may explain a failed read
   KESTREL_TRY(read);
   KESTREL_TRY(check_same_first_bytes(disk, path, index, options.parallel));

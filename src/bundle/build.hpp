@@ -21,6 +21,11 @@ struct BuildOptions {
   // Shown the whole stream, in ranges that overlap by kInspectionOverlapBytes or more, on any thread. A failure ends
   // the build. May be empty.
   std::function<Status(const Tree&, std::uint64_t offset, ByteView bytes)> inspect;
+  // Given each segment's bytes, the very ones that are hashed, on any thread. May be empty.
+  std::function<void(std::uint64_t offset, ByteView plain)> copy;
+  // Called once all has been read, and before the files are shown to be unchanged. A failure ends the build. May be
+  // empty.
+  std::function<Status(const Tree&)> after_reading;
 
   [[nodiscard]] ScanOptions scan_options() const {
     return {skip_outside_links ? Unfit::skip_outside_links : Unfit::refuse, exclusions, parallel};

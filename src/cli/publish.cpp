@@ -26,8 +26,7 @@ class Publish final : public Command {
   Publish() : Command("publish", "Sign a file or folder as the next version of a bundle") {}
 
   void describe(Options& options) override {
-    options.path("PATH", "PATH", request_.path, "The file or folder. It is served from there, so leave it unchanged")
-        .required = true;
+    options.path("PATH", "PATH", request_.path, "The file or folder. It is served from there").required = true;
     options.value("name", "NAME", request_.name, parse_text, "The bundle's name, which is also its name on every peer")
         .required = true;
     options.list("exclude", "PATTERN", patterns_, parse_text,
@@ -63,7 +62,9 @@ class Publish final : public Command {
                                    {"files", published.files},
                                    {"wire_bytes", published.wire_bytes},
                                    {"new_bytes", published.new_bytes},
-                                   {"private", head.is_private}});
+                                   {"private", head.is_private},
+                                   {"snapshot", published.has_snapshot}});
+    if (!request_.dry_run) sentences.push_back(remark_on_snapshot(published));
     return signing_.report(screen, "published", published, fields, sentences);
   }
 
@@ -145,6 +146,16 @@ class Publish final : public Command {
       remarks.push_back(fmt::format("Left out {} more.", excluded.size() - kExcludedShownMax));
     }
     return remarks;
+  }
+
+  [[nodiscard]] std::string remark_on_snapshot(const release::Published& published) const {
+    const std::string path = bundle::shown(request_.path), state = bundle::shown(request_.state);
+    if (published.has_snapshot)
+      return fmt::format("A snapshot in {} keeps this version whole if you edit {}.", state, path);
+    return fmt::format("Leave {} unchanged until the fleet has it: {}.", path,
+                       published.snapshot_room == 0 ? fmt::format("no snapshot could be written in {}", state)
+                                                    : fmt::format("a snapshot would need {} free in {}",
+                                                                  size_text(published.snapshot_room), state));
   }
 
   [[nodiscard]] std::string headline(const release::Published& published) const {

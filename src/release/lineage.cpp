@@ -5,7 +5,6 @@
 #include "disk/files.hpp"
 #include "store/publications.hpp"
 #include "store/report.hpp"
-#include "store/snapshot.hpp"
 #include "store/versions.hpp"
 
 namespace kestrel::release {
@@ -202,16 +201,13 @@ Status Lineage::reaffirm() {
 
 Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
-  KESTREL_TRY(store::note_publication(disk_, request_.state, store::Publication::of(publisher, head), [&] {
+  return store::note_publication(disk_, request_.state, store::Publication::of(publisher, head), [&] {
     const Status recorded = store::record_publication(disk_, request_.state, publisher, head, index, top);
     // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
     const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
                          newest_->supersedes(head);
     return dropped ? Status{} : recorded;
-  }));
-  // A running peer removes it with that version, once nobody fetches that.
-  if (recorded_ && peer() == nullptr) store::drop_snapshot(disk_, request_.state, recorded_->newest.head);
-  return {};
+  });
 }
 
 }  // namespace kestrel::release

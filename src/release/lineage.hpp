@@ -35,13 +35,14 @@ class Lineage {
   // this publication then counts as ignored, as a new version would.
   Status reaffirm();
 
+  // Null if none is running.
+  [[nodiscard]] RunningPeer* peer() const;
   // A file of the publisher's own, such as "maps.chunks".
   [[nodiscard]] std::string own_file(std::string_view name) const;
 
  private:
   Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
   Status lock();
-  [[nodiscard]] RunningPeer* peer() const;
   [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
   [[nodiscard]] bundle::Ancestry next_ancestry() const;
   // The latest of this machine's series, up to and including `last`.

@@ -5,6 +5,7 @@
 #include "release/lineage.hpp"
 #include "release/novelty.hpp"
 #include "release/secrets.hpp"
+#include "release/snapshot_draft.hpp"
 #include "release/spare_room.hpp"
 #include "store/paths.hpp"
 #include "store/snapshot.hpp"
@@ -12,14 +13,45 @@
 namespace kestrel::release {
 namespace {
 
-constexpr std::uint64_t kCheapSnapshotBytes = 256 << 20;
-
 std::string memo_path(const Lineage& lineage, const std::string& name) { return lineage.own_file(name + ".chunks"); }
 
 // The state folder holds this peer's own key.
 Status check_secrets(disk::FileSystem& disk, const PublishRequest& request, const Input& input) {
   KESTREL_TRY(check_nothing_secret(disk, input, request.secrets));
   return check_nothing_secret(disk, input, std::span(&request.state, 1));
+}
+
+// The free room that a snapshot asks for.
+std::uint64_t room_for_snapshot(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
+                                std::uint64_t bytes) {
+  const std::optional<bundle::SignedHead>& newest = lineage.newest();
+  const bool replaces_one = newest && !store::find_snapshot(disk, request.state, *newest).empty();
+  return SnapshotDraft::room_needed(bytes, replaces_one ? (*newest)->total_bytes : 0);
+}
+
+// Hashes the input, copies it to the draft if there is one, and searches those same bytes for secrets.
+Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& request, Input input,
+                                 bundle::BuildOptions options, std::optional<SnapshotDraft>& draft) {
+  SecretFinder finder;
+  finder.add(request.key);
+  if (request.fleet_secret) finder.add(*request.fleet_secret);
+  options.exclusions = input.options.exclusions;
+  options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(finder), input.top);
+  if (draft) options.copy = std::bind_front(&SnapshotDraft::write, &*draft);
+  options.after_reading = [&](const bundle::Tree& tree) {
+    return check_no_packed_secret(disk, finder, input.top, tree, draft ? draft->whole() : nullptr, options.parallel);
+  };
+  bundle::Built built = KESTREL_TRY(bundle::build_version(disk, input.top, std::move(input.scan), options));
+  built.head.is_private = !input.first_private.empty();
+  if (draft) draft->sync();
+  return built;
+}
+
+// Returns whether that version has a snapshot now.
+bool keep_snapshot(disk::FileSystem& disk, const PublishRequest& request, const bundle::SignedHead& head,
+                   std::optional<SnapshotDraft>& draft) {
+  if (draft && draft->keep_as(store::snapshot_path(request.state, head.id()))) return true;
+  return !store::find_snapshot(disk, request.state, head).empty();
 }
 
 Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request, const std::string& top,
@@ -101,10 +133,15 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   KESTREL_TRY(lineage.as_next({}));                  // before the long read
   if (!request.dry_run) KESTREL_TRY(sync_input(disk, input));
 
+  if (!request.dry_run) SnapshotDraft::sweep(disk, lineage.own_file(""));
+  const std::uint64_t room = room_for_snapshot(disk, request, lineage, input.scan.tree.total_bytes());
+  const bool fits = disk.free_bytes(request.state).value_or(0) >= room;
+  std::optional<SnapshotDraft> draft;
+  if (request.snapshot && fits && !request.dry_run) draft.emplace(disk, lineage.own_file(""), request.name);
+
   const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
   const std::string memo = memo_path(lineage, request.name);
   bundle::BuildOptions options = request.build;
-  options.exclusions = input.options.exclusions;
   Novelty novelty;
   if (old) {
     options.previous_target = old->index.segment_target;
@@ -112,16 +149,11 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
         Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
   }
   options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
-  SecretFinder finder;
-  finder.add(request.key);
-  if (request.fleet_secret) finder.add(*request.fleet_secret);
-  KESTREL_TRY(check_no_packed_secret(disk, finder, input));
-  options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(finder), top);
-  bundle::Built built = KESTREL_TRY(bundle::build_version(disk, top, std::move(input.scan), options));
-  built.head.is_private = !input.first_private.empty();
+  const bundle::Built built = KESTREL_TRY(read_input(disk, request, std::move(input), options, draft));
 
   Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
   published.new_bytes = novelty.new_bytes();
+  published.snapshot_room = fits ? 0 : room;
   KESTREL_TRY(lineage.refresh());
   published.head = KESTREL_TRY(lineage.as_next(built.head));
   if (const std::optional<bundle::SignedHead>& newest = lineage.newest()) {
@@ -131,6 +163,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     if (same && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
+      published.has_snapshot = keep_snapshot(disk, request, *newest, draft);
       return as_unchanged(std::move(published), *newest);
     }
     if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, novelty, **newest, old));
@@ -142,14 +175,13 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   }
   if (request.dry_run) return published;
 
-  const bool edited_in_place = lineage.record() != nullptr && lineage.record()->path == top;
   KESTREL_TRY(sign_and_record(lineage, request, built.index, top, published));
+  // A running peer removes each with its version, once nobody fetches that.
+  if (lineage.peer() == nullptr) store::drop_snapshots(disk, request.state, request.name);
+  published.has_snapshot = keep_snapshot(disk, request, *published.signed_head, draft);
   const bundle::VersionId id = published.signed_head->id();
   std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
   set_room_aside(disk, lineage.own_file(""), request.name);
-  if (request.snapshot && (edited_in_place || published.head.total_bytes <= kCheapSnapshotBytes)) {
-    store::take_snapshot(disk, request.state, *published.signed_head, built.index.tree, top);
-  }
   return published;
 }
 
@@ -172,6 +204,8 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   if (!unchanged) published.head = KESTREL_TRY(lineage.as_next(empty.head));
   if (request.dry_run) return unchanged ? as_unchanged(std::move(published), *newest) : published;
 
+  SnapshotDraft::sweep(disk, lineage.own_file(""));
+  store::drop_snapshots(disk, request.state, request.name);  // first, since that makes room for the record
   const auto record = [&] {
     return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
   };

@@ -33,9 +33,9 @@ struct PublishRequest {
   std::vector<std::string> secrets;
   // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
   std::optional<crypto::Secret> fleet_secret;
-  bundle::BuildOptions build;  // `previous_target`, `on_segment` and `inspect` are set by publish()
+  bundle::BuildOptions build;  // `previous_target` and the calls after `progress` are set by publish()
   bool allow_shrink = false;   // signs even a version that drops most of the one before
-  bool snapshot = false;       // keeps one, if that is cheap or the files are edited in place. See store/snapshot.hpp
+  bool snapshot = false;       // keeps one if it fits. See store/snapshot.hpp
   bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
@@ -56,6 +56,8 @@ struct Published {
   // Bytes of the files, in chunks that that version lacks. If it was published on another machine, whole segments are
   // counted, which gives more.
   std::uint64_t new_bytes = 0;
+  bool has_snapshot = false;        // so the files may be edited while the fleet fetches this version
+  std::uint64_t snapshot_room = 0;  // what a snapshot would have needed free, if there was less
 };
 
 // All three are safe while a peer runs on the same state folder. A failure records nothing. On success, the files and

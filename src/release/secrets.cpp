@@ -40,20 +40,24 @@ Status check_no_copy_of_a_secret(const SecretFinder& finder, const std::string& 
   return {};
 }
 
-Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const Input& input) {
-  const bundle::Tree& tree = input.scan.tree;
-  return bundle::for_each(input.options.parallel, tree.entries().size(), [&](std::size_t i) -> Status {
-    const auto entry = static_cast<std::uint32_t>(i);
-    if (tree.entries()[entry].kind != bundle::Entry::Kind::file) return {};
-    const auto file = KESTREL_TRY(bundle::open_entry(disk, input.top, tree, entry, disk::Access::read));
-    const Search search{[&](ByteView bytes) { return finder.is_in(bytes); }, SecretFinder::kCopyBytesMax};
-    const Finding finding = KESTREL_TRY(search_unpacked(*file, 0, tree.entries()[entry].size, search));
-    if (finding.found) return would_leak(input.top, disk::join(input.top, tree.path(entry)));
+Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const std::string& top,
+                              const bundle::Tree& tree, disk::File* snapshot, const bundle::ParallelFor& parallel) {
+  const Search search{[&](ByteView bytes) { return finder.is_in(bytes); }, SecretFinder::kCopyBytesMax};
+  const std::vector<bundle::Slice> files = tree.slices(0, tree.total_bytes());
+  const auto search_file = [&](const bundle::Slice& file) -> Result<Finding> {
+    if (snapshot != nullptr) return search_unpacked(*snapshot, file.range_offset, file.size, search);
+    const auto own = KESTREL_TRY(bundle::open_entry(disk, top, tree, file.entry, disk::Access::read));
+    return search_unpacked(*own, 0, file.size, search);
+  };
+  return bundle::for_each(parallel, files.size(), [&](std::size_t i) -> Status {
+    const std::uint32_t entry = files[i].entry;
+    const Finding finding = KESTREL_TRY(search_file(files[i]));
+    if (finding.found) return would_leak(top, disk::join(top, tree.path(entry)));
     if (finding.obstacle.empty()) return {};
     return failure(Error::Kind::bad_input,
                    "{} cannot be searched for the fleet's secrets ({}): unpack it, pack it again as one plain zip "
                    "or tar.gz, or leave it out with --exclude",
-                   shown(disk::join(input.top, tree.path(entry))), finding.obstacle);
+                   shown(disk::join(top, tree.path(entry))), finding.obstacle);
   });
 }
 

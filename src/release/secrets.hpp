@@ -14,7 +14,8 @@ Status check_nothing_secret(disk::FileSystem& disk, const Input& input, std::spa
 Status check_no_copy_of_a_secret(const SecretFinder& finder, const std::string& top, const bundle::Tree& tree,
                                  std::uint64_t offset, ByteView bytes);
 
-// The same for what archives and compressed files hold.
-Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const Input& input);
+// The same for what archives and compressed files hold. It reads `snapshot` in place of the files, unless that is null.
+Status check_no_packed_secret(disk::FileSystem& disk, const SecretFinder& finder, const std::string& top,
+                              const bundle::Tree& tree, disk::File* snapshot, const bundle::ParallelFor& parallel);
 
 }  // namespace kestrel::release

@@ -2,6 +2,7 @@
 
 #include "base/random.hpp"
 #include "disk/files.hpp"
+#include "release/snapshot_draft.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -36,6 +37,7 @@ void set_room_aside(disk::FileSystem& disk, const std::string& folder, const std
 }
 
 void set_room_aside_for_all(disk::FileSystem& disk, const std::string& folder) {
+  SnapshotDraft::sweep(disk, folder);
   for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
     if (entry.name.ends_with(kMemo))
       set_room_aside(disk, folder, entry.name.substr(0, entry.name.size() - kMemo.size()));

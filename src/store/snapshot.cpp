@@ -1,43 +1,44 @@
 #include "store/snapshot.hpp"
 
-#include "bundle/stream.hpp"
 #include "store/paths.hpp"
+#include "store/versions.hpp"
 
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint64_t kLeftFreeBytes = std::uint64_t{1} << 30, kShareOfTheRest = 10, kStepBytes = 4 << 20;
-
-std::string path_of(const std::string& state, const bundle::SignedHead& head) {
-  return disk::join(paths::version(state, head.id()), "snapshot");
-}
-
-Status copy(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree, const std::string& path) {
-  const auto file = KESTREL_TRY(disk.open(path, disk::Access::create_private));
-  Bytes bytes;
-  for (std::uint64_t at = 0; at < tree.total_bytes(); at += bytes.size()) {
-    bytes.resize(std::min(kStepBytes, tree.total_bytes() - at));
-    KESTREL_TRY(bundle::read_stream(disk, top, tree, at, bytes));
-    KESTREL_TRY(file->write(at, bytes));
-  }
-  return {};
-}
+std::string snapshot_in(const std::string& version_folder) { return disk::join(version_folder, "snapshot"); }
 
 }  // namespace
 
-void take_snapshot(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
-                   const bundle::Tree& tree, const std::string& top) {
-  if (disk.free_bytes(state).value_or(0) < kLeftFreeBytes + kShareOfTheRest * tree.total_bytes()) return;
-  if (!copy(disk, top, tree, path_of(state, head))) drop_snapshot(disk, state, head);
-}
-
-void drop_snapshot(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
-  if (disk.stat(path_of(state, head))) std::ignore = disk.remove(path_of(state, head));
+std::string snapshot_path(const std::string& state, const bundle::VersionId& version) {
+  return snapshot_in(paths::version(state, version));
 }
 
 std::string find_snapshot(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head) {
-  const auto found = disk.stat(path_of(state, head));
-  return found && found->size == head->total_bytes ? path_of(state, head) : "";
+  const std::string path = snapshot_path(state, head.id());
+  const auto found = disk.stat(path);
+  return found && found->size == head->total_bytes ? path : "";
+}
+
+bundle::LocalCopy as_published(disk::FileSystem& disk, const std::string& state, const bundle::SignedHead& head,
+                               bundle::LocalCopy origin) {
+  const std::string path = find_snapshot(disk, state, head);
+  if (path.empty()) return origin;
+  bundle::Index one_file{.segments = origin.index->segments};
+  if (!one_file.tree.add({.kind = bundle::Entry::Kind::file, .size = head->total_bytes})) return origin;
+  return {.top = path, .index = std::make_shared<const bundle::Index>(std::move(one_file))};
+}
+
+void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name) {
+  const auto drop = [&](const std::string& path) {
+    if (disk.stat(path) && disk.remove(path)) std::ignore = disk.sync_folder(disk::parent_of(path));
+  };
+  const Versions versions = read_versions(disk, state, std::nullopt, IfDenied::leave_out).value_or(Versions{});
+  for (const Ledger& ledger : versions.ledgers) {
+    if (ledger.head->name == bundle_name) drop(snapshot_path(state, ledger.head.id()));
+  }
+  for (const auto& [folder, error] : versions.without_ledger)
+    drop(snapshot_in(disk::join(paths::versions(state), folder)));
 }
 
 }  // namespace kestrel::store

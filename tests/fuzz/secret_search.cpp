@@ -14,8 +14,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   sim::MemoryDisk disk;
   disk.put("/file", ByteView(data, size));
   std::size_t shown = 0;
-  const release::Search search{[&](ByteView bytes) { return finder.is_in(bytes) || (shown += bytes.size()) > kShownBytesMax; },
-                               release::SecretFinder::kCopyBytesMax};
+  const release::Search search{
+      [&](ByteView bytes) { return finder.is_in(bytes) || (shown += bytes.size()) > kShownBytesMax; },
+      release::SecretFinder::kCopyBytesMax};
   std::ignore = finder.is_in(ByteView(data, size));
   if (!release::search_unpacked(*disk.open("/file", disk::Access::read).value(), 0, size, search)) std::abort();
   return 0;
