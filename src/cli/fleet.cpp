@@ -1,4 +1,6 @@
+#include <fstream>
 #include <future>
+#include <system_error>
 
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
@@ -6,22 +8,72 @@
 #include "cli/fleet_table.hpp"
 #include "cli/places.hpp"
 #include "cli/screen.hpp"
+#include "console/csv.hpp"
 #include "console/json.hpp"
 #include "console/onlooker.hpp"
 #include "console/roster_file.hpp"
 #include "host/clock.hpp"
 #include "host/posix_file_system.hpp"
 #include "store/report.hpp"
+#include "verdict/inquiry.hpp"
 
 namespace kestrel::cli {
 namespace {
 
-constexpr Duration kRequestEvery = 500ms;
 constexpr Duration kLookEvery = 250ms, kPrintEvery = 2s, kSaveEvery = 30s, kCheckDiskEvery = 5ms;
-constexpr Duration kSearchFor = 15s, kAwaitTurnFor = 90s;  // for a first answer
 constexpr std::size_t kRowsMax = 30, kLiveRowsMax = 8;
 
 Result<link::Address> parse_listen(std::string_view text) { return parse_local_address(text, "::", 0); }
+
+// It may be a pipe.
+Result<verdict::Roster> read_roster(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  for (std::array<char, 1 << 16> piece{}; file && text.size() <= verdict::kRosterFileBytesMax;) {
+    text.append(piece.data(), static_cast<std::size_t>(file.read(piece.data(), piece.size()).gcount()));
+  }
+  if (!file && !file.eof()) {
+    return failure(Error::Kind::bad_input, "cannot read the roster {}: {}", path,
+                   std::generic_category().message(errno));
+  }
+  auto roster = verdict::parse_roster(as_bytes(text));
+  if (!roster) return failure(Error::Kind::bad_input, "the roster {} {}", path, roster.error().message);
+  return roster;
+}
+
+struct Watch {
+  verdict::Inquiry& inquiry;
+  console::Onlooker& onlooker;
+  host::StopSignals& signals;
+
+  void run_for(Duration duration) const {
+    if (!onlooker.run_until(host::now() + duration, signals)) inquiry.interrupt();
+  }
+  [[nodiscard]] verdict::Assessment look() const { return inquiry.look(host::now(), onlooker.census()); }
+
+  // The disk gets another thread. If this one waited for it, the watch would count as paused, and begin again.
+  auto run_during(auto disk_work) const {
+    auto done = std::async(std::launch::async, std::move(disk_work));
+    while (done.wait_for(0s) == std::future_status::timeout) run_for(kCheckDiskEvery);
+    return done.get();
+  }
+};
+
+struct OwnRecords {
+  std::vector<bundle::SignedHead> heads;
+  std::vector<store::Publication> publications;
+};
+
+Result<OwnRecords> read_own_records(const std::string& state, const crypto::PublicKey& publisher) {
+  host::PosixFileSystem disk;
+  KESTREL_TRY(check_state_is_mounted(disk, state));  // a bare mount point would pass for one that published nothing
+  const auto report = store::read_report(disk, state, publisher);
+  if (!report && report.error().kind == Error::Kind::not_found) return OwnRecords{};  // a machine that only watches
+  if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here
+  OwnRecords records{.publications = store::read_publications(disk, state, publisher)};
+  for (const store::BundleStatus& status : report->bundles) records.heads.push_back(status.newest.head);
+  return records;
+}
 
 class ShowFleet final : public Command {
  public:
@@ -34,48 +86,62 @@ class ShowFleet final : public Command {
         .list("peer", "HOST:PORT", contacts_, parse_contact,
               "A first contact, besides those in fleet.toml. May be repeated")
         .configurable = true;
+    options.path("roster", "FILE", roster_file_, "Judge the machines on this list or CSV of names, and no others");
     options.value("expect", "COUNT", goal_.expected, parse_count,
-                  "Go needs this many peers with a verified copy, the publisher's included. Without it there is no go");
-    options.flag("wait", wait_, "Keep watching until the answer is go. It needs --expect");
-    options.value("timeout", "TIME", timeout_, parse_seconds, "Give up after this long, such as 30min");
+                  "Without a roster, go needs this many names with a verified copy, the publisher's included");
+    options.value("site", "LABEL", goal_.site, parse_text, "Judge the machines of this site alone");
+    options.flag("live", goal_.live, "Count only the machines that answer now");
+    options.flag("wait", patience_.until_go, "Keep watching until the answer is go. It needs --roster or --expect");
+    options.value("timeout", "TIME", patience_.timeout, parse_seconds, "Give up after this long, such as 30min");
     options.value("bundle", "NAME", goal_.bundle, parse_text, "Look at this bundle alone");
-    options.value("min-version", "NUMBER", goal_.version, parse_version_number, "Count no version below this one");
+    options.value("min-version", "NUMBER", goal_.version, parse_version_number,
+                  "Count no version below this one. It allows a go while the publisher is out of reach");
     options.value("forget", "TIME", goal_.forget_after, parse_seconds,
                   "Leave out peers that have been silent for longer, such as 48h");
     options.flag("all", all_, "List every site and peer");
     options.value("listen", "ADDR:PORT", listen_, parse_listen,
                   "This command's own UDP port (default: any that is free)");
+    options.flag("csv", csv_, "Print the machines as CSV, and the verdict on stderr");
     options.json(json_);
   }
 
   Result<Exit> run() override {
-    if (wait_ && goal_.expected == 0) {
-      return failure(Error::Kind::bad_input, "--wait needs --expect COUNT, since a peer that is off may not be listed");
+    if (csv_ && json_) return failure(Error::Kind::bad_input, "give either --csv or --json");
+    if (!roster_file_.empty()) goal_.roster = KESTREL_TRY(read_roster(roster_file_));
+    if (patience_.until_go && !goal_.says_who_must_hold()) {
+      return failure(Error::Kind::bad_input,
+                     "--wait needs --expect COUNT or --roster FILE, since a peer that is off may not be listed");
     }
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
     KESTREL_TRY(gather_contacts(fleet));
     publisher_ = fleet.publisher;
-    KESTREL_TRY(read_state());
+    verdict::Inquiry inquiry(host::now(), goal_, patience_, publisher_);
+    OwnRecords own = KESTREL_TRY(read_own_records(state_, publisher_));
+    inquiry.set_own_records(own.heads, std::move(own.publications));
     host::StopSignals signals;
-    Screen screen(json_);
+    Screen screen(json_ || csv_);
     console::Onlooker onlooker(KESTREL_TRY(host::UdpSocket::open(listen_.value_or(own_address()))), fleet.secret,
                                contacts_, [&](const std::string& message) { screen.warn(message); });
     // Not in the state folder: this machine may have none, or it may be the service's.
-    roster_path_ = roster_path(default_places().cache, fleet);
-    for (const std::string& path : {roster_path(state_, fleet), kept_cards_path(state_, fleet), roster_path_}) {
+    cache_path_ = roster_path(default_places().cache, fleet);
+    for (const std::string& path : {roster_path(state_, fleet), kept_cards_path(state_, fleet), cache_path_}) {
       console::SavedRoster(path).restore_to(onlooker.census(), host::now());
     }
 
-    const console::Assessment last = KESTREL_TRY(watch(onlooker, signals, screen));
+    const Watch watch{inquiry, onlooker, signals};
+    const verdict::Assessment last = KESTREL_TRY(follow(watch, screen));
     screen.show({});
     if (json_) {
       print_json(last, SIZE_MAX);
+    } else if (csv_) {
+      std::ignore = host::write_to(host::Stream::out, console::to_csv(last));
+      std::ignore = host::write_to(host::Stream::err, verdict_line(last) + '\n');
     } else {
       for (const std::string& line : fleet_table(last, all_ ? SIZE_MAX : kRowsMax)) screen.say(line);
     }
-    if (const Status saved = console::write_roster(roster_path_, onlooker.census().save(host::now())); !saved)
+    if (const Status saved = console::write_roster(cache_path_, onlooker.census().save(host::now())); !saved)
       screen.warn(saved.error().message);
-    return last.verdict == console::Verdict::go ? Exit::done : Exit::incomplete;
+    return Exit{verdict::exit_code(last.verdict)};
   }
 
  private:
@@ -99,122 +165,60 @@ class ShowFleet final : public Command {
     return local ? own : link::Address{};
   }
 
-  Result<console::Assessment> watch(console::Onlooker& onlooker, host::StopSignals& signals, Screen& screen) {
-    const Time started_at = host::now();
-    Time printed_at = started_at;
-    Time saved_at = started_at;
+  Result<verdict::Assessment> follow(const Watch& watch, Screen& screen) {
+    Time printed_at = host::now();
+    Time saved_at = printed_at;
     for (bool warned = false;;) {
-      interrupted_ |= !onlooker.run_until(host::now() + kLookEvery, signals);
-      console::Assessment fleet = KESTREL_TRY(assess(onlooker, signals));
-      const Time now = host::now();
-      const bool counting = fleet.verdict == console::Verdict::counting;
-      const bool over = interrupted_ || now - started_at >= timeout_;
-      const bool refused = counting && !fleet.reached && onlooker.census().view(now).refused;
-      const bool alone =
-          counting && !fleet.reached && (over || now - started_at >= (refused ? kAwaitTurnFor : kSearchFor));
-      if (alone && !std::exchange(warned, true)) {
-        screen.warn(
-            refused ? fmt::format("the fleet is in reach but has not answered: it serves {} watchers at a time",
-                                  census::kWatchersMax)
-                    : fmt::format(
-                          "no answer from {}. Check that a peer runs there, that UDP gets through, and that it has the "
-                          "same fleet.toml",
-                          contacts_.size() == 1 ? contacts_[0].text() : "any contact"));
+      watch.run_for(kLookEvery);
+      verdict::Assessment fleet = watch.look();
+      if (watch.inquiry.rests_on_own_records(fleet)) {
+        OwnRecords own = KESTREL_TRY(watch.run_during([this] { return read_own_records(state_, publisher_); }));
+        watch.inquiry.set_own_records(own.heads, std::move(own.publications));
+        fleet = watch.look();
       }
-      if (over || (wait_ ? fleet.verdict == console::Verdict::go : !counting || alone)) return fleet;
+      const Time now = host::now();
+      const verdict::Hitch hitch = watch.inquiry.hitch(now, fleet);
+      if (hitch != verdict::Hitch::none && !std::exchange(warned, true)) screen.warn(explain(hitch));
+      if (watch.inquiry.is_over(now, fleet)) return fleet;
 
       screen.show(fleet_table(fleet, kLiveRowsMax));
-      if (wait_ && json_ && now - printed_at >= kPrintEvery) {
+      if (patience_.until_go && json_ && now - printed_at >= kPrintEvery) {
         printed_at = now;
         print_json(fleet, 0);
       }
       if (now - saved_at >= kSaveEvery) {
         saved_at = now;
         // The last try reports a failure.
-        std::ignore = while_watching(onlooker, signals, [this, saved = onlooker.census().save(now)] {
-          return console::write_roster(roster_path_, saved);
-        });
+        std::ignore = watch.run_during(
+            [this, saved = watch.onlooker.census().save(now)] { return console::write_roster(cache_path_, saved); });
       }
     }
   }
 
-  // The disk gets another thread. If this one waited for it, the watch would count as paused, and begin again.
-  Status while_watching(console::Onlooker& onlooker, host::StopSignals& signals, std::function<Status()> disk_work) {
-    std::future<Status> done = std::async(std::move(disk_work));
-    while (done.wait_for(0s) == std::future_status::timeout) {
-      interrupted_ |= !onlooker.run_until(host::now() + kCheckDiskEvery, signals);
+  [[nodiscard]] std::string explain(verdict::Hitch hitch) const {
+    if (hitch == verdict::Hitch::no_turn) {
+      return fmt::format("the fleet is in reach but has not answered: it serves {} watchers at a time",
+                         census::kWatchersMax);
     }
-    return done.get();
+    if (hitch == verdict::Hitch::no_end) {
+      return "the count has not ended within its time limit. Use --wait to go on for longer";
+    }
+    return fmt::format(
+        "no answer from {}. Check that a peer runs there, that UDP gets through, and that it has the same fleet.toml",
+        contacts_.size() == 1 ? contacts_[0].text() : "any contact");
   }
 
-  // A version may have been published here since the watch began, so a go takes a fresh look at the state folder.
-  Result<console::Assessment> assess(console::Onlooker& onlooker, host::StopSignals& signals) {
-    census::Census& census = onlooker.census();
-    const Time now = host::now();
-    for (const Bytes& bytes : census.take_heads()) {
-      if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) hear(*head);
-    }
-    console::Assessment fleet = console::assess(census.view(now), goal_);
-    const bool in_doubt =
-        request_successors(census, now, fleet) || std::ranges::any_of(goal_.publications, &store::Publication::lost);
-    if (fleet.verdict != console::Verdict::go && !in_doubt) return fleet;
-    KESTREL_TRY(while_watching(onlooker, signals, [this] { return read_state(); }));
-    return console::assess(census.view(host::now()), goal_);
+  static void print_json(const verdict::Assessment& fleet, std::size_t peers_max) {
+    std::ignore = host::write_to(host::Stream::out, console::to_json(host::now(), fleet, {.limit = peers_max}) + '\n');
   }
 
-  void hear(const bundle::SignedHead& head) { goal_.heads.try_emplace(census::short_id(head.id()), head); }
-
-  // Only its head tells whether another version has replaced one that was published here. Returns whether there is one.
-  bool request_successors(census::Census& census, Time now, const console::Assessment& fleet) {
-    const bool due = now - requested_at_ >= kRequestEvery;
-    bool any = false;
-    for (const console::Version& version : fleet.versions) {
-      const auto own = std::ranges::find(goal_.publications, version.bundle, &store::Publication::bundle);
-      if (!version.newest || own == goal_.publications.end() || census::short_id(own->id) == version.id) continue;
-      any = true;
-      if (!due || goal_.heads.contains(version.id)) continue;
-      requested_at_ = now;
-      census.request_head(now, version.bundle);
-    }
-    return any;
-  }
-
-  // What was published here counts from that moment, and not only once a peer has passed it on.
-  Status read_state() {
-    host::PosixFileSystem disk;
-    KESTREL_TRY(check_state_is_mounted(disk, state_));  // a bare mount point would pass for one that published nothing
-    const auto report = store::read_report(disk, state_, publisher_);
-    if (!report && report.error().kind == Error::Kind::not_found) return {};  // a machine that only watches
-    if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here
-    goal_.publications = store::read_publications(disk, state_, publisher_);
-    goal_.known.clear();
-    for (const store::BundleStatus& status : report->bundles) {
-      const bundle::SignedHead& head = status.newest.head;
-      goal_.known.push_back(
-          {head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
-      hear(head);
-    }
-    for (const store::Publication& own : goal_.publications) {  // its ledger may be damaged or lost
-      const auto known = std::ranges::find(goal_.known, own.bundle, &console::Version::bundle);
-      if (own.damaged || (known != goal_.known.end() && known->number >= own.number)) continue;
-      goal_.known.push_back({own.bundle, own.number, census::short_id(own.id), own.total_bytes,
-                             own.kind == store::Publication::Kind::withdrawal});
-    }
-    return {};
-  }
-
-  static void print_json(const console::Assessment& fleet, std::size_t peers_max) {
-    std::ignore = host::write_to(host::Stream::out, to_json(host::now(), fleet, {.limit = peers_max}) + '\n');
-  }
-
-  std::string fleet_path_, state_, roster_path_;
+  std::string fleet_path_, state_, roster_file_, cache_path_;
   std::vector<host::HostPort> contacts_;
   std::optional<link::Address> listen_;
   crypto::PublicKey publisher_{};
-  console::Goal goal_;
-  Time requested_at_ = kLongAgo;
-  Duration timeout_ = Duration::max();
-  bool wait_ = false, all_ = false, json_ = false, interrupted_ = false;
+  verdict::Goal goal_;
+  verdict::Patience patience_;
+  bool all_ = false, json_ = false, csv_ = false;
 };
 
 }  // namespace

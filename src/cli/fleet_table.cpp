@@ -14,7 +14,7 @@ using Cells = std::vector<std::string>;
 // Adds a blank line, the heading, and a row for each of the first items.
 template <class Item>
 void add_table(std::vector<std::string>& lines, Cells heading, const std::vector<Item>& items, std::size_t rows_max,
-               Cells (*cells_of)(const Item&)) {
+               const auto& cells_of) {
   if (items.empty()) return;
   std::vector<std::size_t> widths(heading.size());
   std::vector<Cells> rows{std::move(heading)};
@@ -38,30 +38,33 @@ void add_table(std::vector<std::string>& lines, Cells heading, const std::vector
 
 std::string percent_text(double share) { return fmt::format("{:5.1f}%", std::floor(share * 1000 + 1e-6) / 10); }
 
-std::string left_text(const console::Tally& tally) {
+std::string left_text(const verdict::Tally& tally) {
   if (tally.verified == tally.peers) return "";
   if (!tally.seconds_left) return tally.stalled > 0 ? "stalled" : "";
   return (tally.stalled > 0 ? "over " : "") + duration_text(from_seconds(std::fmin(*tally.seconds_left, 1e9)));
 }
 
-Cells version_cells(const console::Version& version) {
-  const char* note = version.withdrawn ? " (withdrawn)" : version.newest ? " (newest)" : "";
+Cells version_cells(const verdict::Version& version, bool newest) {
+  const char* note = version.withdrawn ? " (withdrawn)"
+                     : newest          ? " (newest)"
+                     : version.latest  ? " (latest heard of)"
+                                       : "";
   return {version.bundle, fmt::format("{}{}", version.number, note),
           size_text(static_cast<double>(version.total_bytes)), std::to_string(version.verified),
           std::to_string(version.fetching)};
 }
 
-Cells site_cells(const console::Site& site) {
-  const console::Tally& tally = site.tally;
+Cells site_cells(const verdict::Site& site) {
+  const verdict::Tally& tally = site.tally;
   return {site.name, fmt::format("{} {}", bar(tally.progress, 20), percent_text(tally.progress)),
           fmt::format("{} of {}", tally.verified, tally.peers), std::to_string(tally.stragglers), left_text(tally)};
 }
 
-Cells peer_cells(const console::Peer& peer) {
+Cells peer_cells(const verdict::Peer& peer) {
   const census::Row& row = peer.row;
   std::string state = words_for(peer.state);
   if (row.silent()) {
-    state += fmt::format("{} for {}", peer.state == console::State::silent ? "" : ", silent",
+    state += fmt::format("{} for {}", peer.state == verdict::State::silent ? "" : ", silent",
                          duration_text(row.unheard_for));
   }
   Cells holds;
@@ -82,11 +85,19 @@ Cells peer_cells(const console::Peer& peer) {
 
 }  // namespace
 
-std::vector<std::string> fleet_table(const console::Assessment& fleet, std::size_t rows_max) {
+std::string verdict_line(const verdict::Assessment& fleet) {
   constexpr std::array kWords{"COUNTING", "NO-GO", "UNCONFIRMED", "GO"};
-  std::vector lines{fmt::format("{}: {}", kWords.at(static_cast<std::size_t>(fleet.verdict)), fleet.summary)};
-  add_table(lines, {"BUNDLE", "VERSION", "SIZE", "VERIFIED", "FETCHING"}, fleet.versions, rows_max, version_cells);
+  return fmt::format("{}: {}", kWords.at(static_cast<std::size_t>(fleet.verdict)), printable(fleet.summary));
+}
+
+std::vector<std::string> fleet_table(const verdict::Assessment& fleet, std::size_t rows_max) {
+  std::vector lines{verdict_line(fleet)};
+  add_table(lines, {"BUNDLE", "VERSION", "SIZE", "VERIFIED", "FETCHING"}, fleet.versions, rows_max,
+            [&](const verdict::Version& version) { return version_cells(version, fleet.is_newest(version)); });
   add_table(lines, {"SITE", "PROGRESS", "VERIFIED", "STRAGGLERS", "TIME LEFT"}, fleet.sites, rows_max, site_cells);
+  add_table(lines, {"MISSING", "SITE"}, fleet.missing, rows_max, [](const verdict::Machine& machine) {
+    return Cells{machine.name, machine.site.value_or("")};
+  });
   add_table(lines, {"PEER", "ID", "SITE", "STATE", "DONE", "RATE", "TIME LEFT", "HOLDS"}, fleet.peers, rows_max,
             peer_cells);
   return lines;

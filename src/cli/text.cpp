@@ -34,18 +34,7 @@ std::string printable(std::string_view text) {
 std::string size_text(std::uint64_t bytes) { return scaled(static_cast<double>(bytes), "B"); }
 std::string rate_text(double bytes_per_second) { return scaled(bytes_per_second * 8, "bit/s"); }
 
-std::string duration_text(Duration duration) {
-  if (duration < 59'950ms) return fmt::format("{:.1f} s", to_seconds(duration));
-  const auto seconds = std::llround(to_seconds(duration));
-  if (seconds < 3600) return fmt::format("{} min {} s", seconds / 60, seconds % 60);
-  return fmt::format("{} h {} min", seconds / 3600, seconds / 60 % 60);
-}
-
 std::string version_text(const bundle::Head& head) { return fmt::format("{} v{}", head.name, head.number); }
-
-std::string counted(std::uint64_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
 
 std::string bar(double share, std::size_t columns) {
   const auto filled = static_cast<std::size_t>(std::clamp(share, 0.0, 1.0) * static_cast<double>(columns));

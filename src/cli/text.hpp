@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/time.hpp"
+#include "base/words.hpp"
 #include "bundle/head.hpp"
 
 namespace kestrel::cli {
@@ -13,11 +13,8 @@ std::string printable(std::string_view text);
 
 std::string size_text(std::uint64_t bytes);      // 12.0 GB
 std::string rate_text(double bytes_per_second);  // 38.2 Mbit/s
-std::string duration_text(Duration duration);    // 4 min 10 s
 // "maps v2".
 std::string version_text(const bundle::Head& head);
-// "1 peer", "2 peers".
-std::string counted(std::uint64_t count, std::string_view noun);
 
 // `share` is from 0 to 1. Only 1 fills it.
 std::string bar(double share, std::size_t columns);

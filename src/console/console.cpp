@@ -44,7 +44,7 @@ Result<Whole> whole_number(const std::string& name, std::string_view text) {
 }
 
 // A misspelt goal must not be passed over, as the verdict would then answer another question.
-Status read_query(const Request& request, Goal& goal, Listing& listing) {
+Status read_query(const Request& request, verdict::Goal& goal, Listing& listing) {
   for (const auto& [name, text] : request.query) {
     if (name == "expect") {
       goal.expected = KESTREL_TRY(whole_number(name, text));
@@ -59,12 +59,14 @@ Status read_query(const Request& request, Goal& goal, Listing& listing) {
     } else if (name == "skip") {
       listing.skip = KESTREL_TRY(whole_number(name, text));
     } else if (name == "site") {
-      listing.site = text;
+      goal.site = text;
+    } else if (name == "live") {
+      goal.live = KESTREL_TRY(whole_number(name, text)) != 0;
     } else if (name == "search") {
       listing.search = text;
     } else {
       return failure(Error::Kind::bad_input,
-                     "The address takes only expect, bundle, version, forget, limit, skip, site and search.");
+                     "The address takes only expect, site, live, bundle, version, forget, limit, skip and search.");
     }
   }
   return {};
@@ -83,14 +85,14 @@ Response Console::respond(Time now, const Request& request) {
 }
 
 Response Console::fleet(Time now, const Request& request) {
-  Goal goal;
+  verdict::Goal goal;
   Listing listing;
   if (const Status read = read_query(request, goal, listing); !read)
     return {.status = 400, .body = read.error().message + '\n'};
   std::optional<census::View> view = source_.view();
   if (!view) return unanswered();
-  if (view->settled && history_.is_due(now)) history_.add(now, assess(*view, {}).fleet);
-  const Assessment assessment = assess(std::move(*view), goal);
+  if (view->settled && history_.is_due(now)) history_.add(now, verdict::assess(*view, {}).fleet);
+  const verdict::Assessment assessment = verdict::assess(std::move(*view), goal);
   if (request.path == "/metrics/fleet") return metrics(fleet_metrics(assessment));
   return {.type = "application/json", .body = to_json(now, assessment, listing, &history_) + '\n'};
 }

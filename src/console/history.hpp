@@ -1,7 +1,7 @@
 // The fleet's progress over time, for the page's plot.
 #pragma once
 
-#include "console/assessment.hpp"
+#include "verdict/assessment.hpp"
 
 namespace kestrel::console {
 
@@ -15,7 +15,7 @@ class History {
   };
 
   [[nodiscard]] bool is_due(Time now) const { return points_.empty() || now - points_.back().at >= spacing_; }
-  void add(Time now, const Tally& fleet) {
+  void add(Time now, const verdict::Tally& fleet) {
     if (fleet.peers == 0 || !is_due(now)) return;
     const auto share = [&](std::size_t count) { return static_cast<double>(count) / static_cast<double>(fleet.peers); };
     points_.push_back({now, fleet.progress, share(fleet.verified), share(fleet.stragglers)});

@@ -11,6 +11,7 @@ namespace kestrel::console {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using verdict::Assessment, verdict::Peer, verdict::Site, verdict::Tally, verdict::Version;
 
 // Downwards, so that nothing unfinished shows as 1.
 double share(double value) { return std::floor(value * 10'000 + 1e-6) / 10'000; }
@@ -44,7 +45,7 @@ Json describe(const Peer& peer) {
     bundles.push_back({{"name", holding.bundle},
                        {"version", holding.number},
                        {"verified", holding.verified},
-                       {"state", name_of(state_of(holding))},
+                       {"state", name_of(verdict::state_of(holding))},
                        {"progress", share(holding.progress)}});
   }
   json["unlisted_bundles"] = row.status.unlisted;
@@ -52,12 +53,13 @@ Json describe(const Peer& peer) {
   return json;
 }
 
-Json describe(const Version& version) {
+Json describe(const Version& version, bool newest) {
   return {{"name", version.bundle},
           {"version", version.number},
           {"id", fmt::format("{:016x}", version.id)},
           {"total_bytes", version.total_bytes},
-          {"newest", version.newest},
+          {"latest", version.latest},
+          {"newest", newest},
           {"withdrawn", version.withdrawn},
           {"verified", version.verified},
           {"fetching", version.fetching}};
@@ -79,7 +81,6 @@ bool is_listed(const Peer& peer, const Listing& listing) {
   const std::string sought = searchable(listing.search);
   const auto matches = [&](std::string_view text) { return searchable(text).find(sought) != std::string::npos; };
   const census::PeerStatus& status = peer.row.status;
-  if (listing.site && bundle::fold_case(status.site) != bundle::fold_case(*listing.site)) return false;
   return listing.search.empty() || matches(status.name) || matches(status.site) || matches(name_of(peer.state)) ||
          (listing.search.size() >= 6 && to_hex(peer.row.id).starts_with(listing.search));
 }
@@ -92,14 +93,20 @@ std::string to_json(Time now, const Assessment& assessment, const Listing& listi
             {"summary", assessment.summary},
             {"expected", assessment.expected > 0 ? Json(assessment.expected) : Json()},
             {"reached", assessment.reached},
+            {"in_touch", assessment.in_touch},
             {"lacking", assessment.lacking},
+            {"off", assessment.off.machines},
+            {"off_longest_s", assessment.off.machines > 0 ? Json(assessment.off.longest / 1s) : Json()},
+            {"missing", Json::array()},
             {"reasons", Json::array()}};
-  for (const Reason reason : assessment.reasons) json["reasons"].push_back(name_of(reason));
+  for (const verdict::Reason reason : assessment.reasons) json["reasons"].push_back(name_of(reason));
+  for (const verdict::Machine& machine : assessment.missing) json["missing"].push_back(machine.name);
   put_totals(json, assessment.fleet);
-  for (std::size_t i = 0; i < kStateCount; ++i)
-    json["states"][name_of(static_cast<State>(i))] = assessment.states.at(i);
+  for (std::size_t i = 0; i < verdict::kStateCount; ++i)
+    json["states"][name_of(static_cast<verdict::State>(i))] = assessment.states.at(i);
   json["versions"] = Json::array();
-  for (const Version& version : assessment.versions) json["versions"].push_back(describe(version));
+  for (const Version& version : assessment.versions)
+    json["versions"].push_back(describe(version, assessment.is_newest(version)));
   json["sites"] = Json::array();
   for (const Site& site : assessment.sites) json["sites"].push_back(describe(site));
 

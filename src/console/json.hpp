@@ -8,12 +8,11 @@ namespace kestrel::console {
 // Which peers to list. The totals always cover them all.
 struct Listing {
   std::size_t limit = SIZE_MAX, skip = 0;
-  std::optional<std::string> site;
   std::string search;  // part of a name, site, state or id, in any letter case
 };
 
 // One line, without its end. Bytes that are not UTF-8 become U+FFFD.
-std::string to_json(Time now, const Assessment& assessment, const Listing& listing = {},
+std::string to_json(Time now, const verdict::Assessment& assessment, const Listing& listing = {},
                     const History* history = nullptr);
 
 }  // namespace kestrel::console

@@ -10,6 +10,8 @@
 namespace kestrel::console {
 namespace {
 
+using verdict::Reason, verdict::Site, verdict::State, verdict::Tally, verdict::Verdict, verdict::Version;
+
 // Every value must be UTF-8, and two that differ must stay different, or the whole scrape is refused.
 std::string label(std::string_view name, std::string_view value) {
   const std::string quoted = bundle::shown(value);
@@ -72,7 +74,7 @@ void put_bundles(Exposition& out, const std::vector<node::BundleStatus>& bundles
   out.each(
       "bundle_state", "1, with what this peer is doing or waiting for as a label.", bundles,
       [](const Bundle& b) {
-        return label("bundle", b.head->name) + ',' + label("state", name_of(state_of(b.phase, b.obstacle)));
+        return label("bundle", b.head->name) + ',' + label("state", name_of(verdict::state_of(b.phase, b.obstacle)));
       },
       [](const Bundle&) { return 1; });
 }
@@ -98,18 +100,19 @@ std::string peer_metrics(const node::NodeStatus& status) {
   return out.take();
 }
 
-std::string fleet_metrics(const Assessment& assessment) {
+std::string fleet_metrics(const verdict::Assessment& assessment) {
   Exposition out;
   out.single("fleet_go", "1 if the verdict is go.", assessment.verdict == Verdict::go ? 1 : 0);
   out.single("fleet_counted", "0 until the fleet has answered.", assessment.verdict == Verdict::counting ? 0 : 1);
   out.family("fleet_no_go", "1 for each reason why the verdict is no go.");
-  for (std::size_t i = 0; i < kReasonCount; ++i) {
+  for (std::size_t i = 0; i < verdict::kReasonCount; ++i) {
     const auto reason = static_cast<Reason>(i);
     out.sample(label("reason", name_of(reason)), std::ranges::count(assessment.reasons, reason));
   }
   out.single("fleet_lacking_peers", "Peers that are answering, and do not count for a go.", assessment.lacking);
+  out.single("fleet_off_peers", "Peers that count for a go by what they last said.", assessment.off.machines);
   out.family("fleet_peers", "Known peers, by state.");
-  for (std::size_t i = 0; i < kStateCount; ++i) {
+  for (std::size_t i = 0; i < verdict::kStateCount; ++i) {
     out.sample(label("state", name_of(static_cast<State>(i))), assessment.states.at(i));
   }
   out.each(

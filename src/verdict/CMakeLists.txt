@@ -1,1 +1,3 @@
-add_library(kestrel_verdict INTERFACE)
+find_library(CSV_LIBRARY csv REQUIRED)
+
+kestrel_library(verdict kestrel_census kestrel_store kestrel_bundle ${CSV_LIBRARY})

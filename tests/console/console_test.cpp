@@ -4,12 +4,15 @@
 
 #include <nlohmann/json.hpp>
 
-#include "tests/console/views.hpp"
+#include "console/csv.hpp"
+#include "console/metrics.hpp"
+#include "tests/verdict/views.hpp"
 
 namespace kestrel::console {
 namespace {
 
 using testing::HasSubstr;
+using verdict::fetching, verdict::peer, verdict::settled, verdict::verified;
 
 struct ConsoleTest : testing::Test, Source {
   std::optional<node::NodeStatus> status() override { return node::NodeStatus{.neighbours = 7}; }
@@ -29,8 +32,8 @@ struct ConsoleTest : testing::Test, Source {
   int views = 0;
 };
 
-TEST_F(ConsoleTest, FiltersNarrowTheListButNeverTheVerdict) {
-  for (const auto& filter : {std::pair("site", "east"), {"search", "aLP"}, {"search", "verified"}}) {
+TEST_F(ConsoleTest, ASearchNarrowsTheListButNeverTheVerdict) {
+  for (const auto& filter : {std::pair("search", "aLP"), {"search", "verified"}}) {
     const auto answer = json({filter});
     EXPECT_EQ(answer["peers"].size(), 1);
     EXPECT_EQ(answer["peers"][0]["name"], "Alpha");
@@ -39,9 +42,22 @@ TEST_F(ConsoleTest, FiltersNarrowTheListButNeverTheVerdict) {
   EXPECT_EQ(json({{"search", "disk full"}})["peers"][0]["name"], "beta");
   EXPECT_EQ(json({{"limit", "1"}})["matching"], 2);
   EXPECT_EQ(json({{"limit", "1"}, {"skip", "1"}})["peers"][0]["name"], "Alpha");
-  EXPECT_EQ(json({{"expect", "1"}, {"site", "east"}})["verdict"], "no_go");
-  fleet->rows[1].unheard_for = 1min;
-  EXPECT_EQ(json({{"expect", "1"}})["verdict"], "go");
+}
+
+TEST_F(ConsoleTest, ASiteIsJudgedByItself) {
+  EXPECT_EQ(json({{"expect", "1"}, {"site", "East"}})["verdict"], "go");
+  EXPECT_EQ(json({{"expect", "2"}, {"site", "east"}})["verdict"], "no_go");
+  EXPECT_EQ(json({{"expect", "1"}, {"site", ""}})["verdict"], "no_go");
+  fleet->rows[0].unheard_for = 1min;
+  EXPECT_EQ(json({{"expect", "1"}, {"site", "east"}})["off_longest_s"], 60);
+  EXPECT_EQ(json({{"expect", "1"}, {"site", "east"}, {"live", "1"}})["verdict"], "no_go");
+}
+
+TEST_F(ConsoleTest, EveryFormSaysWhyThereIsNoGo) {
+  EXPECT_EQ(json({{"expect", "1"}})["reasons"][0], "peer_not_ready");
+  EXPECT_THAT(get("/metrics/fleet", {{"expect", "1"}}).body,
+              AllOf(HasSubstr("_fleet_go 0"), HasSubstr(R"({reason="peer_not_ready"} 1)"),
+                    HasSubstr(R"({state="disk_full"} 1)")));
 }
 
 TEST_F(ConsoleTest, RefusesAGoalThatItDoesNotUnderstand) {
@@ -68,6 +84,28 @@ TEST_F(ConsoleTest, AnyTextStaysText) {
   const std::string metrics = get("/metrics/fleet").body;
   EXPECT_THAT(metrics, HasSubstr(R"(kestrel_site_peers{site="a\\\"} 1\\nx\\\\\\xff"} 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(kestrel_site_peers{site="a\\\"} 1\\nx\\\\\\xfe"} 1)"));
+}
+
+TEST(Metrics, AStalledSiteHasNoTimeLeft) {
+  const verdict::Assessment all = verdict::assess(
+      settled({peer("a", {verified()}, 0s, "base"), peer("b", {fetching(0.5, 0, node::Phase::no_holder)}, 0s, "camp")}),
+      {});
+  EXPECT_THAT(fleet_metrics(all),
+              AllOf(HasSubstr("left_seconds{site=\"base\"} 0\n"), HasSubstr("left_seconds{site=\"camp\"} nan\n")));
+}
+
+TEST(History, StaysBoundedAndKeepsItsStart) {
+  History history;
+  for (Time now{}; now < Time{48h}; now += 2s) history.add(now, {.peers = 1});
+  EXPECT_LE(history.points().size(), History::kPointsMax);
+  EXPECT_EQ(history.points().front().at, Time{});
+  EXPECT_GT(history.points().back().at, Time{47h});
+}
+
+TEST(Csv, ANameStaysText) {
+  const verdict::Goal goal{.roster = {{"=1+1"}, {"a,\"b"}}};
+  EXPECT_THAT(to_csv(verdict::assess(settled({peer("=1+1", {verified()})}), goal)),
+              AllOf(HasSubstr(R"("a,""b","",missing,)"), HasSubstr(R"("'=1+1","camp",verified,100,0,)")));
 }
 
 TEST(OwnHost, IsNeverANameThatAStrangerControls) {

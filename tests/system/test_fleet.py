@@ -5,52 +5,18 @@ import re
 import shutil
 import urllib.error
 import urllib.parse
-import urllib.request
 
 import pytest
 from browser import ENTER, Browser
 from harness import KESTREL, PATIENCE_S, events_in, kestrel, wait_until, write_random, write_tree
+from watching import OPENER, ask, ask_json, by_name, get, join, own_cache, page_says  # noqa: F401
 
 NASTY = '<img src=x onerror="a=1">\x1b[2J\\'
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-
-@pytest.fixture(autouse=True)
-def own_cache(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
 
 
 @pytest.fixture
 def bundle(tmp_path):
     return write_tree(tmp_path / "bundle")
-
-
-def ask(fleet, contact, *options, code=0):
-    """As on a machine that has nothing but fleet.toml."""
-    places = ["--config", "/dev/null", "--fleet", fleet.file, "--state", fleet.folder / "none"]
-    return kestrel("fleet", *places, "--peer", contact.address, *options, code=code)
-
-
-def ask_json(*arguments, **options):
-    return events_in(ask(*arguments, "--json", **options).stdout)[-1]
-
-
-def join(fleet, source, name, *options):
-    return fleet.machine().start("--name", name, *options, peers=[source])
-
-
-def get(machine, path, **headers):
-    request = urllib.request.Request(machine.wait_for("http")["url"] + path, headers=headers)
-    with OPENER.open(request) as response:
-        return response.read().decode()
-
-
-def page_says(machine, condition):
-    return wait_until(lambda: condition(view := json.loads(get(machine, "fleet.json"))) and view)
-
-
-def by_name(view):
-    return {peer["name"]: peer for peer in view["peers"]}
 
 
 def test_wait_ends_once_the_expected_peers_hold_the_bundle(fleet, bundle):

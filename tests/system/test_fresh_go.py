@@ -2,14 +2,13 @@
 
 import json
 import signal
-import time
 from contextlib import contextmanager
 
 import pytest
 from browser import Browser
 from harness import wait_until, write_random
-from test_fleet import ask_json, by_name, get, join, own_cache  # noqa: F401
 from test_go import office, page_once, state_of  # noqa: F401
+from watching import ask_json, by_name, get, join, own_cache  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -88,7 +87,8 @@ def test_a_peer_that_resumes_gives_no_go_for_the_version_before_its_pause(fleet,
     watcher = join(fleet, office, "watcher", "--http", "0", "--link-rtt", "600", "--down", "200kbit")
     page_once(watcher, 2, is_go)
     with paused(watcher):
-        time.sleep(8)  # the office gives up its way to the watcher, so no news waits in the socket
+        # The office gives up its way to the watcher, so no news waits in the socket.
+        page_once(office, 2, lambda view: view["off"] == 1)
         office.publish(write_random(tmp_path / "large", 20_000_000))
     assert page_once(watcher, 2, counted)["verdict"] == "no_go"
 

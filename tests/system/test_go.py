@@ -10,7 +10,7 @@ import pytest
 from browser import ENTER, Browser
 from harness import events_in, kestrel, wait_until, write_random
 from test_field import on_a_worse_machine
-from test_fleet import ask_json, by_name, get, join, own_cache  # noqa: F401
+from watching import ask_json, by_name, get, join, own_cache  # noqa: F401
 
 
 @pytest.fixture

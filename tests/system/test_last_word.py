@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from harness import KESTREL, events_in, kestrel, wait_until, write_random
 from test_field import on_a_worse_machine
-from test_fleet import get, join, own_cache  # noqa: F401
+from watching import get, join, own_cache  # noqa: F401
 
 
 @pytest.fixture

@@ -3,8 +3,8 @@
 import pytest
 from browser import Browser
 from harness import wait_until, write_random
-from test_fleet import ask, ask_json, by_name, get, join, own_cache  # noqa: F401
 from test_go import office, page_once, state_of  # noqa: F401
+from watching import ask, ask_json, by_name, get, join, own_cache  # noqa: F401
 
 # ruff: noqa: F811
 

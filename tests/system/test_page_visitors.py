@@ -5,7 +5,7 @@ import socket
 
 import pytest
 from harness import PATIENCE_S, write_random
-from test_fleet import OPENER
+from watching import OPENER
 
 REQUEST = b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n"
 

@@ -25,7 +25,7 @@ let typing = false;  // in the expected number, whose first digits are a smaller
 
 const byId = (id) => document.getElementById(id);
 const toneOf = (state) => TONES[state] ?? 'bad';
-const wordsFor = (state) => WORDS[state] ?? state.replace('_', ' ');
+const wordsFor = (state) => WORDS[state] ?? state.replaceAll('_', ' ');
 const count = (number) => number.toLocaleString('en-US');
 const percent = (share) => `${(Math.floor(share * 1000 + 1e-6) / 10).toFixed(share < 1 ? 1 : 0)}%`;
 
@@ -98,6 +98,7 @@ const withholdGo = () => showVerdict('unconfirmed', 'UNCONFIRMED', 'Press Enter 
 function scope() {
   const parts = [];
   if (query.get('bundle')) parts.push(`Only the bundle ${query.get('bundle')} is looked at.`);
+  if (query.has('site')) parts.push(`Only the site ${query.get('site') || 'with no label'} is judged.`);
   if (query.has('version')) parts.push(`Versions below ${query.get('version')} do not count.`);
   if (query.has('forget')) parts.push(`Peers that have been silent for over ${span(Number(query.get('forget')))} are left out.`);
   return parts;
@@ -157,7 +158,7 @@ function drawPlot(points) {
 }
 
 function versionRow(version) {
-  const age = version.newest ? 'newest' : 'old';
+  const age = version.newest ? 'newest' : version.latest ? 'latest heard of' : 'old';
   return row(
     cell(named(version.name, '')),
     cell(`${version.version} `, element('span', `tag ${version.newest ? 'good' : 'plain'}`, version.withdrawn ? 'withdrawn' : age)),

@@ -1,17 +1,14 @@
 // What a go needs besides a count of copies.
 #include <gmock/gmock.h>
 
-#include <nlohmann/json.hpp>
+#include "tests/verdict/views.hpp"
+#include "verdict/versions.hpp"
 
-#include "console/json.hpp"
-#include "console/metrics.hpp"
-#include "console/versions.hpp"
-#include "tests/console/views.hpp"
-
-namespace kestrel::console {
+namespace kestrel::verdict {
 namespace {
 
 using census::Obstacle;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -67,13 +64,12 @@ TEST(Go, NeedsEveryPeerThatIsHeardWhateverTheCount) {
     const Assessment all = assess(settled({peer("a", {verified()}), peer("spare", {holding})}), goal);
     EXPECT_THAT(all.reasons, ElementsAre(Reason::peer_not_ready));
     EXPECT_THAT(all.summary, HasSubstr("not counted: 1 " + words_for(state)));
-    EXPECT_EQ(nlohmann::json::parse(to_json({}, all))["reasons"][0], "peer_not_ready");
-    EXPECT_THAT(fleet_metrics(all), AllOf(HasSubstr("_fleet_go 0"), HasSubstr(R"({reason="peer_not_ready"} 1)"),
-                                          HasSubstr(fmt::format(R"({{state="{}"}} 1)", name_of(state)))));
 
     const std::vector once_silent{peer("a", {verified()}), peer("spare", {holding}, 1h)};
-    EXPECT_THAT(reasons(once_silent, goal), IsEmpty());
-    EXPECT_THAT(reasons(once_silent, {.expected = 2, .bundle = "maps"}), ElementsAre(Reason::too_few));
+    EXPECT_THAT(reasons(once_silent, goal), ElementsAre(Reason::silent_peer_not_ready));
+    EXPECT_THAT(reasons(once_silent, {.expected = 2, .bundle = "maps", .forget_after = 30min}),
+                ElementsAre(Reason::too_few));
+    EXPECT_THAT(reasons(once_silent, {.expected = 1, .bundle = "maps", .forget_after = 30min}), IsEmpty());
   }
 }
 
@@ -83,8 +79,8 @@ TEST(Go, AWithdrawnNameIsNeededByNobodyButMustBeGone) {
   EXPECT_EQ(assess(settled({office}), {}).versions.size(), 1);
 
   const census::Row packed = peer("packed", {verified(), verified(3, "aid")}, 1h);
-  EXPECT_THAT(reasons({office, packed}, {.expected = 1}), IsEmpty());
-  EXPECT_THAT(reasons({office, packed}, {.expected = 2}), ElementsAre(Reason::too_few));
+  EXPECT_THAT(reasons({office, packed}, {.roster = {{"office"}}}), IsEmpty());
+  EXPECT_THAT(reasons({office, packed}, {.expected = 2}), ElementsAre(Reason::too_few, Reason::silent_peer_not_ready));
   EXPECT_THAT(reasons({office}, {.expected = 1, .bundle = "aid"}), ElementsAre(Reason::no_bundle));
 }
 
@@ -103,8 +99,9 @@ TEST(Go, CoversBundlesThatNoCardLists) {
   EXPECT_DOUBLE_EQ(all.fleet.progress, 1);
 
   rows[1].status.unlisted_unready = 1;
-  EXPECT_THAT(reasons(rows, {.expected = 2}), ElementsAre(Reason::too_few));
-  EXPECT_THAT(reasons(rows, {.expected = 2, .bundle = "b999"}), ElementsAre(Reason::too_few));
+  EXPECT_THAT(reasons(rows, {.expected = 2}), ElementsAre(Reason::too_few, Reason::silent_peer_not_ready));
+  EXPECT_THAT(reasons(rows, {.expected = 2, .bundle = "b999"}),
+              ElementsAre(Reason::too_few, Reason::silent_peer_not_ready));
 }
 
 TEST(Go, NoticesOneOtherHeadAmongAThousand) {
@@ -112,8 +109,9 @@ TEST(Go, NoticesOneOtherHeadAmongAThousand) {
   for (const census::Row& old : {holder_of(thousand(1), "old"), without_list(holder_of(thousand(1), "old"))}) {
     EXPECT_EQ(assess(settled({office, old}), {}).peers.at(0).state, State::old_version);
   }
-  EXPECT_THAT(reasons({office, without_list(holder_of(thousand(1), "retired", 1h))}, {.expected = 1}), IsEmpty());
-  EXPECT_THAT(reasons({office, without_list(holder_of(thousand(3), "courier", 1h))}, {.expected = 1}),
+  EXPECT_THAT(reasons({office, without_list(holder_of(thousand(1), "retired", 1h))}, {.roster = {{"office"}}}),
+              IsEmpty());
+  EXPECT_THAT(reasons({office, without_list(holder_of(thousand(3), "courier", 1h))}, {.roster = {{"office"}}}),
               ElementsAre(Reason::unknown_version));
 }
 
@@ -128,15 +126,41 @@ TEST(Go, NoneAfterAPublicationThatTheFleetIgnored) {
   EXPECT_THAT(
       reasons({peer("a", {verified()}), peer("office", {with(Obstacle::publication_ignored)})}, {.expected = 1}),
       ElementsAre(Reason::peer_not_ready, Reason::publication_ignored));
+  for (const Duration unheard : std::array<Duration, 2>{0s, 1h}) {
+    EXPECT_THAT(reasons({peer("a", {verified()}), peer("office", {with(Obstacle::publication_ignored)}, unheard)},
+                        {.roster = {{"a"}}}),
+                ElementsAre(Reason::publication_ignored));
+  }
 }
 
-TEST(Metrics, AStalledSiteHasNoTimeLeft) {
-  const Assessment all = assess(
-      settled({peer("a", {verified()}, 0s, "base"), peer("b", {fetching(0.5, 0, node::Phase::no_holder)}, 0s, "camp")}),
-      {});
-  EXPECT_THAT(fleet_metrics(all),
-              AllOf(HasSubstr("left_seconds{site=\"base\"} 0\n"), HasSubstr("left_seconds{site=\"camp\"} nan\n")));
+TEST(Go, NoneFromAListThatHadNoRoomForSomePeers) {
+  census::View view = settled({peer("a", {verified()})});
+  view.full = true;
+  EXPECT_THAT(assess(view, {.expected = 1}).reasons, ElementsAre(Reason::list_full));
+}
+
+TEST(Go, NeedsAFreshWordOfASourceOrTheOperatorsWordForTheVersion) {
+  census::View camp = settled({peer("a", {verified(), verified(5, "aid")})});
+  camp.has_source = false;
+  const Assessment all = assess(camp, {.expected = 1});
+  EXPECT_EQ(all.verdict, Verdict::unconfirmed);
+  EXPECT_THAT(all.summary, AllOf(HasSubstr("out of touch"), Not(HasSubstr("newest"))));
+  EXPECT_FALSE(all.is_newest(all.versions.at(0)));
+
+  EXPECT_EQ(assess(camp, {.expected = 1, .bundle = "maps", .version = 2}).verdict, Verdict::go);
+  EXPECT_EQ(assess(camp, {.expected = 1, .version = 2}).verdict, Verdict::unconfirmed) << "it names one of two";
+  EXPECT_EQ(assess(camp, {.expected = 2}).verdict, Verdict::no_go);
+  EXPECT_EQ(assess(camp, {.expected = 1, .publications = {{.bundle = "maps", .number = 2}}}).verdict, Verdict::go);
+}
+
+TEST(Go, TheLowestVersionThatCountsIsNotTakenForOneThatExists) {
+  const std::vector rows{peer("a", {verified(7), verified(1, "forms")})};
+  const Assessment all = assess(settled(rows), {.expected = 1, .version = 7});
+  EXPECT_THAT(all.reasons, Contains(Reason::version_too_old));
+  EXPECT_THAT(all.summary, AllOf(HasSubstr("after forms v1."), HasSubstr("--bundle")));
+  EXPECT_THAT(all.versions, ElementsAre(testing::Field(&Version::number, 1), testing::Field(&Version::number, 7)));
+  EXPECT_THAT(reasons(rows, {.expected = 1, .bundle = "maps", .version = 7}), IsEmpty());
 }
 
 }  // namespace
-}  // namespace kestrel::console
+}  // namespace kestrel::verdict

@@ -1,11 +1,11 @@
-// The newest version of each bundle in the goal, and how far a peer is from holding them all.
+// The latest version of each bundle in the goal, and how far a peer is from holding them all.
 #pragma once
 
 #include <map>
 
-#include "console/assessment.hpp"
+#include "verdict/assessment.hpp"
 
-namespace kestrel::console {
+namespace kestrel::verdict {
 
 struct Standing {
   State state = State::verified;
@@ -16,16 +16,17 @@ struct Standing {
 
 class Targets {
  public:
-  // `versions` must outlive it, and only these rows may be judged.
-  Targets(const std::vector<Version>& versions, const std::vector<census::Row>& rows, const Goal& goal);
+  // `versions` must outlive it, and only these peers may be judged.
+  Targets(const std::vector<Version>& versions, const std::vector<Peer>& peers, const Goal& goal);
 
   [[nodiscard]] const Version* find(std::string_view bundle) const;
-  [[nodiscard]] bool any_live() const { return live_ > 0; }
   [[nodiscard]] double bytes() const { return bytes_; }
 
   [[nodiscard]] Standing judge(const census::PeerStatus& status) const;
   // Whether this peer knows of a version that may be in the goal, and that no card or list names.
   [[nodiscard]] bool outdone_by(const census::PeerStatus& status) const;
+  // Whether it says that a version in the goal won over one that was published there.
+  [[nodiscard]] bool overrode_publication_of(const census::PeerStatus& status) const;
 
  private:
   [[nodiscard]] bool needs_list(const census::PeerStatus& status) const;
@@ -33,6 +34,7 @@ class Targets {
   void add_unlisted(Standing& standing, const census::PeerStatus& status) const;
 
   bool one_bundle_;
+  std::uint64_t number_min_;
   std::map<std::string_view, const Version*> by_name_;
   std::size_t live_ = 0;  // those that are not withdrawn
   double bytes_ = 0;
@@ -40,4 +42,4 @@ class Targets {
   std::map<census::SharedList, Standing> of_lists_;  // each judged once, however many peers have it
 };
 
-}  // namespace kestrel::console
+}  // namespace kestrel::verdict

@@ -1,10 +1,10 @@
 // Views of made-up fleets.
 #pragma once
 
-#include "console/assessment.hpp"
 #include "crypto/hash.hpp"
+#include "verdict/assessment.hpp"
 
-namespace kestrel::console {
+namespace kestrel::verdict {
 
 inline census::Holding verified(std::uint64_t number = 2, std::string bundle = "maps") {
   return {.bundle = std::move(bundle), .number = number, .total_bytes = 999'999, .verified = true, .progress = 1};
@@ -27,6 +27,8 @@ inline census::Row peer(std::string name, std::vector<census::Holding> holdings,
           .unheard_for = unheard_for};
 }
 
-inline census::View settled(std::vector<census::Row> rows) { return {std::move(rows), true, true}; }
+inline census::View settled(std::vector<census::Row> rows) {
+  return {.rows = std::move(rows), .settled = true, .reached = true, .has_source = true};
+}
 
-}  // namespace kestrel::console
+}  // namespace kestrel::verdict

@@ -1,8 +1,8 @@
-#include "console/targets.hpp"
+#include "verdict/targets.hpp"
 
-#include "console/versions.hpp"
+#include "verdict/versions.hpp"
 
-namespace kestrel::console {
+namespace kestrel::verdict {
 namespace {
 
 // One more than its size, so that an empty bundle counts.
@@ -12,16 +12,16 @@ double weight_of(const Version& version) {
 
 }  // namespace
 
-Targets::Targets(const std::vector<Version>& versions, const std::vector<census::Row>& rows, const Goal& goal)
-    : one_bundle_(!goal.bundle.empty()) {
+Targets::Targets(const std::vector<Version>& versions, const std::vector<Peer>& peers, const Goal& goal)
+    : one_bundle_(!goal.bundle.empty()), number_min_(goal.version) {
   for (const Version& version : versions) {
-    if (!version.newest) continue;
+    if (!version.latest) continue;
     by_name_[version.bundle] = &version;
     live_ += version.withdrawn ? 0 : 1;
     bytes_ += weight_of(version);
   }
-  for (const census::Row& row : rows) {
-    const census::PeerStatus& status = row.status;
+  for (const Peer& peer : peers) {
+    const census::PeerStatus& status = peer.row.status;
     if (status.unlisted == 0 || status.list) height_ = std::max(height_, status.digest.height);
     if (status.unlisted > 0 && status.list && !of_lists_.contains(status.list)) {
       of_lists_[status.list] = judge(as_holdings(*status.list));
@@ -36,6 +36,13 @@ const Version* Targets::find(std::string_view bundle) const {
 
 bool Targets::outdone_by(const census::PeerStatus& status) const {
   return status.digest.height > height_ && needs_list(status);
+}
+
+bool Targets::overrode_publication_of(const census::PeerStatus& status) const {
+  return std::ranges::any_of(status.holdings, [&](const census::Holding& holding) {
+    const Version* target = find(holding.bundle);
+    return target != nullptr && holding.version_id == target->id && state_of(holding) == State::publication_ignored;
+  });
 }
 
 bool Targets::needs_list(const census::PeerStatus& status) const {
@@ -64,7 +71,8 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings) const {
     const Version* target = find(holding.bundle);
     if (target == nullptr || !seen.insert(target).second) continue;
     standing.bundles += target->withdrawn ? 0 : 1;
-    const bool current = holding.number == target->number && holding.version_id == target->id;
+    const bool current =
+        holding.number == target->number && holding.version_id == target->id && holding.number >= number_min_;
     if (!current && !(holding.withdrawn && target->withdrawn)) {
       standing.state = std::min(standing.state, State::old_version);
       continue;
@@ -87,4 +95,4 @@ void Targets::add_unlisted(Standing& standing, const census::PeerStatus& status)
   if (status.unlisted_unready > 0 && standing.state == State::verified) standing.state = State::unlisted;
 }
 
-}  // namespace kestrel::console
+}  // namespace kestrel::verdict

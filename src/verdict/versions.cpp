@@ -1,8 +1,9 @@
-#include "console/versions.hpp"
+#include "verdict/versions.hpp"
 
 #include <map>
+#include <set>
 
-namespace kestrel::console {
+namespace kestrel::verdict {
 namespace {
 
 class Count {
@@ -52,13 +53,12 @@ std::vector<census::Holding> as_holdings(const census::HeadList& list) {
   return holdings;
 }
 
-std::vector<Version> list_versions(const std::vector<census::Row>& rows, const std::set<link::PeerId>& replaced,
-                                   const Goal& goal) {
+std::vector<Version> list_versions(const std::vector<Peer>& peers, const Goal& goal) {
   Count count(goal);
   std::map<census::SharedList, Unlisted> lists;
-  for (const census::Row& row : rows) {
-    const census::PeerStatus& status = row.status;
-    const bool counts = !row.twin && !replaced.contains(row.id);
+  for (const Peer& peer : peers) {
+    const census::PeerStatus& status = peer.row.status;
+    const bool counts = peer.stands_for_name && (peer.answers() || !goal.live);
     for (const census::Holding& holding : status.holdings) count.add(holding, counts ? 1 : 0);
     if (status.unlisted == 0 || !status.list) continue;
     Unlisted& unlisted = lists[status.list];
@@ -77,16 +77,8 @@ std::vector<Version> list_versions(const std::vector<census::Row>& rows, const s
   std::vector<Version> versions;
   for (const auto& [key, version] : count.found()) {
     const bool first = versions.empty() || versions.back().bundle != version.bundle;
-    const bool too_old = first && version.number < goal.version && !version.withdrawn;
-    if (too_old) {
-      versions.push_back({.bundle = version.bundle,
-                          .number = goal.version,
-                          .total_bytes = version.total_bytes,
-                          .newest = true,
-                          .made_up = true});
-    }
     versions.push_back(version);
-    versions.back().newest = first && !too_old;
+    versions.back().latest = first;
   }
   return versions;
 }
@@ -100,4 +92,4 @@ std::vector<Version> without_ended(std::vector<Version> versions) {
   return versions;
 }
 
-}  // namespace kestrel::console
+}  // namespace kestrel::verdict

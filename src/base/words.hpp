@@ -1,0 +1,15 @@
+// Times and counts in words, for people.
+#pragma once
+
+#include <string>
+
+#include "base/time.hpp"
+
+namespace kestrel {
+
+// "4 min 10 s".
+std::string duration_text(Duration duration);
+// "1 peer", "2 peers".
+std::string counted(std::uint64_t count, std::string_view noun);
+
+}  // namespace kestrel

@@ -1,0 +1,144 @@
+#include "verdict/assessment.hpp"
+
+#include <map>
+
+#include "bundle/letter_case.hpp"
+#include "verdict/decision.hpp"
+#include "verdict/machines.hpp"
+#include "verdict/targets.hpp"
+#include "verdict/versions.hpp"
+
+namespace kestrel::verdict {
+namespace {
+
+// A link is slow if its peer gets under this share of the median rate, and will be long about it.
+constexpr double kSlowShare = 1.0 / 3, kSlowSecondsMin = 60;
+
+State shown_state(const Peer& peer, const Goal& goal) {
+  if (peer.row.status.cloned) return State::cloned;
+  const bool unheard = peer.ready() ? goal.live && !peer.answers() : peer.row.silent();
+  return unheard ? State::silent : peer.own_state;
+}
+
+void judge(Peer& peer, const Targets& targets, const Goal& goal) {
+  const Standing standing = targets.judge(peer.row.status);
+  peer.own_state = standing.state;
+  const State state = peer.state = shown_state(peer, goal);
+  const double rate = standing.bytes_per_second;
+
+  Tally& tally = peer.tally = {.peers = 1, .progress = targets.bytes() > 0 ? standing.done_bytes / targets.bytes() : 0};
+  if (state == State::verified) {
+    tally.verified = 1;
+  } else if (rate > 0 && (state == State::bad_data || state > State::no_source)) {
+    tally.bytes_per_second = rate;
+    tally.seconds_left = std::max(targets.bytes() - standing.done_bytes, 0.0) / rate;
+  } else if (straggles(state)) {
+    tally.stalled = 1;
+  }
+}
+
+void mark_slow_links(std::vector<Peer>& peers) {
+  std::vector<double> rates;
+  std::size_t verified = 0, seen_finishing = 0;
+  for (const Peer& peer : peers) {
+    if (peer.state == State::receiving) rates.push_back(peer.tally.bytes_per_second);
+    verified += peer.tally.verified;
+    if (peer.state != State::verified || peer.row.last_bytes_per_second == 0) continue;
+    rates.push_back(peer.row.last_bytes_per_second);
+    ++seen_finishing;
+  }
+  if (rates.empty()) return;
+  const auto median = rates.begin() + static_cast<std::ptrdiff_t>(rates.size() / 2);
+  std::ranges::nth_element(rates, median);
+  // If nine in ten have finished at rates that are not known, those still far from it are slow whatever their median
+  // is.
+  const bool left_behind = 2 * seen_finishing < verified && verified * 10 >= peers.size() * 9;
+  for (Peer& peer : peers) {
+    if (peer.state != State::receiving || peer.tally.seconds_left.value_or(kSlowSecondsMin) < kSlowSecondsMin) continue;
+    if (left_behind || peer.tally.bytes_per_second < *median * kSlowShare) peer.state = State::slow_link;
+  }
+}
+
+void add(Tally& sum, const Peer& peer) {
+  sum.progress += (peer.tally.progress - sum.progress) / static_cast<double>(++sum.peers);
+  sum.verified += peer.tally.verified;
+  sum.stragglers += straggles(peer.state) ? 1 : 0;
+  sum.stalled += peer.tally.stalled;
+  sum.bytes_per_second += peer.tally.bytes_per_second;
+  sum.seconds_left = std::max(sum.seconds_left, peer.tally.seconds_left);
+}
+
+void add_up(Assessment& all) {
+  std::map<std::string, Tally> sites;
+  for (const Peer& peer : all.peers) {
+    if (!peer.stands_for_name) continue;
+    add(all.fleet, peer);
+    add(sites[bundle::fold_case(peer.row.status.site)], peer);
+    all.lacking += !peer.ready() && !peer.row.silent() ? 1 : 0;
+    ++all.states.at(static_cast<std::size_t>(peer.state));
+    if (peer.state != State::verified || peer.answers()) continue;
+    ++all.off.machines;
+    all.off.shortest = std::min(all.off.shortest, peer.row.unheard_for);
+    all.off.longest = std::max(all.off.longest, peer.row.unheard_for);
+  }
+  for (const auto& [name, tally] : sites) all.sites.push_back({name, tally});
+  std::ranges::stable_sort(all.sites, {}, [](const Site& site) {
+    return std::pair(site.tally.verified == site.tally.peers, site.tally.progress);
+  });
+}
+
+// A publisher's own state folder speaks for it, whether or not its peer runs.
+bool has_fresh_word(const census::View& view, const Goal& goal) {
+  return view.has_source ||
+         std::ranges::any_of(goal.publications, [](const store::Publication& own) { return !own.replaced; });
+}
+
+}  // namespace
+
+std::string_view name_of(Verdict verdict) {
+  constexpr std::array<std::string_view, 4> kNames{"counting", "no_go", "unconfirmed", "go"};
+  return kNames.at(static_cast<std::size_t>(verdict));
+}
+
+std::string_view name_of(Reason reason) {
+  constexpr std::array<std::string_view, kReasonCount> kNames{
+      "no_bundle",       "too_few",   "peer_not_ready",      "silent_peer_not_ready", "cloned",
+      "version_too_old", "list_full", "publication_ignored", "unknown_version"};
+  return kNames.at(static_cast<std::size_t>(reason));
+}
+
+Assessment assess(census::View view, const Goal& goal) {
+  Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue};
+  all.peers.reserve(view.rows.size());
+  for (census::Row& row : view.rows) {
+    if (!row.silent() || row.unheard_for <= goal.forget_after) all.peers.push_back({.row = std::move(row)});
+  }
+
+  // Any peer may tell which versions there are, though only some are judged.
+  const std::vector<Version> heard_of = list_versions(all.peers, goal);
+  const Targets targets(heard_of, all.peers, goal);
+  for (Peer& peer : all.peers) judge(peer, targets, goal);
+  all.missing = choose_machines(all.peers, goal);
+  all.versions = without_ended(list_versions(all.peers, goal));
+  all.in_touch = has_fresh_word(view, goal);
+  Doubts doubts = find_doubts(all.peers, targets, goal);
+  doubts.list_full = view.full;
+  std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged; });
+
+  mark_slow_links(all.peers);
+  std::ranges::sort(all.peers, {}, [](const Peer& peer) {
+    return std::tie(peer.state, peer.tally.progress, peer.row.status.site, peer.row.status.name, peer.row.id);
+  });
+  add_up(all);
+  all.expected = std::max(goal.expected, goal.roster.empty() ? 0 : all.fleet.peers + all.missing.size());
+
+  // Until the fleet has answered, the list is only what was true when someone last looked.
+  if (view.settled) {
+    decide(all, doubts, goal);
+  } else {
+    all.summary = all.reached ? "The fleet is still answering." : "No other peer has answered yet.";
+  }
+  return all;
+}
+
+}  // namespace kestrel::verdict

@@ -1,0 +1,87 @@
+// Go or no-go: what the census's view means for the operator. No I/O and no clock.
+#pragma once
+
+#include <array>
+
+#include "verdict/goal.hpp"
+#include "verdict/state.hpp"
+
+namespace kestrel::verdict {
+
+// `unconfirmed`: every known machine is ready, but nothing says who must be, or that the versions are still the newest.
+enum class Verdict : std::uint8_t { counting, no_go, unconfirmed, go };
+
+// Why the verdict is no go.
+enum class Reason : std::uint8_t {
+  no_bundle,              // there is nothing to hold
+  too_few,                // fewer machines are ready than are expected, or are on the roster
+  peer_not_ready,         // one that is answering is not
+  silent_peer_not_ready,  // one was not when it was last heard
+  cloned,                 // two machines have one key
+  version_too_old,        // none has been heard of that is as high as the goal's
+  list_full,              // the watcher has had no room for some peers
+  publication_ignored,    // a version was published, and the fleet kept another
+  unknown_version,        // a silent peer knew of more than any list of heads shows
+};
+constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::unknown_version) + 1;
+
+// In snake case, as JSON and metrics have them.
+std::string_view name_of(Verdict verdict);
+std::string_view name_of(Reason reason);
+
+// Of one peer or many, towards the latest version of each bundle in the goal.
+struct Tally {
+  std::size_t peers = 0, verified = 0, stragglers = 0;
+  double progress = 0;  // the mean, from 0 to 1
+  double bytes_per_second = 0;
+  std::optional<double> seconds_left;  // for the last of those that are moving
+  std::size_t stalled = 0;             // not verified and not moving, so not in seconds_left
+};
+
+struct Peer {
+  census::Row row;
+  State own_state = State::no_bundle;  // by its last card alone
+  State state = State::no_bundle;      // as it is shown
+  Tally tally;
+  bool replaced = false;         // its name belongs to another key
+  bool judged = false;           // it is in the goal, and still has its name
+  bool stands_for_name = false;  // it is the worst off of the judged peers with that name
+
+  [[nodiscard]] bool ready() const { return own_state == State::verified; }
+  [[nodiscard]] bool answers() const { return row.unheard_for == 0s; }
+};
+
+struct Site {
+  std::string name;
+  Tally tally;
+};
+
+// The machines that count by their last card.
+struct Off {
+  std::size_t machines = 0;
+  Duration shortest = Duration::max(), longest{};  // since they were heard
+};
+
+// Each count is of names, and covers only the machines in the goal.
+struct Assessment {
+  Verdict verdict = Verdict::counting;
+  std::vector<Reason> reasons;  // empty unless the verdict is no go
+  std::string summary;          // a few sentences that give the verdict's reasons. They hold names that peers chose
+  std::size_t expected = 0;     // by the number or by the roster
+  std::size_t lacking = 0;      // answering, and not ready
+  Off off;
+  bool reached = false, refused = false, overdue = false;  // as census::View has them
+  bool in_touch = false;  // a publisher or a first contact bears out that the latest versions are the newest
+  Tally fleet;
+  std::array<std::size_t, kStateCount> states{};
+  Roster missing;                 // on the roster, and never heard from or forgotten
+  std::vector<Version> versions;  // by bundle, the latest first. None of a withdrawn name that no peer holds
+  std::vector<Site> sites;        // the furthest behind first
+  std::vector<Peer> peers;        // likewise
+
+  [[nodiscard]] bool is_newest(const Version& version) const { return version.latest && in_touch; }
+};
+
+Assessment assess(census::View view, const Goal& goal);
+
+}  // namespace kestrel::verdict

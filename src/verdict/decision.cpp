@@ -1,0 +1,201 @@
+#include "verdict/decision.hpp"
+
+#include <fmt/format.h>
+
+#include "base/words.hpp"
+
+namespace kestrel::verdict {
+namespace {
+
+constexpr std::size_t kNamesMax = 8;  // in one sentence
+
+bool ignores_a_publication(const Targets& targets, const Goal& goal) {
+  return std::ranges::any_of(goal.publications, [&](const store::Publication& publication) {
+    const Version* target = targets.find(publication.bundle);
+    if (target == nullptr) return false;
+    if (publication.damaged) return true;
+    if (publication.replaced || target->number < publication.number || target->id == census::short_id(publication.id)) {
+      return false;
+    }
+    const auto head = goal.heads.find(target->id);
+    return head == goal.heads.end() || publication.ignored_for(head->second);
+  });
+}
+
+std::string first_few(const std::vector<std::string>& names) {
+  const std::size_t shown = std::min(names.size(), kNamesMax);
+  const std::string rest = shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "";
+  return fmt::format("{}{}", fmt::join(std::span(names).first(shown), ", "), rest);
+}
+
+class Decision {
+ public:
+  Decision(Assessment& all, const Goal& goal) : all_(all), goal_(goal) {
+    std::ranges::copy_if(all.versions, std::back_inserter(wanted_),
+                         [](const Version& version) { return version.latest && !version.withdrawn; });
+  }
+
+  void make(const Doubts& doubts) {
+    if (wanted_.empty()) {
+      object(Reason::no_bundle, "No peer has the bundle, or knows of it, or it has been withdrawn.");
+    } else {
+      count();
+      check_machines();
+      check_versions();
+    }
+    if (doubts.list_full) object(Reason::list_full, "The fleet has more peers than a watcher has room for.");
+    if (doubts.publication_ignored) {
+      object(Reason::publication_ignored,
+             "The fleet ignored a publication or a withdrawal, or nothing shows that its own version came later: make "
+             "it again, beside a running peer.");
+    }
+    if (doubts.unknown_version) {
+      object(Reason::unknown_version, "A peer knows of a version that has not reached this watcher.");
+    }
+    if (!all_.reached) say("No other peer is answering now.");
+    all_.verdict = all_.reasons.empty() ? confirm() : Verdict::no_go;
+  }
+
+ private:
+  void say(std::string_view sentence) {
+    all_.summary += fmt::format("{}{}", all_.summary.empty() ? "" : " ", sentence);
+  }
+  void object(Reason reason, std::string_view sentence) {
+    all_.reasons.push_back(reason);
+    say(sentence);
+  }
+
+  [[nodiscard]] std::vector<std::string> names_of(auto&& is_meant) const {
+    std::vector<std::string> names;
+    for (const Peer& peer : all_.peers) {
+      if (is_meant(peer)) names.push_back(peer.row.status.name);
+    }
+    return names;
+  }
+
+  [[nodiscard]] std::string wanted_text() const {
+    if (wanted_.size() == 1)
+      return fmt::format("{} v{}", wanted_[0].bundle, std::max(wanted_[0].number, goal_.version));
+    return fmt::format("all {} bundles", wanted_.size());
+  }
+
+  void count() {
+    const std::size_t needed = all_.expected > 0 ? all_.expected : all_.fleet.peers, verified = all_.fleet.verified;
+    const bool by_roster = !goal_.roster.empty() && needed == all_.fleet.peers + all_.missing.size();
+    const char* who = by_roster ? "machines on the roster" : goal_.expected > 0 ? "expected peers" : "known peers";
+    const std::string held =
+        fmt::format("{} {}hold a verified copy of {}", goal_.site ? fmt::format(" at the site '{}'", *goal_.site) : "",
+                    goal_.live ? "answer now and " : "", wanted_text());
+    say(verified > needed ? fmt::format("{} peers{}; {} expected.", verified, held, needed)
+                          : fmt::format("{} of {} {}{}.", verified, needed, who, held));
+    if (verified < needed || verified == 0) all_.reasons.push_back(Reason::too_few);
+
+    if (const Off& off = all_.off; off.machines > 0) {
+      const std::string latest = duration_text(off.shortest), earliest = duration_text(off.longest);
+      say(fmt::format("Answering now: {}. Off or out of reach, and complete when last heard: {}, as of {} ago.",
+                      verified - off.machines, off.machines,
+                      latest == earliest ? latest : fmt::format("{} to {}", latest, earliest)));
+    }
+    std::vector<std::string> missing;
+    std::ranges::transform(all_.missing, std::back_inserter(missing), &Machine::name);
+    if (!missing.empty()) say(fmt::format("Missing: {}.", first_few(missing)));
+    if (const std::size_t judged = all_.fleet.peers + missing.size(); judged < goal_.roster.size()) {
+      say(fmt::format("Left out, since they are at other sites: {}.", goal_.roster.size() - judged));
+    }
+    if (goal_.roster.empty() && needed > all_.peers.size()) {
+      say(fmt::format("Never heard from: {}.", needed - all_.peers.size()));
+    }
+  }
+
+  void check_machines() {
+    std::map<State, std::vector<std::string>> lacking;
+    for (const Peer& peer : all_.peers) {
+      if (!peer.ready() && !peer.row.silent()) lacking[peer.state].push_back(peer.row.status.name);
+    }
+    std::vector<std::string> parts;
+    parts.reserve(lacking.size());
+    for (const auto& [state, names] : lacking) {
+      parts.push_back(fmt::format("{} {} ({})", names.size(), words_for(state), first_few(names)));
+    }
+    if (!parts.empty()) {
+      object(Reason::peer_not_ready, fmt::format("Heard lately, and not counted: {}.", fmt::join(parts, ", ")));
+    }
+
+    const auto unfinished = names_of([](const Peer& peer) { return !peer.ready() && peer.row.silent(); });
+    if (!unfinished.empty()) {
+      object(Reason::silent_peer_not_ready,
+             fmt::format("Silent, and not ready when last heard: {} ({}).{}", unfinished.size(), first_few(unfinished),
+                         goal_.roster.empty() ? " To leave out a retired machine, use --roster or --forget." : ""));
+    }
+    const auto off = names_of([&](const Peer& peer) { return goal_.live && peer.ready() && !peer.answers(); });
+    if (!off.empty()) say(fmt::format("Complete when last heard, but not answering: {}.", first_few(off)));
+
+    const auto cloned = names_of([](const Peer& peer) { return peer.row.status.cloned; });
+    if (!cloned.empty()) {
+      object(Reason::cloned, fmt::format("Cloned: {}. Two machines have run with that key. On each, stop the peer, "
+                                         "delete the file 'identity' in its state folder, and start it.",
+                                         first_few(cloned)));
+    }
+    auto shared = names_of([](const Peer& peer) { return !peer.stands_for_name; });
+    std::ranges::sort(shared);
+    shared.erase(std::ranges::unique(shared).begin(), shared.end());
+    if (!shared.empty()) {
+      say(fmt::format("Counted once, though several peers have the name: {}. Each machine needs a --name of its own.",
+                      first_few(shared)));
+    }
+  }
+
+  void check_versions() {
+    std::vector<std::string> too_old;
+    for (const Version& version : wanted_) {
+      if (version.number < goal_.version) too_old.push_back(fmt::format("{} v{}", version.bundle, version.number));
+    }
+    if (!too_old.empty()) {
+      object(
+          Reason::version_too_old,
+          fmt::format("Version {} was asked for, and none has been heard of after {}.{}", goal_.version,
+                      first_few(too_old), wanted_.size() > 1 ? " To ask it of one bundle alone, add --bundle." : ""));
+    }
+    const bool whole_fleet = goal_.roster.empty() && !goal_.site && !goal_.live;
+    const auto unheard_of = [](const Version& version) { return version.verified + version.fetching == 0; };
+    if (whole_fleet && std::ranges::any_of(wanted_, unheard_of)) {
+      say("No peer has heard of it: is the publisher's peer running?");
+    }
+  }
+
+  // One number cannot name the versions of several bundles.
+  Verdict confirm() {
+    const bool version_is_sure = all_.in_touch || (goal_.version > 0 && wanted_.size() == 1);
+    if (!version_is_sure) {
+      say(
+          fmt::format("This count is out of touch with the publisher and the first contacts, so there may be a later "
+                      "version or a withdrawal. If you know the version, give it with {}--min-version.",
+                      wanted_.size() > 1 ? "--bundle and " : ""));
+    }
+    if (!goal_.says_who_must_hold()) {
+      say("Others may be off or out of reach: a go needs a roster or the expected number.");
+    } else if (goal_.roster.empty()) {
+      say("This is only a head count: a roster would show that they are the right machines.");
+    }
+    return version_is_sure && goal_.says_who_must_hold() ? Verdict::go : Verdict::unconfirmed;
+  }
+
+  Assessment& all_;
+  const Goal& goal_;
+  std::vector<Version> wanted_;  // the latest of each bundle that has not been withdrawn
+};
+
+}  // namespace
+
+Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal) {
+  Doubts doubts{.publication_ignored = ignores_a_publication(targets, goal)};
+  for (const Peer& peer : peers) {
+    doubts.publication_ignored |= !peer.replaced && targets.overrode_publication_of(peer.row.status);
+    doubts.unknown_version |= targets.outdone_by(peer.row.status);
+  }
+  return doubts;
+}
+
+void decide(Assessment& all, const Doubts& doubts, const Goal& goal) { Decision(all, goal).make(doubts); }
+
+}  // namespace kestrel::verdict

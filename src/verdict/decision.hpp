@@ -1,0 +1,17 @@
+// The rules of a go, and the sentences that explain each verdict.
+#pragma once
+
+#include "verdict/targets.hpp"
+
+namespace kestrel::verdict {
+
+// Signs that the count has missed something. A peer outside the goal may give them too.
+struct Doubts {
+  bool publication_ignored = false, unknown_version = false, list_full = false;
+};
+Doubts find_doubts(const std::vector<Peer>& peers, const Targets& targets, const Goal& goal);
+
+// Fills in the verdict, the reasons and the summary from the rest.
+void decide(Assessment& all, const Doubts& doubts, const Goal& goal);
+
+}  // namespace kestrel::verdict

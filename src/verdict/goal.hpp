@@ -1,0 +1,39 @@
+// What must be true before the answer is go.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "store/publications.hpp"
+#include "verdict/roster.hpp"
+
+namespace kestrel::verdict {
+
+struct Version {
+  std::string bundle;
+  std::uint64_t number = 0, id = 0, total_bytes = 0;
+  bool withdrawn = false;
+  bool latest = false;                     // of those that this watcher has heard of
+  std::size_t verified = 0, fetching = 0;  // machines
+};
+
+struct Goal {
+  // What the operator said.
+  std::size_t expected = 0;                 // names that hold a copy; zero if the number is not known
+  Roster roster;                            // unless it is empty, these machines are judged and no others
+  std::optional<std::string> site;          // only the machines with this label are judged
+  bool live = false;                        // a machine counts only while it answers
+  std::string bundle;                       // empty means every bundle
+  std::uint64_t version = 0;                // the lowest that counts
+  Duration forget_after = Duration::max();  // peers silent for longer are left out
+
+  // What this machine has recorded, or has been shown.
+  std::vector<Version> known;                         // versions that exist, even if no peer has heard of them yet
+  std::vector<store::Publication> publications;       // made on this machine
+  std::map<std::uint64_t, bundle::SignedHead> heads;  // by short id: only a head shows what it has replaced
+
+  // Without that there is no go, since nobody can list a machine that was never heard of.
+  [[nodiscard]] bool says_who_must_hold() const { return expected > 0 || !roster.empty(); }
+};
+
+}  // namespace kestrel::verdict

@@ -1,0 +1,70 @@
+#include "verdict/inquiry.hpp"
+
+namespace kestrel::verdict {
+namespace {
+
+constexpr Duration kRequestEvery = 500ms;
+
+}  // namespace
+
+Inquiry::Inquiry(Time now, Goal goal, Patience patience, const crypto::PublicKey& publisher)
+    : goal_(std::move(goal)), patience_(patience), publisher_(publisher), began_at_(now) {}
+
+void Inquiry::set_own_records(const std::vector<bundle::SignedHead>& heads,
+                              std::vector<store::Publication> publications) {
+  goal_.publications = std::move(publications);
+  goal_.known.clear();
+  for (const bundle::SignedHead& head : heads) {
+    goal_.known.push_back({head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
+    hear(head);
+  }
+  for (const store::Publication& own : goal_.publications) {  // its ledger may be damaged or lost
+    const auto known = std::ranges::find(goal_.known, own.bundle, &Version::bundle);
+    if (own.damaged || (known != goal_.known.end() && known->number >= own.number)) continue;
+    goal_.known.push_back({own.bundle, own.number, census::short_id(own.id), own.total_bytes,
+                           own.kind == store::Publication::Kind::withdrawal});
+  }
+}
+
+void Inquiry::hear(const bundle::SignedHead& head) { goal_.heads.try_emplace(census::short_id(head.id()), head); }
+
+Assessment Inquiry::look(Time now, census::Census& census) {
+  for (const Bytes& bytes : census.take_heads()) {
+    if (const auto head = bundle::SignedHead::parse(bytes, publisher_)) hear(*head);
+  }
+  Assessment fleet = assess(census.view(now), goal_);
+  if (now - requested_at_ < kRequestEvery) return fleet;
+  // Only its head tells whether another version has replaced one that was published here.
+  for (const Version& version : fleet.versions) {
+    if (!has_overtaken_own(version) || goal_.heads.contains(version.id)) continue;
+    requested_at_ = now;
+    census.request_head(now, version.bundle);
+  }
+  return fleet;
+}
+
+bool Inquiry::has_overtaken_own(const Version& version) const {
+  const auto own = std::ranges::find(goal_.publications, version.bundle, &store::Publication::bundle);
+  return version.latest && own != goal_.publications.end() && census::short_id(own->id) != version.id;
+}
+
+bool Inquiry::rests_on_own_records(const Assessment& fleet) const {
+  return fleet.verdict == Verdict::go || std::ranges::any_of(goal_.publications, &store::Publication::lost) ||
+         std::ranges::any_of(fleet.versions, [&](const Version& version) { return has_overtaken_own(version); });
+}
+
+Hitch Inquiry::hitch(Time now, const Assessment& fleet) const {
+  if (fleet.verdict != Verdict::counting) return Hitch::none;
+  const Duration spent = now - began_at_;
+  if (fleet.reached) return !patience_.until_go && (fleet.overdue || spent >= kCountFor) ? Hitch::no_end : Hitch::none;
+  if (!must_stop(now) && spent < (fleet.refused ? kAwaitTurnFor : kSearchFor)) return Hitch::none;
+  return fleet.refused ? Hitch::no_turn : Hitch::no_answer;
+}
+
+bool Inquiry::is_over(Time now, const Assessment& fleet) const {
+  if (must_stop(now)) return true;
+  if (patience_.until_go) return fleet.verdict == Verdict::go;
+  return fleet.verdict != Verdict::counting || hitch(now, fleet) != Hitch::none;
+}
+
+}  // namespace kestrel::verdict

@@ -1,0 +1,64 @@
+#include "verdict/machines.hpp"
+
+#include <map>
+
+namespace kestrel::verdict {
+namespace {
+
+using Keys = std::vector<Peer*>;  // of one name
+
+// A key that this watcher never heard itself may be the later one.
+bool has_answered_since(const Peer& later, const Peer& earlier) {
+  if (earlier.answers()) return false;
+  return later.answers() || (earlier.row.answer_number > 0 && later.row.answer_number > earlier.row.answer_number);
+}
+
+void drop_replaced(Keys& keys) {
+  const Peer* owner = *std::ranges::max_element(
+      keys, {}, [](const Peer* peer) { return std::pair(peer->answers(), peer->row.answer_number); });
+  for (Peer* peer : keys) peer->replaced = has_answered_since(*owner, *peer);
+  std::erase_if(keys, [](const Peer* peer) { return peer->replaced; });
+}
+
+bool is_goals_site(const Goal& goal, std::string_view site) { return !goal.site || key_of(site) == key_of(*goal.site); }
+
+bool reports_goals_site(const Goal& goal, const Keys& keys) {
+  return std::ranges::any_of(keys, [&](const Peer* peer) { return is_goals_site(goal, peer->row.status.site); });
+}
+
+void choose(const Keys& keys) {
+  const auto standing = [](const Peer* peer) {
+    return std::tuple(peer->state != State::cloned, peer->ready(), peer->state, peer->tally.progress, peer->row.id);
+  };
+  Peer* worst = *std::ranges::min_element(keys, {}, standing);
+  worst->stands_for_name = true;
+  for (Peer* peer : keys) {
+    peer->judged = true;
+    if (peer != worst && !peer->answers()) peer->state = State::silent;  // its copy may be gone with its key
+  }
+}
+
+}  // namespace
+
+Roster choose_machines(std::vector<Peer>& peers, const Goal& goal) {
+  std::map<std::string, Keys> by_name;
+  for (Peer& peer : peers) by_name[key_of(peer.row.status.name)].push_back(&peer);
+  for (auto& [name, keys] : by_name) {
+    drop_replaced(keys);
+    if (goal.roster.empty() && reports_goals_site(goal, keys)) choose(keys);
+  }
+
+  // A machine is left out only if some word puts it at another site, and none at this one.
+  Roster missing;
+  for (const Machine& machine : goal.roster) {
+    const bool listed_here = machine.site && is_goals_site(goal, *machine.site);
+    if (const auto heard = by_name.find(key_of(machine.name)); heard != by_name.end()) {
+      if (listed_here || reports_goals_site(goal, heard->second)) choose(heard->second);
+    } else if (listed_here || !machine.site) {
+      missing.push_back(machine);
+    }
+  }
+  return missing;
+}
+
+}  // namespace kestrel::verdict

@@ -1,0 +1,15 @@
+// Which peers stand for the operator's machines.
+//
+// A machine is its name. One that has lost its state folder comes back with a new key, and the name then belongs to the
+// key that this watcher last heard answer. Where that leaves several keys, the name counts once, for the worst of them.
+#pragma once
+
+#include "verdict/assessment.hpp"
+
+namespace kestrel::verdict {
+
+// Sets each peer's `replaced`, `judged` and `stands_for_name`, given its states. Returns the machines in the goal that
+// have no peer.
+Roster choose_machines(std::vector<Peer>& peers, const Goal& goal);
+
+}  // namespace kestrel::verdict

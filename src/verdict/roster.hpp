@@ -1,0 +1,29 @@
+// The operator's list of the machines that must hold a copy. docs/monitoring.md has the forms that it may take.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace kestrel::verdict {
+
+constexpr std::size_t kRosterFileBytesMax = 32 << 20;
+
+struct Machine {
+  std::string name;
+  std::optional<std::string> site;  // if the roster gives one
+
+  bool operator==(const Machine&) const = default;
+};
+using Roster = std::vector<Machine>;
+
+// The same for names or sites that differ only in letter case, in how an accent is encoded, or in spaces around them.
+std::string key_of(std::string_view label);
+
+// From a list or a table. It is never empty, and has no name twice. An error reads on from the file's name.
+Result<Roster> parse_roster(ByteView file);
+
+}  // namespace kestrel::verdict

@@ -1,0 +1,26 @@
+// Text as an editor or a spreadsheet saves it, turned into rows of cells.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace kestrel::verdict {
+
+struct SheetRow {
+  std::size_t line = 0;            // on which it ends, from 1
+  std::vector<std::string> cells;  // without the empty ones at its end, so never none
+};
+using Sheet = std::vector<SheetRow>;
+
+// Goes by the byte order mark, and drops it. Without one, the bytes stay as they are.
+Result<std::string> as_utf8(ByteView file);
+// Leaves out empty rows, and lines that start with "# ". Nothing if a quotation mark is never closed.
+std::optional<Sheet> split_sheet(std::string_view text, char separator);
+// Without the spaces around it, those that do not break included.
+std::string_view without_margins(std::string_view text);
+
+}  // namespace kestrel::verdict

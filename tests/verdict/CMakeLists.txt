@@ -1,0 +1,1 @@
+kestrel_test(verdict kestrel_verdict kestrel_sim)

@@ -1,0 +1,124 @@
+// Which machines a go is about, and which key speaks for each.
+#include <gmock/gmock.h>
+
+#include "tests/verdict/views.hpp"
+
+namespace kestrel::verdict {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Verdict verdict(std::vector<census::Row> rows, const Goal& goal) {
+  return assess(settled(std::move(rows)), goal).verdict;
+}
+
+census::Row off(std::string name, census::Holding holding, std::uint64_t answer_number, Duration unheard_for = 1h) {
+  census::Row row = peer(std::move(name), {std::move(holding)}, unheard_for);
+  row.answer_number = answer_number;
+  return row;
+}
+
+std::vector<census::Row> convoy_and_depot() {
+  return {peer("c1", {verified()}, 0s, "convoy"), peer("C2", {verified()}, 1h, "convoy"),
+          peer("d1", {verified()}, 0s, "depot"), peer("d2", {fetching(0.1, 1e4)}, 0s, "depot")};
+}
+
+TEST(Machines, OthersDoNotFillInForOneOnTheRoster) {
+  const Assessment all = assess(settled(convoy_and_depot()), {.roster = {{"c1"}, {"c2"}, {"c3"}}});
+  EXPECT_THAT(all.reasons, ElementsAre(Reason::too_few));
+  EXPECT_THAT(all.summary, AllOf(HasSubstr("2 of 3 machines on the roster"), HasSubstr("Missing: c3.")));
+  EXPECT_EQ(all.versions.at(0).verified, 2);
+}
+
+TEST(Machines, OthersDoNotHoldARosterBackButMayKnowOfALaterVersion) {
+  std::vector rows = convoy_and_depot();
+  const Goal goal{.roster = {{"c1"}, {"c2"}}};
+  EXPECT_EQ(verdict(rows, goal), Verdict::go);
+  EXPECT_EQ(verdict(rows, {.expected = 3, .roster = goal.roster}), Verdict::no_go);
+  rows.push_back(peer("office", {verified(3)}));
+  EXPECT_EQ(verdict(rows, goal), Verdict::no_go);
+}
+
+TEST(Machines, ASiteIsJudgedByItself) {
+  EXPECT_EQ(verdict(convoy_and_depot(), {.expected = 2, .site = "Convoy"}), Verdict::go);
+  EXPECT_EQ(verdict(convoy_and_depot(), {.expected = 3, .site = "convoy"}), Verdict::no_go);
+  EXPECT_EQ(verdict(convoy_and_depot(), {.site = "convoy"}), Verdict::unconfirmed);
+  EXPECT_EQ(verdict(convoy_and_depot(), {.site = "convyo"}), Verdict::no_go);
+  EXPECT_EQ(verdict(convoy_and_depot(), {.roster = {{"c1"}}, .site = "convyo"}), Verdict::no_go);
+}
+
+TEST(Machines, OneOnTheRosterIsLeftOutOfASiteOnlyIfAllWordPutsItElsewhere) {
+  const auto with = [](Machine other) {
+    return verdict(convoy_and_depot(), {.roster = {{"c1"}, std::move(other)}, .site = "convoy"});
+  };
+  EXPECT_EQ(with({"d2"}), Verdict::go);
+  EXPECT_EQ(with({"d2", "convoy"}), Verdict::no_go);
+  EXPECT_EQ(with({"d9", "depot"}), Verdict::go);
+  EXPECT_EQ(with({"d9"}), Verdict::no_go);
+}
+
+TEST(Machines, OnesThatAreOffCountAndAreDatedUnlessAllMustAnswer) {
+  const std::vector rows{peer("a", {verified()}), off("b", verified(), 1, 5min), off("c", verified(), 0, 3h)};
+  const Assessment all = assess(settled(rows), {.expected = 3});
+  EXPECT_EQ(all.verdict, Verdict::go);
+  EXPECT_THAT(all.summary,
+              AllOf(HasSubstr("last heard: 2, as of 5 min 0 s to 3 h 0 min ago"), HasSubstr("only a head count")));
+  EXPECT_EQ(verdict(rows, {.expected = 2, .live = true}), Verdict::no_go);
+  EXPECT_EQ(verdict(rows, {.expected = 1, .live = true}), Verdict::go);
+  EXPECT_EQ(verdict(rows, {.roster = {{"a"}, {"b"}}, .live = true}), Verdict::no_go);
+  EXPECT_EQ(verdict(rows, {.roster = {{"a"}, {"c"}}, .forget_after = 1h}), Verdict::no_go);
+}
+
+TEST(Machines, ASpareDoesNotHideOneThatWentOffUnfinished) {
+  const census::Row dead = off("b", fetching(0.1, 1), 1);
+  const Assessment all = assess(settled({peer("spare", {verified()}), dead}), {.expected = 1});
+  EXPECT_THAT(all.reasons, ElementsAre(Reason::silent_peer_not_ready));
+  EXPECT_THAT(all.summary, HasSubstr("not ready when last heard: 1 (b)"));
+  EXPECT_EQ(verdict({peer("spare", {verified()}), dead}, {.expected = 1, .live = true}), Verdict::no_go);
+  EXPECT_EQ(verdict({peer("spare", {verified()}), dead}, {.expected = 1, .forget_after = 1min}), Verdict::go);
+  EXPECT_EQ(verdict({peer("B", {verified()}), dead}, {.expected = 1}), Verdict::go);
+}
+
+TEST(Machines, ANameCountsOnceForTheWorstOfThoseThatAnswer) {
+  const std::vector rows{peer("pc", {verified()}, 0s, "east"), peer("PC", {verified()}, 0s, "west")};
+  const Assessment all = assess(settled(rows), {.expected = 2});
+  EXPECT_EQ(all.verdict, Verdict::no_go);
+  EXPECT_THAT(all.summary, HasSubstr("--name of its own"));
+  EXPECT_EQ(all.peers.size(), 2);
+  EXPECT_EQ(all.versions.at(0).verified, 1);
+  EXPECT_EQ(verdict(rows, {.expected = 1}), Verdict::go);
+  EXPECT_EQ(verdict({rows[0], peer("pc", {fetching(0.5, 1e4)})}, {.roster = {{"pc"}}}), Verdict::no_go);
+}
+
+TEST(Machines, ANameBelongsToTheKeyThatLastAnsweredWhateverTheAgesSay) {
+  for (const Duration age : std::array<Duration, 3>{3s, 1h, 24h}) {
+    const Goal goal{.roster = {{"pc"}}};
+    EXPECT_EQ(verdict({off("pc", verified(), 1, age), peer("pc", {fetching(0.1, 1e4)})}, goal), Verdict::no_go);
+    EXPECT_EQ(verdict({off("pc", verified(), 1, age), off("pc", fetching(0.1, 1e4), 2)}, goal), Verdict::no_go);
+    EXPECT_EQ(verdict({off("pc", verified(), 2, age), off("pc", fetching(0.1, 1e4), 1)}, goal), Verdict::go);
+    EXPECT_EQ(verdict({off("pc", verified(), 2, age), off("pc", fetching(0.1, 1e4), 2)}, goal), Verdict::no_go);
+    EXPECT_EQ(verdict({off("pc", verified(), 0, age), off("pc", fetching(0.1, 1e4), 0)}, goal), Verdict::no_go);
+    EXPECT_EQ(verdict({off("pc", verified(), 0, age), off("pc", verified(), 0)}, goal), Verdict::go);
+    EXPECT_EQ(verdict({off("pc", verified(), 0, age), off("pc", verified(), 0)}, {.expected = 2}), Verdict::no_go);
+  }
+}
+
+TEST(Machines, AKeyOfWhichNewsCameAfterTheLastAnswerIsNotReplaced) {
+  const census::Row wiped = off("pc", fetching(0.1, 1e4), 0);
+  EXPECT_EQ(verdict({off("pc", verified(), 1), wiped}, {.expected = 1}), Verdict::no_go);
+}
+
+TEST(Machines, AClonedKeyPreventsAGoUntilItIsReplaced) {
+  for (const Duration age : std::array<Duration, 2>{0s, 1h}) {
+    census::Row clone = off("pc", verified(), 1, age);
+    clone.status.cloned = true;
+    const Assessment all = assess(settled({clone, peer("spare", {verified()})}), {.expected = 1});
+    EXPECT_THAT(all.reasons, ElementsAre(Reason::cloned));
+    EXPECT_EQ(all.peers.at(0).state, State::cloned);
+    EXPECT_EQ(verdict({clone, peer("pc", {verified()})}, {.expected = 1}), age > 0s ? Verdict::go : Verdict::no_go);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::verdict

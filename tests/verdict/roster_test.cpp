@@ -1,0 +1,63 @@
+// Rosters as people save them.
+#include "verdict/roster.hpp"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::verdict {
+namespace {
+
+using namespace std::string_view_literals;
+using testing::HasSubstr;
+
+// The names with their sites, or the error.
+std::string read(std::string_view file) {
+  const auto roster = parse_roster(as_bytes(file));
+  if (!roster) return roster.error().message;
+  std::string text;
+  for (const Machine& machine : *roster) text += machine.name + (machine.site ? '@' + *machine.site : "") + '/';
+  return text;
+}
+
+TEST(Roster, IsTheSameHoweverItWasSaved) {
+  for (const std::string_view file :
+       {"c1\nc2\n"sv, "c1\r\nc2"sv, "c1\rc2\r"sv, "\ufeffc1\r\n\r\n c2\u00a0\r\n"sv, "\"c1\"\n\"c2\"\n"sv,
+        "# The convoy, \"north\nc1\n#\nc2\n"sv, "c1,,\nc2,,\n,,\n"sv, ";c1\n;c2\n"sv, "\"c1\",\n\"c2\",\n"sv,
+        "Host Name\nc1\nc2\n"sv, "MACHINES\nc1\nc2\n"sv, "name,owner\nc1,\"Doe, J\"\nc2,\"two\n# lines\"\n"sv,
+        "#;Laptop;Owner\n1;c1;Doe, J\n2;c2;Jos\xe9\n"sv, "owner\tcomputer_name\n\tc1\n15\" screen\tc2\n"sv,
+        "sep=;\r\n\"Name\";\"Owner\"\r\n\"c1\";\"a;b\"\r\n\"c2\";\"\"\r\n"sv, "Convoy,,\n\nname,a,b\nc1\nc2,,x\n"sv,
+        "\xff\xfe"
+        "c\0001\0\r\0\n\0c\0002\0"sv,
+        "\xfe\xff\0c\0001\0\n\0c\0002"sv}) {
+    EXPECT_EQ(read(file), "c1/c2/") << file;
+  }
+}
+
+TEST(Roster, KeepsWhatMayBeAName) {
+  EXPECT_EQ(read("laptop\nhost\n#3\nWard 2\n\"a,b\"\n007"), "laptop/host/#3/Ward 2/a,b/007/");
+  EXPECT_EQ(read("\xff\xfe\xe9\0\x3d\xd8\x9a\xde"sv), "\u00e9\U0001f69a/");
+}
+
+TEST(Roster, MayGiveSites) { EXPECT_EQ(read("Site,Name\neast,c1\n,c2\n"), "c1@east/c2/"); }
+
+TEST(Roster, IsRefusedWithTheCause) {
+  const std::vector<std::pair<std::string_view, const char*>> cases{
+      {"", "names no machine"},
+      {"name\n\n", "names no machine"},
+      {"c1\n\n\u00c9cole\ne\u0301COLE\n", "twice, in lines 3 and 4"},
+      {"Name,Hostname\nAda,c1\n", "ambiguous: the machines' names could be in the column"},
+      {"c1,east\nhost,west\nc3,west\n", "ambiguous: line 1 has several columns"},
+      {"c1 ; c2\n", "ambiguous: line 1"},
+      {"name,site,Site\nc1,a,b\n", "two columns of sites"},
+      {"name,owner\nc1,Ada\n,Bo\n", "no machine's name in line 3"},
+      {"owner,name\nDoe, J,c1\n", "more cells in line 2"},
+      {"name,note\nc1,\"open\nc2,x\n", "never closed"},
+      {"c1\n\xc9"
+       "cole\n",
+       "line 2, which is not one line of UTF-8"},
+      {"PK\3\4\0\0"sv, "not plain text"},
+      {"\xff\xfe\0\xdc"sv, "not plain text"}};
+  for (const auto& [file, cause] : cases) EXPECT_THAT(read(file), HasSubstr(cause)) << file;
+}
+
+}  // namespace
+}  // namespace kestrel::verdict
