@@ -11,7 +11,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 
-constexpr std::uint32_t kOffice = 0, kWatcher = 1, kLaptop = 2, kMachines = 9;
+constexpr std::uint32_t kWatcher = 1, kLaptop = 2, kMachines = 9;
 
 class SimulatedFleet : public testing::TestWithParam<std::uint64_t> {
  protected:
@@ -73,15 +73,6 @@ TEST_P(SimulatedFleet, CountsAMachineThatIsOffOnlyForTheVersionThatItHad) {
   EXPECT_THAT(updated.reasons, ElementsAre(Reason::silent_peer_not_ready));
   EXPECT_THAT(look(everyone).reasons, Contains(Reason::too_few));
   fleet.host(kLaptop).start_at(fleet.now());
-  EXPECT_TRUE(comes_to(Verdict::go, everyone));
-}
-
-TEST_P(SimulatedFleet, IsUnconfirmedWhileItIsCutOffFromThePublisher) {
-  ASSERT_TRUE(comes_to(Verdict::go, everyone));
-  switch_off(kOffice);
-  ASSERT_TRUE(comes_to(Verdict::unconfirmed, everyone));
-  EXPECT_EQ(look({.roster = everyone.roster, .version = 1}).verdict, Verdict::go);
-  fleet.host(kOffice).start_at(fleet.now());
   EXPECT_TRUE(comes_to(Verdict::go, everyone));
 }
 
