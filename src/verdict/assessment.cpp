@@ -109,6 +109,10 @@ std::string_view name_of(Reason reason) {
 
 Assessment assess(census::View view, const Goal& goal) {
   Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue};
+  for (census::Row& twin : view.twins) {  // the runs of one key count once
+    twin.status.name = std::ranges::find(view.rows, twin.id, &census::Row::id)->status.name;
+    view.rows.push_back(std::move(twin));
+  }
   all.peers.reserve(view.rows.size());
   for (census::Row& row : view.rows) {
     if (!row.silent() || row.unheard_for <= goal.forget_after) all.peers.push_back({.row = std::move(row)});
