@@ -142,6 +142,8 @@ bool Checker::on_notice(Time now, Host& /*host*/, store::Notice& notice) {
 
 void Checker::inspect(Time now, const store::Notice& notice) {
   if (const auto* completed = std::get_if<store::Completed>(&notice)) check_completed(now, *completed);
+  const auto* watched = std::get_if<store::Watched>(&notice);
+  if (watched != nullptr && watched->sound) check_completed(now, {watched->version, watched->path});
   if (commands_random_.chance(kQuestionedShare)) run_commands(now);
   const auto* progress = std::get_if<store::Progress>(&notice);
   if (progress == nullptr || progress->saved_bytes == 0 || harmed_ || !random_.chance(kRehearsedShare)) return;

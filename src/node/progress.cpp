@@ -39,8 +39,9 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                           return false;
                         },
                         [&](const store::Watched& watched) {
-                          doubt(watched.head);
+                          const bool was_sound = doubt(watched.head);
                           if (watched.sound) sound_.insert_or_assign(watched.head->name, watched.head);
+                          if (watched.sound && !was_sound) announce(now, watched.head, watched.path);
                           return true;
                         },
                         [&](const store::Remark& remark) {
@@ -65,9 +66,15 @@ void Progress::forget_closed() {
   std::erase_if(records_, [&](const auto& r) { return !swarm_.catalogue().versions().contains(r.first); });
 }
 
-void Progress::doubt(const bundle::SignedHead& head) {
-  const auto copy = sound_.find(head->name);
-  if (copy != sound_.end() && copy->second.id() == head.id()) sound_.erase(copy);
+bool Progress::doubt(const bundle::SignedHead& head) {
+  return std::erase_if(sound_, [&](const auto& copy) { return copy.second.id() == head.id(); }) != 0;
+}
+
+void Progress::announce(Time now, const bundle::SignedHead& head, const std::string& path) {
+  const catalogue::Version* open = swarm_.catalogue().find(head.id());
+  if (open != nullptr && records_.at(open->slot).durable && !head->withdrawn)
+    ports_.emit(ProgressEvent{status(now, swarm_.assembler().at(open->slot))});
+  ports_.emit(CompleteEvent{head, path});
 }
 
 bool Progress::take(Time now, const assemble::Assembly& assembly, const store::Notice& notice) {
@@ -88,8 +95,7 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                    record.complete = true;
                    record.modified = false;
                    sound_.insert_or_assign(assembly.head->name, assembly.head);
-                   if (record.durable && !assembly.head->withdrawn) ports_.emit(ProgressEvent{status(now, assembly)});
-                   ports_.emit(CompleteEvent{assembly.head, completed.path});
+                   announce(now, assembly.head, completed.path);
                  },
                  [&](const store::Blocked& blocked) {
                    if (blocked.reason) ports_.emit(LogEvent{LogEvent::Level::warning, blocked.reason->message});

@@ -35,7 +35,9 @@ class Progress {
   [[nodiscard]] BundleStatus status(Time now, const assemble::Assembly& assembly) const;
   [[nodiscard]] Phase phase(Time now, const assemble::Assembly& assembly) const;
   void forget_closed();
-  void doubt(const bundle::SignedHead& head);
+  // Returns whether that copy had counted as sound.
+  bool doubt(const bundle::SignedHead& head);
+  void announce(Time now, const bundle::SignedHead& head, const std::string& path);
   bool take(Time now, const assemble::Assembly& assembly, const store::Notice& notice);
 
   const Swarm& swarm_;

@@ -212,6 +212,7 @@ struct Watched {
   bundle::SignedHead head;
   bool sound;
   bool blemished = false;  // every byte has passed, but it needs a repair, as of a mode or a database's log
+  std::string path;        // as in Completed, if it is sound
 };
 // The store cannot take data now, for this reason. The same notice without a reason says that it can again.
 struct Blocked {
