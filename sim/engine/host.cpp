@@ -116,7 +116,8 @@ void Host::set_clock_ppm(Time now, double ppm) {
   poll_at_ = now_;
 }
 
-void Host::set_contacts(std::vector<link::Address> contacts) {
+void Host::set_contacts(std::vector<link::Address> contacts, bool unresolved) {
+  unresolved_ = unresolved;
   contacts_ = std::move(contacts);
   contacts_changed_ = true;
   poll_at_ = now_;
@@ -135,7 +136,7 @@ void Host::deliver(DatagramPtr datagram) {
 
 void Host::take_turn() {
   bool stirred = poll_at_ <= now_ || !socket_.empty();
-  if (std::exchange(contacts_changed_, false)) node_->set_contacts(clock(), contacts_);
+  if (std::exchange(contacts_changed_, false)) node_->set_contacts(clock(), contacts_, unresolved_);
   for (std::size_t i = 0; i < kBatchDatagrams && !socket_.empty(); ++i, socket_.pop_front()) {
     Datagram& datagram = *socket_.front();
     node_->receive(clock(), datagram.source.address(), whole_bytes(datagram));
@@ -190,9 +191,13 @@ void Host::emit(node::Event event) {
 node::NodeStatus Host::status() const { return node_ ? node_->status(clock()) : node::NodeStatus{}; }
 
 void Host::watch(Time now) {
+  post(now, [](node::Node& node, Time own) { node.census().watch(own); });
+}
+
+void Host::post(Time now, const std::function<void(node::Node&, Time)>& task) {
   if (!node_) return;
   now_ = now;
-  node_->census().watch(clock());
+  task(*node_, clock());
   poll_at_ = now_;
 }
 

@@ -53,7 +53,7 @@ class Host final : private node::Ports {
   void jump_clock(Duration by);
   // From now on its clock is fast by this much.
   void set_clock_ppm(Time now, double ppm);
-  void set_contacts(std::vector<link::Address> contacts);
+  void set_contacts(std::vector<link::Address> contacts, bool unresolved = false);
   // From now on, the milestones are about this version.
   void expect(const Release& release);
 
@@ -65,6 +65,8 @@ class Host final : private node::Ports {
   [[nodiscard]] node::NodeStatus status() const;
   // Opens the fleet's view, or keeps it open, for census::kWatchLease.
   void watch(Time now);
+  // As the program around the Node would, if the peer runs. The task gets the peer's own time.
+  void post(Time now, const std::function<void(node::Node&, Time)>& task);
   // Empty while the peer is down.
   [[nodiscard]] census::View view() const;
   [[nodiscard]] Tally tally() const;
@@ -109,7 +111,7 @@ class Host final : private node::Ports {
   std::vector<store::Notice> notices_;
   std::vector<link::Address> contacts_;
   std::vector<link::Address> saved_addresses_;  // from one start to the next, as the daemon keeps them
-  bool contacts_changed_ = false;
+  bool contacts_changed_ = false, unresolved_ = false;
 
   Tally tally_;  // without the running process
   bundle::VersionId expected_{};

@@ -1,64 +1,16 @@
-// What the state folder remembers of the --on-complete command, for each bundle. See docs/formats/fleet.md.
+// The records of the --on-complete command, on a disk that can tell when a file was born.
 #pragma once
 
-#include <map>
-#include <optional>
-
-#include "bundle/head.hpp"
-#include "disk/file_system.hpp"
+#include "hooks/records.hpp"
+#include "host/system.hpp"
 
 namespace kestrel::cli {
 
-// The runs for one version that have not succeeded.
-struct HookAttempts {
-  crypto::Hash subject{};  // of the version's id and the command, so that a change of either starts afresh
-  std::uint32_t count = 0;
-  std::uint32_t stops = 0;    // how many of them, in a row, may have stopped the peer or the machine
-  bool cut_short = false;     // the last has not ended, or did not end by itself
-  std::uint64_t process = 0;  // a random number, of the peer that began it
-  std::string boot;           // in which it began
-  std::uint32_t child = 0;    // its process
-  std::uint64_t child_start = 0;
-
-  static std::optional<HookAttempts> parse(ByteView record);
-  [[nodiscard]] bool still_runs() const;
-  // Names the last run in the log of syncs.
-  [[nodiscard]] std::string run_name() const;
-};
-
-class HookRecords {
+class HookRecords final : public hooks::Records {
  public:
-  HookRecords(disk::FileSystem& disk, const std::string& state);
+  using Records::Records;
 
-  [[nodiscard]] bool succeeded(const bundle::SignedHead& head) const;
-  // Whether the peer has a command, or had one when it last ran, that has yet to succeed for this version.
-  [[nodiscard]] bool owed(const bundle::SignedHead& head) const;
-  // The last that was recorded for each bundle, by name.
-  [[nodiscard]] std::map<std::string, HookAttempts> all_attempts() const;
-  // None, if the record is missing, damaged or about another subject.
-  [[nodiscard]] HookAttempts attempts(const std::string& bundle, const crypto::Hash& subject) const;
-  [[nodiscard]] std::string attempts_path(const std::string& bundle) const;
-  [[nodiscard]] std::string syncs_path() const;
-
-  // Before the store opens: takes over the successes that earlier releases recorded, where they can be believed.
-  void upgrade();
-  // The peer has no command any more.
-  void forget_command();
-
-  // These are durable.
-  Status note_command();
-  Status save_attempts(const std::string& bundle, const HookAttempts& attempts);
-  Status save_success(const bundle::SignedHead& head);
-
- private:
-  [[nodiscard]] std::string success_path(const std::string& bundle) const;
-  [[nodiscard]] std::string command_path() const;
-  // That have a record with this ending.
-  [[nodiscard]] std::vector<std::string> bundles_with(std::string_view ending) const;
-  [[nodiscard]] Bytes read(const std::string& path) const;
-
-  disk::FileSystem& disk_;
-  std::string state_, folder_;
+  void upgrade() { Records::upgrade(host::birth_ns); }
 };
 
 }  // namespace kestrel::cli

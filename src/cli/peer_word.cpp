@@ -11,6 +11,7 @@ constexpr Duration kPatience = 2s;
 std::string fault_in(node::Phase phase) {
   if (phase == node::Phase::disk_full) return "the peer's disk is full. Its log says more";
   if (phase == node::Phase::disk_error) return "the peer cannot use its disk. Its log says why";
+  if (phase == node::Phase::blocked) return "something is in the way of installing it. The peer's log says what";
   return phase == node::Phase::modified ? "a program has changed its files. The peer's log names them" : "";
 }
 

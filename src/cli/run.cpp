@@ -1,13 +1,14 @@
 #include "bundle/names.hpp"
 #include "cli/commands.hpp"
 #include "cli/completion_hook.hpp"
-#include "cli/finish_line.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/fleet_service.hpp"
+#include "cli/hook_hold.hpp"
 #include "cli/link_options.hpp"
 #include "cli/peer_report.hpp"
 #include "cli/places.hpp"
 #include "cli/publication_watch.hpp"
+#include "hooks/finish_line.hpp"
 #include "host/clock.hpp"
 #include "host/hung_path.hpp"
 #include "host/patience.hpp"
@@ -122,7 +123,6 @@ class Run final : public Command, private host::Observer {
     host::notify_service_manager("READY=1");
     const host::SignalWatch watch(
         signals, [this, post = daemon_->poster()] { post([this](node::Node&, Time) { on_signal(); }); });
-    finish_.emplace(host::now());  // a slow start must not use up the search for a witness
     daemon_->run();
     report_->await_output();
     page_.reset();
@@ -134,7 +134,7 @@ class Run final : public Command, private host::Observer {
     if (!screen_->drain_while_read([&] { return watch.signalled() ? kReaderHoldsStop : kReaderHoldsExit; })) {
       screen_->warn("standard output did not take all the events");
     }
-    return !exit_when_complete_ || finish_->succeeded() ? Exit::done : Exit::incomplete;
+    return !exit_when_complete_ || finish_.succeeded() ? Exit::done : Exit::incomplete;
   }
 
  private:
@@ -165,8 +165,12 @@ class Run final : public Command, private host::Observer {
   }
 
   void start_helpers() {
-    publications_.emplace(config_.store.state, config_.store.publisher, *screen_, [this](auto publications) {
-      daemon_->post([all = std::move(publications)](node::Node& node, Time) { node.set_publications(all); });
+    publications_.emplace(config_.store.state, config_.store.publisher, [this](auto findings) {
+      for (const std::string& warning : findings.warnings) screen_->warn(warning);
+      daemon_->post([this, found = std::move(findings)](node::Node& node, Time) {
+        node.set_publications(found.records);
+        finish_.on_publications(found.any_ignored);
+      });
     });
     if (hook_command_.empty()) return HookRecords(disk_, config_.store.state).forget_command();
     hook_.emplace(hook_command_, config_.store.state, *hold_, *screen_,
@@ -238,20 +242,21 @@ class Run final : public Command, private host::Observer {
   }
 
   void review_finish(const node::NodeStatus& status) {
-    if (stopping_ && finish_->review(status)) screen_->warn(finish_->doubt());
+    if (stopping_ && finish_.review(status)) screen_->warn(finish_.doubt());
   }
 
   void await_output() override { report_->await_output(); }
+  [[nodiscard]] std::vector<node::Cause> causes() const override { return report_->diagnosis().causes(); }
 
   void on_tick(Time now, const host::Health& health) override {
     report_->on_tick(now, health);
-    const bool settled = publications_->on_tick(health.node);
-    if (hook_) hook_->on_tick(now, health.node.bundles);
+    publications_->on_tick(health.node);
+    if (hook_) hook_->on_tick(health.node.bundles);
     review_finish(health.node);
-    if (!exit_when_complete_ || stopping_ || !settled) return;
-    stopping_ = finish_->observe(now, health.node);
+    if (!exit_when_complete_ || stopping_) return;
+    stopping_ = finish_.observe(now, health.node);
     if (!stopping_) return;
-    if (!finish_->doubt().empty()) screen_->warn(finish_->doubt());
+    if (!finish_.doubt().empty()) screen_->warn(finish_.doubt());
     daemon_->stop(store::Pruning::finish);
   }
 
@@ -275,7 +280,7 @@ class Run final : public Command, private host::Observer {
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this
   std::optional<Screen> screen_;
   std::optional<PeerReport> report_;
-  std::optional<FinishLine> finish_;
+  hooks::FinishLine finish_;
   std::unique_ptr<host::Daemon> daemon_;
   std::optional<PublicationWatch> publications_;
   std::optional<CompletionHook> hook_;

@@ -1,1 +1,1 @@
-add_library(kestrel_hooks INTERFACE)
+kestrel_library(hooks kestrel_node kestrel_store)

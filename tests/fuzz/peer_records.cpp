@@ -1,8 +1,8 @@
 // The small records that a peer keeps beside its store. Whatever they hold, what is read from them can be used.
 #include <cstdlib>
 
-#include "cli/hook_records.hpp"
 #include "cli/last_contact.hpp"
+#include "hooks/records.hpp"
 #include "host/sync_log.hpp"
 #include "store/publications.hpp"
 
@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     Writer(record).raw({data, size});
     return record;
   };
-  std::ignore = cli::HookAttempts::parse(after("kestrel hook attempts 1\n"));
+  std::ignore = hooks::Attempts::parse(after("kestrel hook attempts 1\n"));
   const Bytes syncs = after("kestrel syncs 1\nboot\n");
   const auto [entries, whole] = host::SyncLog::parse(syncs, "boot");
   if (whole > syncs.size() || (!entries.empty() && entries.back().at >= whole)) std::abort();

@@ -1,8 +1,6 @@
 """Whose word gives `--exit-when-complete` its 0, as bundles are upgraded, withdrawn and shared between publishers."""
 
 import shutil
-import subprocess
-from contextlib import suppress
 
 import pytest
 from harness import KESTREL, expect, known_bug, wait_until, write_random, write_tree
@@ -66,17 +64,6 @@ def lose_a_publication(office, path, name="maps"):
     [label] = office.state.glob(f"versions/*/{name}@{version}")
     shutil.rmtree(label.parent)
     office.start().wait_for_log("which was signed here")
-
-
-def test_nor_does_it_confirm_the_version_before(fleet, office, tmp_path):
-    lose_a_publication(office, tmp_path / "newer")
-    laptop = fleet.machine().start(EXIT, peers=[office])
-    laptop.wait_for("complete", version=1)
-    with suppress(subprocess.TimeoutExpired):
-        laptop.process.wait(5)
-    version = office.publish(tmp_path / "newer")["version"]
-    assert laptop.wait_for_exit() == 0
-    assert laptop.events("complete")[-1]["version"] == version
 
 
 @pytest.mark.parametrize("name", ["maps", "notes"])

@@ -4,18 +4,17 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
-import time
 
 import pytest
+from commands_that_wait import gate, until  # noqa: F401
 from harness import KESTREL, PATIENCE_S, events_in, kestrel, wait_until, write_random
 from small_disk import SmallDisk
 from test_fleet import ask_json, join
 from test_go import dead_contact  # noqa: F401
-from test_hooks import gate, until  # noqa: F401
 from test_lan import plug_in  # noqa: F401
 from test_run_options import full_pipe
-from test_versions import withdraw
 
 # ruff: noqa: F811
 
@@ -47,17 +46,6 @@ def test_a_laptop_that_finds_nobody_gives_1_even_with_no_contacts(office, laptop
     assert "no peer answered" in laptop.log()
 
 
-def test_a_slow_start_does_not_shorten_the_search(office, laptop):
-    office.stop()
-    slow = ["strace", "-fDo", "/dev/null", "--seccomp-bpf", "-e", "trace=bind", "-e", "inject=bind:delay_enter=4s"]
-    began = time.monotonic()
-    laptop.launch([*slow, *laptop.command(EXIT, peers=[office])])
-    listening_s = laptop.wait_for("listening")["uptime_s"]
-    assert listening_s > 4
-    assert laptop.wait_for_exit() == 1
-    assert time.monotonic() - began > listening_s + 10, "it gave up early"  # a busy machine can only end it later
-
-
 def test_a_laptop_that_is_stopped_while_it_searches_gives_1(office, laptop):
     office.stop()
     laptop.start(EXIT).wait_for("complete")
@@ -72,32 +60,6 @@ def test_a_fleet_whose_bundles_are_all_withdrawn_gives_1(fleet, office):
     assert "every bundle has been withdrawn" in blank.log()
 
 
-@pytest.mark.parametrize("relays", [1, 2])
-def test_a_relay_confirms_nothing_while_its_way_to_the_publisher_is_silent(fleet, office, relays):
-    relay = office
-    for number in range(relays):
-        relay = join(fleet, relay, f"relay{number}")
-        relay.wait_for("complete")
-        wait_until(lambda relay=relay: relay.status()[0]["in_touch"])
-    office.process.send_signal(signal.SIGSTOP)
-    laptop = join(fleet, relay, "laptop", EXIT)
-    laptop.wait_for("complete")
-    give_it_time(laptop, 6)
-    office.process.send_signal(signal.SIGCONT)
-    assert laptop.wait_for_exit() == 0
-
-
-def test_a_relay_does_not_confirm_a_version_that_the_stopped_publisher_has_replaced(fleet, office, tmp_path):
-    relay = join(fleet, office, "relay")
-    relay.wait_for("complete")
-    wait_until(lambda: relay.status()[0]["in_touch"])
-    office.stop()
-    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    laptop = join(fleet, relay, "laptop", EXIT)
-    laptop.wait_for("complete", version=1)
-    assert laptop.wait_for_exit() == 1, "it gave 0 on the old version"
-
-
 def test_a_laptop_with_no_first_contacts_does_not_take_an_outdated_neighbours_word(fleet, office, tmp_path):
     neighbour = fleet.machine()
     kestrel("export", tmp_path / "stick", *office.places[:6])
@@ -107,21 +69,6 @@ def test_a_laptop_with_no_first_contacts_does_not_take_an_outdated_neighbours_wo
     neighbour.start(peers=[laptop])
     laptop.wait_for("complete", version=1)
     assert laptop.wait_for_exit() == 1, "it gave 0 on the old version"
-
-
-@pytest.mark.parametrize("relays", [1, 3])
-def test_the_word_that_one_laptop_got_does_not_serve_the_next(fleet, office, relays):
-    relay = office
-    for number in range(relays):
-        relay = join(fleet, relay, f"relay{number}")
-        relay.wait_for("complete")
-    laptop = join(fleet, relay, "laptop", EXIT)
-    assert laptop.wait_for_exit() == 0
-    office.process.send_signal(signal.SIGSTOP)
-    laptop.start(EXIT, peers=[relay]).wait_for("complete")
-    give_it_time(laptop, 6)
-    office.process.send_signal(signal.SIGCONT)
-    assert laptop.wait_for_exit() == 0
 
 
 def test_a_first_contact_counts_when_it_is_met_at_its_lan_address(fleet, plug_in, tmp_path):
@@ -197,19 +144,18 @@ def test_an_answer_that_cannot_be_written_is_no_success(office, command):
 
 
 def test_the_fleet_hears_of_a_command_that_succeeds_during_a_stop(fleet, office, gate, tmp_path):
-    machine = join(fleet, office, "laptop", "--on-complete", f"touch {tmp_path}/begun; {until(gate)}")
-    wait_until((tmp_path / "begun").exists)
-    machine.process.send_signal(signal.SIGTERM)
-    give_it_time(machine, 1)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(str(tmp_path / "n"))
+        manager.settimeout(PATIENCE_S)
+        options = ["--name", "laptop", "--on-complete", f"touch {tmp_path}/begun; {until(gate)}"]
+        machine = fleet.machine()
+        machine.start(*options, peers=[office], env={**os.environ, "NOTIFY_SOCKET": str(tmp_path / "n")})
+        wait_until((tmp_path / "begun").exists)
+        machine.process.send_signal(signal.SIGTERM)
+        assert [manager.recv(100), manager.recv(100)] == [b"READY=1", b"STOPPING=1"]
     gate.touch()
     assert machine.wait_for_exit() == 0
     assert ask_json(fleet, office, "--expect", "9", code=1)["verified"] == 2
-
-
-def test_a_command_that_fails_with_255_is_not_given_up(office, laptop):
-    for _ in range(4):
-        assert laptop.start(EXIT, "--on-complete", "exit 255", peers=[office]).wait_for_exit() == 1
-        assert laptop.events("hook")[0]["exit_code"] == 255
 
 
 def test_a_command_that_changes_a_file_gives_1(office, laptop):
@@ -263,26 +209,6 @@ def test_a_peer_whose_events_cannot_be_written_gives_1(office, laptop):
     assert "cannot write to standard output" in laptop.log()
 
 
-def test_a_first_contact_that_has_just_started_confirms_nothing_before_it_has_tried_the_others(
-    fleet, office, laptop, tmp_path
-):
-    relay = join(fleet, office, "relay")
-    relay.wait_for("complete")
-    relay.stop()
-    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    office.wait_for("complete", version=2)
-    contacts = [office.address, relay.address]
-    office.process.send_signal(signal.SIGSTOP)
-    try:
-        laptop.start(EXIT, peers=contacts)
-        relay.start(peers=contacts, listen=relay.address)
-        give_it_time(laptop, 5)
-    finally:
-        office.process.send_signal(signal.SIGCONT)
-    assert laptop.wait_for_exit() == 0
-    assert laptop.events("complete")[-1]["version"] == 2
-
-
 def test_a_crowd_waits_for_a_busy_publisher(fleet, tmp_path):
     office, stick = fleet.machine(), tmp_path / "stick"
     office.publish(write_random(tmp_path / "maps", 100))
@@ -302,28 +228,6 @@ def test_a_crowd_waits_for_a_busy_publisher(fleet, tmp_path):
     wait_until(lambda: any(it.process.poll() == 1 for it in crowd) or all(map(has_heard, crowd)), "news of the orders")
     assert office.process.poll() is None
     assert [laptop.log() for laptop in crowd if laptop.process.poll() == 1] == []
-
-
-@pytest.mark.parametrize("camp_has_contacts", [True, False])
-def test_the_publisher_of_one_bundle_does_not_vouch_for_another(fleet, office, tmp_path, camp_has_contacts):
-    camp, laptop = fleet.machine(), fleet.machine()
-    camp.publish(write_random(tmp_path / "notes", 1000), "notes")
-    camp.start(peers=[office]).wait_for("complete", name="maps")
-    office.wait_for("complete", name="notes")
-    assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 0
-    camp.stop()
-    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    office.wait_for("complete", version=2)
-    office.process.send_signal(signal.SIGSTOP)
-    try:
-        camp.start(peers=[office] * camp_has_contacts, listen=camp.address)
-        camp.wait_for("complete", name="maps")
-        time.sleep(16 * camp_has_contacts)  # a peer that has just started confirms nothing
-        (laptop.state / "contacts").write_text(f"kestrel addresses 1\n{camp.address}\n")
-        assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 1, "it gave 0 on the old version"
-        assert "no first contact or publisher confirmed" in laptop.log()
-    finally:
-        office.process.send_signal(signal.SIGCONT)
 
 
 @pytest.mark.parametrize("has_contacts", [True, False])
@@ -386,22 +290,6 @@ def test_the_publisher_of_one_bundle_does_not_vouch_for_another_without_first_co
     assert machine.wait_for_exit() == 1, "it gave 0 on the old version"
 
 
-def test_a_relay_that_is_cut_off_with_the_publisher_of_one_bundle_does_not_vouch_for_another(
-    fleet, office, camp, tmp_path
-):
-    publish_and_go_off(office, tmp_path)
-    remember(relay := fleet.machine(), camp.start())
-    relay.start(peers=[office]).wait_for("complete", name="maps")
-    laptop = join(fleet, relay, "laptop", EXIT)
-    laptop.wait_for("complete", name="maps")
-    give_it_time(laptop, 25)  # a relay that has just started confirms nothing for 15 s
-    office.start(listen=office.address)
-    remember(messenger := fleet.machine(), office, relay)
-    messenger.start()
-    assert laptop.wait_for_exit() == 0
-    assert laptop.events("complete")[-1]["version"] == 2
-
-
 @pytest.mark.parametrize("asker", ["laptop", "camp"])
 def test_two_publishers_confirm_together_in_a_fleet_without_first_contacts(fleet, office, camp, asker):
     office.stop()
@@ -412,35 +300,9 @@ def test_two_publishers_confirm_together_in_a_fleet_without_first_contacts(fleet
     assert machine.start(EXIT).wait_for_exit() == 0
 
 
-def test_a_relay_that_has_just_started_confirms_nothing_while_a_contacts_name_gives_no_address(
-    fleet, office, laptop, tmp_path
-):
-    relay = join(fleet, office, "relay")
-    relay.wait_for("complete")
-    relay.stop()
-    office.stop()
-    (names := tmp_path / "nsswitch.conf").write_text("hosts: files\n")
-    without_dns = ["unshare", "-m", "sh", "-c", f'mount --bind {names} /etc/nsswitch.conf && exec "$@"', "sh"]
-    laptop.start(EXIT, "--on-complete", until(tmp_path / "up"), peers=[relay])
-    relay.launch([*without_dns, *relay.command(peers=["office.invalid:7400", relay], listen=relay.address)])
-    relay.wait_for("listening")
-    (tmp_path / "up").touch()
-    give_it_time(laptop, 6)
-    assert laptop.wait_for_exit() == 0
-
-
 def test_a_peer_ends_without_exit_handlers_since_it_has_threads_that_it_never_joins(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "maps", 1000)), fleet.machine()
     laptop.start("--exit-when-complete", peers=[source], env={**os.environ, "LD_DEBUG": "files"})
     assert laptop.wait_for_exit() == 0
     assert "calling init: " in laptop.log()
     assert "calling fini: " not in laptop.log()
-
-
-def test_a_withdrawal_that_comes_while_the_peer_leaves_gives_no_0(fleet, office, tmp_path):
-    ended, laptop = tmp_path / "ended", fleet.machine()
-    laptop.start(EXIT, "--link-rtt", "1500", "--on-complete", f"sleep 8; touch {ended}", peers=[office])
-    wait_until(ended.exists)
-    time.sleep(0.4)  # the finish line comes with the next tick
-    withdraw(office)
-    assert laptop.wait_for_exit() == 1 or (laptop.out / "maps").exists()

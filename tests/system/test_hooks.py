@@ -2,33 +2,23 @@
 
 import os
 import select
-import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
+from commands_that_wait import gate, until  # noqa: F401
 from databases import tampered
 from harness import PATIENCE_S, kestrel, snapshot, wait_until, write_random
+from held_link import HeldLink
 from small_disk import SmallDisk
-from test_versions import withdraw
+
+# ruff: noqa: F811
 
 
 @pytest.fixture
 def office(fleet, tmp_path):
     return fleet.source(write_random(tmp_path / "v1/dosage", 100_000).parent)
-
-
-@pytest.fixture
-def gate(tmp_path):
-    """A file for commands to wait for. It lets them go when the test ends."""
-    yield tmp_path / "gate"
-    (tmp_path / "gate").touch()
-
-
-def until(path):
-    return f"until [ -e {path} ]; do sleep 0.05; done"
 
 
 def lines(path):
@@ -152,19 +142,6 @@ def test_a_repeat_gets_the_path_that_the_files_have_now(fleet, tmp_path, gate):
     assert lines(tmp_path / "path") == [str(new)]
 
 
-def test_the_installed_version_gets_its_repeat_while_a_newer_one_is_out_of_reach(fleet, office, tmp_path, gate):
-    options = ["--down", "1mbit", "--on-complete", f"test -e {gate}"]
-    laptop = fleet.machine().start(*options, peers=[office])
-    laptop.wait_for("hook", exit_code=1)
-    office.publish(write_random(tmp_path / "v2/dosage", 40_000_000, seed=2).parent)
-    laptop.wait_for("progress", version=2)
-    office.stop()
-    laptop.stop()
-    gate.touch()
-    laptop.start(*options).wait_for("hook", version=1, exit_code=0)
-    assert snapshot(laptop.out / "maps") == snapshot(tmp_path / "v1")
-
-
 def test_a_command_that_outlives_its_peer_is_waited_for(fleet, office, tmp_path, gate):
     steps = tmp_path / "steps"
     options = ["--on-complete", f"echo begins >> {steps}; {until(gate)}; echo ends >> {steps}"]
@@ -250,12 +227,14 @@ def test_status_has_no_obstacle_for_a_withdrawn_bundle_or_a_command_that_is_gone
 
 @pytest.mark.parametrize(("written_by_0_1_0", "runs"), [(True, 2), (False, 1)])
 def test_a_record_of_format_1_counts_unless_0_1_0_may_have_written_it(fleet, office, tmp_path, written_by_0_1_0, runs):
-    laptop, options = fleet.machine(), ["--exit-when-complete", "--on-complete", f"sleep 0.1; echo >> {tmp_path}/runs"]
+    laptop, options = fleet.machine(), ["--exit-when-complete", "--on-complete", f"echo >> {tmp_path}/runs"]
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
     record = laptop.state / "hooks/maps.done"
     record.write_text("kestrel hook 1\n" + lines(record)[1] + "\n")
     if written_by_0_1_0:
         (laptop.state / "stuck").unlink()
+    else:
+        os.utime(record, (record.stat().st_mtime + 1,) * 2)  # younger than that file, whatever the clock's grain
     for _ in range(2):
         assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
     assert len(lines(tmp_path / "runs")) == runs
@@ -266,22 +245,6 @@ def test_a_command_gets_the_limit_on_open_files_that_the_peer_was_given(fleet, o
     laptop.launch(["prlimit", "--nofile=1000:2000", *laptop.command(*options, peers=[office])])
     assert laptop.wait_for_exit() == 0
     assert lines(tmp_path / "limit") == ["1000"]
-
-
-def test_a_command_runs_only_on_its_own_version(fleet, tmp_path):
-    office, laptop = fleet.source(write_random(tmp_path / "other", 1000), name="other"), fleet.machine()
-    began, runs = tmp_path / "began", tmp_path / "runs"
-    dawdle = f"touch {began}; until [ -e {laptop.out}/maps/added ] || ! kill -0 $PPID; do sleep 0.05; done; exit 1"
-    hook = f"if [ $KESTREL_NAME = other ]; then {dawdle}; fi; echo $KESTREL_VERSION $(ls $KESTREL_PATH) >> {runs}"
-    laptop.start("--on-complete", hook, peers=[office])
-    wait_until(began.exists)
-    office.publish(write_random(tmp_path / "tree/first", 1000).parent)
-    laptop.wait_for("complete", name="maps")
-    with tampered(laptop, "renameat2", "delay_exit=90s:when=1"):
-        office.publish(write_random(tmp_path / "tree/added", 1000).parent)
-        wait_until(lambda: len([event for event in laptop.events("hook") if event["name"] == "other"]) > 1)
-    laptop.wait_for("hook", name="maps", version=2)
-    assert lines(runs) == ["2 added first"]
 
 
 def test_a_success_outlives_a_peer_that_is_killed_before_it_is_recorded(fleet, office, tmp_path):
@@ -357,42 +320,6 @@ def test_a_disk_that_failed_an_earlier_peer_is_remembered_though_it_only_shows_a
     assert f'"{medium}/a" has failed a write, and takes no more' in laptop.log()
 
 
-def test_a_version_that_is_found_whole_only_after_the_next_has_begun_gets_its_command(fleet, tmp_path):
-    office = fleet.source(write_random(tmp_path / "v1", 1000))
-    laptop = fleet.machine().start("--on-complete", "true", "--down", "2mbit", peers=[office])
-    laptop.wait_for("hook", version=1)
-    second, third = write_random(tmp_path / "v2", 1000, 2), write_random(tmp_path / "v3", 50_000_000, 3)
-    installed = laptop.out / "maps"
-    with tampered(laptop, "renameat2", "delay_exit=3s", installed):
-        office.publish(second, "maps", "--allow-shrink")
-        wait_until(lambda: installed.read_bytes() == second.read_bytes(), "the switch")
-        installed.touch()  # so it must be read again
-        office.publish(third)
-        laptop.wait_for("progress", version=3)
-        office.stop()
-    laptop.wait_for("hook", version=2)
-
-
-def test_no_command_begins_for_a_seed_that_was_withdrawn_while_it_waited(fleet, gate, tmp_path):
-    office, laptop = fleet.source(write_random(tmp_path / "slow", 1000), name="slow"), fleet.machine()
-    seed, runs = shutil.copytree(write_random(tmp_path / "v1/a", 2000, 2).parent, tmp_path / "seed"), tmp_path / "runs"
-    hook = f"echo $KESTREL_NAME >> {runs}; {until(gate)}"
-    laptop.start("--on-complete", hook, "--seed-from", seed, "--down", "500kbit", peers=[office])
-    wait_until(runs.exists, "the first command")
-    office.publish(tmp_path / "v1")
-    laptop.wait_for("complete", name="maps")
-    office.publish(write_random(tmp_path / "last", 1000, 4), "last")
-    laptop.wait_for("complete", name="last")
-    office.stop()
-    withdraw(office)
-    office.publish(write_random(tmp_path / "v3/b", 50_000_000, 3).parent)
-    office.start(peers=[laptop])
-    laptop.wait_for("progress", lambda event: event["saved_bytes"] > 0, version=3)
-    gate.touch()
-    laptop.wait_for("hook", name="last")
-    assert lines(runs) == ["slow", "last"]
-
-
 def test_a_record_of_0_1_0_does_not_count_if_the_date_is_set_back_before_an_import(fleet, office, tmp_path):
     laptop, options = fleet.machine(), ["--exit-when-complete", "--on-complete", f"echo >> {tmp_path}/runs"]
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 0
@@ -406,22 +333,26 @@ def test_a_record_of_0_1_0_does_not_count_if_the_date_is_set_back_before_an_impo
     assert len(lines(tmp_path / "runs")) == 2
 
 
-def test_links_that_go_while_the_copy_is_read_do_not_fail_the_command(fleet, tmp_path):
-    """So they do when an earlier version is pruned. Each moves the installed file's time of change."""
-    source, laptop = fleet.source(write_random(tmp_path / "maps/a", 20_000_000).parent), fleet.machine()
-    laptop.start(peers=[source]).wait_for("complete")
-    laptop.stop()
-    links = [laptop.folder / f"link{number}" for number in range(2000)]
-    for link in links:
-        link.hardlink_to(laptop.out / "maps/a")
-    began, go_on = tmp_path / "began", tmp_path / "go-on"
-    laptop.start("--on-complete", f"touch {began}; until [ -e {go_on} ]; do sleep 0.01; done", peers=[source])
-    try:
-        wait_until(began.exists)
-    finally:
-        go_on.touch()
-    for link in links:
-        link.unlink()
-        time.sleep(0.001)
-    laptop.wait_for("hook", exit_code=0)
-    assert "keeps being changed" not in laptop.log()
+def test_a_command_gets_the_real_path_and_counts_though_its_files_gain_and_lose_links(fleet, office, tmp_path):
+    """So they do when a new version is linked to them, or an old one is pruned."""
+    laptop, link = fleet.machine(), tmp_path / "link"
+    hook = f'echo "$KESTREL_PATH" >> {tmp_path}/runs; ln "$KESTREL_PATH/dosage" {link} && rm {link}'
+    assert laptop.start("--exit-when-complete", "--on-complete", hook, peers=[office]).wait_for_exit() == 0
+    assert lines(tmp_path / "runs") == [str((laptop.out / "maps").resolve())]
+
+
+def test_the_installed_version_is_complete_and_gets_its_command_while_a_newer_one_is_on_its_way(
+    fleet, office, tmp_path
+):
+    with HeldLink(office) as link:
+        link.release()
+        laptop = fleet.machine().start(peers=[link])
+        laptop.wait_for("complete", version=1)
+        link.hold()
+        office.publish(write_random(tmp_path / "v2/dosage", 1_000_000, seed=2).parent)
+        laptop.wait_for("progress", version=2)
+        laptop.stop()
+    office.stop()
+    laptop.start("--on-complete", f'cp "$KESTREL_PATH/dosage" {tmp_path}/loaded').wait_for("hook", exit_code=0)
+    assert [(event["version"], event["path"]) for event in laptop.events("complete")] == [(1, str(laptop.out / "maps"))]
+    assert (tmp_path / "loaded").read_bytes() == (tmp_path / "v1/dosage").read_bytes()

@@ -71,10 +71,12 @@ def test_on_complete_runs_once_for_each_version_across_restarts(fleet, source, t
     for _ in range(2):
         peer.start(*hook, peers=[source]).wait_for("complete")
         assert peer.stop() == 0
+    trees = [(peer.out / "maps").resolve()]
     source.publish(write_random(tmp_path / "v2", 100_000, seed=2))
     peer.start(*hook, peers=[source]).wait_for("complete", version=2)
     peer.stop()
-    assert calls.read_text().splitlines() == [f"maps {version} {peer.out}/maps" for version in (1, 2)]
+    trees.append((peer.out / "maps").resolve())
+    assert calls.read_text().splitlines() == [f"maps {version} {tree}" for version, tree in enumerate(trees, 1)]
     assert "noise" in peer.log()
 
 

@@ -1,16 +1,18 @@
-#include "cli/publication_watch.hpp"
+#include "hooks/publication_watch.hpp"
 
-#include "cli/text.hpp"
-#include "host/clock.hpp"
+#include <map>
 
-namespace kestrel::cli {
+namespace kestrel::hooks {
 
-PublicationWatch::PublicationWatch(std::string state, const crypto::PublicKey& publisher, Screen& screen,
-                                   Deliver deliver)
-    : state_(std::move(state)), publisher_(publisher), screen_(screen), deliver_(std::move(deliver)) {
-  inferred_ = store::infer_publications(disk_, state_, publisher_);
-  deliver_({with_inferred(store::read_publications(disk_, state_, publisher_)),
-            store::read_all_heard(disk_, state_, publisher_)});
+PublicationWatch::PublicationWatch(disk::FileSystem& disk, std::string state, const crypto::PublicKey& publisher)
+    : disk_(disk),
+      state_(std::move(state)),
+      publisher_(publisher),
+      inferred_(store::infer_publications(disk_, state_, publisher_)) {}
+
+store::PublicationRecords PublicationWatch::read_all() {
+  return {with_inferred(store::read_publications(disk_, state_, publisher_)),
+          store::read_all_heard(disk_, state_, publisher_)};
 }
 
 // Once a name has had a record, its ledger no longer stands in for one.
@@ -22,7 +24,7 @@ std::vector<store::Publication> PublicationWatch::with_inferred(std::vector<stor
   return recorded;
 }
 
-bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
+std::optional<PublicationWatch::Findings> PublicationWatch::review(Time now, const node::NodeStatus& peer) {
   std::vector<bundle::VersionId> heads;
   std::vector<bundle::SignedHead> overriding, successors;
   for (const node::BundleStatus& bundle : peer.bundles) {
@@ -33,41 +35,33 @@ bool PublicationWatch::on_tick(const node::NodeStatus& peer) {
   std::ranges::sort(heads);
   // A new record mostly comes with a new head or repeat, and one that blocks a go may be deleted at any time.
   const bool stale = heads != heads_ || !overriding.empty() || peer.repeats != repeats_;
-  if (stale && queued_ < 2) {
-    heads_ = std::move(heads);
-    ++queued_;
-    std::map<std::string, std::vector<bundle::Repeat>> heard;
-    for (const bundle::Repeat& repeat : peer.repeats) {
-      if (std::ranges::count(repeats_, repeat) == 0) heard[repeat.bundle].push_back(repeat);
-    }
-    repeats_ = peer.repeats;
-    worker_.post([this, overriding, successors, heard] {
-      for (const auto& [bundle, repeats] : heard) std::ignore = store::note_heard(disk_, state_, bundle, repeats);
-      reread(overriding, successors);
-      --queued_;
-    });
-  } else if (queued_ == 0) {
-    ++queued_;
-    worker_.post([this] {
-      if (has_folder_changed()) reread({}, {});
-      --queued_;
-    });
+  if (!stale && !has_folder_changed(now)) return std::nullopt;
+  heads_ = std::move(heads);
+  note_heard(peer.repeats);
+  return reread(overriding, successors);
+}
+
+void PublicationWatch::note_heard(const std::vector<bundle::Repeat>& repeats) {
+  std::map<std::string, std::vector<bundle::Repeat>> heard;
+  for (const bundle::Repeat& repeat : repeats) {
+    if (std::ranges::count(repeats_, repeat) == 0) heard[repeat.bundle].push_back(repeat);
   }
-  return overriding.empty() || any_ignored_;
+  repeats_ = repeats;
+  for (const auto& [bundle, fresh] : heard) std::ignore = store::note_heard(disk_, state_, bundle, fresh);
 }
 
 // A publication that has lost already brings no new head. Times tick rarely, so a change may hide another for a while.
-bool PublicationWatch::has_folder_changed() {
+bool PublicationWatch::has_folder_changed(Time now) {
   constexpr Duration kHidesFor = 3s;
   const disk::Stat folder = disk_.stat(store::publications_folder(state_)).value_or(disk::Stat{});
-  if (std::exchange(folder_, folder) != folder) read_until_ = host::now() + kHidesFor;
+  if (std::exchange(folder_, folder) != folder) read_until_ = now + kHidesFor;
   if (read_until_ == kLongAgo) return false;
-  if (host::now() > read_until_) read_until_ = kLongAgo;
+  if (now > read_until_) read_until_ = kLongAgo;
   return true;
 }
 
-void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
-                              const std::vector<bundle::SignedHead>& successors) {
+PublicationWatch::Findings PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
+                                                    const std::vector<bundle::SignedHead>& successors) {
   std::vector<store::Publication> publications = store::read_publications(disk_, state_, publisher_);
   std::vector<bundle::Repeat> joinings;
   for (const auto* heads : {&successors, &overriding}) {  // the latter in case the note could not be written
@@ -80,27 +74,27 @@ void PublicationWatch::reread(const std::vector<bundle::SignedHead>& overriding,
     }
   }
   std::vector<bundle::VersionId> confirmed;
+  std::vector<std::string> warnings;
   for (const bundle::SignedHead& head : overriding) {
     const auto own = std::ranges::find(publications, head->name, &store::Publication::bundle);
     if (own == publications.end() || own->lost || !own->ignored_for(head)) continue;
     confirmed.push_back(head.id());
     if (std::ranges::count(warned_of_, head.id()) > 0) continue;
-    screen_.warn(
-        fmt::format("{}. Nothing shows that its {} came later. There is no go until you publish or withdraw again, or "
-                    "delete {} to accept the fleet's version",
-                    own->complaint(), version_text(*head), store::publication_path(state_, head->name)));
+    warnings.push_back(fmt::format(
+        "{}. Nothing shows that its {} v{} came later. There is no go until you publish or withdraw again, or "
+        "delete {} to accept the fleet's version",
+        own->complaint(), head->name, head->number, store::publication_path(state_, head->name)));
   }
   for (const store::Publication& own : publications) {
     if (!own.lost || overriding.empty()) continue;
     confirmed.push_back(own.id);
     if (std::ranges::count(warned_of_, own.id) > 0) continue;
-    screen_.warn(
+    warnings.push_back(
         fmt::format("{}. There is no go until another peer has it, or you publish or withdraw again, or delete {}",
                     own.complaint(), store::publication_path(state_, own.bundle)));
   }
-  any_ignored_ = !confirmed.empty();
   warned_of_ = std::move(confirmed);
-  deliver_({with_inferred(std::move(publications)), std::move(joinings)});
+  return {{with_inferred(std::move(publications)), std::move(joinings)}, !warned_of_.empty(), std::move(warnings)};
 }
 
-}  // namespace kestrel::cli
+}  // namespace kestrel::hooks

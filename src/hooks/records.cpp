@@ -1,12 +1,11 @@
-#include "cli/hook_records.hpp"
+#include "hooks/records.hpp"
 
-#include "host/boot.hpp"
-#include "host/child.hpp"
-#include "host/system.hpp"
+#include "bundle/target.hpp"
+#include "store/ledger.hpp"
 #include "store/paths.hpp"
 #include "store/records.hpp"
 
-namespace kestrel::cli {
+namespace kestrel::hooks {
 namespace {
 
 constexpr std::string_view kAttemptsLine = "kestrel hook attempts 1\n";
@@ -19,41 +18,35 @@ Bytes success_record(const bundle::SignedHead& head) {
 
 }  // namespace
 
-std::optional<HookAttempts> HookAttempts::parse(ByteView record) {
+std::optional<Attempts> Attempts::parse(ByteView record) {
   Reader in(record);
   if (as_text(in.raw(kAttemptsLine.size())) != kAttemptsLine) return std::nullopt;
-  HookAttempts attempts{.subject = in.array<sizeof(crypto::Hash)>(),
-                        .count = in.varint32(),
-                        .stops = in.varint32(),
-                        .cut_short = in.varint(1) == 1,
-                        .process = in.fixed<std::uint64_t>(),
-                        .boot = std::string(as_text(in.sized()))};
+  Attempts attempts{.subject = in.array<sizeof(crypto::Hash)>(),
+                    .count = in.varint32(),
+                    .stops = in.varint32(),
+                    .cut_short = in.varint(1) == 1,
+                    .process = in.fixed<std::uint64_t>(),
+                    .boot = std::string(as_text(in.sized()))};
   if (in.ok() && !in.done()) {
-    attempts.child = in.varint32();
-    attempts.child_start = in.varint();
+    attempts.child.id = in.varint32();
+    attempts.child.start = in.varint();
   }
   return in.done() ? std::optional(std::move(attempts)) : std::nullopt;
 }
 
-bool HookAttempts::still_runs() const {
-  return boot == host::boot_id() && host::start_of_process(child) == child_start;
-}
+std::string Attempts::run_name() const { return fmt::format("{} {} {}", to_hex(subject), process, count); }
 
-std::string HookAttempts::run_name() const { return fmt::format("{} {} {}", to_hex(subject), process, count); }
-
-HookRecords::HookRecords(disk::FileSystem& disk, const std::string& state)
+Records::Records(disk::FileSystem& disk, const std::string& state)
     : disk_(disk), state_(state), folder_(disk::join(state, "hooks")) {}
 
 // A bundle's name may end in ".new", which replace_file uses, so each record has an ending of its own.
-std::string HookRecords::success_path(const std::string& bundle) const { return disk::join(folder_, bundle + ".done"); }
-std::string HookRecords::attempts_path(const std::string& bundle) const {
-  return disk::join(folder_, bundle + ".tried");
-}
+std::string Records::success_path(const std::string& bundle) const { return disk::join(folder_, bundle + ".done"); }
+std::string Records::attempts_path(const std::string& bundle) const { return disk::join(folder_, bundle + ".tried"); }
 
-std::string HookRecords::syncs_path() const { return disk::join(folder_, "syncs"); }
-std::string HookRecords::command_path() const { return disk::join(folder_, "wanted"); }
+std::string Records::syncs_path() const { return disk::join(folder_, "syncs"); }
+std::string Records::command_path() const { return disk::join(folder_, "wanted"); }
 
-std::vector<std::string> HookRecords::bundles_with(std::string_view ending) const {
+std::vector<std::string> Records::bundles_with(std::string_view ending) const {
   std::vector<std::string> names;
   for (const auto& [name, kind] : disk_.list(folder_).value_or(std::vector<disk::Entry>{})) {
     if (name.ends_with(ending)) names.push_back(name.substr(0, name.size() - ending.size()));
@@ -61,30 +54,40 @@ std::vector<std::string> HookRecords::bundles_with(std::string_view ending) cons
   return names;
 }
 
-Bytes HookRecords::read(const std::string& path) const {
+Bytes Records::read(const std::string& path) const {
   return disk::read_file(disk_, path, kRecordBytesMax).value_or(Bytes{});
 }
 
-bool HookRecords::succeeded(const bundle::SignedHead& head) const {
+bool Records::succeeded(const bundle::SignedHead& head) const {
   return read(success_path(head->name)) == success_record(head);
 }
 
-bool HookRecords::owed(const bundle::SignedHead& head) const {
+bool Records::owed(const bundle::SignedHead& head) const {
   return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) && !succeeded(head);
 }
 
-std::map<std::string, HookAttempts> HookRecords::all_attempts() const {
-  std::map<std::string, HookAttempts> all;
+bool Records::is_withdrawn(const bundle::SignedHead& head) const {
+  const auto own = store::read_ledger(disk_, state_, to_hex(head.id()));
+  const auto withdraws_it = [&](const disk::Entry& folder) {
+    const auto it = store::read_ledger(disk_, state_, folder.name);
+    return it && it->publisher == own->publisher && it->head->name == head->name && bundle::withdraws(it->head, head);
+  };
+  const auto versions = disk_.list(store::paths::versions(state_));
+  return own && versions && std::ranges::any_of(*versions, withdraws_it);
+}
+
+std::map<std::string, Attempts> Records::all_attempts() const {
+  std::map<std::string, Attempts> all;
   for (const std::string& bundle : bundles_with(".tried")) {
-    if (auto saved = HookAttempts::parse(read(attempts_path(bundle)))) all.emplace(bundle, std::move(*saved));
+    if (auto saved = Attempts::parse(read(attempts_path(bundle)))) all.emplace(bundle, std::move(*saved));
   }
   return all;
 }
 
 // Release 0.1.0 wrote format 1 after a failure too. So a record counts only if it is younger than a file which that
 // release cannot have written. A copy of the folder has new dates of birth, but may keep the others.
-void HookRecords::upgrade() {
-  std::int64_t upgraded_ns = host::birth_ns(store::paths::stuck(state_)).value_or(INT64_MAX);
+void Records::upgrade(const std::function<std::optional<std::int64_t>(const std::string&)>& birth_ns) {
+  std::int64_t upgraded_ns = birth_ns(store::paths::stuck(state_)).value_or(INT64_MAX);
   const bool upgraded = disk_.stat(store::paths::stuck(state_)).has_value();
   for (const std::string& path : {store::paths::stuck(state_), store::paths::identity(state_)}) {
     const Result<disk::Stat> file = disk_.stat(path);
@@ -103,23 +106,23 @@ void HookRecords::upgrade() {
   }
 }
 
-void HookRecords::forget_command() {
+void Records::forget_command() {
   for (const std::string& bundle : bundles_with(".tried")) std::ignore = disk_.remove(attempts_path(bundle));
   std::ignore = disk_.remove(command_path());
 }
 
-Status HookRecords::note_command() {
+Status Records::note_command() {
   if (disk_.stat(command_path())) return {};
   KESTREL_TRY(disk::make_private_folder(disk_, folder_));  // its files' names are those of the bundles
   return disk::replace_file(disk_, command_path(), ByteView{});
 }
 
-HookAttempts HookRecords::attempts(const std::string& bundle, const crypto::Hash& subject) const {
-  const auto saved = HookAttempts::parse(read(attempts_path(bundle)));
-  return saved && saved->subject == subject ? *saved : HookAttempts{.subject = subject};
+Attempts Records::attempts(const std::string& bundle, const crypto::Hash& subject) const {
+  const auto saved = Attempts::parse(read(attempts_path(bundle)));
+  return saved && saved->subject == subject ? *saved : Attempts{.subject = subject};
 }
 
-Status HookRecords::save_attempts(const std::string& bundle, const HookAttempts& attempts) {
+Status Records::save_attempts(const std::string& bundle, const Attempts& attempts) {
   Bytes record = to_bytes(as_bytes(kAttemptsLine));
   Writer out(record);
   out.raw(attempts.subject);
@@ -128,16 +131,16 @@ Status HookRecords::save_attempts(const std::string& bundle, const HookAttempts&
   out.u8(attempts.cut_short ? 1 : 0);
   out.fixed(attempts.process);
   out.sized(as_bytes(attempts.boot));
-  out.varint(attempts.child);
-  out.varint(attempts.child_start);
+  out.varint(attempts.child.id);
+  out.varint(attempts.child.start);
   KESTREL_TRY(note_command());
   return disk::replace_file(disk_, attempts_path(bundle), record);
 }
 
-Status HookRecords::save_success(const bundle::SignedHead& head) {
+Status Records::save_success(const bundle::SignedHead& head) {
   KESTREL_TRY(disk::replace_file(disk_, success_path(head->name), success_record(head)));
   std::ignore = disk_.remove(attempts_path(head->name));  // it is not read while the other stands
   return {};
 }
 
-}  // namespace kestrel::cli
+}  // namespace kestrel::hooks

@@ -1,8 +1,8 @@
-#include "cli/finish_line.hpp"
+#include "hooks/finish_line.hpp"
 
 #include <gtest/gtest.h>
 
-namespace kestrel::cli {
+namespace kestrel::hooks {
 namespace {
 
 using census::Currency;
@@ -18,7 +18,9 @@ node::NodeStatus peer(Currency currency, node::Phase phase = node::Phase::comple
 
 // Whether it succeeds, if it stops after so long.
 std::optional<bool> after(Duration wait, const node::NodeStatus& status) {
-  FinishLine line(kStart);
+  FinishLine line;
+  line.on_publications(true);
+  line.observe(kStart, {});
   if (line.observe(kStart + wait, status)) return line.succeeded();
   EXPECT_FALSE(line.succeeded());
   return std::nullopt;
@@ -28,7 +30,7 @@ TEST(FinishLine, AWitnessEndsTheWaitAtOnce) { EXPECT_EQ(after(0s, peer(Currency:
 
 TEST(FinishLine, ACopyThatIsLostWhileThePeerLeavesEndsItsSuccess) {
   for (const node::Phase phase : {node::Phase::checking, node::Phase::modified, node::Phase::no_peers}) {
-    FinishLine line(kStart);
+    FinishLine line;
     EXPECT_TRUE(line.observe(kStart, peer(Currency::confirmed)));
     EXPECT_TRUE(line.review(peer(Currency::confirmed, phase)));
     EXPECT_FALSE(line.succeeded());
@@ -36,7 +38,7 @@ TEST(FinishLine, ACopyThatIsLostWhileThePeerLeavesEndsItsSuccess) {
 }
 
 TEST(FinishLine, ACopyThatIsFoundWholeAgainWhileThePeerLeavesIsASuccess) {
-  FinishLine line(kStart);
+  FinishLine line;
   EXPECT_TRUE(line.observe(kStart, peer(Currency::confirmed)));
   EXPECT_TRUE(line.review(peer(Currency::confirmed, node::Phase::checking)));
   EXPECT_FALSE(line.review(peer(Currency::confirmed)));
@@ -45,7 +47,7 @@ TEST(FinishLine, ACopyThatIsFoundWholeAgainWhileThePeerLeavesIsASuccess) {
 
 TEST(FinishLine, WhatComesWhileThePeerLeavesCountsIfItTakesTheCopyAway) {
   const auto after_news = [](bool withdrawn, node::Phase phase, Obstacle obstacle) {
-    FinishLine line(kStart);
+    FinishLine line;
     node::NodeStatus status = peer(Currency::confirmed);
     EXPECT_TRUE(line.observe(kStart, status));
     EXPECT_FALSE(line.review(status));
@@ -72,6 +74,13 @@ TEST(FinishLine, NoTimeMakesUpForOne) {
   EXPECT_EQ(after(FinishLine::kSearchFor, peer(Currency::awaited)), std::nullopt);
 }
 
+TEST(FinishLine, ASlowStartDoesNotShortenTheSearch) {
+  FinishLine line;
+  EXPECT_FALSE(line.observe(kStart + 1h, peer(Currency::unknown)));
+  EXPECT_FALSE(line.observe(kStart + 1h + FinishLine::kSearchFor - 1s, peer(Currency::unknown)));
+  EXPECT_TRUE(line.observe(kStart + 1h + FinishLine::kSearchFor, peer(Currency::unknown)));
+}
+
 TEST(FinishLine, APublisherTakesItsOwnWordOnlyAfterASearch) {
   EXPECT_EQ(after(1s, peer(Currency::own_word)), std::nullopt);
   EXPECT_EQ(after(FinishLine::kSearchFor, peer(Currency::own_word)), true);
@@ -86,5 +95,13 @@ TEST(FinishLine, NeedsABundleAndEveryCopyAndHook) {
   }
 }
 
+TEST(FinishLine, APublicationCountsAsIgnoredOnlyOnceTheRecordsHaveBeenReadAgain) {
+  FinishLine line;
+  EXPECT_FALSE(
+      line.observe(kStart + 1h, peer(Currency::confirmed, node::Phase::complete, Obstacle::publication_ignored)));
+  EXPECT_TRUE(line.observe(kStart + 1h, peer(Currency::confirmed)));
+  EXPECT_TRUE(line.succeeded());
+}
+
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::hooks

@@ -1,0 +1,42 @@
+// Keeps a running peer and the records of this machine's publications in step. The peer's status and the time go in;
+// what to tell the peer and its operator comes out. It is driven from one thread, which may wait for the state folder.
+#pragma once
+
+#include "base/time.hpp"
+#include "node/events.hpp"
+
+namespace kestrel::hooks {
+
+class PublicationWatch {
+ public:
+  struct Findings {
+    store::PublicationRecords records;  // for node::Node::set_publications
+    bool any_ignored = false;           // for FinishLine::on_publications
+    std::vector<std::string> warnings;
+  };
+
+  PublicationWatch(disk::FileSystem& disk, std::string state, const crypto::PublicKey& publisher);
+
+  // What the peer must know before it starts.
+  store::PublicationRecords read_all();
+  // Call about once a second. Nothing if there was no reason to read the records again.
+  std::optional<Findings> review(Time now, const node::NodeStatus& peer);
+
+ private:
+  std::vector<store::Publication> with_inferred(std::vector<store::Publication> recorded);
+  bool has_folder_changed(Time now);
+  void note_heard(const std::vector<bundle::Repeat>& repeats);
+  Findings reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
+
+  disk::FileSystem& disk_;
+  std::string state_;
+  crypto::PublicKey publisher_;
+  std::vector<bundle::VersionId> heads_;  // at the last review, sorted
+  std::vector<bundle::Repeat> repeats_;   // at the last review
+  std::vector<bundle::VersionId> warned_of_;
+  std::vector<store::Publication> inferred_;
+  disk::Stat folder_;
+  Time read_until_ = kLongAgo;
+};
+
+}  // namespace kestrel::hooks

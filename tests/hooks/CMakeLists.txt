@@ -1,0 +1,1 @@
+kestrel_test(hooks kestrel_faults)

@@ -1,0 +1,63 @@
+// Which changes beneath a command keep its run from counting.
+#include "release/steady_copy.hpp"
+
+#include <gtest/gtest.h>
+
+#include "release/publish.hpp"
+#include "sim/memory_disk.hpp"
+#include "sim/must.hpp"
+
+namespace kestrel::release {
+namespace {
+
+using sim::must;
+
+class SteadyCopyTest : public testing::Test {
+ protected:
+  SteadyCopyTest() {
+    disk.put("/first/dosage", as_bytes("two a day"));
+    disk.put("/second/dosage", as_bytes("one a day"));
+    must(disk.make_link("/maps", "first"));
+    copy.emplace("/state", *must(publish(disk, {.path = "/first", .name = "maps", .state = "/state"})).signed_head,
+                 "/maps");
+    EXPECT_EQ(copy->prove(disk), "/first");
+  }
+
+  sim::MemoryDisk disk;
+  std::optional<SteadyCopy> copy;
+};
+
+TEST_F(SteadyCopyTest, LinksAndNewFilesAreNoChangeAndNorIsASwitchOfTheName) {
+  must(disk.make_hard_link("/second/shared", "/first/dosage"));
+  disk.put("/first/cache", as_bytes("anything"));
+  must(disk.remove("/maps"));
+  must(disk.make_link("/maps", "second"));
+  EXPECT_TRUE(copy->check_unchanged(disk));
+  EXPECT_FALSE(copy->prove(disk));
+}
+
+TEST_F(SteadyCopyTest, AWriteIsOneThoughItIsUndone) {
+  disk.edit("/first/dosage", 0, as_bytes("ten"));
+  disk.edit("/first/dosage", 0, as_bytes("two"));
+  EXPECT_FALSE(copy->check_unchanged(disk));
+  EXPECT_TRUE(copy->prove(disk));
+}
+
+TEST_F(SteadyCopyTest, SoIsAWriteThatPutsTheDateBack) {
+  disk.edit("/first/dosage", 0, as_bytes("ten"), true);
+  EXPECT_FALSE(copy->check_unchanged(disk));
+}
+
+TEST_F(SteadyCopyTest, SoIsARemoval) {
+  must(disk.remove("/first/dosage"));
+  EXPECT_FALSE(copy->check_unchanged(disk));
+}
+
+TEST_F(SteadyCopyTest, AnUntouchedCopyIsNotReadASecondTime) {
+  disk.flip("/first/dosage", 0);  // only a reading could find this
+  EXPECT_TRUE(copy->check_unchanged(disk));
+  EXPECT_FALSE(copy->prove(disk));
+}
+
+}  // namespace
+}  // namespace kestrel::release
