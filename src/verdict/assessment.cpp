@@ -109,10 +109,6 @@ std::string_view name_of(Reason reason) {
 
 Assessment assess(census::View view, const Goal& goal) {
   Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue};
-  for (census::Row& twin : view.twins) {  // the runs of one key count once
-    twin.status.name = std::ranges::find(view.rows, twin.id, &census::Row::id)->status.name;
-    view.rows.push_back(std::move(twin));
-  }
   all.peers.reserve(view.rows.size());
   for (census::Row& row : view.rows) {
     if (!row.silent() || row.unheard_for <= goal.forget_after) all.peers.push_back({.row = std::move(row)});
@@ -122,6 +118,12 @@ Assessment assess(census::View view, const Goal& goal) {
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
   const Targets targets(heard_of, all.peers, goal);
   for (Peer& peer : all.peers) judge(peer, targets, goal);
+  for (census::Row& row : view.twins) {  // the runs of one key count once, for the worst
+    Peer twin{.row = std::move(row)};
+    judge(twin, targets, goal);
+    const auto same = std::ranges::find(all.peers, twin.row.id, [](const Peer& peer) { return peer.row.id; });
+    if (same != all.peers.end() && twin.state < same->state) *same = std::move(twin);
+  }
   all.missing = choose_machines(all.peers, goal);
   all.versions = without_ended(list_versions(all.peers, goal));
   all.in_touch = has_fresh_word(view, goal);
