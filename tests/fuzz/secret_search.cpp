@@ -3,6 +3,11 @@
 #include "release/unpack.hpp"
 #include "sim/memory_disk.hpp"
 
+// A header may ask for a window of gigabytes, which takes memory only as it fills. The sanitizer would touch it all, so
+// it refuses instead, as a small machine does.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __asan_default_options() { return "max_allocation_size_mb=80:allocator_may_return_null=1"; }
+
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace kestrel;
   constexpr std::size_t kShownBytesMax = 4 << 20;  // a small input may unpack to a gigabyte

@@ -6,6 +6,8 @@ import os
 import subprocess
 from contextlib import contextmanager
 
+from harness import write_random
+
 # Each runs a command of root's that gets no lease on another user's file. The second cannot examine the tests either.
 WITHOUT_LEASES = ["setpriv", "--bounding-set=-lease"]
 BLIND = ["setpriv", "--bounding-set=-lease,-sys_ptrace"]
@@ -41,6 +43,18 @@ def mounted(kind, point, lower=None):
         yield beneath
     finally:
         run("umount", "--lazy", point)
+
+
+@contextmanager
+def another_users_old_file(point):
+    """No call can put back the time of change, so it is set in the image."""
+    with mounted("ext4", point) as beneath:
+        os.chown(write_random(point / "tiles", 50_000), 12345, -1)
+        run("umount", point)
+        for time in ("mtime", "ctime"):
+            run("debugfs", "-w", "-R", f"set_inode_field tiles {time} 20200101000000", beneath / "image")
+        run("mount", "-o", "loop", beneath / "image", point)
+        yield point / "tiles"
 
 
 @contextmanager

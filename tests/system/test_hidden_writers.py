@@ -4,11 +4,11 @@ import os
 import subprocess
 import sys
 import time
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
 import pytest
 from harness import PATIENCE_S, kestrel, wait_until, write_random
-from mounted import BLIND, WITHOUT_LEASES, mapped, mounted, run
+from mounted import BLIND, WITHOUT_LEASES, another_users_old_file, mapped, mounted, run
 from test_field import on_a_worse_machine
 
 WORK = b"patient 17: insulin at 14:00"
@@ -77,18 +77,6 @@ def test_publish_refuses_a_file_that_has_just_been_written_on_the_far_side_of_a_
     with mounted("bindfs", tmp_path / "share") as server:
         write_random(server / "tiles", 50_000)
         assert "may still be on its way" in publish(fleet, fleet.machine(), tmp_path / "share", code=2).stderr
-
-
-@contextmanager
-def another_users_old_file(point):
-    """No call can put back the time of change, so it is set in the image."""
-    with mounted("ext4", point) as beneath:
-        os.chown(write_random(point / "tiles", 50_000), 12345, -1)
-        run("umount", point)
-        for time in ("mtime", "ctime"):
-            run("debugfs", "-w", "-R", f"set_inode_field tiles {time} 20200101000000", beneath / "image")
-        run("mount", "-o", "loop", beneath / "image", point)
-        yield point / "tiles"
 
 
 def test_where_writers_are_hidden_publish_goes_by_the_time_of_change_and_not_by_the_date(fleet, tmp_path):

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import kestrel, write_random
+from mounted import BLIND, another_users_old_file
 from test_exclusions import make_files
 
 
@@ -83,3 +84,24 @@ def test_a_cleared_journal_may_be_left_out(fleet, with_cleared_journal):
     office.publish(with_cleared_journal, "maps", "--exclude", "*-journal")
     office.start().wait_for("complete")
     office.verify()
+
+
+def test_what_was_read_is_signed_where_an_idle_writer_cannot_be_seen(fleet, tmp_path):
+    """A stated limit: Linux shows a stranger no writer, and this one has not written since the machine started."""
+    office = fleet.machine()
+    with another_users_old_file(tmp_path / "drive") as tiles, tiles.open("ab", buffering=0) as copying:
+        read = tiles.read_bytes()
+        kestrel("publish", tiles, "--name", "maps", *office.places[:6], under=BLIND)
+        copying.write(b"the rest")
+    assert next(office.state.glob("versions/*/snapshot")).read_bytes() == read
+
+
+def test_what_a_killed_copy_has_left_is_signed(fleet, tmp_path):
+    """A stated limit: only its author knows whether a file is finished."""
+    office, tiles = fleet.machine(), tmp_path / "tiles"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(["sh", "-c", 'exec 3>"$0"; printf half >&3; echo; read rest', tiles], **pipes) as copier:
+        copier.stdout.readline()
+        assert "open for writing" in refusal(office, tiles)
+        copier.kill()
+    assert office.publish(tiles)["total_bytes"] == 4

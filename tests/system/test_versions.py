@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from harness import WITHOUT_OVERRIDE, kestrel, snapshot, wait_until, write_random, write_tree
+from held_link import HeldLink
 
 
 def withdraw(machine, name="maps"):
@@ -103,22 +104,25 @@ def test_a_correction_takes_over_from_a_mistake_that_shares_most_of_its_bytes(fl
     write_random(tmp_path / "v2/mistake", 25_000_000, 2)
     write_random(tmp_path / "v3/right", 1000, 3)
     source = fleet.source(tmp_path / "v1")
-    peer = fleet.machine().start(peers=[source])
-    peer.wait_for("complete")
-    peer.stop()
+    peer = fleet.machine()
+    kestrel("export", tmp_path / "stick", *source.places[:6])
+    kestrel("import", tmp_path / "stick", *peer.places)  # so it knows no way round the link
     source.publish(tmp_path / "v2")
-    peer.start("--down", "1mbit", peers=[source])
-    peer.wait_for("progress", lambda event: event["decoded_bytes"] > 38_000_000, version=2)
-    source.publish(tmp_path / "v3")
-    peer.wait_for("complete", version=3)
+    with HeldLink(source, 1_000_000) as link:
+        peer.start(peers=[link]).wait_for("progress", lambda event: event["decoded_bytes"] > 38_000_000, version=2)
+        source.publish(tmp_path / "v3")
+        peer.wait_for("progress", version=3)
+        link.release()
+        peer.wait_for("complete", version=3)
     assert not [event for event in peer.events("complete") if event["version"] == 2]
 
 
 def test_saved_packets_outlast_the_news_of_a_version_that_nobody_holds(fleet, tmp_path):
     source = fleet.source(write_random(tmp_path / "tree/tiles", 1_000_000).parent)
-    peer = fleet.machine().start("--link-rate", "100kbit", peers=[source])
-    peer.wait_for("progress", lambda event: event["saved_bytes"] and not event["decoded_bytes"])
-    peer.stop()
+    with HeldLink(source, 30_000) as link:
+        peer = fleet.machine().start(peers=[link])
+        peer.wait_for("progress", lambda event: event["saved_bytes"] and not event["decoded_bytes"])
+        peer.stop()
     source.stop()
     source.publish(write_random(tmp_path / "next/tiles", 1_000_000, seed=2).parent)
     shutil.rmtree(tmp_path / "next")
@@ -127,26 +131,14 @@ def test_saved_packets_outlast_the_news_of_a_version_that_nobody_holds(fleet, tm
     assert not peer.events("discarded"), "the packets have been deleted"
 
 
-def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edited(fleet, tmp_path):
-    records = write_random(tmp_path / "maps/records", 4_000_000)
-    source = fleet.source(records.parent)
-    peer = fleet.machine().start("--down", "2mbit", peers=[source])
-    peer.wait_for("progress", lambda event: event["saved_bytes"] > 2_200_000)
-    peer.stop()
-    write_random(records, 4_000_000, seed=2)
-    source.publish(records.parent)
-    peer.start(peers=[source])
-    assert peer.wait_for("complete")["version"] == 1
-    peer.wait_for("complete", version=2)
-
-
 @pytest.mark.parametrize(("fetched", "first"), [(2_200_000, 1), (0, 2)])
 def test_a_version_that_is_mostly_fetched_is_finished_however_late_its_ledger_is_read(fleet, tmp_path, fetched, first):
     records = write_random(tmp_path / "maps/records", 4_000_000)
     source = fleet.source(records.parent)
-    peer = fleet.machine().start("--down", "2mbit" if fetched else "200kbit", peers=[source])
-    peer.wait_for("progress", lambda event: event["saved_bytes"] > fetched)
-    peer.stop()
+    with HeldLink(source, 3_200_000 if fetched else 100_000) as link:
+        peer = fleet.machine().start(peers=[link])
+        peer.wait_for("progress", lambda event: event["saved_bytes"] > fetched)
+        peer.stop()
     write_random(records, 4_000_000, seed=2)
     source.publish(records.parent)
     (peer.state / "versions").chmod(0o300)  # until the news has come
