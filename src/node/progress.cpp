@@ -10,6 +10,20 @@ constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s
 constexpr Duration kSilentAfter = 5s;   // of pings. The connection itself lasts for over a minute
 constexpr Duration kNarrowLasts = 30s;  // the sender repeats its finding every 5 s
 
+Phase phase_for(Error::Kind refusal) {
+  switch (refusal) {
+    case Error::Kind::busy:
+      return Phase::in_use;
+    case Error::Kind::no_space:
+      return Phase::disk_full;
+    case Error::Kind::bad_input:
+    case Error::Kind::exists:
+      return Phase::blocked;
+    default:
+      return Phase::disk_error;
+  }
+}
+
 }  // namespace
 
 bool Progress::notify(Time now, const store::Notice& notice) {
@@ -25,8 +39,9 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                           return false;
                         },
                         [&](const store::Watched& watched) {
-                          doubt(watched.head);
+                          const bool was_sound = doubt(watched.head);
                           if (watched.sound) sound_.insert_or_assign(watched.head->name, watched.head);
+                          if (watched.sound && !was_sound) announce(now, watched.head, watched.path);
                           return true;
                         },
                         [&](const store::Remark& remark) {
@@ -51,9 +66,15 @@ void Progress::forget_closed() {
   std::erase_if(records_, [&](const auto& r) { return !swarm_.catalogue().versions().contains(r.first); });
 }
 
-void Progress::doubt(const bundle::SignedHead& head) {
-  const auto copy = sound_.find(head->name);
-  if (copy != sound_.end() && copy->second.id() == head.id()) sound_.erase(copy);
+bool Progress::doubt(const bundle::SignedHead& head) {
+  return std::erase_if(sound_, [&](const auto& copy) { return copy.second.id() == head.id(); }) != 0;
+}
+
+void Progress::announce(Time now, const bundle::SignedHead& head, const std::string& path) {
+  const catalogue::Version* open = swarm_.catalogue().find(head.id());
+  if (open != nullptr && records_.at(open->slot).durable && !head->withdrawn)
+    ports_.emit(ProgressEvent{status(now, swarm_.assembler().at(open->slot))});
+  ports_.emit(CompleteEvent{head, path});
 }
 
 bool Progress::take(Time now, const assemble::Assembly& assembly, const store::Notice& notice) {
@@ -74,8 +95,7 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                    record.complete = true;
                    record.modified = false;
                    sound_.insert_or_assign(assembly.head->name, assembly.head);
-                   if (record.durable && !assembly.head->withdrawn) ports_.emit(ProgressEvent{status(now, assembly)});
-                   ports_.emit(CompleteEvent{assembly.head, completed.path});
+                   announce(now, assembly.head, completed.path);
                  },
                  [&](const store::Blocked& blocked) {
                    if (blocked.reason) ports_.emit(LogEvent{LogEvent::Level::warning, blocked.reason->message});
@@ -119,8 +139,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (record.complete) return Phase::complete;
   const bool repairing = assembly.lacking() && now - assembly.gained_at < kStalledAfter;
   if (record.modified && !repairing) return Phase::modified;
-  if (assembly.blocked && assembly.blocked->kind == Error::Kind::busy) return Phase::in_use;
-  if (assembly.blocked) return assembly.blocked->kind == Error::Kind::no_space ? Phase::disk_full : Phase::disk_error;
+  if (assembly.blocked) return phase_for(assembly.blocked->kind);
   if (!assembly.lacking()) return Phase::checking;
   const auto silent = [&](const auto& neighbour) { return neighbour->remote().unanswered_since < now - kSilentAfter; };
   if (std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;

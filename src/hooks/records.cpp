@@ -1,0 +1,146 @@
+#include "hooks/records.hpp"
+
+#include "bundle/target.hpp"
+#include "store/ledger.hpp"
+#include "store/paths.hpp"
+#include "store/records.hpp"
+
+namespace kestrel::hooks {
+namespace {
+
+constexpr std::string_view kAttemptsLine = "kestrel hook attempts 1\n";
+constexpr std::string_view kSuccessLine = "kestrel hook 2\n", kOldSuccessLine = "kestrel hook 1\n";
+constexpr std::uint64_t kRecordBytesMax = 256;
+
+Bytes success_record(const bundle::SignedHead& head) {
+  return to_bytes(as_bytes(fmt::format("{}{}\n", kSuccessLine, to_hex(head.id()))));
+}
+
+}  // namespace
+
+std::optional<Attempts> Attempts::parse(ByteView record) {
+  Reader in(record);
+  if (as_text(in.raw(kAttemptsLine.size())) != kAttemptsLine) return std::nullopt;
+  Attempts attempts{.subject = in.array<sizeof(crypto::Hash)>(),
+                    .count = in.varint32(),
+                    .stops = in.varint32(),
+                    .cut_short = in.varint(1) == 1,
+                    .process = in.fixed<std::uint64_t>(),
+                    .boot = std::string(as_text(in.sized()))};
+  if (in.ok() && !in.done()) {
+    attempts.child.id = in.varint32();
+    attempts.child.start = in.varint();
+  }
+  return in.done() ? std::optional(std::move(attempts)) : std::nullopt;
+}
+
+std::string Attempts::run_name() const { return fmt::format("{} {} {}", to_hex(subject), process, count); }
+
+Records::Records(disk::FileSystem& disk, const std::string& state)
+    : disk_(disk), state_(state), folder_(disk::join(state, "hooks")) {}
+
+// A bundle's name may end in ".new", which replace_file uses, so each record has an ending of its own.
+std::string Records::success_path(const std::string& bundle) const { return disk::join(folder_, bundle + ".done"); }
+std::string Records::attempts_path(const std::string& bundle) const { return disk::join(folder_, bundle + ".tried"); }
+
+std::string Records::syncs_path() const { return disk::join(folder_, "syncs"); }
+std::string Records::command_path() const { return disk::join(folder_, "wanted"); }
+
+std::vector<std::string> Records::bundles_with(std::string_view ending) const {
+  std::vector<std::string> names;
+  for (const auto& [name, kind] : disk_.list(folder_).value_or(std::vector<disk::Entry>{})) {
+    if (name.ends_with(ending)) names.push_back(name.substr(0, name.size() - ending.size()));
+  }
+  return names;
+}
+
+Bytes Records::read(const std::string& path) const {
+  return disk::read_file(disk_, path, kRecordBytesMax).value_or(Bytes{});
+}
+
+bool Records::succeeded(const bundle::SignedHead& head) const {
+  return read(success_path(head->name)) == success_record(head);
+}
+
+bool Records::owed(const bundle::SignedHead& head) const {
+  return !head->withdrawn && (disk_.stat(command_path()) || disk_.stat(attempts_path(head->name))) && !succeeded(head);
+}
+
+bool Records::is_withdrawn(const bundle::SignedHead& head) const {
+  const auto own = store::read_ledger(disk_, state_, to_hex(head.id()));
+  const auto withdraws_it = [&](const disk::Entry& folder) {
+    const auto it = store::read_ledger(disk_, state_, folder.name);
+    return it && it->publisher == own->publisher && it->head->name == head->name && bundle::withdraws(it->head, head);
+  };
+  const auto versions = disk_.list(store::paths::versions(state_));
+  return own && versions && std::ranges::any_of(*versions, withdraws_it);
+}
+
+std::map<std::string, Attempts> Records::all_attempts() const {
+  std::map<std::string, Attempts> all;
+  for (const std::string& bundle : bundles_with(".tried")) {
+    if (auto saved = Attempts::parse(read(attempts_path(bundle)))) all.emplace(bundle, std::move(*saved));
+  }
+  return all;
+}
+
+// Release 0.1.0 wrote format 1 after a failure too. So a record counts only if it is younger than a file which that
+// release cannot have written. A copy of the folder has new dates of birth, but may keep the others.
+void Records::upgrade(const std::function<std::optional<std::int64_t>(const std::string&)>& birth_ns) {
+  std::int64_t upgraded_ns = birth_ns(store::paths::stuck(state_)).value_or(INT64_MAX);
+  const bool upgraded = disk_.stat(store::paths::stuck(state_)).has_value();
+  for (const std::string& path : {store::paths::stuck(state_), store::paths::identity(state_)}) {
+    const Result<disk::Stat> file = disk_.stat(path);
+    if (upgraded && file && store::is_past_first_format(disk_, path))
+      upgraded_ns = std::min(upgraded_ns, file->modified_ns);
+  }
+  for (const std::string& bundle : bundles_with(".done")) {
+    const std::string path = success_path(bundle);
+    std::string record(as_text(read(path)));
+    if (!record.starts_with(kOldSuccessLine)) continue;
+    if (disk_.stat(path).value_or(disk::Stat{}).modified_ns > upgraded_ns) {
+      std::ignore = disk::replace_file(disk_, path, as_bytes(record.replace(0, kOldSuccessLine.size(), kSuccessLine)));
+    } else {
+      std::ignore = disk_.remove(path);
+    }
+  }
+}
+
+void Records::forget_command() {
+  for (const std::string& bundle : bundles_with(".tried")) std::ignore = disk_.remove(attempts_path(bundle));
+  std::ignore = disk_.remove(command_path());
+}
+
+Status Records::note_command() {
+  if (disk_.stat(command_path())) return {};
+  KESTREL_TRY(disk::make_private_folder(disk_, folder_));  // its files' names are those of the bundles
+  return disk::replace_file(disk_, command_path(), ByteView{});
+}
+
+Attempts Records::attempts(const std::string& bundle, const crypto::Hash& subject) const {
+  const auto saved = Attempts::parse(read(attempts_path(bundle)));
+  return saved && saved->subject == subject ? *saved : Attempts{.subject = subject};
+}
+
+Status Records::save_attempts(const std::string& bundle, const Attempts& attempts) {
+  Bytes record = to_bytes(as_bytes(kAttemptsLine));
+  Writer out(record);
+  out.raw(attempts.subject);
+  out.varint(attempts.count);
+  out.varint(attempts.stops);
+  out.u8(attempts.cut_short ? 1 : 0);
+  out.fixed(attempts.process);
+  out.sized(as_bytes(attempts.boot));
+  out.varint(attempts.child.id);
+  out.varint(attempts.child.start);
+  KESTREL_TRY(note_command());
+  return disk::replace_file(disk_, attempts_path(bundle), record);
+}
+
+Status Records::save_success(const bundle::SignedHead& head) {
+  KESTREL_TRY(disk::replace_file(disk_, success_path(head->name), success_record(head)));
+  std::ignore = disk_.remove(attempts_path(head->name));  // it is not read while the other stands
+  return {};
+}
+
+}  // namespace kestrel::hooks
