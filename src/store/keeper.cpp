@@ -5,6 +5,7 @@
 #include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
+#include "store/snapshot.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -317,7 +318,7 @@ Status Keeper::download() {
   const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
-  if (!origin.empty()) copies.push_back({origin, index_});
+  if (!origin.empty()) copies.push_back(as_published(context_.disk, context_.config.state, head(), {origin, index_}));
   if (ledger.place == Place::published && !origin.empty()) {
     account_->start_copy();
   } else if (own && !ledger.path.empty() && ledger.path != target) {

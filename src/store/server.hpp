@@ -15,7 +15,7 @@ struct Location {
   std::shared_ptr<const bundle::Index> index;
   std::string top;
   std::string origin;                        // the published files, while they are being copied to `top`
-  std::string snapshot;                      // see snapshot.hpp. Only once the version is replaced
+  std::string snapshot;                      // see snapshot.hpp. Only once the version is replaced or edited
   std::string shelf;                         // see shelf.hpp
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
   bundle::Guard guard;                       // while `top` is a seed that would be given up if it hung

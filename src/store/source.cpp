@@ -5,6 +5,7 @@
 #include "disk/files.hpp"
 #include "store/guarded.hpp"
 #include "store/paths.hpp"
+#include "store/snapshot.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -88,7 +89,8 @@ Source::Source(const Context& context, Account& account, std::shared_ptr<Locatio
       proof_(scrubber_.proof()),
       watcher_(lookout_->watcher),
       held_(static_cast<std::uint32_t>(index_.segments.size())),
-      unannounced_(held_) {
+      unannounced_(held_),
+      from_snapshot_(held_) {
   const Bitmap none = held_;
   const Ledger& ledger = account.ledger();
   if (ledger.place == place && ledger.path == location_->top) {
@@ -166,20 +168,37 @@ Status Source::check(std::uint32_t segment) {
   const std::vector<Flaw> flaws = KESTREL_TRY(std::move(*checked)).flaws;
   const bool right = flaws.empty();
   const bool changed = held_.set(segment, right);
-  if (!unannounced_.set(segment, false) && !changed) return {};
+  const bool offer_changed = from_snapshot_.set(segment, !right && can_serve_from_snapshot(segment));
+  if (!unannounced_.set(segment, false) && !changed && !offer_changed) return {};
   unsaved_ = unsaved_ || (changed && account_.ledger().place == place_);
   if (right) {
     context_.outputs.notify(Held{account_.id(), {segment}});
     finish_at_ = kLongAgo;
     return {};
   }
-  context_.outputs.notify(Lost{account_.id(), {segment}, false});
+  context_.outputs.notify(from_snapshot_.test(segment) ? Notice(Held{account_.id(), {segment}})
+                                                       : Notice(Lost{account_.id(), {segment}, false}));
   const auto described = look([flaws](Lookout& lookout) {
     return describe(lookout.disk, lookout.location->top, lookout.location->index->tree, flaws);
   });
   if (described) complain(*described);
   if (changed) account_.lose(segment, index_.segments[segment].plain.bytes, complaint_);
   return {};
+}
+
+// Files that are away lapse instead.
+bool Source::has_snapshot() const {
+  return !find_snapshot(context_.disk, context_.config.state, account_.version().head()).empty() &&
+         !is_away(context_.disk, location_->top);
+}
+
+// The Server learns of the snapshot only now, so that a neighbour's read still finds the first damage in the files.
+bool Source::can_serve_from_snapshot(std::uint32_t segment) {
+  if (!has_snapshot()) return false;
+  std::unique_lock gate(location_->gate);
+  location_->snapshot = snapshot_path(context_.config.state, account_.id());
+  gate.unlock();
+  return context_.server.read(*location_, segment) != nullptr;
 }
 
 void Source::withdraw_completion() {
@@ -196,9 +215,12 @@ void Source::complain(const std::string& problem, bool is_damage) {
   if (is_damage && !disappointed()) context_.outputs.notify(Modified{account_.id()});
   const bundle::SignedHead& head = account_.version().head();
   const std::string version = fmt::format("{} version {}", head->name, head->number);
+  const bool covered = is_damage && has_snapshot();
   context_.outputs.notify(Remark{
-      is_damage ? fmt::format("{}, so this is no whole copy of {}. Only its sound parts are offered", problem, version)
-                : fmt::format("{} is served, but does not count as complete yet: {}", version, problem)});
+      is_damage
+          ? fmt::format("{}, so this is no whole copy of {}. {}", problem, version,
+                        covered ? "What has changed is served from its snapshot" : "Only its sound parts are offered")
+          : fmt::format("{} is served, but does not count as complete yet: {}", version, problem)});
 }
 
 std::string Source::Lookout::inspect(Place place) {

@@ -57,6 +57,9 @@ class Source final : public Holding {
   auto look(const Task& task) -> std::optional<std::invoke_result_t<Task, Lookout&>>;
   void set_guard(bundle::Guard guard);
   Status check(std::uint32_t segment);
+  [[nodiscard]] bool has_snapshot() const;
+  // For a segment that the files have lost.
+  bool can_serve_from_snapshot(std::uint32_t segment);
   Status finish();
   [[nodiscard]] bool recorded_complete() const {
     return account_.ledger().place == place_ && account_.ledger().complete;
@@ -73,6 +76,7 @@ class Source final : public Holding {
   Proof& proof_;
   const Watcher& watcher_;
   Bitmap held_, unannounced_;
+  Bitmap from_snapshot_;   // not held, and yet offered
   std::string complaint_;  // the last one made
   std::string obstacle_;
   bool unsaved_ = false;

@@ -5,7 +5,7 @@ import re
 import subprocess
 
 import pytest
-from harness import KESTREL, events_in, kestrel, wait_until, write_random, write_tree
+from harness import KESTREL, events_in, kestrel, snapshot, wait_until, write_random, write_tree
 from held_link import HeldLink
 from small_disk import SmallDisk
 
@@ -24,6 +24,38 @@ def snapshots(state):
     """Drafts too. A running peer may remove a folder meanwhile."""
     found = subprocess.run(["find", state, "-name", "*snapshot"], capture_output=True, text=True, check=False)
     return found.stdout.splitlines()
+
+
+def edit(tree):
+    write_random(tree / "maps/north.bin", 3_000_000, seed=7)
+    (tree / "notes.txt").unlink()
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_laptop_gets_what_was_signed_though_the_folder_has_been_edited(fleet, tmp_path, restart):
+    signed = snapshot(tree := write_tree(tmp_path / "tree", size=4_000_000))
+    office = fleet.source(tree)
+    edit(tree)
+    office.wait_for_log("served from its snapshot")
+    if restart:
+        office.stop()
+        office.start()
+    laptop = fleet.machine().start(peers=[office])
+    laptop.wait_for("complete")
+    assert snapshot(laptop.out / "maps") == signed
+    office.verify(code=1)
+
+
+def test_a_publisher_fills_its_own_output_folder_though_the_folder_has_been_edited(fleet, tmp_path):
+    signed = snapshot(tree := write_tree(tmp_path / "tree", size=4_000_000))
+    office = fleet.machine()
+    (office.out / "maps").mkdir(parents=True)
+    office.publish(tree)
+    edit(tree)
+    laptop = fleet.machine().start(peers=[office.start()])
+    for machine in (office, laptop):
+        machine.wait_for("complete")
+        assert snapshot(machine.out / "maps") == signed
 
 
 def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edited(fleet, tmp_path):
