@@ -2,17 +2,13 @@
 
 #include "bundle/names.hpp"
 #include "store/paths.hpp"
+#include "store/proof.hpp"
 #include "store/survey.hpp"
 
 namespace kestrel::store {
 namespace {
 
-constexpr std::uint32_t kAccessBits = 0777, kSetGroupId = 02000, kReadByOthers = 0044;
-constexpr std::uint32_t kRunByOwner = 0100;
-
-bool is_fault(const Status& status) {
-  return !status && (status.error().kind == Error::Kind::io || status.error().kind == Error::Kind::no_space);
-}
+constexpr std::uint32_t kAccessBits = 0777, kReadByOthers = 0044, kRunByOwner = 0100;
 
 }  // namespace
 
@@ -45,18 +41,6 @@ bool lets_others_in(disk::FileSystem& disk, const std::string& out) {
   return is_open();
 }
 
-bool shows_modes_of_mount(disk::FileSystem& disk, const std::string& out) {
-  const std::string path = paths::lock(paths::workshop(out));
-  const auto mode = [&] { return disk.stat(path).value_or(disk::Stat{}).mode; };
-  if ((mode() & kRunByOwner) == 0 || !disk.may_lack_modes(out)) return false;
-  const auto lock = disk.open(path, disk::Access::read);
-  if (!lock) return false;
-  std::ignore = (*lock)->set_mode(0644);
-  const std::uint32_t opened = mode();
-  std::ignore = (*lock)->set_mode(0600);
-  return mode() == opened;
-}
-
 Status has_no_modes(const bundle::SignedHead& head, const std::string& path) {
   return failure(Error::Kind::bad_input,
                  "{} is private, and the file system of {} has no modes to keep other users out: use an output "
@@ -70,54 +54,36 @@ void close_workshop(const Context& context) {
   if (found && (found->mode & 0077) != 0) std::ignore = context.disk.set_folder_mode(workshop, found->mode & ~0077U);
 }
 
+bool is_fault(const Status& status) {
+  return !status && (status.error().kind == Error::Kind::io || status.error().kind == Error::Kind::no_space);
+}
+
+Result<std::uint32_t> group_of_private(const Context& context, const std::string& bundle_name) {
+  const auto door = context.disk.stat(paths::door(context.config.out, bundle_name));
+  if (!door && !means_absent(door.error())) return tl::unexpected(door.error());
+  return door ? door->group : context.disk.user().group;
+}
+
+std::string clear_birthplace(const Context& context, const std::string& bundle_name) {
+  std::string born = fmt::format("{}{}{}", paths::workshop(context.config.out), paths::kLabelMark, bundle_name);
+  std::ignore = context.disk.remove(born);  // after a crash
+  return born;
+}
+
 Modes::Modes(const Context& context, const bundle::SignedHead& head, const bundle::Tree& tree)
-    : context_(context),
-      disk_(context.disk),
-      head_(head),
-      tree_(tree),
-      staged_(paths::staged(context.config.out, head)),
-      wishes_(context, head->name) {}
-
-void Modes::follow(const Earlier* installed) {
-  was_private_ = installed != nullptr && installed->is_private;
-  begun_with_group_ = (disk_.stat(staged_).value_or(disk::Stat{}).mode & kSetGroupId) != 0;
-  wishes_.forget();
-}
-
-Heritage::Kind Modes::kind() const { return head_->is_private ? Heritage::Kind::reserved : Heritage::Kind::open; }
-
-Result<std::optional<std::uint32_t>> Modes::group_above(std::uint32_t entry) {
-  while (entry != 0) {
-    entry = tree_.entries()[entry].parent;
-    const Wishes::Found found = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
-    if (found.in_tree || found.wish.group) return found.wish.group;
-  }
-  return std::nullopt;
-}
-
-void Modes::tell_of_heritage(const Wish& wish) {
-  const Heritage& then = wishes_.then();
-  if (then.kind != Heritage::Kind::unrecorded || told_of_heritage_) return;
-  if ((wish.group || then.usual_group() == then.peer_group) && !has_grant(wish.inherits.value_or(then.rules))) return;
-  told_of_heritage_ = true;
-  context_.outputs.notify(Remark{fmt::format(
-      "{} is private, and an earlier release let it take the output folder's group or access list. The new files do "
-      "not get them. If those users are to read it, give them access again once the files are installed",
-      head_->name)});
-}
+    : context_(context), disk_(context.disk), head_(head), tree_(tree) {}
 
 Result<Modes::Wanted> Modes::wanted(std::uint32_t entry) {
+  if (entry == 0 || !given_) {
+    heritage_ = KESTREL_TRY(Heritage::of(disk_, context_.config.out));
+    std::optional<std::uint32_t> private_group;
+    if (head_->is_private) private_group = KESTREL_TRY(group_of_private(context_, head_->name));
+    given_ = Permit::given(heritage_, private_group);
+  }
   const bundle::Entry& signed_as = tree_.entries()[entry];
-  const bool is_folder = signed_as.kind == bundle::Entry::Kind::folder;
-  auto [wish, in_tree] = KESTREL_TRY(wishes_.of(tree_.path(entry), was_private_));
-  if (head_->is_private && in_tree) tell_of_heritage(wish);
-  if (head_->is_private && !in_tree && !wish.group) wish.group = KESTREL_TRY(group_above(entry));
-  const Heritage now = wishes_.now(kind());
-  begun_with_group_ = begun_with_group_ || now.group;
-  const std::uint32_t file_mode = signed_as.executable ? 0555 : 0444;
-  // Some file systems choose the group themselves.
-  const bool chosen = wish.group || head_->is_private || begun_with_group_ || wishes_.then().group;
-  return without_refused_group({Permit::given(now, wish, is_folder), is_folder ? 0755 : file_mode, chosen});
+  Wanted wanted{*given_, head_->is_private || heritage_.is_set_group || (!heritage_.is_open() && !is_group_imposed_)};
+  if (signed_as.kind != bundle::Entry::Kind::folder) wanted.permit.mode &= signed_as.executable ? 0555 : 0444;
+  return without_refused_group(std::move(wanted));
 }
 
 Modes::Wanted Modes::without_refused_group(Wanted wanted) const {
@@ -127,36 +93,29 @@ Modes::Wanted Modes::without_refused_group(Wanted wanted) const {
   return wanted;
 }
 
-Permit::Written Modes::Wanted::written() const {
-  Permit::Written result = permit.written();
-  result.mode &= signed_mode;
-  return result;
-}
-
 bool Modes::satisfied(const Wanted& wanted, const disk::Stat& stat, const std::string& path) const {
-  const auto [mode, list] = wanted.written();
+  const auto& [mode, group, list] = wanted.permit;
   const std::uint32_t wrong = (stat.mode ^ mode) & (modes_work_ ? kAccessBits : mode & kRunByOwner);
-  if (wrong != 0 || (wanted.needs_group && stat.group != wanted.permit.group)) return false;
+  if (wrong != 0 || (wanted.needs_group && stat.group != group)) return false;
   const Result<disk::AccessList> found = disk_.access_list(path);
   return found && same_lists(*found, list, mode);
 }
 
-bool Modes::inherits_group(const Wanted& wanted) const { return wanted.permit.group == wishes_.now(kind()).group; }
+bool Modes::inherits_group(const Wanted& wanted) const { return heritage_.is_set_group && wanted.permit.group == heritage_.group; }
 
 bool Modes::closed(const Wanted& wanted) const {
-  return (kReadByOthers & ~disk_.creation_mask() & ~wanted.written().mode) != 0 || !wanted.permit.rules.empty() ||
+  return (kReadByOthers & ~disk_.creation_mask() & ~wanted.permit.mode) != 0 || !wanted.permit.list.empty() ||
          (wanted.needs_group && !inherits_group(wanted));
 }
 
 Result<std::string> Modes::birthplace(const Wanted& wanted, const std::string& path) {
-  const std::string &out = context_.config.out, workshop = paths::workshop(out), parent = disk::parent_of(path);
-  if (parent != workshop && !inherits_group(wanted)) return path;
-  const Heritage passed_on = KESTREL_TRY(Heritage::of(disk_, parent, kind())), now = wishes_.now(kind());
-  if (parent == workshop ? passed_on == now : passed_on.group == now.group) return path;
+  const std::string parent = disk::parent_of(path);
+  const bool is_top = parent == paths::workshop(context_.config.out);
+  if (!is_top && !inherits_group(wanted)) return path;
+  const Heritage passed_on = KESTREL_TRY(Heritage::of(disk_, parent));
+  if (is_top ? passed_on == heritage_ : passed_on.group == heritage_.group) return path;
   if (disk_.stat(path)) return path;  // where making it fails, and a rename would replace what is there
-  std::string born = fmt::format("{}{}{}", workshop, paths::kLabelMark, head_->name);
-  std::ignore = disk_.remove(born);  // after a crash
-  return born;
+  return clear_birthplace(context_, head_->name);
 }
 
 Status Modes::finish(const Wanted& access, const std::string& born, const std::string& path, disk::File* file) {
@@ -205,10 +164,13 @@ Status Modes::apply(Wanted access, const std::string& path, disk::File* file) {
   if (const std::uint32_t group = access.permit.group; access.needs_group && KESTREL_TRY(look()).group != group) {
     Status set = disk_.set_group(path, group);
     if (is_fault(set)) return set;
-    if (KESTREL_TRY(look()).group != group) KESTREL_TRY(refuse_group(group, path));
+    if (KESTREL_TRY(look()).group != group) {
+      is_group_imposed_ = !head_->is_private && !heritage_.is_set_group;
+      if (!is_group_imposed_) KESTREL_TRY(refuse_group(group, path));
+    }
     access = without_refused_group(std::move(access));
   }
-  const Permit::Written wanted = access.written();
+  const Permit& wanted = access.permit;
   if (!same_lists(KESTREL_TRY(disk_.access_list(path)), wanted.list, wanted.mode)) {
     KESTREL_TRY(disk_.set_access_list(path, wanted.list));
   }

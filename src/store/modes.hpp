@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "store/earlier.hpp"
-#include "store/wishes.hpp"
+#include "store/context.hpp"
+#include "store/permit.hpp"
 
 namespace kestrel::store {
 
@@ -19,28 +19,27 @@ std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int6
 
 // Whether the file system of that output folder has no modes to keep others out. A tree may have been moved there.
 bool lets_others_in(disk::FileSystem& disk, const std::string& out);
-// Whether it shows the same modes whatever is set, so that they are nobody's wish.
-bool shows_modes_of_mount(disk::FileSystem& disk, const std::string& out);
 Status has_no_modes(const bundle::SignedHead& head, const std::string& path);
 
-// Keeps other users away from staged and replaced trees, whose modes do not follow a chmod of the installed one. A
-// program or a container that has a replaced folder open needs no way through the workshop.
+// Keeps other users away from staged trees, which lie behind no door.
 void close_workshop(const Context& context);
+
+// Whether the disk failed, rather than refused.
+bool is_fault(const Status& status);
+// That of the bundle's door, or the peer's own until there is one.
+Result<std::uint32_t> group_of_private(const Context& context, const std::string& bundle_name);
+// A free name in the output folder, under which an entry is made before it gets its own.
+std::string clear_birthplace(const Context& context, const std::string& bundle_name);
 
 class Modes {
  public:
   Modes(const Context& context, const bundle::SignedHead& head, const bundle::Tree& tree);
-  // Before a tree is staged: what has the name OUT/NAME, if anything does.
-  void follow(const Earlier* installed);
-  // Before the switch, which ends what that tree can tell.
-  Status remember_wishes() { return wishes_.note_switch(was_private_, staged_, kind()); }
 
   struct Wanted {
     Permit permit;
-    std::uint32_t signed_mode;
     bool needs_group;  // or else it may have the one that it gets
-    [[nodiscard]] Permit::Written written() const;
   };
+  // Asking for the top looks at the output folder again.
   Result<Wanted> wanted(std::uint32_t entry);
   // `stat` is of `path`. Where the file system has turned out to have no modes, only a program's must be right.
   [[nodiscard]] bool satisfied(const Wanted& wanted, const disk::Stat& stat, const std::string& path) const;
@@ -54,8 +53,6 @@ class Modes {
   Status apply(Wanted access, const std::string& path, disk::File* file);
 
  private:
-  [[nodiscard]] Heritage::Kind kind() const;
-  void tell_of_heritage(const Wish& wish);
   [[nodiscard]] bool inherits_group(const Wanted& wanted) const;
   [[nodiscard]] bool closed(const Wanted& wanted) const;
   // Where to make what is to lie at `path`, so that it inherits what the output folder passes on today. The workshop
@@ -63,8 +60,6 @@ class Modes {
   Result<std::string> birthplace(const Wanted& wanted, const std::string& path);
   // Applies `access` to the new entry at `born`, and gives it the name `path`. Removes it if that fails.
   Status finish(const Wanted& access, const std::string& born, const std::string& path, disk::File* file);
-  // The group of the nearest folder above the entry that the owner may have given one.
-  Result<std::optional<std::uint32_t>> group_above(std::uint32_t entry);
   // If the peer cannot give it its group, that group's bits must not serve another.
   [[nodiscard]] Wanted without_refused_group(Wanted wanted) const;
   Status refuse_group(std::uint32_t group, const std::string& path);
@@ -73,13 +68,11 @@ class Modes {
   disk::FileSystem& disk_;
   const bundle::SignedHead& head_;
   const bundle::Tree& tree_;
-  std::string staged_;
-  Wishes wishes_;
-  bool was_private_ = false;
-  bool begun_with_group_ = false;  // the output folder has passed one on while the tree was staged
+  Heritage heritage_;
+  std::optional<Permit> given_;
+  bool is_group_imposed_ = false;  // some file systems choose it themselves
   std::set<std::uint32_t> refused_groups_;
   bool modes_work_ = true;
-  bool told_of_heritage_ = false;
 };
 
 }  // namespace kestrel::store

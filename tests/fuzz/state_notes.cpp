@@ -1,10 +1,10 @@
-// The bodies of the state folder's `stuck`, `drive`, `slices` and `access` records.
+// The bodies of the state folder's `stuck`, `drive`, `slices` and `access` records, and of a home's heritage.
 #include <cstdlib>
 
 #include "store/drive.hpp"
+#include "store/old_wishes.hpp"
 #include "store/slice_hashes.hpp"
 #include "store/stuck_list.hpp"
-#include "store/wishes.hpp"
 
 using namespace kestrel;
 
@@ -12,7 +12,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ByteView input(data, size);
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = store::StuckList::Content::parse(input);
-  store::AccessRecord{}.parse(input);
+  store::OldWishes{}.parse(input);
+  std::ignore = store::Heritage::parse(input);
   bundle::SliceHashes hashes;
   store::parse_slice_hashes(input, {.segments = {{}, {.slice_checks = {1, 2}}}}, hashes);
   if (hashes.contains(0) || (hashes.contains(1) && hashes[1].size() != 2)) std::abort();
