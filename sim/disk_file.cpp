@@ -28,16 +28,11 @@ class MemoryBarrier final : public disk::Barrier {
   }
 
   [[nodiscard]] disk::Writers found(std::size_t file) const override { return posts_[file].found; }
-  [[nodiscard]] bool holds(std::size_t file) const override {
-    const std::scoped_lock guard(device_->mutex);
-    return posts_[file].handle->lease != Lease::none;
-  }
   bool challenged(std::size_t file) override {
     const Handle& handle = *posts_[file].handle;
     const auto guard = device_->begin_call(handle.faulty, "a barrier");
     return handle.lease != Lease::none && handle.challenged;
   }
-  std::vector<std::size_t> with_new_readers(std::vector<std::size_t> /*files*/) override { return {}; }
   void keep_up(Duration /*time*/) override {}
 
  private:
@@ -135,9 +130,9 @@ class MemoryFile final : public disk::File {
   }
 
   // Without leases it is as for root, who finds the writers in the process table.
-  std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const> files, Duration /*patience*/) override {
+  std::unique_ptr<disk::Barrier> bar(std::span<File* const> files, disk::Bars bars) override {
     const auto guard = begin_call();
-    const Lease lease = Lease::against_writers;
+    const Lease lease = bars == disk::Bars::writers ? Lease::against_writers : Lease::against_all;
     std::vector<MemoryBarrier::Post> posts;
     for (File* each : files) {
       auto& file = dynamic_cast<MemoryFile&>(*each);

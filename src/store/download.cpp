@@ -45,8 +45,7 @@ Download::Download(const Context& context, Account& account, History& history, s
       stager_(context, account, *location_, scrubber_, std::move(copies)),
       installer_(context, account, history, *location_),
       watcher_(context.disk, location_->index->tree, scrubber_.proof(), ledger_.path),
-      put_back_(context.disk, *location_->index) {
-  put_back_.look_at(ledger_.top());
+      put_back_(context.disk, *location_->index, ledger_.top()) {
   if (installed()) {
     watch();
     scrubber_.proof().carry_on_from(ledger_.proven_ns);

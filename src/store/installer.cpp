@@ -66,7 +66,8 @@ Status Installer::sync_place() {
 
 Status Installer::show() {
   if (ledger_.switching) KESTREL_TRY(sync_place());
-  KESTREL_TRY(switch_.adopt(*KESTREL_TRY(shown())));
+  const Earlier* real = KESTREL_TRY(shown());
+  KESTREL_TRY(switch_.adopt(*real));
   const Home home = ledger_.home_named(ledger_.home);
   Status switched = switch_.show(*KESTREL_TRY(shown()), home, location_);
   unsynced_ = !switched && shown_top(context_.disk, ledger_.path) == location_.top;

@@ -2,6 +2,7 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
+#include "store/door.hpp"
 #include "store/guarded.hpp"
 #include "store/installer.hpp"
 #include "store/paths.hpp"
@@ -315,6 +316,7 @@ Status Keeper::download() {
   KESTREL_TRY(check_way(ledger.in_out() && ledger.path == target));
   const bool installed = KESTREL_TRY(find_own_tree());
   if (!installed) KESTREL_TRY(drop_unfinished());
+  if (!installed) KESTREL_TRY(bring_door_along());
   const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
@@ -338,6 +340,15 @@ Status Keeper::download() {
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
   download_.emplace(feed_ ? feed_->context() : context_, *account_, history_, location_, std::move(copies), std::move(earlier));
   return {};
+}
+
+// Whoever was shut out in the last output folder stays out in this one. A move that has begun is past that.
+Status Keeper::bring_door_along() {
+  const Ledger& ledger = version_->ledger();
+  const bool moving = ledger.place == Place::staged && ledger.proven_ns != 0;
+  const Ledger* last = ledger.in_out() ? &ledger : moving ? nullptr : history_.installed_before(head());
+  if (last == nullptr || last->path == paths::installed(context_.config.out, head())) return {};
+  return close_door_to_match(context_, head()->name, history_.describe(last->top(), last));
 }
 
 void Keeper::move_out_folder() {

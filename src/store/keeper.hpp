@@ -77,6 +77,7 @@ class Keeper {
   std::optional<std::string> find_difference(const std::string& top, Place place);
   // The ledger is about another output folder than the peer's.
   void move_out_folder();
+  Status bring_door_along();
   void start_over();
   std::shared_ptr<Location> offer(const std::string& top, const std::string& origin = "");
   [[nodiscard]] Status check_way(bool installed) const;

@@ -18,9 +18,8 @@ class PutBack {
     SharedBytes plain;
   };
 
-  PutBack(disk::FileSystem& disk, const bundle::Index& index) : disk_(disk), index_(index) {}
+  PutBack(disk::FileSystem& disk, const bundle::Index& index, std::string top) : disk_(disk), index_(index), top_(std::move(top)) {}
 
-  // Comes first.
   void look_at(std::string top) { top_ = std::move(top); }
 
   // Looks at the next segment that is not held, and reads it unless its files are as they were at the last read.

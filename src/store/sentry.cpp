@@ -83,7 +83,7 @@ std::string Sentry::not_whole(const std::string& reason) const {
 
 void Sentry::tell(std::string problem, bool blemished) {
   if (std::exchange(blemished_, blemished) == blemished && problem == problem_) return;
-  context_.outputs.notify(Watched{head_.id(), head_, problem.empty(), blemished, location_.top});
+  context_.outputs.notify(Watched{head_.id(), head_, problem.empty(), blemished, path_});
   if (!problem.empty() && problem != problem_) context_.outputs.notify(Remark{problem});
   problem_ = std::move(problem);
 }

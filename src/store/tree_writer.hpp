@@ -8,6 +8,7 @@
 #include <set>
 
 #include "store/account.hpp"
+#include "store/earlier.hpp"
 #include "store/modes.hpp"
 #include "store/proof.hpp"
 #include "store/server.hpp"

@@ -25,7 +25,7 @@ class FixedFile final : public disk::File {
   Status sync() override { std::abort(); }
   Status clone(std::uint64_t, File&, std::uint64_t, std::uint64_t) override { std::abort(); }
   Status lock() override { std::abort(); }
-  std::unique_ptr<disk::Barrier> bar_writers(std::span<File* const>, Duration) override { std::abort(); }
+  std::unique_ptr<disk::Barrier> bar(std::span<File* const>, disk::Bars) override { std::abort(); }
 
  private:
   ByteView content_;

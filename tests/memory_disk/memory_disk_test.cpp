@@ -213,9 +213,9 @@ TEST(MemoryDisk, AWriterWaitsAtABarrierWithTheFileThatItChoseAndOutlivesAKill) {
   MemoryDisk disk;
   disk.put("/f", as_bytes("old"));
   const auto file = disk.open("/f", Access::read).value();
-  const auto barrier = file->bar_writers(std::array{file.get()}, 0s);
+  const auto barrier = file->bar(std::array{file.get()}, disk::Bars::writers);
   EXPECT_EQ(text_of(disk, "/f"), "old");
-  EXPECT_TRUE(barrier->holds(0) && !barrier->challenged(0));
+  EXPECT_TRUE(barrier->found(0) == disk::Writers::none && !barrier->challenged(0));
   const auto writer = disk.outside().open("/f", Access::write).value();
   EXPECT_TRUE(barrier->challenged(0));
   EXPECT_EQ(writer->write(0, as_bytes("new")).error().kind, Error::Kind::busy);
