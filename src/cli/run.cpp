@@ -72,6 +72,8 @@ class Run final : public Command, private host::Observer {
     options.value("down", "RATE", node.down_bits_per_second, parse_rate, "A cap on receiving");
     options.flag("exempt-site", node.caps_exempt_site, "Traffic inside this site does not count against the caps");
     options.flag("no-lan", no_lan_, "Do not look for peers on the local network by broadcast");
+    options.flag("no-database-wait", no_database_wait_,
+                 "Do not let an open database hold up an update. Safe if all its programs have SQLite 3.39 or later");
     options.flag("exit-when-complete", exit_when_complete_, "Exit once every bundle is here and verified");
     options.value("on-complete", "COMMAND", hook_command_, parse_text,
                   "Run by sh for each installed version until it succeeds, with KESTREL_NAME, KESTREL_VERSION and "
@@ -93,6 +95,7 @@ class Run final : public Command, private host::Observer {
     config_.node.publisher = config_.store.publisher = fleet.publisher;
     config_.node.link.fleet_secret = fleet.secret;
     config_.lan = !no_lan_;
+    config_.store.database_wait = !no_database_wait_;
     config_.node.recode = !no_recode_;
     config_.contacts.insert(config_.contacts.end(), fleet.contacts.begin(), fleet.contacts.end());
 
@@ -274,7 +277,7 @@ class Run final : public Command, private host::Observer {
   std::string fleet_path_, hook_command_;
   std::optional<host::HostPort> http_;
   std::uint32_t parent_ = 0;
-  bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_recode_ = false;
+  bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_database_wait_ = false, no_recode_ = false;
   bool stopping_ = false;  // after a signal, or at the finish line
 
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this

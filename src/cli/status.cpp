@@ -100,13 +100,17 @@ std::vector<store::DamagedRecord> damaged_or_lost(const store::Report& report,
   return records;
 }
 
+struct Leftovers {
+  std::vector<std::string> kept, aside;
+};
+
 // Nothing if the output folder lies on a share that has stopped answering.
-std::optional<std::vector<std::string>> find_aside(const store::BundleStatus& bundle) {
+std::optional<Leftovers> find_leftovers(const store::BundleStatus& bundle) {
   constexpr Duration kPatience = 5s;
-  if (bundle.out.empty()) return std::vector<std::string>{};
+  if (bundle.out.empty()) return Leftovers{};
   return host::within(kPatience, [out = bundle.out, name = bundle.newest.head->name] {
     host::PosixFileSystem disk;
-    return store::list_aside(disk, out, name);
+    return Leftovers{store::list_kept(disk, out, name), store::list_aside(disk, out, name)};
   });
 }
 
@@ -122,8 +126,9 @@ std::string state_text(const store::VersionStatus& version) {
   return "incomplete " + progress_text(version.saved_bytes, head.total_bytes, 0, 20);
 }
 
-void show(Screen& screen, const store::BundleStatus& bundle, const std::string& obstacle,
-          const std::vector<std::string>& aside, const Peer& peer) {
+void show(Screen& screen, const store::BundleStatus& bundle, const std::string& obstacle, const Leftovers& leftovers,
+          const Peer& peer) {
+  const auto& [kept, aside] = leftovers;
   const store::VersionStatus& newest = bundle.newest;
   const bundle::Head& head = *newest.head;
   const std::string path = head.withdrawn ? "" : newest.path;
@@ -141,6 +146,7 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
                           {"fetching_version", number_or_null(bundle.fetching)},
                           {"withdrawn", head.withdrawn},
                           {"modified", or_null(modified)},
+                          {"kept", kept},
                           {"aside", or_null(aside.empty() ? "" : aside.back())},
                           {"aside_folders", std::uint64_t{aside.size()}},
                           {"obstacle", or_null(obstacle)}};
@@ -156,12 +162,14 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
   if (const auto& older = bundle.installed; older && !head.withdrawn) {
     screen.say(fmt::format("  v{} stays installed until then: {}", older->head->number, older->path));
   }
+  for (const std::string& file : kept) screen.say(fmt::format("  kept: {}", file));
   for (const std::string& folder : aside) screen.say(fmt::format("  set aside: {}", folder));
 }
 
 void show(Screen& screen, const store::DamagedRecord& record, const Peer& peer) {
   const bundle::Head head{.name = record.name, .number = record.number};
-  JsonFields fields{{"complete", false}, {"problem", record.problem}, {"withdrawn", false}};
+  JsonFields fields{
+      {"complete", false}, {"problem", record.problem}, {"withdrawn", false}, {"kept", std::vector<std::string>{}}};
   for (const char* count : {"total_bytes", "aside_folders"}) {
     fields.emplace_back(count, std::uint64_t{0});
   }
@@ -199,14 +207,14 @@ class ShowStatus final : public Command {
     for (store::BundleStatus bundle : report.bundles) {
       // A version that is served in place is complete only once the output folder has no older one.
       if (bundle.newest.complete) bundle.installed.reset();
-      const auto aside = hung.contains(bundle.out) ? std::nullopt : find_aside(bundle);
-      if (!aside) {
+      const auto leftovers = hung.contains(bundle.out) ? std::nullopt : find_leftovers(bundle);
+      if (!leftovers) {
         hung.insert(bundle.out);
         bundle.newest.complete = false;
         bundle.newest.problem = fmt::format("{} does not answer: check its drive or share", bundle::shown(bundle.out));
       }
       show(screen, bundle, obstacle_text(disk, state_, bundle.newest, report, publications),
-           aside.value_or(std::vector<std::string>{}), peer);
+           leftovers.value_or(Leftovers{}), peer);
     }
     const std::vector<store::DamagedRecord> damaged = damaged_or_lost(report, publications);
     for (const store::DamagedRecord& record : damaged) show(screen, record, peer);

@@ -96,8 +96,8 @@ class Barrier {
  public:
   virtual ~Barrier() = default;
 
-  // Whether such a program had a file open when the barrier was raised, or `unknown` if the file gives no lease. They are
-  // numbered in the order given. Once one had, the barrier stands at none of them.
+  // Whether such a program had a file open when the barrier was raised, or `unknown` if the file gives no lease. They
+  // are numbered in the order given. Once one had, the barrier stands at none of them.
   [[nodiscard]] virtual Writers found(std::size_t file) const = 0;
   // Whether a program is waiting for it.
   [[nodiscard]] virtual bool challenged(std::size_t file) = 0;

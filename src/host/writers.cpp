@@ -91,7 +91,9 @@ bool meets_lock(int fd, short type) {
 class Leases final : public disk::Barrier {
  public:
   Leases(std::vector<int> fds, disk::Bars bars)
-      : fds_(std::move(fds)), type_(bars == disk::Bars::writers ? F_RDLCK : F_WRLCK), found_(fds_.size(), Writers::unknown) {
+      : fds_(std::move(fds)),
+        type_(bars == disk::Bars::writers ? F_RDLCK : F_WRLCK),
+        found_(fds_.size(), Writers::unknown) {
     for (std::size_t file = 0; file < fds_.size(); ++file) {
       const Sight sight = sight_of(fds_[file]);
       const Lease lease = take_lease(fds_[file], sight, type_);

@@ -8,6 +8,7 @@
 #include "release/parcel.hpp"
 #include "release/select.hpp"
 #include "release/stick.hpp"
+#include "store/homes.hpp"
 
 namespace kestrel::release {
 namespace {
@@ -83,12 +84,17 @@ Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const s
 // The newest version that is whole on this machine, with the place of its files.
 Result<store::VersionStatus> choose_version(disk::FileSystem& disk, const store::BundleStatus& status) {
   store::VersionStatus newest = status.newest;
-  if (newest.place != store::VersionStatus::Place::staged || newest.head->withdrawn) return newest;
+  const auto in_its_tree = [&](store::VersionStatus version) {
+    version.path = store::shown_top(disk, version.path);
+    return version;
+  };
+  if (newest.place != store::VersionStatus::Place::staged || newest.head->withdrawn) return in_its_tree(newest);
   if (!newest.origin.empty() && disk.stat(newest.origin)) {  // from where it is being copied to the output folder
     newest.path = newest.origin;
     return newest;
   }
-  if (status.installed && bundle::may_precede(status.installed->head, newest.head)) return *status.installed;
+  if (status.installed && bundle::may_precede(status.installed->head, newest.head))
+    return in_its_tree(*status.installed);
   return failure(Error::Kind::not_found, "no version of {} is complete on this machine: let it finish first",
                  newest.head->name);
 }

@@ -174,7 +174,7 @@ Status check_files_are_gone(disk::FileSystem& disk, const VerifyRequest& request
 struct Subject {
   store::VersionStatus newest;
   std::optional<store::VersionStatus> version;  // that the files should be, if there are any
-  std::string path, top;  // the second is where the first leads
+  std::string path, top;                        // the second is where the first leads
   std::optional<std::uint64_t> inode;
   Status gone;  // of a withdrawal that has been carried out
 

@@ -1,6 +1,7 @@
 #include "store/claim.hpp"
 
 #include "bundle/names.hpp"
+#include "store/ledger.hpp"
 #include "store/paths.hpp"
 #include "store/records.hpp"
 #include "store/state_folder.hpp"
@@ -127,6 +128,23 @@ void remove_abandoned_folders(disk::FileSystem& disk, const std::string& state, 
   }
 }
 
+// An earlier release kept the records of past versions apart. Only those that tell of another output folder still
+// count.
+void forget_past(disk::FileSystem& disk, const Config& config) {
+  const std::string past = disk::join(config.state, "past");
+  const auto entries_of = [&](const std::string& it) { return disk.list(it).value_or(std::vector<disk::Entry>{}); };
+  for (const disk::Entry& bundle : entries_of(past)) {
+    const std::string records = disk::join(past, bundle.name);
+    for (const disk::Entry& version : entries_of(paths::versions(records))) {
+      const auto ledger = read_saved_ledger(disk, records, version.name, Unreadable::skip);
+      if (!ledger || !ledger->in_out() || ledger->path == paths::installed(config.out, ledger->head)) continue;
+      std::ignore = disk.rename_to_free(paths::version(records, ledger->head.id()),
+                                        paths::version(config.state, ledger->head.id()));
+    }
+  }
+  if (disk.stat(past) && disk.sync_folder(paths::versions(config.state))) std::ignore = disk::remove_tree(disk, past);
+}
+
 Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& config) {
   const Records records(Records::Kind::identity);
   const std::string path = paths::identity(config.state);
@@ -180,6 +198,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   std::ignore = claim.running_->set_mode(0644 & ~disk.creation_mask());  // which tells root's commands the peer's umask
   if (const auto started = claim.running_->stat()) remove_abandoned_folders(disk, config.state, started->changed_ns);
   claim.show_running();
+  forget_past(disk, config);
   // An import must leave none, or each clone of a disk that it has loaded would be the same peer.
   if (config.only_name.empty()) claim.identity_ = KESTREL_TRY(load_identity(disk, config));
   claim.drive_->note_identity();

@@ -30,7 +30,8 @@ inline bool is_stamped(const disk::Stat& file) { return file.modified_ns % kStam
 using Stamps = std::set<std::int64_t>;
 
 // Whether some file of a sample at `top` has one of these dates.
-inline bool bears_stamps(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree, const Stamps& stamps) {
+inline bool bears_stamps(disk::FileSystem& disk, const std::string& top, const bundle::Tree& tree,
+                         const Stamps& stamps) {
   constexpr std::size_t kFilesTriedMax = 1000;
   const std::vector<bundle::Entry>& entries = tree.entries();
   for (std::uint32_t at = 0; at < entries.size(); at += entries.size() / kFilesTriedMax + 1) {

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "crypto/hash.hpp"
-#include "store/databases.hpp"
 #include "disk/database_log.hpp"
+#include "store/databases.hpp"
 #include "store/paths.hpp"
 #include "store/proof.hpp"
 

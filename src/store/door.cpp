@@ -187,14 +187,15 @@ Status close_door_to_match(const Context& context, const std::string& bundle_nam
   const Heritage heritage = KESTREL_TRY(heritage_of(context, home));
   std::optional<std::uint32_t> private_group;
   if (tree.is_private) {
-    private_group = is_own_home ? KESTREL_TRY(disk.stat(home->folder)).group
-                                : KESTREL_TRY(group_of_private(context, bundle_name));
+    private_group =
+        is_own_home ? KESTREL_TRY(disk.stat(home->folder)).group : KESTREL_TRY(group_of_private(context, bundle_name));
   }
   const Permit permit = Permit::given(heritage, private_group);
   if (home) {
     for (const std::string& folder : {home->folder, disk::parent_of(home->folder)}) {
       const Readers readers = KESTREL_TRY(readers_of(disk, folder)), given = Readers::of(permit, true);
-      if (folder != door && readers.shuts_out_any_of(given, given)) inspection.found.try_emplace({readers, true}, folder);
+      if (folder != door && readers.shuts_out_any_of(given, given))
+        inspection.found.try_emplace({readers, true}, folder);
     }
   }
   const auto first_closed = [&](const std::optional<Readers>& past_door) {

@@ -125,7 +125,8 @@ Result<Time> Download::take_turns(Time now) {
     if (next <= now) return {};
     const Result<Time> due = task();
     if (phase_ == Phase::complete && !held().all()) phase_ = Phase::verifying;  // the stager's Lost has said so
-    if (!due || !watcher_.faults().empty() || watcher_.lacks_name() || unread() || scrubber_.proof().written()) withdraw_completion();
+    if (!due || !watcher_.faults().empty() || watcher_.lacks_name() || unread() || scrubber_.proof().written())
+      withdraw_completion();
     next = std::min(next, KESTREL_TRY(Result<Time>(due)));
     return {};
   };
@@ -169,8 +170,8 @@ Status Download::recover() {
   }
   if (ready) ready = prepare();
   // A repair that has no room needs none, once what was missing has been put back.
-  if (!ready && ready.error().kind == Error::Kind::no_space && !installed() && ledger_.in_out() &&
-      !held().all() && put_back_.is_whole(held())) {
+  if (!ready && ready.error().kind == Error::Kind::no_space && !installed() && ledger_.in_out() && !held().all() &&
+      put_back_.is_whole(held())) {
     ready = go_back_to_installed();
   }
   KESTREL_TRY(std::move(ready));
@@ -341,9 +342,9 @@ Download::Damage Download::assess() const {
         given_up, "keeps being changed, so it is no longer restored. Move it away to get the signed file back",
         "keep being changed, so they are no longer restored. Move them away to get the signed files back");
   } else if (!decayed.empty()) {
-    damage.left =
-        name_files(decayed, "has", "have") +
-        " decayed again: have the disk checked. Repairs go on once you have removed the earlier copies that status lists";
+    damage.left = name_files(decayed, "has", "have") +
+                  " decayed again: have the disk checked. Repairs go on once you have removed the earlier copies that "
+                  "status lists";
   }
   return damage;
 }

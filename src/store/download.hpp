@@ -50,11 +50,11 @@ class Download final : public Holding {
 
  private:
   enum class Phase : std::uint8_t {
-    linking,     // giving the staged tree the files that an earlier one has
-    planning,    // finding out what else local files have
-    preparing,   // waiting for room, and for a top to write beneath
-    staging,     // writing and proving segments, in the workshop
-    verifying,   // they are placed, and not all known to be right or not yet shown
+    linking,    // giving the staged tree the files that an earlier one has
+    planning,   // finding out what else local files have
+    preparing,  // waiting for room, and for a top to write beneath
+    staging,    // writing and proving segments, in the workshop
+    verifying,  // they are placed, and not all known to be right or not yet shown
     complete,
     modified,   // a program has changed them, and they are left so
     relinking,  // a repair's first part, during which the installed tree still counts

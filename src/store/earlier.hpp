@@ -18,8 +18,8 @@ struct Earlier {
   static Earlier of(disk::FileSystem& disk, std::string top, const Ledger& ledger,
                     std::shared_ptr<const bundle::Index> index) {
     const std::int64_t proven_ns = disk.may_lack_modes(top) ? 0 : ledger.proven_ns;
-    return {std::move(top), std::move(index), ledger.head->is_private, ledger.stamp_ns, ledger.stamps, proven_ns,
- ledger.head};
+    return {std::move(top), std::move(index), ledger.head->is_private, ledger.stamp_ns, ledger.stamps,
+            proven_ns,      ledger.head};
   }
 };
 

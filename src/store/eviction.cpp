@@ -93,7 +93,8 @@ Result<bool> Eviction::clear_own_folder(const Ledger& target) {
     const Earlier shown = history_.shown(target);
     const Status gone = take_away(context_, shown, target);
     if (!gone && gone.error().kind == Error::Kind::no_space && shown.index) {
-      const std::string memo = paths::memos(context_.config.out, target.head->name) + std::string(paths::kBootMemoSuffix);
+      const std::string memo =
+          paths::memos(context_.config.out, target.head->name) + std::string(paths::kBootMemoSuffix);
       in_place_.emplace(context_.disk, shown, Pruner::Others{{""}, empty_}, Pruner::Goal::withdraw, memo);
     }
     KESTREL_TRY(Status(gone));

@@ -1,10 +1,10 @@
 #include "store/history.hpp"
 
 #include "bundle/target.hpp"
+#include "store/account.hpp"
 #include "store/guarded.hpp"
 #include "store/paths.hpp"
 #include "store/upgrade.hpp"
-#include "store/account.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -79,9 +79,8 @@ std::vector<std::unique_ptr<SavedVersion>>& History::foreign(const Ledger& newes
     std::ignore = learn_switch(context_.disk, state, *other);
     found.push_back(std::make_unique<SavedVersion>(context_.disk, state, std::move(*other)));
   }
-  std::ranges::sort(found, std::greater{}, [](const auto& it) {
-    return std::pair(it->ledger().stamp_ns, it->head()->number);
-  });
+  std::ranges::sort(found, std::greater{},
+                    [](const auto& it) { return std::pair(it->ledger().stamp_ns, it->head()->number); });
   return found;
 }
 
@@ -160,7 +159,8 @@ Earlier History::shown(const Ledger& newest) {
   const std::string path = paths::installed(context_.config.out, newest.head);
   if (const auto linked = linked_home(context_.disk, path, newest.head->name).value_or(std::nullopt))
     return describe(linked->top, record_of(*linked, newest));
-  if (const Ledger* recorded = recorded_at_name(newest)) return describe(path, recorded->home.empty() ? recorded : nullptr);
+  if (const Ledger* recorded = recorded_at_name(newest))
+    return describe(path, recorded->home.empty() ? recorded : nullptr);
   // The output folder may be a copy of the one that a ledger is about.
   Earlier copy = describe(path, installed_before(newest.head));
   return copy.index && bears_stamps(context_.disk, path, copy.index->tree, copy.stamps) ? copy : Earlier{.top = path};
@@ -262,7 +262,8 @@ Status History::drop(std::size_t at) {
   KESTREL_TRY(context_.stuck.save_successor_of(ledger.head));  // or `status` would go back to an earlier version
   // A tree that a power cut brought back without its record would be taken for somebody's work.
   const std::string door = paths::door(context_.config.out, ledger.head->name);
-  if (ledger.place == Place::installed && KESTREL_TRY(exists(context_.disk, door))) KESTREL_TRY(context_.disk.sync_folder(door));
+  if (ledger.place == Place::installed && KESTREL_TRY(exists(context_.disk, door)))
+    KESTREL_TRY(context_.disk.sync_folder(door));
   if (ledger.place == Place::staged) {
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
   }
@@ -385,8 +386,9 @@ Status History::sweep_workshop(const Ledger& newest, std::span<const Home> homes
     const std::string path = disk::join(paths::workshop(out), entry.name);
     const auto ends = [&](std::string_view suffix) { return path.ends_with(suffix); };
     const auto owns = [&](const Home& home) { return path.starts_with(home.memo("")); };
-    const bool is_scratch = entry.name.starts_with(name + paths::kLabelMark) &&
-                            std::ranges::any_of(std::array{paths::kCopySuffix, paths::kProbeSuffix, paths::kSpareSuffix}, ends);
+    const bool is_scratch =
+        entry.name.starts_with(name + paths::kLabelMark) &&
+        std::ranges::any_of(std::array{paths::kCopySuffix, paths::kProbeSuffix, paths::kSpareSuffix}, ends);
     if (is_scratch || (path.starts_with(paths::memos(out, name)) && std::ranges::none_of(homes, owns)))
       KESTREL_TRY(disk::remove_tree(context_.disk, path));
   }

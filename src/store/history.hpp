@@ -18,7 +18,8 @@ class History {
   // Called just before drop_unfinished removes a version, with the number that it keeps.
   using OnDrop = std::function<void(const SavedVersion&, std::size_t kept)>;
 
-  History(const Context& context, OnDrop on_drop) : context_(context), on_drop_(std::move(on_drop)), judgement_(context, *this, context.config.out) {}
+  History(const Context& context, OnDrop on_drop)
+      : context_(context), on_drop_(std::move(on_drop)), judgement_(context, *this, context.config.out) {}
 
   void add(std::unique_ptr<SavedVersion> version);
   // Requires that it is here.

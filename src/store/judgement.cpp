@@ -54,7 +54,9 @@ Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   return record != nullptr && is_spare(home, *record, all) ? Fate::spare : Fate::replaced;
 }
 
-Earlier Judgement::describe(const Home& home) { return history_.describe(home.top, history_.record_of(home, *target_)); }
+Earlier Judgement::describe(const Home& home) {
+  return history_.describe(home.top, history_.record_of(home, *target_));
+}
 
 std::string Judgement::newest_top() {
   if (target_->place == Place::installed) return target_->top();

@@ -338,7 +338,8 @@ Status Keeper::download() {
   if (!installed && context_.disk.stat(target)) earlier = history_.shown(ledger);
   offer(top, origin);
   if (!ledger.origin.empty()) feed_.emplace(context_, ledger, location_);
-  download_.emplace(feed_ ? feed_->context() : context_, *account_, history_, location_, std::move(copies), std::move(earlier));
+  download_.emplace(feed_ ? feed_->context() : context_, *account_, history_, location_, std::move(copies),
+                    std::move(earlier));
   return {};
 }
 
@@ -358,7 +359,8 @@ void Keeper::move_out_folder() {
   if (ledger.held.count() > 0) {
     context_.outputs.notify(Remark{fmt::format(
         "{} is copied to the new output folder. The peer leaves {} as it is: remove it once the bundle is complete",
-        head()->name, bundle::shown(ledger.home.empty() ? top : paths::door(disk::parent_of(ledger.path), head()->name)))});
+        head()->name,
+        bundle::shown(ledger.home.empty() ? top : paths::door(disk::parent_of(ledger.path), head()->name)))});
   }
   account_->start_move(top);
 }
@@ -379,7 +381,8 @@ void Keeper::return_to_place() {
 
 Status Keeper::leave_place_if_out_exists() {
   const std::string target = paths::installed(context_.config.out, head());
-  const Result<bool> needed = copy_owed_ || location_->top == shown_top(context_.disk, target) ? copy_owed_ : exists(context_.disk, target);
+  const Result<bool> needed =
+      copy_owed_ || location_->top == shown_top(context_.disk, target) ? copy_owed_ : exists(context_.disk, target);
   copy_owed_ = needed.value_or(false);
   const Status way = !needed ? tl::unexpected(needed.error()) : copy_owed_ ? check_way(false) : Status{};
   source_->set_obstacle(way ? "" : way.error().message);

@@ -118,7 +118,7 @@ class Keeper {
   bool out_checked_ = false;
   bool copy_owed_ = false;  // OUT/NAME has been seen
   Time look_at_places_at_ = kLongAgo, evict_at_ = kLongAgo;
-  std::string eviction_problem_;    // the last one told
+  std::string eviction_problem_;  // the last one told
 
   std::optional<Error> problem_;
   Time retry_at_ = kNever;  // set by the first step after a failure

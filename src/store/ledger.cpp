@@ -12,7 +12,19 @@ constexpr std::size_t kSaveBytesGoal = 32 << 10;  // a long ledger is written in
 constexpr std::size_t kTextBytesMax = 16 << 10;
 
 // Format 1 is the same without these fields.
-enum class Tag : std::uint8_t { waiting, origin, modified, repair, restored, stamps, formers, home, arriving, unshown, left };
+enum class Tag : std::uint8_t {
+  waiting,
+  origin,
+  modified,
+  repair,
+  restored,
+  stamps,
+  formers,
+  home,
+  arriving,
+  unshown,
+  left
+};
 
 // The lengths of runs of non-members and members, by turns.
 void write_runs(Writer& out, const Bitmap& set) {
@@ -116,7 +128,8 @@ Result<std::optional<Home>> find_placed(disk::FileSystem& disk, const Ledger& le
 Status learn_placing(disk::FileSystem& disk, const std::string& state, Ledger& ledger) {
   const std::optional<Home> home = KESTREL_TRY(find_placed(disk, ledger));
   if (!home && !(ledger.arriving.empty() && KESTREL_TRY(earlier_switch_was_made(disk, state, ledger)))) return {};
-  std::ignore = disk.sync_folder(home ? home->folder : disk::parent_of(ledger.path));  // or a power cut could take it back
+  std::ignore =
+      disk.sync_folder(home ? home->folder : disk::parent_of(ledger.path));  // or a power cut could take it back
   ledger.unshown = home && !ledger.in_out();
   ledger.place = Place::installed;
   ledger.home = home ? home->name() : "";

@@ -3,9 +3,9 @@
 
 #include "base/bitmap.hpp"
 #include "store/dates.hpp"
+#include "store/homes.hpp"
 #include "store/records.hpp"
 #include "store/state_folder.hpp"
-#include "store/homes.hpp"
 
 namespace kestrel::store {
 

@@ -87,7 +87,8 @@ Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> p
   for (const std::string& place : places) {
     const std::string out = disk::parent_of(place), name = disk::name_of(place);
     if (KESTREL_TRY(is_listed(disk, place))) left.push_back(place);
-    if (KESTREL_TRY(is_listed(disk, paths::door(out, name)))) KESTREL_TRY(add_files(disk, paths::door(out, name), left));
+    if (KESTREL_TRY(is_listed(disk, paths::door(out, name))))
+      KESTREL_TRY(add_files(disk, paths::door(out, name), left));
     for (const std::string& folder : list_aside(disk, out, name)) KESTREL_TRY(add_files(disk, folder, left));
   }
   if (left.empty()) return {};

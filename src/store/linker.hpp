@@ -46,7 +46,7 @@ class Linker {
   TreeWriter& files_;
   std::string top_;
   Earlier from_;
-  bool is_original_;  // that tree has been published, or is a seed
+  bool is_original_;                                // that tree has been published, or is a seed
   std::optional<std::set<std::uint32_t>> damaged_;  // in a repair
   Bitmap made_;                                     // folders
 

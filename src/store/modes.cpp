@@ -101,7 +101,9 @@ bool Modes::satisfied(const Wanted& wanted, const disk::Stat& stat, const std::s
   return found && same_lists(*found, list, mode);
 }
 
-bool Modes::inherits_group(const Wanted& wanted) const { return heritage_.is_set_group && wanted.permit.group == heritage_.group; }
+bool Modes::inherits_group(const Wanted& wanted) const {
+  return heritage_.is_set_group && wanted.permit.group == heritage_.group;
+}
 
 bool Modes::closed(const Wanted& wanted) const {
   return (kReadByOthers & ~disk_.creation_mask() & ~wanted.permit.mode) != 0 || !wanted.permit.list.empty() ||

@@ -76,7 +76,8 @@ void Permit::level() {
 
 bool same_lists(const disk::AccessList& one, const disk::AccessList& other, std::uint32_t mode) {
   return std::ranges::equal(one, other, [&](const AccessRule& first, const AccessRule& second) {
-    return first.kind == second.kind && first.id == second.id && ((first.bits ^ second.bits) & mode >> 6 & kOthers) == 0;
+    return first.kind == second.kind && first.id == second.id &&
+           ((first.bits ^ second.bits) & mode >> 6 & kOthers) == 0;
   });
 }
 

@@ -9,10 +9,10 @@ namespace kestrel::store {
 
 // What a folder and the umask pass on.
 struct Heritage {
-  std::uint32_t group = 0;   // the peer's own, unless
+  std::uint32_t group = 0;    // the peer's own, unless
   bool is_set_group = false;  // the folder is set-group-ID
-  std::uint32_t closed = 0;  // permission bits, by the umask and the default access list
-  disk::AccessList rules;    // of that list, for named users and groups
+  std::uint32_t closed = 0;   // permission bits, by the umask and the default access list
+  disk::AccessList rules;     // of that list, for named users and groups
   bool operator==(const Heritage&) const = default;
 
   static Result<Heritage> of(disk::FileSystem& disk, const std::string& folder);

@@ -18,8 +18,7 @@ bool is_scrap(disk::FileSystem& disk, const std::string& path) {
   if (principal_of(path) == path) return false;
   if (is_empty_file(disk, path)) return true;
   const disk::Stat found = disk.stat(path).value_or(disk::Stat{});
-  return path.ends_with("-shm") && found.kind == disk::Kind::file &&
-         disk::has_index_header(disk, path).value_or(false);
+  return path.ends_with("-shm") && found.kind == disk::Kind::file && disk::has_index_header(disk, path).value_or(false);
 }
 
 }  // namespace
@@ -139,7 +138,7 @@ void Pruner::sort_stranger(const std::string& path) {
   const std::string_view principal = principal_of(path);
   const std::string_view relative = principal.substr(std::min(principal.size(), tree_.top.size() + 1));
   const bool has_signed_principal = relative.empty() || index_.tree.find(relative);
-  has_signed_principal && is_scrap(disk_, path) ? scraps_.push_back(path) : void(work_.insert(path));
+  has_signed_principal&& is_scrap(disk_, path) ? scraps_.push_back(path) : void(work_.insert(path));
 }
 
 Status Pruner::on_stranger(const std::string& relative) {

@@ -17,7 +17,7 @@ class Pruner : private Survey::Visitor {
   };
   // What else is on the disk.
   struct Others {
-    std::vector<std::string> tops;                // that may have other names for its files, and are pruned later or never
+    std::vector<std::string> tops;  // that may have other names for its files, and are pruned later or never
     std::shared_ptr<const bundle::Index> newest;  // of the version that the first of those should hold
   };
 

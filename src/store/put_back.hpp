@@ -18,7 +18,8 @@ class PutBack {
     SharedBytes plain;
   };
 
-  PutBack(disk::FileSystem& disk, const bundle::Index& index, std::string top) : disk_(disk), index_(index), top_(std::move(top)) {}
+  PutBack(disk::FileSystem& disk, const bundle::Index& index, std::string top)
+      : disk_(disk), index_(index), top_(std::move(top)) {}
 
   void look_at(std::string top) { top_ = std::move(top); }
 

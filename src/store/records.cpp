@@ -85,7 +85,8 @@ Status check_format(disk::FileSystem& disk, const std::string& path) {
   if (first != kMagic || format <= kMagic.back()) return {};
   // A flipped bit looks the same, but leaves the file's other copies of the record as they were.
   const Result<Bytes> all = disk::read_file(disk, path, kCheckedBytesMax);
-  if (!all || std::ranges::any_of(kMagicsRead, [&](const Magic& it) { return !std::ranges::search(*all, it).empty(); })) return {};
+  if (!all || std::ranges::any_of(kMagicsRead, [&](const Magic& it) { return !std::ranges::search(*all, it).empty(); }))
+    return {};
   return failure(Error::Kind::bad_input,
                  "{} has format {}, and this program reads {}: upgrade it, or use another state folder",
                  bundle::shown(path), format, kMagic.back());

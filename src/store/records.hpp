@@ -25,7 +25,19 @@ bool is_past_first_format(disk::FileSystem& disk, const std::string& path);
 // Frames the records of one kind and one version. Those of any other fail their checksums.
 class Records {
  public:
-  enum class Kind : std::uint8_t { identity, ledger, page, packets, page_packets, stuck, drive, slices, access, kept = 16, heritage };
+  enum class Kind : std::uint8_t {
+    identity,
+    ledger,
+    page,
+    packets,
+    page_packets,
+    stuck,
+    drive,
+    slices,
+    access,
+    kept = 16,
+    heritage
+  };
   static constexpr std::size_t kHeaderBytes = 16;
   static constexpr std::size_t kBodyBytesMax = 16 << 20;
 

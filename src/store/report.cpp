@@ -62,7 +62,8 @@ void add_word(Versions& versions, const crypto::PublicKey& publisher, const Peer
 void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle, bool running) {
   VersionStatus& newest = bundle.newest;
   const std::optional<VersionStatus>& older = bundle.installed ? bundle.installed : bundle.withdrawn;
-  if (!older || newest.place == Place::staged || newest.path == shown_top(disk, older->path) || !disk.stat(older->path)) return;
+  if (!older || newest.place == Place::staged || newest.path == shown_top(disk, older->path) || !disk.stat(older->path))
+    return;
   newest.place = Place::staged;
   newest.origin = std::exchange(newest.path, "");
   newest.complete = false;

@@ -153,9 +153,9 @@ void Retention::list_work() {
   for (const std::string& path : pruner_->work()) {
     if (++told > kToldMax) break;
     if (std::ranges::count(before, path) > 0) continue;
-    context_.outputs.notify(Remark{fmt::format("{} was added or changed on this machine, and stays at {}",
-                                               bundle::shown(path.substr(home_.folder.size() + 1)),
-                                               bundle::shown(path))});
+    context_.outputs.notify(
+        Remark{fmt::format("{} was added or changed on this machine, and stays at {}",
+                           bundle::shown(path.substr(home_.folder.size() + 1)), bundle::shown(path))});
   }
   if (told > kToldMax)
     context_.outputs.notify(Remark{fmt::format("more such files stay in {}", bundle::shown(home_.folder))});

@@ -261,7 +261,7 @@ Status Source::finish() {
   const std::string name = paths::installed(context_.config.out, account_.version().head());
   if (location_->top == name) set_guard({});
   const bool is_shown = paths::within(location_->top, paths::door(context_.config.out, disk::name_of(name))) &&
- shown_top(context_.disk, name) == location_->top;
+                        shown_top(context_.disk, name) == location_->top;
   completed_ = was_whole_ = true;
   context_.outputs.notify(Completed{account_.id(), is_shown ? name : location_->top});
   return {};

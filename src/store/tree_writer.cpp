@@ -6,9 +6,9 @@
 #include "bundle/stream.hpp"
 #include "store/dates.hpp"
 #include "store/in_use.hpp"
+#include "store/leftovers.hpp"
 #include "store/paths.hpp"
 #include "store/staging_mark.hpp"
-#include "store/leftovers.hpp"
 
 namespace kestrel::store {
 namespace {

@@ -117,7 +117,7 @@ class TreeWriter : private Survey::Visitor {
   std::map<std::uint32_t, Twin> twins_;
   std::map<std::uint32_t, std::int64_t> later_dates_;  // by entry
   std::set<std::uint32_t> redated_;  // each only once, or a file that keeps being written would hold up the switch
-  std::string shown_top_;  // at the last survey_run
+  std::string shown_top_;            // at the last survey_run
   disk::Stat top_file_;              // of a bundle of one file, at the last look
 
   const bool can_sync_all_;

@@ -6,8 +6,8 @@
 #include "disk/database_log.hpp"
 #include "disk/files.hpp"
 #include "store/in_use.hpp"
-#include "store/outer_logs.hpp"
 #include "store/modes.hpp"
+#include "store/outer_logs.hpp"
 
 namespace kestrel::store {
 

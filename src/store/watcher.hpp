@@ -18,7 +18,8 @@ class Watcher : private Survey::Visitor {
   Result<bool> step();
   // One whole pass, from the start.
   Status run();
-  // The tree is at this top from now on. If the name is to show it, anything else under that name is a fault of entry 0.
+  // The tree is at this top from now on. If the name is to show it, anything else under that name is a fault of entry
+  // 0.
   void look_at(std::string top, bool is_shown);
   void forget();
   // Whether the last pass found nothing under the name, though that is to show the tree.

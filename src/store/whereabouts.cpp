@@ -1,7 +1,7 @@
 #include "store/whereabouts.hpp"
 
-#include "store/paths.hpp"
 #include "store/dates.hpp"
+#include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -48,7 +48,9 @@ void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
 }  // namespace
 
 Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable unreadable) {
-  const auto in_doubt = [&](const Ledger& it) { return it.switching || it.is_pending() || is_about_another_folder(context, it); };
+  const auto in_doubt = [&](const Ledger& it) {
+    return it.switching || it.is_pending() || is_about_another_folder(context, it);
+  };
   if (std::ranges::none_of(ledgers, in_doubt)) return {};
   const auto check_out = [&]() -> Status {
     KESTREL_TRY(exists(context.disk, paths::workshop(context.config.out)));

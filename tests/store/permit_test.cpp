@@ -106,7 +106,8 @@ TEST(Permit, AnOpenDoorThatMatchesOneEntryHasJustItsReaders) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
     Random random(seed);
     const Permit entry = any_permit(random);
-    const Readers common = Readers::common_to(std::array{Readers::of({0755, kGroups[0]}, true), Readers::of(entry, true)});
+    const Readers common =
+        Readers::common_to(std::array{Readers::of({0755, kGroups[0]}, true), Readers::of(entry, true)});
     const auto outside_peers_group = [](People people) {
       std::erase_if(people, [](std::uint32_t person) { return is_in(person, kGroups[0]); });
       return people;
@@ -128,7 +129,8 @@ TEST(Permit, APrivateVersionTakesNoReadersFromTheOutputFolder) {
 TEST(Permit, AGroupThatCannotBeGivenLendsItsAccessToNoOther) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
     Random random(seed);
-    const Permit wanted = Permit::given(any_heritage(random), random.chance(0.5) ? std::optional(kGroups[1]) : std::nullopt);
+    const Permit wanted =
+        Permit::given(any_heritage(random), random.chance(0.5) ? std::optional(kGroups[1]) : std::nullopt);
     Permit got = wanted;
     got.level();
     got.group = any_group(random);
