@@ -60,14 +60,18 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
 
   std::vector<node::LogEvent> notes;
   std::map<std::string, Episode> present;
-  standing_.clear();
-  const auto observe = [&](const std::string& key, Level level, std::string message, const std::string& bundle = {}) {
+  const std::vector<node::Cause> earlier = std::exchange(standing_, {});
+  // Returns whether it has lasted long enough to be in the log.
+  const auto tell = [&](const std::string& key, Level level, const std::string& message) {
     Episode& episode = present[key] = episodes_.contains(key) ? episodes_.at(key) : Episode{now};
-    if (now < episode.since + kPatience) return;
-    standing_.push_back({bundle, message});
-    if (now < episode.told_at + kRemindEvery) return;
+    if (now < episode.since + kPatience) return false;
+    if (now < episode.told_at + kRemindEvery) return true;
     episode.told_at = now;
-    notes.push_back({level, std::move(message)});
+    notes.push_back({level, message});
+    return true;
+  };
+  const auto observe = [&](const std::string& key, Level level, const std::string& message) {
+    if (tell(key, level, message)) standing_.push_back({"", message});
   };
 
   if (peer.neighbours > 0 && (!std::exchange(connected_, true)))
@@ -79,17 +83,11 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
             fmt::format("no neighbour ({} connected) has a way to the publisher or a first contact{}", peer.neighbours,
                         since));
   }
+  const bool deferred = peer.currency == census::Currency::awaited;
+  const std::string alone = (deferred ? "a contact is busy, and has said to come back later" : why_alone(now)) + since;
   if (peer.neighbours == 0) {
-    const bool deferred = peer.currency == census::Currency::awaited;
-    observe("alone", cut_level,
-            (deferred ? "a contact is busy, and has said to come back later" : why_alone(now)) + since);
-    if (present.at("alone").told_at != kLongAgo) {
-      connected_ = false;
-      for (const node::BundleStatus& bundle : peer.bundles) {
-        if (bundle.phase == Phase::no_peers || bundle.phase == Phase::waiting)
-          standing_.push_back({bundle.head->name, standing_.front().message});
-      }
-    }
+    observe("alone", cut_level, alone);
+    if (present.at("alone").told_at != kLongAgo) connected_ = false;
   } else if (peer.bundles.empty()) {
     observe("empty", Level::info, "no neighbour offers a bundle signed by this fleet's publisher yet");
   }
@@ -100,11 +98,18 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   }
 
   for (const node::BundleStatus& bundle : peer.bundles) {
-    const bool unreached = bundle.phase == Phase::no_peers && peer.neighbours > 0;
-    const std::string why = unreached ? why_unreached(now, peer) : explanation(bundle, peer);
+    const std::string& name = bundle.head->name;
+    // From one cause to the next, a bundle is never without a reason.
+    const bool was_held_up = std::ranges::count(earlier, name, &node::Cause::bundle) > 0;
+    if (peer.neighbours == 0 && (bundle.phase == Phase::no_peers || bundle.phase == Phase::waiting)) {
+      if (was_held_up || present.at("alone").told_at != kLongAgo) standing_.push_back({name, alone});
+      continue;
+    }
+    const std::string why = bundle.phase == Phase::no_peers ? why_unreached(now, peer) : explanation(bundle, peer);
     if (why.empty()) continue;
-    observe(fmt::format("{} {}", phase_text(bundle.phase), bundle.head->name), Level::warning,
-            fmt::format("{} {}", version_text(*bundle.head), why), bundle.head->name);
+    const std::string message = fmt::format("{} {}", version_text(*bundle.head), why);
+    if (tell(fmt::format("{} {}", phase_text(bundle.phase), name), Level::warning, message) || was_held_up)
+      standing_.push_back({name, message});
   }
   episodes_ = std::move(present);
   return notes;

@@ -20,7 +20,7 @@ class Diagnosis {
 
   // Call about once a second. Returns what to log now.
   std::vector<node::LogEvent> review(Time now, const host::Health& health, const LastContact& contact = {});
-  // All that has been logged and still stands, as of the last review. `kestrel status` shows these.
+  // What has been logged and still stands, or has taken its place, as of the last review. `kestrel status` shows these.
   [[nodiscard]] const std::vector<node::Cause>& causes() const { return standing_; }
 
  private:

@@ -65,6 +65,17 @@ TEST_F(Diagnosing, BeingAloneIsTheCauseOfABundleThatLacksData) {
   EXPECT_THAT(diagnosis.causes(), ElementsAre(node::Cause{"", logged.at(0)}, node::Cause{"maps", logged.at(0)}));
 }
 
+TEST_F(Diagnosing, ABundleHasAReasonWhileOneCauseGivesWayToTheNext) {
+  const auto says = [](const char* text) {
+    return ElementsAre(testing::Field(&node::Cause::message, HasSubstr(text)));
+  };
+  watch(1min, {{.bundles = {bundle_in(node::Phase::no_holder)}, .neighbours = 1}});
+  watch(1s, {{.bundles = {bundle_in(node::Phase::no_peers)}, .neighbours = 1}});
+  EXPECT_THAT(diagnosis.causes(), says("no neighbour answers"));
+  watch(1s, {{.bundles = {bundle_in(node::Phase::no_peers)}}});
+  EXPECT_THAT(diagnosis.causes(), says("no contact answers"));
+}
+
 TEST(DemoJob, TheBoundIsTheTightestCut) {
   DemoJob job{.peers = 9,
               .link = {.up_bits_per_second = 8e6, .down_bits_per_second = 8e6, .loss = 0.5},

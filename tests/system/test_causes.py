@@ -7,7 +7,7 @@ import socket
 import subprocess
 
 from harness import KESTREL, events_in, wait_until, write_random
-from held_link import HeldHost, HeldLink
+from held_link import HeldLink
 from small_disk import SmallDisk
 from test_fleet import by_name, get
 
@@ -84,12 +84,13 @@ def test_an_unreadable_ledger_is_named_though_its_version_is_stuck(fleet, tmp_pa
 def test_a_laptop_that_goes_offline_says_so(fleet, tmp_path, lab):
     office, camp, source = cabled(fleet, tmp_path, lab)
     office.start(source, "--no-lan")
-    HeldHost(camp, 10_000_000)
-    laptop = camp.start(fleet.machine(), "--no-lan", peers=["10.9.0.1"])
+    # A held download would rightly blame the sources. At this rate it outlasts the test's patience.
+    laptop = camp.start(fleet.machine(), "--down", "1mbit", "--no-lan", peers=["10.9.0.1"])
     laptop.wait_for("progress", under_way)
     camp.ip("link set eth0 down", "address flush dev eth0")
-    laptop.wait_for_log("offline")
-    assert laptop.events("progress")[-1]["phase"] == "no peer in reach", "it blames the sources"
+    wait_until(lambda: "offline" in laptop.log() or "has the missing parts" in laptop.log())
+    assert "offline" in laptop.log(), "it blames the sources"
+    assert "offline" in laptop.status()[0]["problem"]
 
 
 def test_a_laptop_behind_a_narrow_path_says_so(fleet, tmp_path, lab):
