@@ -98,7 +98,6 @@ const withholdGo = () => showVerdict('unconfirmed', 'UNCONFIRMED', 'Press Enter 
 function scope() {
   const parts = [];
   if (query.get('bundle')) parts.push(`Only the bundle ${query.get('bundle')} is looked at.`);
-  if (query.has('site')) parts.push(`Only the site ${query.get('site') || 'with no label'} is judged.`);
   if (query.has('version')) parts.push(`Versions below ${query.get('version')} do not count.`);
   if (query.has('forget')) parts.push(`Peers that have been silent for over ${span(Number(query.get('forget')))} are left out.`);
   return parts;
