@@ -76,6 +76,18 @@ TEST_P(SimulatedFleet, CountsAMachineThatIsOffOnlyForTheVersionThatItHad) {
   EXPECT_TRUE(comes_to(Verdict::go, everyone));
 }
 
+TEST_P(SimulatedFleet, AWatcherThatWasSuspendedCountsAgain) {
+  ASSERT_TRUE(comes_to(Verdict::go, everyone));
+  fleet.host(kWatcher).pause_until(fleet.now() + 25s);
+  fleet.run_for(10s);
+  fleet.publish();
+  fleet.run_for(15s + 1ms);
+  EXPECT_EQ(assess(fleet.host(kWatcher).view(), everyone).verdict, Verdict::counting);
+  const Assessment next = look_until(everyone, [](const Assessment& all) { return all.verdict == Verdict::go; });
+  EXPECT_EQ(next.verdict, Verdict::go);
+  EXPECT_EQ(next.versions.at(0).number, 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedFleet, testing::Range<std::uint64_t>(1, 6));
 
 }  // namespace
