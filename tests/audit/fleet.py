@@ -185,7 +185,7 @@ class Fleet:
             events = self.command(machine, *arguments)
         if not events:
             raise RuntimeError(f"publish failed: {self.records[-1]}")
-        self.note("published", machine, **events[0], path=str(path), snapshot=snapshot)
+        self.note("published", machine, **{**events[0], "path": str(path), "snapshot": snapshot})
         return self.records[-1]
 
     def withdraw(self, machine: Machine, name: str) -> None:
