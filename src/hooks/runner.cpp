@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/words.hpp"
 #include "bundle/target.hpp"
 
 namespace kestrel::hooks {
@@ -227,7 +228,7 @@ void Runner::fail(Time now, Job& job, std::string_view reason) {
   report(job, Obstacle::hook_failed);
   if (job_of(job.head->name).get() != &job) return warn(job, reason);
   warn(job, fmt::format("{}. It will run again {}", reason,
-                        stopping_ ? "at the next start" : fmt::format("in {} s", job.pause / 1s)));
+                        stopping_ ? "at the next start" : "in " + duration_text(job.pause)));
 }
 
 std::shared_ptr<Runner::Job> Runner::job_of(const std::string& name) const {

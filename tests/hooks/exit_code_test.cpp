@@ -1,5 +1,6 @@
 // Whose word gives --exit-when-complete its 0, and how long it waits for that.
 #include "disk/files.hpp"
+#include "release/publish.hpp"
 #include "tests/hooks/programs.hpp"
 
 namespace kestrel::hooks {
@@ -131,6 +132,39 @@ TEST_F(ExitCode, NorDoesARelayThatIsCutOffWithIt) {
   EXPECT_EQ(laptop.completed.back(), 2);
 }
 
+class BesideASecondPublisher : public ExitCode, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Unchanged, BesideASecondPublisher, testing::Bool());
+
+TEST_P(BesideASecondPublisher, ItsWordIsNotEnoughWithoutAFirstContact) {
+  camp.start({.contacts = {&office}});
+  fleet.deliver(camp, maps);
+  fleet.deliver(office, camp.publish("maps", GetParam() ? fleet.trial.content.newest("maps").tree : fleet.new_tree()));
+  fleet.run_for(5s);
+  laptop.start({.exits = true, .contacts = {&office}});
+  ASSERT_EQ(fleet.exit_of(laptop), 0);
+  office.kill();
+  publish_more_maps();
+  laptop.start({.exits = true, .contacts = {&office}, .remembered = {&camp}});
+  EXPECT_EQ(fleet.exit_of(laptop), 1);
+  EXPECT_THAT(laptop.log, HasSubstr("no first contact or publisher confirmed"));
+}
+
+TEST_F(ExitCode, AWithdrawnBundleNeedsTheWordOfTheLastMachineThatWithdrewIt) {
+  set_up_camp();
+  const bundle::SignedHead withdrawal = camp.publish("notes", {});
+  camp.start({.contacts = {&office}});
+  fleet.deliver(office, withdrawal);
+  camp.kill();
+  camp.publish("notes", fleet.new_tree());
+  laptop.start({.exits = true, .remembered = {&office}});
+  EXPECT_EQ(fleet.exit_of(laptop), 1);
+  // As when the camp has left for good. That signs nothing new.
+  ASSERT_TRUE(release::withdraw(office.storage.disk.outside(),
+                                {.name = "notes", .state = "/state", .key = sim::Content::publisher_key()}));
+  laptop.start({.exits = true, .remembered = {&office}});
+  EXPECT_EQ(fleet.exit_of(laptop), 0);
+}
+
 TEST_F(ExitCode, APublisherThatHasLostItsLastVersionDoesNotConfirmTheOneBefore) {
   office.kill();
   const sim::FileTree tree = fleet.new_tree();
@@ -165,6 +199,33 @@ TEST_F(ExitCode, ItWaitsForTheCommandAndGives1IfThatFails) {
     EXPECT_EQ(fleet.exit_of(laptop, 1min), std::nullopt);
     EXPECT_EQ(fleet.exit_of(laptop), code);
   }
+}
+
+TEST(ACrowd, WaitsForABusyPublisher) {
+  sim::Scenario scenario{.bundle = {.bytes = 100}};
+  scenario.add_hosts(1, {.role = sim::Role::source, .link = {.up_mbit = 0.064, .down_mbit = 10}});
+  scenario.add_hosts(60, {.link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 750, .loss_percent = 35}});
+  Programs fleet(scenario);
+  Program& office = fleet.all.front();
+  const std::ranges::subrange crowd(fleet.all.begin() + 1, fleet.all.end());
+  const bundle::SignedHead maps = office.publish("maps", fleet.new_tree());
+  office.start();
+  for (Program& laptop : crowd) {  // one by one, so that they do not know each other
+    laptop.start({.contacts = {&office}});
+    fleet.deliver(laptop, maps);
+    laptop.kill();
+  }
+  office.kill();
+  const bundle::SignedHead orders = office.publish("orders", sim::make_tree({.bytes = 300'000}, fleet.random));
+  office.start();
+  fleet.deliver(office, orders);
+
+  for (Program& laptop : crowd) laptop.start({.exits = true, .contacts = {&office}});
+  const auto has_news = [](const Program& laptop) { return laptop.host.status().bundles.size() == 2; };
+  const auto has_left = [](const Program& laptop) { return laptop.exit_code.has_value(); };
+  EXPECT_TRUE(
+      fleet.run_until([&] { return std::ranges::all_of(crowd, has_news) || std::ranges::any_of(crowd, has_left); }));
+  EXPECT_EQ(std::ranges::count_if(crowd, has_left), 0);
 }
 
 }  // namespace

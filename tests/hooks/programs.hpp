@@ -132,10 +132,12 @@ class Program final : private sim::Tap {
 
 class Programs {
  public:
-  Programs(std::uint32_t count, std::uint64_t seed, double loss_percent = 0)
-      : random(seed), trial(scenario(count, seed, loss_percent)) {
-    for (std::uint32_t index = 0; index < count; ++index) all.emplace_back(trial, index);
+  // Its first host is the only source.
+  explicit Programs(const sim::Scenario& scenario) : random(scenario.seed), trial(scenario) {
+    for (const sim::Host& host : trial.fleet.hosts()) all.emplace_back(trial, host.index());
   }
+  Programs(std::uint32_t count, std::uint64_t seed, double loss_percent = 0)
+      : Programs(scenario(count, seed, loss_percent)) {}
 
   sim::FileTree new_tree() { return sim::make_tree(trial.fleet.scenario().bundle, random); }
 

@@ -8,7 +8,6 @@ from stored_state import STATES, fleet_at_home, restore
 from test_exits import EXIT, camp, office, remember  # noqa: F401
 from test_fleet import ask_json, join
 from test_go import dead_contact  # noqa: F401
-from test_versions import withdraw
 
 # ruff: noqa: F811
 
@@ -92,19 +91,6 @@ def test_the_only_publisher_confirms_after_many_unchanged_publications(fleet, of
         office.publish(tmp_path / "v1")
     office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
     assert exit_beside(fleet, office.start(), dead_contact) == 0
-
-
-def test_a_withdrawn_bundle_needs_the_word_of_the_last_machine_that_withdrew_it(fleet, office, camp, tmp_path):
-    withdraw(camp, "notes")
-    camp.start(peers=[office])
-    office.wait_for("withdrawn")
-    camp.stop()
-    camp.publish(tmp_path / "notes", "notes")
-    remember(laptop := fleet.machine(), office)
-    assert laptop.start(EXIT).wait_for_exit() == 1, "it gave 0 without the bundle that has come back"
-
-    withdraw(office, "notes")  # as when the camp has left for good
-    assert laptop.start(EXIT).wait_for_exit() == 0
 
 
 def test_two_publishers_that_are_both_first_contacts_confirm_together(fleet, office, camp):

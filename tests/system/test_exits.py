@@ -209,27 +209,6 @@ def test_a_peer_whose_events_cannot_be_written_gives_1(office, laptop):
     assert "cannot write to standard output" in laptop.log()
 
 
-def test_a_crowd_waits_for_a_busy_publisher(fleet, tmp_path):
-    office, stick = fleet.machine(), tmp_path / "stick"
-    office.publish(write_random(tmp_path / "maps", 100))
-    stick.mkdir()
-    kestrel("export", stick, *office.places[:6])
-    crowd = [fleet.machine() for _ in range(60)]
-    for laptop in crowd:
-        kestrel("import", stick, *laptop.places)
-    office.publish(write_random(tmp_path / "orders", 300_000), "orders")
-    office.start("--link-up", "64kbit").wait_for("complete", name="orders")
-    for laptop in crowd:
-        laptop.launch(laptop.command("--exit-when-complete", "--link-rtt", "1500", "--link-loss", "35", peers=[office]))
-
-    def has_heard(laptop):
-        return any(event["name"] == "orders" for event in laptop.events("progress"))
-
-    wait_until(lambda: any(it.process.poll() == 1 for it in crowd) or all(map(has_heard, crowd)), "news of the orders")
-    assert office.process.poll() is None
-    assert [laptop.log() for laptop in crowd if laptop.process.poll() == 1] == []
-
-
 @pytest.mark.parametrize("has_contacts", [True, False])
 def test_a_fleet_with_two_publishers_confirms(fleet, office, tmp_path, has_contacts):
     camp, laptop = fleet.machine(), fleet.machine()
@@ -238,20 +217,6 @@ def test_a_fleet_with_two_publishers_confirms(fleet, office, tmp_path, has_conta
     laptop.start(EXIT, peers=[camp] * has_contacts)
     fleet.machine().start(peers=[laptop, camp])
     assert laptop.wait_for_exit() == 0
-
-
-@pytest.mark.parametrize("unchanged", [False, True])
-def test_a_second_publisher_of_a_bundle_does_not_confirm_without_a_first_contact(fleet, office, tmp_path, unchanged):
-    camp, laptop = join(fleet, office, "camp"), fleet.machine()
-    camp.wait_for("complete")
-    number = camp.publish(tmp_path / "v1" if unchanged else write_random(tmp_path / "v2", 100_000, seed=2))["version"]
-    office.wait_for("complete", version=number)
-    assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 0
-    office.stop()
-    office.publish(write_random(tmp_path / "v3", 100_000, seed=3))
-    remember(laptop, camp)
-    assert laptop.start(EXIT, peers=[office]).wait_for_exit() == 1, "it gave 0 on the old version"
-    assert "no first contact or publisher confirmed" in laptop.log()
 
 
 @pytest.fixture
@@ -270,24 +235,6 @@ def remember(machine, *others):
     machine.state.mkdir(mode=0o700, parents=True, exist_ok=True)
     addresses = "".join(f"{other.address}\n" for other in others)
     (machine.state / "contacts").write_text(f"kestrel addresses 1\n{addresses}")
-
-
-def publish_and_go_off(office, tmp_path):
-    office.publish(write_random(tmp_path / "v2", 100_000, seed=2))
-    office.wait_for("complete", version=2)
-    office.stop(signal.SIGKILL)
-
-
-@pytest.mark.parametrize("asker", ["laptop", "camp"])
-def test_the_publisher_of_one_bundle_does_not_vouch_for_another_without_first_contacts(
-    fleet, office, camp, tmp_path, asker
-):
-    publish_and_go_off(office, tmp_path)
-    machine = camp
-    if asker == "laptop":
-        remember(machine := fleet.machine(), camp.start())
-    machine.start(EXIT).wait_for("complete", name="maps")
-    assert machine.wait_for_exit() == 1, "it gave 0 on the old version"
 
 
 @pytest.mark.parametrize("asker", ["laptop", "camp"])
