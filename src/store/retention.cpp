@@ -67,7 +67,8 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
   if (has_spare && (context_.room.shortages() != shortages_seen_ || running_low(context_.disk, out_))) give_up();
   const auto due = [&](const auto& home) {
     const auto free = [&](const std::string& path) {
-      return !in_use(context_.disk, path) && (goal_ == Pruner::Goal::withdraw || !has_handle(context_.disk, path));
+      return !in_use(context_.disk, path) &&
+             (home.second.goal == Pruner::Goal::withdraw || !has_handle(context_.disk, path));
     };
     return now >= home.second.retry_at || std::ranges::any_of(home.second.in_use, free);
   };
@@ -126,10 +127,10 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   giving_up_ = giving_up_ || running_low(context_.disk, out_);
   // Without hard links each tree is a whole copy, which a stick can seldom spare.
   left.is_spare = fate == Fate::spare && tree.index && !giving_up_ && !context_.disk.may_lack_modes(out_);
-  goal_ = left.is_spare || fate == Fate::named ? Pruner::Goal::list
-          : fate == Fate::withdrawn            ? Pruner::Goal::withdraw
-                                               : Pruner::Goal::prune;
-  if (goal_ != Pruner::Goal::list || (judge_.is_private() && !tree.is_private))
+  const Pruner::Goal goal = left.goal = left.is_spare || fate == Fate::named ? Pruner::Goal::list
+                                        : fate == Fate::withdrawn            ? Pruner::Goal::withdraw
+                                                                             : Pruner::Goal::prune;
+  if (goal != Pruner::Goal::list || (judge_.is_private() && !tree.is_private))
     std::ignore = context_.disk.set_folder_mode(next->folder, 0700);
   if (!tree.index) tree = {.top = tree.top, .index = newest};
   Pruner::Others others = others_than(*next, homes);
@@ -138,7 +139,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   left_[home_.folder] = std::move(left);
   glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since that may be refused
   look_at_ = now;
-  pruner_.emplace(context_.disk, std::move(tree), std::move(others), goal_, home_.memo(paths::kBootMemoSuffix));
+  pruner_.emplace(context_.disk, std::move(tree), std::move(others), goal, home_.memo(paths::kBootMemoSuffix));
   return true;
 }
 
@@ -168,7 +169,7 @@ void Retention::end_pass(Time now, const Status& trouble) {
   look_at_ = now + kLookEvery;
   const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
   // A user who deletes a withdrawn file may free another, such as its database.
-  const bool watched = goal_ != Pruner::Goal::prune || refused || !left.in_use.empty();
+  const bool watched = left.goal != Pruner::Goal::prune || refused || !left.in_use.empty();
   if (!watched) left.glance_at = kNever;
   if (trouble || refused) list_work();
   if (!trouble) {
@@ -177,7 +178,7 @@ void Retention::end_pass(Time now, const Status& trouble) {
       context_.outputs.notify(Remark{fmt::format("part of an earlier copy of {} stays in {} for now: {}", name_,
                                                  bundle::shown(home_.top), trouble.error().message)});
     }
-  } else if (goal_ != Pruner::Goal::list && left.in_use.empty()) {
+  } else if (left.goal != Pruner::Goal::list && left.in_use.empty()) {
     const Result<bool> removed = remove_if_vacant(context_.disk, home_);
     if (removed.value_or(false)) left = {};
     if (!removed) left.retry_at = now + kRetryAfterFault;

@@ -44,6 +44,7 @@ class Retention {
  private:
   struct Left {
     std::vector<std::string> in_use;
+    Pruner::Goal goal = Pruner::Goal::list;
     bool is_spare = false;
     Time retry_at = kNever;
     std::optional<std::uint64_t> sum;  // of a glance before its pass
@@ -64,7 +65,6 @@ class Retention {
   std::optional<Glance> glance_;
   std::optional<Pruner> pruner_;
   Home home_;                                 // of that pruner
-  Pruner::Goal goal_ = Pruner::Goal::list;    // likewise
   std::map<std::string, Left> left_;          // by folder: the homes that have had their turn
   std::map<std::string, std::string> named_;  // by folder: the failure that has been told
   std::set<std::string> settled_;             // folders that hold nothing but somebody's work
