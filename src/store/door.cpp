@@ -2,7 +2,6 @@
 
 #include "bundle/names.hpp"
 #include "store/homes.hpp"
-#include "store/installer.hpp"
 #include "store/modes.hpp"
 #include "store/old_wishes.hpp"
 #include "store/paths.hpp"

@@ -1,6 +1,6 @@
 #include "store/old_wishes.hpp"
 
-#include "store/installer.hpp"
+#include "store/proof.hpp"
 #include "store/paths.hpp"
 #include "store/records.hpp"
 

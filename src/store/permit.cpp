@@ -70,7 +70,7 @@ void Permit::level() {
     return;
   }
   // The system lets in a user who is in any one group that may read, so this one could undo another's denial.
-  const auto denies = [](const AccessRule& rule) { return rule.kind == Kind::group && (rule.bits & kRead) == 0; };
+  const auto denies = [&](const AccessRule& rule) { return rule.kind == Kind::group && (both & ~rule.bits) != 0; };
   own->bits = std::ranges::any_of(list, denies) ? 0 : both;
 }
 

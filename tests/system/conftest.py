@@ -1,8 +1,11 @@
 """Fixtures for tests through the real binary, which is $KESTREL or build/kestrel. See harness.py."""
 
+from contextlib import ExitStack
+
 import pytest
 from barrier import Barrier
 from harness import Fleet
+from held_link import HeldLink
 from namespaces import Lab, withdraw_from_the_machine
 
 
@@ -51,3 +54,10 @@ def barrier():
     made = Barrier()
     yield made
     made.close()
+
+
+@pytest.fixture
+def held():
+    """Makes links that hold a download, and that end with the test. See held_link.py."""
+    with ExitStack() as links:
+        yield lambda source, allowance=0: links.enter_context(HeldLink(source, allowance))

@@ -5,13 +5,10 @@ import subprocess
 
 import pytest
 from mounted import run
-from test_access import GUESTS, MEDICS, PEER, site  # noqa: F401
+from users import ALICE, BOB, FILES, GUESTS, MEDICS, PEER, PEOPLE, readers, site  # noqa: F401
 
 # ruff: noqa: F811
 
-ALICE, BOB = 61003, 61004
-PEOPLE = [(user, groups) for user in (ALICE, BOB) for groups in ((), (PEER,), (MEDICS,), (GUESTS,))]
-FILES = ("about", "patients/list")
 OUTPUT_FOLDER = (
     f"chgrp {GUESTS} . && chmod g+s .",
     "chmod g-s .",
@@ -27,16 +24,6 @@ CLOSINGS = (
     f"setfacl -n -m user:{ALICE}:-",
     f"setfacl -n -m group:{MEDICS}:-",
 )
-
-
-def readers(top):
-    """Pairs of a person and a file."""
-    found = set()
-    for user, groups in PEOPLE:
-        each = ["sh", "-c", 'for name; do cat "$0/$name" >/dev/null 2>&1 && echo "$name"; done; true', top, *FILES]
-        said = subprocess.check_output(each, text=True, user=user, group=user, extra_groups=list(groups))
-        found |= {((user, groups), name) for name in said.split()}
-    return found
 
 
 def readers_of_plain_files(out, private):
@@ -58,20 +45,19 @@ def change_output_folder(site, chance):
 
 @pytest.mark.parametrize("seed", range(6))
 def test_an_untouched_version_has_the_readers_that_the_output_folder_gives(site, seed):
-    chance, shut_out, everyone = random.Random(seed), set(), {(who, name) for who in PEOPLE for name in FILES}
+    chance = random.Random(seed)
     site.start(groups=[GUESTS] * (seed % 2))
     for _ in range(6):
         change_output_folder(site, chance)
         private = chance.random() < 0.4
         plain = readers_of_plain_files(site.peer.out, private)
-        shut_out |= everyone - plain  # which may last
         site.publish(private)
         given = {(who, name) for who, name in plain if not private or PEER in who[1]}
-        assert given - shut_out <= readers(site.top) <= given
+        assert readers(site.top) == given
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_nobody_whom_the_owner_has_shut_out_gets_in_again_and_the_rest_stay_in(site, seed):
+def test_nobody_whom_the_owner_has_shut_out_gets_in_again(site, seed):
     chance, shut_out = random.Random(seed), set()
     options = {"groups": [GUESTS] * (seed % 2), "umask": (0o022, 0o027, 0o077)[seed % 3]}
     for _ in range(3):
@@ -89,7 +75,17 @@ def test_nobody_whom_the_owner_has_shut_out_gets_in_again_and_the_rest_stay_in(s
         site.publish(private=True)
         assert not readers(site.top) & shut_out
         site.publish()
-        assert readers(site.top) == left
+        assert not readers(site.top) & shut_out
         change_output_folder(site, chance)
         site.publish()
         assert not readers(site.top) & shut_out
+
+
+@pytest.mark.parametrize("umask", [0o022, 0o027])
+@pytest.mark.parametrize("closing", CLOSINGS)
+def test_whoever_may_still_read_every_file_stays_in(site, closing, umask):
+    site.start(umask=umask).publish()
+    run(*closing.split(), site.top / "patients")
+    left = readers(site.top)
+    site.publish()
+    assert readers(site.top) == {(who, name) for who, name in left if all((who, it) in left for it in FILES)}

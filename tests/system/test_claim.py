@@ -150,13 +150,13 @@ def test_a_bundle_that_takes_most_of_an_exfat_drive_arrives(fleet, tmp_path):
         laptop.stop()
 
 
-def test_an_import_takes_the_room_of_the_download_that_it_replaces(fleet, tmp_path):
+def test_an_import_takes_the_room_of_the_download_that_it_replaces(fleet, held, tmp_path):
     (tmp_path / "v1").mkdir()
     write_random(tmp_path / "v1/map", 30_000_000)
-    source, laptop = fleet.source(tmp_path / "v1", "--up", "30mbit"), fleet.machine()
+    source, laptop = fleet.source(tmp_path / "v1"), fleet.machine()
     laptop.out = tmp_path / "drive/out"
     with SmallDisk(tmp_path / "drive", "36M") as drive:
-        laptop.launch([*drive.enter, *laptop.command(peers=[source])])
+        laptop.launch([*drive.enter, *laptop.command(peers=[held(source, 15_000_000)])])
         wait_until(lambda: shutil.disk_usage(drive.folder).used > 10_000_000)
         laptop.stop()
         assert not laptop.events("complete")

@@ -8,8 +8,6 @@ import time
 import pytest
 from harness import events_in, kestrel, snapshot, write_random, write_tree
 
-SLOW = ("--link-rate", "8mbit")
-
 
 def test_a_folder_reaches_every_peer_at_30_percent_loss(fleet, tmp_path):
     tree = write_tree(tmp_path / "tree", size=2_000_000)
@@ -84,10 +82,10 @@ def test_a_seed_serves_its_copy_in_place(fleet, tmp_path):
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
-def test_progress_survives_a_restart(fleet, tmp_path, how):
+def test_progress_survives_a_restart(fleet, held, tmp_path, how):
     file = write_random(tmp_path / "file", 5_000_000)
     source = fleet.source(file)
-    peer = fleet.machine().start(*SLOW, peers=[source])
+    peer = fleet.machine().start(peers=[held(source, 2_500_000)])
     peer.wait_for("progress", lambda event: event["decoded_bytes"] > 0)
     peer.stop(how)
     before = peer.events("progress")[-1]

@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from harness import kestrel, wait_until, write_random
 from test_medium import laptop_on, make_volume, named_by_verify  # noqa: F401 (a fixture)
+from work import withdraw
 
 
 @pytest.fixture
@@ -68,21 +69,22 @@ def test_a_hook_is_not_tried_again_on_a_copy_that_has_decayed_since(decaying, tm
 
 
 @pytest.mark.parametrize("from_backup", [True, False])
-def test_verify_fails_if_withdrawn_files_are_back_and_not_for_others_of_that_name(fleet, tmp_path, from_backup):
+def test_verify_fails_while_anything_has_the_name_of_a_withdrawn_bundle(fleet, tmp_path, from_backup):
     source = fleet.source(write_random(tmp_path / "v1/app", 300_000).parent)
     laptop = fleet.machine().start(peers=[source])
     laptop.wait_for("complete")
-    subprocess.run(["cp", "-a", laptop.out / "maps", tmp_path / "backup"], check=True)
-    kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
+    subprocess.run(["cp", "-a", f"{laptop.out}/maps/.", tmp_path / "backup"], check=True)
+    withdraw(source)
     laptop.wait_for("withdrawn")
     laptop.stop()
     laptop.verify()
     if from_backup:
         subprocess.run(["cp", "-a", tmp_path / "backup", laptop.out / "maps"], check=True)
-        assert "its files are still here" in laptop.verify(code=1).stdout
     else:
         write_random(laptop.out / "maps/app", 300_000, seed=2)
-        laptop.verify()
+    assert str(laptop.out / "maps") in laptop.verify(code=1).stdout
+    (laptop.out / "maps").rename(laptop.out / "mine")
+    laptop.verify()
 
 
 def test_verify_fails_on_a_publisher_whose_output_folder_has_a_version_that_it_has_no_record_of(fleet, tmp_path):

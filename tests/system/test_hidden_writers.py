@@ -1,26 +1,16 @@
 """A granted lease does not prove everywhere that a file has no writer."""
 
+import math
 import os
 import subprocess
 import sys
 import time
-from contextlib import suppress
 
 import pytest
 from harness import PATIENCE_S, kestrel, wait_until, write_random
 from mounted import BLIND, WITHOUT_LEASES, another_users_old_file, mapped, mounted, run
 from test_field import on_a_worse_machine
-
-WORK = b"patient 17: insulin at 14:00"
-
-
-def holders(folder):
-    found = []
-    for parent, _, names in os.walk(folder):
-        for path in (os.path.join(parent, name) for name in names):
-            with suppress(FileNotFoundError), open(path, "rb") as file:
-                found += [path] * (WORK in file.read())
-    return found
+from work import WORK, holders, wait_for_kept_work
 
 
 def publish(fleet, machine, tree, *more, **options):
@@ -35,21 +25,24 @@ def update(source, peer, path, version):
 
 
 @pytest.mark.parametrize("kind", ["ntfs", "bindfs"])
-def test_a_file_that_is_opened_while_an_update_is_fetched_outlasts_later_ones(fleet, tmp_path, kind):
+def test_a_file_that_is_opened_while_an_update_is_fetched_outlasts_later_ones(fleet, held, tmp_path, kind):
     tree = write_random(tmp_path / "tree/records", 50_000).parent
-    source, peer = fleet.source(tree, "--up", "8mbit"), fleet.machine()
+    source, peer = fleet.source(tree), fleet.machine()
+    link = held(source, math.inf)
     with mounted(kind, peer.out):
-        peer.start(peers=[source]).wait_for("complete")
+        peer.start(peers=[link]).wait_for("complete")
         write_random(tree / "tiles", 3_000_000)
+        link.hold(after=1_000_000)
         source.publish(tree)
         wait_until(lambda: list(peer.out.glob(".kestrel/maps@*/records")))
         with open(peer.out / "maps/records", "r+b", buffering=0) as file:
+            link.release()
             peer.wait_for("complete", version=2)
             for version in (3, 4, 5):
                 update(source, peer, tree / "records", version)
             file.write(WORK)
         peer.stop()
-        assert [path for path in holders(peer.out) if ".fuse_hidden" not in path]
+        assert [path for path in holders(peer.out) if ".fuse_hidden" not in path.name]
 
 
 def test_a_mapped_file_on_an_overlay_outlasts_updates(fleet, tmp_path):
@@ -61,7 +54,7 @@ def test_a_mapped_file_on_an_overlay_outlasts_updates(fleet, tmp_path):
             for version in (2, 3, 4, 5):
                 update(source, peer, records, version)
             write(WORK)
-        wait_until(lambda: holders(peer.out / "_aside"))
+        wait_for_kept_work(peer)
         peer.stop()
 
 
@@ -161,7 +154,7 @@ def test_on_tmpfs_a_file_counts_only_without_a_writer_and_is_read_again_after_on
         with mapped(path) as write:
             write(WORK)
         if whose == "installed":
-            wait_until(lambda: holders(machine.out / "_aside"))
+            wait_for_kept_work(machine)
         else:
             machine.wait_for_log("differs from what was signed")
         machine.stop()
@@ -180,7 +173,7 @@ def test_on_tmpfs_a_mapped_write_is_noticed_when_no_inotify_watch_is_left(fleet,
         wait_until(lambda: peer.status()[0]["complete"])
         with mapped(peer.out / "maps/records") as write:
             write(WORK)
-        wait_until(lambda: holders(peer.out / "_aside"))
+        wait_for_kept_work(peer)
         peer.stop()
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 from harness import kestrel, snapshot, write_tree
-from test_versions import withdraw
+from work import withdraw
 
 
 def export(office, stick):
@@ -31,7 +31,7 @@ def test_a_seed_is_not_replaced(fleet, tmp_path, given_by):
     assert snapshot(seed) == before
 
 
-def test_work_that_is_set_aside_is_named(fleet, tmp_path):
+def test_work_that_is_kept_is_named(fleet, tmp_path):
     office, laptop = fleet.machine(), fleet.machine()
     kestrel("import", release(office, tmp_path, 1), *laptop.places)
     (laptop.out / "maps/bridge.txt").write_text("it is down")

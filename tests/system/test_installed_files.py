@@ -2,13 +2,13 @@
 
 import os
 import sqlite3
-import subprocess
 from contextlib import closing
 from pathlib import Path
 
-import pytest
-from harness import KESTREL, kestrel, snapshot, wait_until, write_random, write_tree
+from harness import KESTREL, events_in, kestrel, snapshot, wait_until, write_random, write_tree
 from test_outside_changes import start_unprivileged
+from trees import homes
+from work import kept_files, wait_for_kept
 
 
 def make_database(path):
@@ -39,8 +39,7 @@ def test_an_open_database_is_modified_and_keeps_every_row_through_its_repair(fle
         database.execute("pragma wal_checkpoint")
         database.execute("insert into note values('later')")
     wait_until(lambda: len(peer.events("complete")) == 2)
-    peer.wait_for_log("is now kept as")
-    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["in the log", "later"]]
+    assert notes_in(wait_for_kept(peer, "notes.db")) == ["in the log", "later"]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
 
 
@@ -58,67 +57,35 @@ def test_a_database_that_is_open_across_two_updates_keeps_every_row(fleet, tmp_p
             peer.wait_for("progress", version=version, phase="files in use")
         database.execute("insert into note values('after')")
     peer.wait_for("complete", version=3)
-    peer.wait_for_log("is now kept as")
-    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["before 2", "before 3", "after"]]
+    assert notes_in(wait_for_kept(peer, "notes.db")) == ["before 2", "before 3", "after"]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
 
     # The first tree is kept as the previous version until one more update.
     source.publish(write_random(tmp_path / "tree/map", 1000, seed=4).parent)
     peer.wait_for("complete", version=4)
-    wait_until(lambda: not list(peer.out.glob(".kestrel/*.0.old")))
-    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["before 2", "before 3", "after"]]
+    wait_until(lambda: not (homes(peer)[0] / "maps/map").exists())
+    assert notes_in(wait_for_kept(peer, "notes.db")) == ["before 2", "before 3", "after"]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
 
 
-def swap(first, second):
-    between = first.rename(first.with_name("between"))
-    second.rename(first)
-    between.rename(second)
-
-
-def test_a_log_that_is_begun_after_an_update_joins_the_database_that_it_belongs_to(fleet, tmp_path):
-    make_database(tmp_path / "v1/notes.db")
-    make_database(tmp_path / "v2/notes.db")
-    with open_database(tmp_path / "v2/notes.db") as database:
-        database.execute("create table dose(mg)")
-    source = fleet.source(tmp_path / "v1")
-    peer = fleet.machine().start(peers=[source])
-    peer.wait_for("complete")
-    source.publish(tmp_path / "v2")
-    peer.wait_for("complete", version=2)
-    peer.stop()
-    # As an earlier release left it, which switched under an open connection.
-    [old] = peer.out.glob(".kestrel/*.old")
-    for memo in peer.out.glob(".kestrel/*.closed"):
-        memo.unlink()
-    swap(old, peer.out / "maps")
-    with open_database(peer.out / "maps/notes.db") as database:
-        swap(old, peer.out / "maps")
-        database.execute("insert into note values('late')")
-        peer.start(peers=[source])
-        wait_until(lambda: list(peer.out.glob(".kestrel/*.old/notes.db-wal")))
-    wait_until(lambda: len(list(peer.out.glob("_aside/*/notes.db*"))) == 3)
-    assert [notes_in(path) for path in peer.out.glob("_aside/*/notes.db")] == [["late"]]
-    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
-
-
-def test_the_log_of_a_bundle_that_is_one_database_fails_verify_and_leaves_with_it(fleet, tmp_path):
+def test_the_log_of_a_bundle_that_is_one_database_fails_verify_and_stays_with_it(fleet, tmp_path):
     make_database(tmp_path / "notes.db")
     peer = fleet.machine().start(peers=[fleet.source(tmp_path / "notes.db")])
     peer.wait_for("complete")
+    home = (peer.out / "maps").resolve().parent
     with open_database(peer.out / "maps") as database:
         database.execute("insert into note values('mine')")
-        (peer.out / "maps-wal").chmod(0o444)  # as it is when root writes to the read-only file
+        (home / "maps-wal").chmod(0o444)  # as it is when root writes to the read-only file
         assert "maps-wal" in peer.verify(code=1).stdout
         peer.stop()
-        left = {name: (peer.out / name).read_bytes() for name in ("maps", "maps-wal")}
+        left = {name: (home / name).read_bytes() for name in ("maps", "maps-wal")}
     for name, content in left.items():  # as if the program had crashed
-        (peer.out / name).write_bytes(content)
-        (peer.out / name).chmod(0o444)
+        (home / name).write_bytes(content)
+        (home / name).chmod(0o444)
     peer.start().wait_for("complete")
-    wait_until(lambda: list(peer.out.glob("_aside/*/maps-wal")))
-    assert not (peer.out / "maps-wal").exists()
-    assert [notes_in(path) for path in peer.out.glob("_aside/*/maps")] == [["mine"]]
+    assert wait_for_kept(peer, "maps-wal") == home / "maps-wal"
+    assert notes_in(peer.out / "maps") == []
+    assert notes_in(home / "maps") == ["mine"]
 
 
 def test_an_unprivileged_peer_links_unchanged_files_and_keeps_the_old_folder_whole(fleet, tmp_path):
@@ -139,7 +106,7 @@ def test_an_unprivileged_peer_links_unchanged_files_and_keeps_the_old_folder_who
     assert (top / "large").stat().st_ino == before["large"].st_ino
     assert (top / "large").stat().st_mtime == before["large"].st_mtime
     assert (top / "tool").stat().st_mtime > before["tool"].st_mtime
-    assert (top / "maps").stat().st_mode & 0o777 == 0o700
+    assert (peer.out / "_versions/maps").stat().st_mode & 0o777 == 0o700
     assert snapshot(Path(os.readlink(f"/proc/self/fd/{old}"))) == first
     os.close(old)
 
@@ -165,7 +132,7 @@ def test_a_private_bundle_is_refused_where_there_are_no_modes(fleet, tmp_path):
     assert not list(peer.out.rglob("patients"))
 
 
-def test_only_a_changed_file_is_set_aside_where_modes_and_inodes_are_not_kept(fleet, tmp_path):
+def test_only_a_changed_file_is_kept_where_modes_and_inodes_are_not_kept(fleet, tmp_path):
     source, peer = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
     run = ["run", *peer.places, "--listen", "127.0.0.1:0", "--peer", source.address, "--exit-when-complete"]
     for _ in range(2):
@@ -177,10 +144,10 @@ def test_only_a_changed_file_is_set_aside_where_modes_and_inodes_are_not_kept(fl
     source.wait_for("complete", version=2)
     kestrel(*run, env=on_exfat())
     assert (peer.out / "maps/tool").read_bytes() == (tmp_path / "v2/tool").read_bytes()
-    assert [path.name for path in peer.out.glob("_aside/**/*") if path.is_file()] == ["notes.txt"]
+    assert [(path.name, path.read_text()) for path in kept_files(peer)] == [("notes.txt", "mine")]
 
 
-def test_a_move_to_a_new_fleet_sets_aside_only_what_a_user_changed(make_fleet, tmp_path):
+def test_a_move_to_a_new_fleet_keeps_only_what_a_user_changed(make_fleet, tmp_path):
     old, new = make_fleet(), make_fleet()
     before = old.machine().start(peers=[old.source(write_tree(tmp_path / "v1"))])
     before.wait_for("complete")
@@ -191,27 +158,7 @@ def test_a_move_to_a_new_fleet_sets_aside_only_what_a_user_changed(make_fleet, t
     after.state, after.out = before.state, before.out
     source = new.source(write_tree(tmp_path / "v2", seed=5))
     kestrel("run", *after.places, "--listen", "127.0.0.1:0", "--peer", source.address, "--exit-when-complete")
-    assert [path.name for path in after.out.glob("_aside/**/*") if path.is_file()] == ["notes.txt"]
-
-
-def test_a_bundle_in_the_lower_layer_of_an_overlay_is_updated(fleet, tmp_path):
-    source, peer = fleet.source(write_tree(tmp_path / "v1")), fleet.machine()
-    peer.out = tmp_path / "root"
-    peer.start(peers=[source]).wait_for("complete")
-    peer.stop()
-    write_random(peer.out / "maps/mine/diary", 100)
-    peer.out.rename(tmp_path / "lower")
-    for name in ("root", "upper", "work"):
-        (tmp_path / name).mkdir()
-    layers = f"lowerdir={tmp_path}/lower,upperdir={tmp_path}/upper,workdir={tmp_path}/work,redirect_dir=off"
-    if subprocess.run(["mount", "-t", "overlay", "none", "-o", layers, peer.out], check=False).returncode != 0:
-        pytest.skip("it needs root and overlays")
-    try:
-        source.publish(write_tree(tmp_path / "v2", seed=5))
-        peer.start(peers=[source]).wait_for("complete", version=2)
-        peer.wait_for_log("is now kept as")
-        assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
-        assert [path.name for path in peer.out.glob("_aside/**/*") if path.is_file()] == ["diary"]
-    finally:
-        peer.stop()
-        subprocess.run(["umount", "--lazy", peer.out], check=True)
+    shown = kestrel("status", *after.places[:6], "--json").stdout
+    assert [(Path(path).name, Path(path).read_text()) for path in events_in(shown)[0]["kept"]] == [
+        ("notes.txt", "mine")
+    ]

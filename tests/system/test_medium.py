@@ -8,11 +8,12 @@ import signal
 import socket
 import struct
 import subprocess
-from pathlib import Path
 
 import pytest
 from databases import tampered
 from harness import KESTREL, PATIENCE_S, WITHOUT_OVERRIDE, events_in, snapshot, wait_until, write_random
+from trees import homes, kept
+from work import wait_until_pruned
 
 
 class Volume:
@@ -170,7 +171,7 @@ def test_a_full_disk_does_not_hide_an_update_from_status_or_verify(make_volume, 
     assert "version 2 is incomplete" in laptop.verify(code=1).stdout
 
 
-def test_status_shows_what_is_modified_and_then_where_it_was_set_aside(fleet, tmp_path):
+def test_status_shows_what_is_modified_and_then_where_it_is_kept(fleet, tmp_path):
     laptop = fleet.machine().start(peers=[fleet.source(write_tiles(tmp_path / "tiles", 3))])
     laptop.wait_for("complete")
     tile = laptop.out / "maps/0001"
@@ -179,11 +180,10 @@ def test_status_shows_what_is_modified_and_then_where_it_was_set_aside(fleet, tm
         editor.write(b"mine")
         wait_until(lambda: "0001" in (laptop.status()[0]["modified"] or ""))
         assert not laptop.status()[0]["complete"]
-    wait_until(lambda: laptop.status()[0]["complete"] and laptop.status()[0]["aside"])
-    [shown] = laptop.status()
-    assert (shown["modified"], shown["aside_folders"]) == (None, 1)
-    wait_until(lambda: Path(shown["aside"], "0001").exists())
-    assert Path(shown["aside"], "0001").read_bytes().startswith(b"mine")
+    wait_until(lambda: laptop.status()[0]["complete"] and kept(laptop))
+    assert laptop.status()[0]["modified"] is None
+    assert kept(laptop) == [homes(laptop)[0] / "maps/0001"]
+    assert kept(laptop)[0].read_bytes().startswith(b"mine")
 
 
 def test_damaged_records_are_named(fleet, tmp_path):
@@ -284,12 +284,14 @@ def test_a_peer_that_cannot_enter_one_folder_serves_the_others(fleet, tmp_path):
     assert snapshot(late.out / "maps") == snapshot(tmp_path / "maps")
 
 
-def test_what_status_shows_while_the_peers_syncs_fail_outlasts_a_power_cut(make_volume, fleet, tmp_path):
+def test_what_status_shows_while_the_peers_syncs_fail_outlasts_a_power_cut(make_volume, fleet, held, tmp_path):
     volume = make_volume("commit=300", size=128 << 20)
     source = fleet.source(write_random(tmp_path / "maps", 30_000_000))
     laptop = laptop_on(volume, fleet, with_state=True)
-    laptop.start("--down", "2Mbit", peers=[source]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    link = held(source, 2_000_000)
+    laptop.start(peers=[link]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
     with tampered(laptop, "fsync,fdatasync,syncfs", "error=EIO") as entered:
+        link.hold(after=20_000_000)
         entered("INJECTED")
         laptop.wait_for("progress", phase="disk error")
         told, shown = laptop.events("progress")[-1], laptop.status()[0]
@@ -304,24 +306,23 @@ def test_what_status_shows_while_the_peers_syncs_fail_outlasts_a_power_cut(make_
         assert told[total] <= shown[total] <= after[total]
 
 
-def test_a_power_cut_brings_back_no_tree_whose_record_has_gone(make_volume, fleet, tmp_path):
+def test_a_power_cut_brings_back_no_tree_whose_record_has_gone(make_volume, fleet, barrier, tmp_path):
     volume, source = make_volume("commit=300", size=128 << 20), fleet.source(write_tiles(tmp_path / "v1", 3))
     laptop = laptop_on(volume, fleet)
-    laptop.start(peers=[source]).wait_for("complete")
+    laptop.start(peers=[source], env=barrier.env()).wait_for("complete")
     (first_record,) = (laptop.state / "versions").iterdir()
-    with tampered(laptop, "/^rename", "delay_exit=2s", first_record):
+    with barrier.after("rename", first_record) as gone:
         for version in (2, 3):
             files = write_random(tmp_path / f"v{version}/other", 40_000, version).parent
             source.publish(files, "maps", "--allow-shrink")
-            laptop.wait_for("complete", version=version)
-        wait_until(lambda: not first_record.exists(), "the end of the first version")
+            wait_until(lambda n=version: gone.arrivals or len(laptop.events("complete")) == n)
+        gone.wait()
         laptop.kill()
     volume.cut_power()
     wait_until(lambda: subprocess.run(["umount", volume.folder], check=False).returncode == 0, "the unmounting")
     volume.mount()
     laptop.start(peers=[source]).wait_for("complete", version=3)
-    wait_until(lambda: len(list(laptop.out.glob(".kestrel/*.old"))) == 1, "the pruning")
-    assert not (laptop.out / "_aside").exists()
+    wait_until_pruned(laptop, homes_left=2)
 
 
 def test_a_peer_joins_only_once_its_identity_is_saved_and_tells_the_service_manager_why(make_volume, fleet):
@@ -354,7 +355,7 @@ def test_a_restarted_peer_does_not_take_a_mapped_file_from_the_cache(make_volume
         volume.decay(viewer[2_048_000:2_048_032])
         laptop.start().wait_for("complete")
         laptop.verify()
-    assert not (laptop.out / "_aside").exists()
+    assert not kept(laptop)
 
 
 def test_a_mapped_publication_is_named_and_counts_once_it_can_be_read(make_volume, fleet):

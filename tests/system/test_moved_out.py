@@ -5,7 +5,6 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from databases import tampered
 from harness import WITHOUT_OVERRIDE, expect, kestrel, known_bug, wait_until, write_random
 from mounted import mounted, run
 from small_disk import SmallDisk
@@ -24,6 +23,15 @@ def exfat_with(options, folder):
         run("umount", "--lazy", folder)
 
 
+def move_without_links(folder, to):
+    run("cp", "-rL", "--preserve=timestamps", folder, to)
+    shutil.rmtree(folder)
+
+
+def mode_of_door(machine):
+    return (machine.out / "_versions/maps").stat().st_mode & 0o777
+
+
 def begin(laptop, command):
     laptop.launch(command)
     laptop.wait_for("listening")
@@ -32,16 +40,16 @@ def begin(laptop, command):
     assert not laptop.events("complete")
 
 
-def kill_in_switch(machine, publisher, files):
+def kill_in_switch(barrier, machine, publisher, files):
     """Publishes them, and kills that machine just after they have taken their place."""
-    with tampered(machine, "renameat2", "delay_exit=100s", machine.out / "maps"):
+    with barrier.after("exchange", machine.out / "maps") as switched:
         publisher.publish(files)
-        wait_until(lambda: (machine.out / "maps/a").read_bytes() == (files / "a").read_bytes(), "the switch")
-        machine.process.kill()
-    machine.wait_for_exit()
+        switched.wait()
+        machine.kill()
+    assert (machine.out / "maps/a").read_bytes() == (files / "a").read_bytes()
 
 
-def test_a_folder_with_an_older_version_is_not_taken_for_the_moved_newer_one(fleet, tmp_path):
+def test_a_folder_with_an_older_version_is_not_taken_for_the_moved_newer_one(fleet, barrier, tmp_path):
     write_random(tmp_path / "tree/same", 100_000)
     source, laptop = fleet.source(write_random(tmp_path / "tree/doses", 1000).parent), fleet.machine()
     first = laptop.out
@@ -56,23 +64,23 @@ def test_a_folder_with_an_older_version_is_not_taken_for_the_moved_newer_one(fle
     shutil.copystat(laptop.out / "maps/same", first / "maps/same")
     shutil.rmtree(laptop.out)
     laptop.out = first
-    held = ["strace", "-fDo", "/dev/null", "-e", "trace=pread64", "-e", "inject=pread64:delay_enter=2s"]
-    laptop.launch([*held, "-P", first / "maps/same", "-P", first / "maps/doses", *laptop.command()])
+    barrier.before("read", first / "_versions/*")
+    laptop.launch(laptop.command(), env=barrier.env())
     shown = wait_until(lambda: next((s for s in laptop.status() if s["path"] != str(tmp_path / "second/maps")), None))
     assert not shown["complete"]
 
 
 @pytest.mark.parametrize("whole", [True, False])
-def test_a_private_bundle_that_is_moved_to_a_drive_with_no_modes_is_refused(fleet, tmp_path, whole):
+def test_a_private_bundle_that_is_moved_to_a_drive_with_no_modes_is_refused(fleet, held, tmp_path, whole):
     write_random(tmp_path / "tree/patients", 20_000_000).chmod(0o640)
     source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
     if whole:
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()
     else:
-        begin(laptop, laptop.command("--link-rate", "4mbit", peers=[source]))
+        begin(laptop, laptop.command(peers=[held(source, 3_000_000)]))
     with mounted("exfat", tmp_path / "drive"):
-        subprocess.run(["mv", laptop.out, tmp_path / "drive/out"], capture_output=True, check=False)
+        move_without_links(laptop.out, tmp_path / "drive/out")
         laptop.out = tmp_path / "drive/out"
         laptop.start(peers=[source])
         wait_until(lambda: "has no modes" in laptop.log() or laptop.events("complete"))
@@ -89,7 +97,7 @@ def test_a_private_bundle_is_refused_on_a_drive_with_no_modes_that_takes_its_fol
     laptop.stop()
     old = laptop.out.rename(tmp_path / "old")
     with mounted("exfat", tmp_path / "drive"):
-        subprocess.run(["mv", old, laptop.out], capture_output=True, check=False)
+        move_without_links(old, laptop.out)
         laptop.start(peers=[source])
         wait_until(lambda: "has no modes" in (laptop.status()[0]["problem"] or "") or laptop.events("complete"))
         laptop.stop()
@@ -114,23 +122,24 @@ def test_a_private_bundle_stays_complete_on_a_drive_that_lets_its_group_read_eve
 
 
 @pytest.mark.parametrize("version", [1, 2])
-def test_what_was_closed_while_the_peer_was_stopped_is_closed_in_a_new_output_folder(fleet, tmp_path, version):
+def test_what_was_closed_while_the_peer_was_stopped_is_closed_in_a_new_output_folder(fleet, held, tmp_path, version):
     write_random(tmp_path / "tree/public", 1000)
     source, laptop = fleet.source(write_random(tmp_path / "tree/patients", 1000, seed=2).parent), fleet.machine()
-    laptop.start(peers=[source]).wait_for("complete")
+    link = held(source, 3_000_000)
+    laptop.start(peers=[link]).wait_for("complete")
     laptop.stop()
     if version == 2:
         source.publish(write_random(tmp_path / "tree/film", 20_000_000).parent)
         source.wait_for("complete", version=2)
-        laptop.start("--down", "2mbit", peers=[source]).wait_for("progress", lambda e: e["saved_bytes"], version=2)
+        laptop.start(peers=[link]).wait_for("progress", lambda e: e["saved_bytes"], version=2)
         laptop.stop()
     (laptop.out / "maps/patients").chmod(0o400)
     laptop.out = tmp_path / "new"
     laptop.start(peers=[source]).wait_for("complete", version=version)
-    assert [(laptop.out / "maps" / name).stat().st_mode & 0o777 for name in ("patients", "public")] == [0o400, 0o444]
+    assert mode_of_door(laptop) == 0o700
 
 
-def test_the_umask_of_a_former_drive_with_no_modes_is_no_wish(fleet, tmp_path):
+def test_the_umask_of_a_former_drive_with_no_modes_closes_nothing(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "tree/public", 1000).parent), fleet.machine()
     drive = tmp_path / "drive"
     laptop.out = drive / "out"
@@ -146,10 +155,10 @@ def test_the_umask_of_a_former_drive_with_no_modes_is_no_wish(fleet, tmp_path):
         laptop.stop()
     finally:
         run("umount", "--lazy", drive)
-    assert (laptop.out / "maps/public").stat().st_mode & 0o777 == 0o444
+    assert (mode_of_door(laptop), (laptop.out / "maps/public").stat().st_mode & 0o777) == (0o755, 0o444)
 
 
-def test_nor_is_the_umask_that_it_had_while_the_peer_ran(fleet, tmp_path):
+def test_nor_does_the_umask_that_it_had_while_the_peer_ran(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "tree/public", 1000).parent), fleet.machine()
     laptop.out = tmp_path / "drive/out"
     with exfat_with("umask=077", tmp_path / "drive"):
@@ -160,10 +169,10 @@ def test_nor_is_the_umask_that_it_had_while_the_peer_ran(fleet, tmp_path):
         laptop.out = tmp_path / "new"
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()
-    assert (laptop.out / "maps/public").stat().st_mode & 0o777 == 0o444
+    assert (mode_of_door(laptop), (laptop.out / "maps/public").stat().st_mode & 0o777) == (0o755, 0o444)
 
 
-def test_a_former_drive_that_has_modes_shows_its_wishes_though_all_on_it_is_executable(fleet, tmp_path):
+def test_a_former_drive_that_has_modes_shows_what_was_closed_though_all_on_it_is_executable(fleet, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "tree/patients/a", 1000).parents[1]), fleet.machine()
     laptop.out = tmp_path / "drive/out"
     with mounted("bindfs", tmp_path / "drive"):
@@ -174,7 +183,7 @@ def test_a_former_drive_that_has_modes_shows_its_wishes_though_all_on_it_is_exec
         laptop.out = tmp_path / "new"
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()
-    assert (laptop.out / "maps/patients").stat().st_mode & 0o777 == 0o700
+    assert mode_of_door(laptop) == 0o700
 
 
 def test_a_private_bundle_is_refused_on_a_drive_that_lets_another_group_read_everything(fleet, tmp_path):
@@ -184,7 +193,7 @@ def test_a_private_bundle_is_refused_on_a_drive_that_lets_another_group_read_eve
     laptop.stop()
     before = laptop.out.rename(tmp_path / "before")
     with exfat_with("gid=100,umask=027", laptop.out):
-        run("cp", "-r", "--preserve=timestamps", f"{before}/.", laptop.out)
+        run("cp", "-rL", "--preserve=timestamps", f"{before}/.", laptop.out)
         laptop.start(peers=[source])
         wait_until(lambda: laptop.events("complete") or "has no modes" in laptop.log())
         laptop.stop()
@@ -209,14 +218,14 @@ def test_a_late_drive_is_waited_for_though_the_folder_on_it_has_been_renamed(fle
 
 
 @pytest.mark.parametrize("whole", [True, False])
-def test_a_private_bundle_that_is_moved_to_a_fuse_drive_with_modes_keeps_its_progress(fleet, tmp_path, whole):
+def test_a_private_bundle_that_is_moved_to_a_fuse_drive_with_modes_keeps_its_progress(fleet, held, tmp_path, whole):
     write_random(tmp_path / "tree/patients", 20_000_000).chmod(0o640)
     source, laptop = fleet.source(tmp_path / "tree"), fleet.machine()
     if whole:
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()
     else:
-        begin(laptop, laptop.command("--link-rate", "4mbit", peers=[source]))
+        begin(laptop, laptop.command(peers=[held(source, 3_000_000)]))
     source.stop()
     with mounted("bindfs", tmp_path / "drive"):
         subprocess.run(["mv", laptop.out, tmp_path / "drive/out"], check=True)
@@ -248,22 +257,22 @@ def test_a_publisher_serves_while_its_drive_is_away_though_it_once_had_another_f
 
 
 @known_bug("a publisher that was killed in the switch of its own copy serves nothing while its output drive is away")
-def test_a_publisher_that_was_killed_in_a_switch_serves_while_its_drive_is_away(fleet, tmp_path):
+def test_a_publisher_that_was_killed_in_a_switch_serves_while_its_drive_is_away(fleet, barrier, tmp_path):
     first, office = fleet.source(write_random(tmp_path / "v1/a", 1000).parent), fleet.machine()
     office.out = tmp_path / "drive/out"
     with mounted("ext4", office.out.parent):
-        office.start(peers=[first]).wait_for("complete")
+        office.start(peers=[first], env=barrier.env()).wait_for("complete")
         first.stop()
-        kill_in_switch(office, office, write_random(tmp_path / "v2/a", 1000, seed=2).parent)
+        kill_in_switch(barrier, office, office, write_random(tmp_path / "v2/a", 1000, seed=2).parent)
     laptop = fleet.machine().start(peers=[office.start()])
     wait_until(lambda: laptop.events("complete") or "maps is stuck: the drive" in office.log())
     expect("maps is stuck: the drive" not in office.log(), "it waits for the drive")
 
 
-def test_a_switch_in_a_former_folder_that_cannot_be_read_takes_the_peer_to_no_older_version(fleet, tmp_path):
+def test_a_switch_in_a_former_folder_that_cannot_be_read_takes_the_peer_to_no_older_version(fleet, barrier, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "v1/a", 1000).parent), fleet.machine()
-    laptop.start(peers=[source]).wait_for("complete")
-    kill_in_switch(laptop, source, write_random(tmp_path / "v2/a", 1000, seed=2).parent)
+    laptop.start(peers=[source], env=barrier.env()).wait_for("complete")
+    kill_in_switch(barrier, laptop, source, write_random(tmp_path / "v2/a", 1000, seed=2).parent)
     source.stop()
     laptop.out.chmod(0)
     laptop.out = tmp_path / "new"
@@ -273,10 +282,10 @@ def test_a_switch_in_a_former_folder_that_cannot_be_read_takes_the_peer_to_no_ol
     laptop.wait_for("complete", version=2)
 
 
-def test_a_resumed_download_that_is_refused_keeps_no_room(fleet, tmp_path):
+def test_a_resumed_download_that_is_refused_keeps_no_room(fleet, held, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "maps/a", 20_000_000).parent), fleet.machine()
     with SmallDisk(laptop.out, "60M") as disk:
-        begin(laptop, [*disk.enter, *laptop.command("--link-rate", "4mbit", peers=[source])])
+        begin(laptop, [*disk.enter, *laptop.command(peers=[held(source, 3_000_000)])])
         shutil.copytree(tmp_path / "maps", disk.folder / "maps")
         laptop.launch([*disk.enter, *laptop.command("--seed-from", laptop.out / "maps", peers=[source])])
         wait_until(lambda: laptop.status()[0]["problem"])

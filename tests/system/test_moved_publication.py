@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from harness import snapshot, wait_until, write_tree
+from trees import kept
 
 
 @pytest.fixture
@@ -22,7 +23,7 @@ def test_it_serves_and_repairs_from_the_new_place(fleet, source, tmp_path, runni
         source.stop()
     moved = (tmp_path / "tree").rename(tmp_path / "moved")
     assert {"version": 1, "unchanged": True}.items() <= source.publish(moved).items()
-    (source.out / "maps").rename(tmp_path / "deleted")
+    (source.out / "maps").resolve().rename(tmp_path / "deleted")
     shutil.rmtree(tmp_path / "deleted")
     if not running:
         source.start()
@@ -31,4 +32,4 @@ def test_it_serves_and_repairs_from_the_new_place(fleet, source, tmp_path, runni
     assert snapshot(peer.out / "maps") == snapshot(moved)
     wait_until(lambda: (source.out / "maps").exists() and source.status()[0]["complete"], "the repair")
     assert snapshot(source.out / "maps") == snapshot(moved)
-    assert not (source.out / "_aside").exists()
+    assert not kept(source)

@@ -1,28 +1,15 @@
 """Open bugs about the places that a version is served from or installed in. See the README's known issues."""
 
+import math
 import shutil
 import subprocess
 import time
 
-from databases import tampered
 from harness import expect, known_bug, wait_until, write_random, write_tree
 from mounted import mounted
 from small_disk import SmallDisk
 from test_room import begin_both
-
-
-@known_bug("a version cannot be finished once its publisher has edited the files in place, if it has no snapshot")
-def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edited(fleet, tmp_path):
-    records = write_random(tmp_path / "maps/records", 4_000_000)
-    source = fleet.source(records.parent)
-    next(source.state.glob("versions/*/snapshot")).unlink()  # as if there had been no room for it
-    peer = fleet.machine().start("--down", "2mbit", peers=[source])
-    peer.wait_for("progress", lambda event: event["saved_bytes"] > 2_200_000)
-    peer.stop()
-    write_random(records, 4_000_000, seed=2)
-    source.publish(records.parent)
-    first = peer.start(peers=[source]).wait_for("complete")
-    expect(first["version"] == 1, "what had crossed the link was wasted")
+from trees import homes, kept
 
 
 @known_bug("a seed that loses a file once it is complete is not made up for until the peer starts again")
@@ -37,38 +24,41 @@ def test_a_file_that_a_complete_seed_loses_is_fetched(fleet, tmp_path):
 
 
 @known_bug("an output folder that was copied without its files' dates is taken for another one")
-def test_an_update_of_a_copy_without_dates_sets_no_signed_file_aside(fleet, tmp_path):
+def test_an_update_of_a_copy_without_dates_keeps_no_signed_file(fleet, held, tmp_path):
     source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
-    laptop = fleet.machine().start(peers=[source])
+    link = held(source, math.inf)
+    laptop = fleet.machine().start(peers=[link])
     laptop.wait_for("complete")
     laptop.stop()
     source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
     # It must know of the update before it starts in the copy, or it might first install version 1 there afresh.
-    laptop.start("--down", "16kbit", peers=[source]).wait_for("progress", lambda it: it["saved_bytes"] > 0, version=2)
+    link.hold(after=100_000)
+    laptop.start(peers=[link]).wait_for("progress", lambda it: it["saved_bytes"] > 0, version=2)
     laptop.stop()
-    laptop.out = shutil.copytree(laptop.out, laptop.folder / "copy", copy_function=shutil.copy)
-    laptop.start(peers=[source]).wait_for("complete", version=2)
+    laptop.out = shutil.copytree(laptop.out, laptop.folder / "copy", symlinks=True, copy_function=shutil.copy)
+    link.release()
+    laptop.start(peers=[link]).wait_for("complete", version=2)
     source.publish(write_random(tmp_path / "v3/records", 300_000, 3).parent)
     laptop.wait_for("complete", version=3)
-    wait_until(lambda: len(list(laptop.out.glob(".kestrel/*.old"))) < 2, "the first tree to go")
-    expect(not (laptop.out / "_aside").exists(), "a file that nobody has changed is set aside")
+    wait_until(lambda: len(homes(laptop)) < 3 or kept(laptop), "the first tree to go")
+    expect(not kept(laptop), "a file that nobody has changed is kept")
 
 
 @known_bug("the room that is kept over a restart leaves out the unused ends of small files' blocks")
-def test_a_restart_leaves_the_room_to_a_download_of_many_small_files(fleet, tmp_path):
+def test_a_restart_leaves_the_room_to_a_download_of_many_small_files(fleet, held, barrier, tmp_path):
     for number in range(3000):
         write_random(tmp_path / "forms" / str(number), 800, number)
     source, laptop = fleet.source(tmp_path / "forms"), fleet.machine()
+    link = held(source, 1_000_000)
     with SmallDisk(laptop.out, "20M") as disk:
-        laptop.launch([*disk.enter, *laptop.command("--down", "1mbit", peers=[source])])
+        laptop.launch([*disk.enter, *laptop.command(peers=[link])])
         laptop.wait_for("progress", lambda event: event["saved_bytes"] > 0)
         laptop.stop()
+        link.release()
         source.publish(write_random(tmp_path / "film", 11_000_000), "film")
         [staged] = disk.folder.glob(".kestrel/maps@" + "?" * 16)
-        after_a_line = ["sh", "-c", 'read line; exec "$@"', "-"]
-        laptop.launch([*after_a_line, *disk.enter, *laptop.command(peers=[source])], stdin=subprocess.PIPE)
-        with tampered(laptop, "%%stat", "delay_enter=100s", laptop.out / ".kestrel" / staged.name / "0"):
-            laptop.process.stdin.close()
+        with barrier.before("stat", laptop.out / ".kestrel" / staged.name / "0"):
+            laptop.launch([*disk.enter, *laptop.command(peers=[source])], env=barrier.env())
             wait_until(lambda: "too full for film" in laptop.log() or laptop.events("complete"))
             taken = laptop.events("complete")
         laptop.stop()
@@ -76,16 +66,17 @@ def test_a_restart_leaves_the_room_to_a_download_of_many_small_files(fleet, tmp_
 
 
 @known_bug("where no blocks can be taken ahead, two bundles that have only just begun both wait if their room is taken")
-def test_one_of_two_bundles_finishes_on_exfat_when_the_room_for_both_is_taken_early(fleet, tmp_path):
+def test_one_of_two_bundles_finishes_on_exfat_when_the_room_for_both_is_taken_early(fleet, held, tmp_path):
     source, laptop = fleet.machine(), fleet.machine()
     for name in ("maps", "books"):
         for number in range(30):
             write_random(tmp_path / name / str(number), 600_000, f"{name} {number}")
         source.publish(tmp_path / name, name)
-    source.start("--up", "2mbit")  # the first eighth takes 18 s, so the stop falls in it even on a busy machine
+    link = held(source.start())
     with mounted("exfat", laptop.out):
-        begin_both(laptop, laptop.command(peers=[source]))
+        begin_both(laptop, laptop.command(peers=[link]), link, total=0)
         laptop.stop()
+        link.release()
         subprocess.run(["sh", "-c", 'cat /dev/zero > "$0"', laptop.out / "film"], capture_output=True, check=False)
         laptop.start(peers=[source])
         wait_until(lambda: laptop.events("complete") or laptop.log().count("is too full") >= 2)

@@ -10,8 +10,9 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from databases import tampered
 from harness import Fleet, kestrel, snapshot, wait_until, write_random, write_tree
+from trees import replaced
+from work import kept_files
 
 
 def bytes_read(machine):
@@ -48,12 +49,14 @@ def fleet_on_tmpfs():
         fleet.close()
 
 
-def test_a_staged_file_on_tmpfs_is_repaired_after_a_write_through_a_mapping(fleet_on_tmpfs, tmp_path):
+def test_a_staged_file_on_tmpfs_is_repaired_after_a_write_through_a_mapping(fleet_on_tmpfs, held, tmp_path):
     path = write_random(tmp_path / "maps", 2_000_000)
-    peer = fleet_on_tmpfs.machine().start("--link-rate", "4mbit", peers=[fleet_on_tmpfs.source(path)])
+    link = held(fleet_on_tmpfs.source(path), 1_600_000)
+    peer = fleet_on_tmpfs.machine().start(peers=[link])
     peer.wait_for("progress", lambda event: event["decoded_bytes"] > 0)
     with next(peer.out.glob(".kestrel/maps@*")).open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
         memory[next(at for at in range(len(memory)) if memory[at])] ^= 1
+    link.release()
     peer.wait_for("complete")
     assert snapshot(peer.out / "maps") == snapshot(path)
 
@@ -169,19 +172,19 @@ def test_a_copy_that_cannot_be_repaired_is_no_longer_complete(fleet, tmp_path, c
     for name in ("notes.txt", "tool"):
         (top / name).chmod((top / name).stat().st_mode | 0o200)
     change(top)
-    top.chmod(0o555)  # so it cannot be exchanged
+    peer.out.chmod(0o555)  # so its link cannot be replaced
     peer.process.send_signal(signal.SIGCONT)
     wait_until(lambda: "Permission denied" in (peer.status()[0]["problem"] or ""))
     assert not peer.status()[0]["complete"]
     wait_until(lambda: not verified(peer))
 
-    top.chmod(0o755)
+    peer.out.chmod(0o755)
     wait_until(lambda: len(peer.events("complete")) == 2)
     assert snapshot(top) == snapshot(tree)
     assert all("damaged or missing" not in loss["reason"] for loss in peer.events("discarded")), "announced twice"
 
 
-def test_an_added_file_that_cannot_be_set_aside_is_named_and_stops_nothing_else(fleet, tmp_path):
+def test_an_added_file_in_a_read_only_folder_is_named_and_stops_nothing_else(fleet, tmp_path):
     source = fleet.source(write_tree(tmp_path / "v1"))
     peer = start_unprivileged(fleet.machine(), peers=[source])
     peer.wait_for("complete")
@@ -191,22 +194,21 @@ def test_an_added_file_that_cannot_be_set_aside_is_named_and_stops_nothing_else(
         source.publish(write_tree(tmp_path / f"v{version}", seed=version + 5))
         peer.wait_for("complete", version=version)
     peer.wait_for_log("nothing/diary")
-    oldest = next(peer.out.glob(".kestrel/maps@*.0.old"))
-    wait_until(lambda: [path.name for path in oldest.iterdir()] == ["nothing"])
-    assert (oldest / "nothing/diary").exists()
-    assert list(peer.out.glob("_aside/*/plan"))
+    oldest = replaced(peer)[0]
+    wait_until(lambda: sorted(os.listdir(oldest)) == ["nothing", "plan"])
+    assert kept_files(peer) == [oldest / "nothing/diary", oldest / "plan"]
 
 
-def test_a_read_only_copy_holds_up_its_update_and_is_named_once(fleet, tmp_path):
+def test_a_read_only_output_folder_holds_up_its_update_and_is_named_once(fleet, tmp_path):
     source = fleet.source(write_tree(tmp_path / "v1"))
     peer = start_unprivileged(fleet.machine(), peers=[source])
     peer.wait_for("complete")
-    (peer.out / "maps").chmod(0o555)
+    peer.out.chmod(0o555)
     source.publish(write_tree(tmp_path / "v2", seed=5))
     peer.wait_for_log("Permission denied")
     peer.wait_for_log("is stuck")  # which takes several retries
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
-    (peer.out / "maps").chmod(0o755)
+    peer.out.chmod(0o755)
     peer.wait_for("complete", version=2)
     assert peer.log().count("cannot swap") == 1
     kestrel("verify", *peer.places[:6])  # with no --out, it looks where the peer installed
@@ -252,14 +254,14 @@ def test_a_peer_starts_again_after_its_seed_has_gone(fleet, tmp_path):
 
 
 @pytest.mark.parametrize("change", ["edit", "removal"])
-def test_a_file_that_is_changed_in_a_slow_switch_is_repaired_before_complete(fleet, tmp_path, change):
+def test_a_file_that_is_changed_in_a_slow_switch_is_repaired_before_complete(fleet, barrier, tmp_path, change):
     source = fleet.source(write_random(tmp_path / "v1/doses", 1000).parent)
-    laptop = fleet.machine().start(peers=[source])
+    laptop = fleet.machine().start(peers=[source], env=barrier.env())
     laptop.wait_for("complete")
     signed, doses = write_random(tmp_path / "v2/doses", 1000, seed=2), laptop.out / "maps/doses"
-    with tampered(laptop, "renameat2", "delay_exit=100s:when=1", doses.parent):
+    with barrier.after("exchange", doses.parent) as switched:
         source.publish(signed.parent, "maps", "--allow-shrink")
-        wait_until(lambda: doses.read_bytes() == signed.read_bytes(), "the exchange")
+        switched.wait()
         doses.chmod(0o644)
         doses.write_text("edited") if change == "edit" else doses.unlink()
     laptop.wait_for("complete", version=2)

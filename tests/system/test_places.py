@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
+from work import wait_for_kept
 
 
 def readable_by_others(path):
@@ -16,20 +17,20 @@ def readable_by_others(path):
     return [path] if path.stat().st_size else []
 
 
-def test_other_users_can_read_installed_bundles_but_no_records_and_nothing_set_aside(fleet, tmp_path):
+def test_other_users_can_read_installed_bundles_but_no_records_and_nothing_that_had_the_name(fleet, tmp_path):
     source, peer = fleet.source(write_tree(tmp_path / "tree")), fleet.machine()
     assert readable_by_others(source.state) == []
     diary = write_random(peer.out / "maps/diary", 100)
     diary.chmod(0o644)
     peer.start("--on-complete", "true", peers=[source], umask=0o022).wait_for("complete")
-    wait_until(lambda: list(peer.out.glob("_aside/*/diary")))
+    home = wait_for_kept(peer, "diary").parents[1]
     cache = tmp_path / "cache"
     places = [*peer.places[:6], "--expect", "2", "--wait"]
     kestrel("fleet", *places, env={**os.environ, "XDG_CACHE_HOME": str(cache)}, umask=0o022)
     peer.stop()
 
     assert list(cache.glob("kestrel/roster-*"))
-    assert [path for folder in (peer.state, peer.out / "_aside", cache) for path in readable_by_others(folder)] == []
+    assert [path for folder in (peer.state, home, cache) for path in readable_by_others(folder)] == []
     assert peer.out / "maps/notes.txt" in readable_by_others(peer.out / "maps")
 
 
@@ -61,7 +62,7 @@ def test_there_is_no_go_while_this_machines_own_records_cannot_be_read(fleet, tm
     source, publisher = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
     publisher.publish(write_random(tmp_path / "v2", 2000), "maps", "--number", "2")
     ledger = next(publisher.state.glob("versions/*/ledger"))
-    ledger.write_bytes(ledger.read_bytes().replace(b"KSR\x02", b"KSR\x03"))
+    ledger.write_bytes(ledger.read_bytes().replace(b"KSR\x03", b"KSR\x04"))
     asked = [*publisher.places[:6], "--peer", source.address, "--expect", "1"]
     environment = {**os.environ, "XDG_CACHE_HOME": str(tmp_path)}
     assert "upgrade" in kestrel("fleet", *asked, code=2, env=environment).stderr
@@ -81,15 +82,17 @@ def test_a_bundle_is_never_installed_over_the_published_files_of_another(fleet, 
     office.verify("--name", "forms")
 
 
-def test_files_in_the_way_of_a_download_are_not_published_and_not_lost(fleet, tmp_path):
+def test_files_in_the_way_of_a_download_are_not_published_and_not_lost(fleet, held, tmp_path):
     source, office = fleet.source(write_tree(tmp_path / "tree", 3_000_000)), fleet.machine()
-    office.start("--down", "4Mbit", peers=[source]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    link = held(source, 2_000_000)
+    office.start(peers=[link]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
     leave = write_random(office.out / "maps/leave", 5000)
     written = leave.read_bytes()
     assert "output folder" in kestrel("publish", leave, "--name", "forms", *office.places[:6], code=2).stderr
+    link.release()
     office.wait_for("complete", name="maps")
     assert [status["name"] for status in office.status()] == ["maps"]
-    wait_until(lambda: [path.read_bytes() for path in office.out.glob("_aside/**/leave")] == [written])
+    assert wait_for_kept(office, "leave").read_bytes() == written
 
 
 def test_an_install_goes_ahead_once_the_published_files_in_its_way_have_been_moved(fleet, tmp_path):
@@ -103,9 +106,9 @@ def test_an_install_goes_ahead_once_the_published_files_in_its_way_have_been_mov
     assert snapshot(office.out / "maps") == snapshot(tmp_path / "tree")
 
 
-def test_a_users_file_with_the_inode_of_a_removed_download_is_not_taken_for_its_install(fleet, tmp_path):
+def test_a_users_file_with_the_inode_of_a_removed_download_is_not_taken_for_its_install(fleet, held, tmp_path):
     source, peer = fleet.source(write_random(tmp_path / "file", 4_000_000)), fleet.machine()
-    peer.start("--down", "4Mbit", peers=[source]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    peer.start(peers=[held(source, 2_000_000)]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
     peer.stop()
     # A new file often gets the number of one that was just removed. This makes sure of it.
     next(peer.out.glob(".kestrel/maps@*")).rename(peer.out / "maps")
@@ -113,4 +116,4 @@ def test_a_users_file_with_the_inode_of_a_removed_download_is_not_taken_for_its_
     assert [(status["complete"], status["place"]) for status in peer.status()] == [(False, "staged")]
 
     peer.start(peers=[source]).wait_for("complete")
-    wait_until(lambda: [path.read_text() for path in peer.out.glob("_aside/*/maps")] == ["diary"])
+    assert wait_for_kept(peer, "maps").read_text() == "diary"

@@ -9,6 +9,8 @@ import subprocess
 
 import pytest
 from harness import events_in, snapshot, wait_until, write_random
+from trees import replaced
+from work import kept_files, wait_for_kept
 
 
 def with_same_short_check(signed):
@@ -42,7 +44,7 @@ def test_a_change_that_the_short_check_misses_is_listed_named_and_kept(fleet, tm
     assert [os.path.basename(event["path"]) for event in named] == ["a", "b"]
 
     peer.start(peers=[source]).wait_for("complete")
-    wait_until(lambda: {path.name: path.read_bytes() for path in peer.out.glob("_aside/*/*")} == edits, "both edits")
+    wait_until(lambda: {path.name: path.read_bytes() for path in kept_files(peer)} == edits, "both edits")
 
     source.stop()
     for name, content in edits.items():
@@ -65,17 +67,17 @@ def test_published_files_that_the_output_folder_links_to_keep_their_modes(fleet,
     assert not published.samefile(machine.out / "maps/tiles")
 
 
-def test_a_file_that_is_saved_in_the_old_folder_long_after_an_update_is_set_aside(fleet, tmp_path):
+def test_a_file_that_is_saved_in_the_old_folder_long_after_an_update_is_listed(fleet, tmp_path):
     source = fleet.source(write_random(tmp_path / "v1/tiles", 100_000).parent)
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
     (peer.out / "maps/early").write_text("before")
     source.publish(write_random(tmp_path / "v2/tiles", 100_000, seed=2).parent)
     peer.wait_for_log('early" was added')  # so the old tree has been looked through
-    [old] = peer.out.glob(".kestrel/*.old")
+    [old] = replaced(peer)
     (old / "late").write_text("after")
     peer.wait_for_log('late" was added')
-    assert [path.read_text() for path in peer.out.glob("_aside/*/late")] == ["after"]
+    assert wait_for_kept(peer, "late").read_text() == "after"
 
 
 def test_a_versions_folder_that_has_long_had_no_ledger_is_removed(fleet):
@@ -86,20 +88,22 @@ def test_a_versions_folder_that_has_long_had_no_ledger_is_removed(fleet):
     assert list(old.parent.iterdir()) == [young], "which may be a publication that is under way"
 
 
-def test_a_write_with_its_date_put_back_while_a_lone_file_is_installed_is_noticed(fleet, tmp_path):
+@pytest.mark.parametrize(("call", "path"), [("rename", "_versions/maps/*/maps"), ("symlink", "maps")])
+def test_a_write_with_its_date_put_back_while_a_lone_file_is_installed_is_noticed(fleet, barrier, tmp_path, call, path):
     source, peer = fleet.source(write_random(tmp_path / "tiles", 100_000)), fleet.machine()
-    peer.out.mkdir()
-    # Each sync is slow, and one comes between the rename and the peer's look at the file's times.
-    calls = tmp_path / "calls"
-    slow = ["strace", "-D", "-f", "-o", calls, "-e", "trace=fsync,/^rename", "-e", "inject=fsync:delay_enter=200ms"]
-    peer.launch([*slow, *peer.command(peers=[source])])
-    wait_until((peer.out / "maps").exists, "the install")
-    before = (peer.out / "maps").stat()
-    with (peer.out / "maps").open("r+b") as file:
-        since_rename = calls.read_text().partition(f'{peer.out}/maps"')[2]
-        assert re.search("fsync.*= 0", since_rename), "the open must wait for that look"
-        file.write(b"wrong")
-    os.utime(peer.out / "maps", ns=(before.st_atime_ns, before.st_mtime_ns))
+    with barrier.after(call, peer.out / path) as stop:
+        peer.start(peers=[source], env=barrier.env())
+        stop.wait()
+        [file] = peer.out.glob("_versions/maps/*/maps")
+        before = file.stat()
+        try:
+            opened = os.open(file, os.O_WRONLY | os.O_NONBLOCK)
+        except BlockingIOError:  # a lease keeps it waiting until the peer has looked at the file's times
+            stop.release()
+            opened = os.open(file, os.O_WRONLY)
+        os.write(opened, b"wrong")
+        os.close(opened)
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
     peer.wait_for("discarded")
 
 

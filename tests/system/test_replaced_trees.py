@@ -7,6 +7,8 @@ import subprocess
 import pytest
 from harness import snapshot, wait_until, write_random
 from test_installed_files import make_database, notes_in, open_database
+from trees import replaced
+from work import kept_files, wait_for_kept, wait_until_pruned
 
 
 @pytest.mark.parametrize("published", ["", "notes.db"])
@@ -20,20 +22,20 @@ def test_a_row_survives_a_program_that_first_writes_after_an_update_and_exits(fl
     peer.wait_for("complete")
     with open_database(peer.out / "maps" / ("" if published else "notes.db")) as database:
         source.publish(tmp_path / "v2" / published)
-        peer.wait_for_log("open for writing, and could lose rows")
+        peer.wait_for_log("a program has the database")
         peer.process.send_signal(signal.SIGSTOP)
         database.execute("insert into note values('late')")
     peer.process.send_signal(signal.SIGCONT)
     peer.wait_for("complete", version=2)
     name = "maps" if published else "notes.db"
-    [kept] = wait_until(lambda: list(peer.out.glob(f"_aside/*/{name}")))
+    mine = wait_for_kept(peer, name)
     peer.stop()
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2" / published)
-    assert notes_in(kept) == ["late"]
+    assert notes_in(mine) == ["late"]
 
 
 @pytest.mark.parametrize("records", ["lost", "restored"])
-def test_a_replaced_tree_that_still_has_the_staged_name_is_not_written(fleet, tmp_path, records):
+def test_a_replaced_tree_is_not_written_when_its_records_are_lost_or_older(fleet, tmp_path, records):
     source = fleet.source(write_random(tmp_path / "v1/table", 100_000).parent)
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
@@ -44,18 +46,15 @@ def test_a_replaced_tree_that_still_has_the_staged_name_is_not_written(fleet, tm
     peer.wait_for("complete", version=2)
     peer.stop()
 
-    # As after a crash just after the exchange.
-    [old] = peer.out.glob(".kestrel/*.0.old")
-    (old / "table").chmod(0o644)
-    (old / "table").write_text("a user's work")
-    staged = old.rename(str(old).removesuffix(".0.old"))
-    staged.with_name(staged.name + ".switching").touch()
+    table = replaced(peer)[0] / "table"
+    table.chmod(0o644)
+    table.write_text("a user's work")
     shutil.rmtree(peer.state)
     if records == "restored":
         (tmp_path / "backup").rename(peer.state)
     peer.start(peers=[source]).wait_for("complete", version=2)
-    peer.wait_for_log("is now kept as")
-    assert [path.read_text() for path in peer.out.glob("_aside/*/table")] == ["a user's work"]
+    wait_until(lambda: table in kept_files(peer))
+    assert [path.read_text() for path in kept_files(peer)] == ["a user's work"]
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v2")
 
 
@@ -74,18 +73,17 @@ def test_a_tree_whose_successor_has_no_record_is_still_known_to_be_untouched(fle
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
     peer.stop()
-    (peer.out / "maps").rename(peer.out / f".kestrel/maps@{'0' * 16}.0.old")  # as by a withdrawal on a full disk
+    (peer.out / "maps").unlink()  # as by a withdrawal on a full disk
     for version in (2, 3, 4):
         source.publish(write_random(tmp_path / f"v{version}", 90_000, seed=version))
         if version == 2:
             source.wait_for("complete", version=2)
             peer.start(peers=[source])
         peer.wait_for("complete", version=version)
-    wait_until(lambda: not list(peer.out.glob(".kestrel/*.0.old")))
-    assert not (peer.out / "_aside").exists()
+    wait_until_pruned(peer, homes_left=2)
 
 
-def test_a_file_that_a_repair_cut_back_is_not_set_aside_for_its_neighbours_change(fleet, tmp_path):
+def test_a_file_that_a_repair_cut_back_is_not_kept_for_its_neighbours_change(fleet, tmp_path):
     for seed, path in enumerate(f"{version}/{name}" for version in ("v1", "v2") for name in "abc"):
         write_random(tmp_path / path, 900, seed)
     source = fleet.source(tmp_path / "v1")
@@ -95,11 +93,11 @@ def test_a_file_that_a_repair_cut_back_is_not_set_aside_for_its_neighbours_chang
         (peer.out / "maps" / name).chmod(0o644)
     with (peer.out / "maps/a").open("ab") as file:
         file.write(b"more")
-    peer.wait_for_log("is now kept as")
+    first = wait_for_kept(peer, "a")
     (peer.out / "maps/b").chmod(0o644)
     with (peer.out / "maps/b").open("r+b", buffering=0) as file:
         file.write(b"edit")
         source.publish(tmp_path / "v2")
         peer.wait_for("complete", version=2)
-    wait_until(lambda: list(peer.out.glob("_aside/*/b")))
-    assert len(list(peer.out.glob("_aside/*/a"))) == 1
+    second = wait_for_kept(peer, "b")
+    assert kept_files(peer) == [first, second]

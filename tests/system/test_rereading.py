@@ -10,11 +10,9 @@ from test_read_copy import verified_in_fleet
 SIZE, EDIT_AT = 100_000_000, 90_000_000
 
 
-def start_slowly(machine, path):
-    """The peer takes a third of a second to close the file, and so over each part that it reads."""
-    slow = ["-P", path, "-e", "trace=close", "-e", "inject=close:delay_enter=300ms"]
-    machine.launch(["strace", "-D", "-f", "-o", machine.folder / "trace", *slow, *machine.command()])
-    machine.wait_for("listening")
+def stop_rereading(barrier, path):
+    """Holds whichever thread has read the first part of the file."""
+    return barrier.before("close", path.resolve(), skip=3)
 
 
 def edit(path, forged=False):
@@ -49,23 +47,24 @@ def assert_incomplete_before_the_edit_is_read(machine, size=SIZE):
 
 
 @pytest.mark.parametrize("forged", [False, True])
-def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(copy, forged):
+def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(copy, barrier, forged):
     machine, tiles = copy
-    machine.start().wait_for("complete")  # it has read in order, and begins at the start
-    with tampered(machine, "pread64,io_submit", "delay_enter=500ms"):
+    machine.start(env=barrier.env()).wait_for("complete")  # it has read in order, and begins at the start
+    with stop_rereading(barrier, tiles):
         edit(tiles, forged)
         assert_incomplete_before_the_edit_is_read(machine)
         wait_until(lambda: machine.events("progress")[-1]["phase"] == "checking files")
 
 
-def test_nor_does_one_that_was_changed_while_the_peer_was_stopped(copy):
+def test_nor_does_one_that_was_changed_while_the_peer_was_stopped(copy, barrier):
     machine, tiles = copy
     edit(tiles)
-    start_slowly(machine, tiles)
-    assert_incomplete_before_the_edit_is_read(machine)
+    with stop_rereading(barrier, tiles):
+        machine.start(env=barrier.env())
+        assert_incomplete_before_the_edit_is_read(machine)
 
 
-def test_nor_does_one_that_the_previous_version_shares_and_whose_date_was_put_back(fleet, tmp_path):
+def test_nor_does_one_that_the_previous_version_shares_and_whose_date_was_put_back(fleet, barrier, tmp_path):
     tiles = write_random(tmp_path / "v1/tiles", SIZE)
     source = fleet.source(tiles.parent)
     laptop = fleet.machine().start(peers=[source])
@@ -77,8 +76,9 @@ def test_nor_does_one_that_the_previous_version_shares_and_whose_date_was_put_ba
     tiles = laptop.out / "maps/tiles"
     assert tiles.stat().st_nlink == 2
     edit(tiles, forged=True)
-    start_slowly(laptop, tiles)
-    assert_incomplete_before_the_edit_is_read(laptop, SIZE + 1000)
+    with stop_rereading(barrier, tiles):
+        laptop.start(env=barrier.env())
+        assert_incomplete_before_the_edit_is_read(laptop, SIZE + 1000)
 
 
 def test_nor_does_a_published_file_that_cannot_be_opened_to_be_read_again(fleet, tmp_path):

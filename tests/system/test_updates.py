@@ -8,6 +8,7 @@ import time
 
 import pytest
 from harness import events_in, kestrel, snapshot, wait_until, write_random, write_tree
+from work import wait_for_kept
 
 SIZE = 6_000_000
 SYMBOL = 1152
@@ -65,10 +66,10 @@ def test_an_export_of_an_older_version_is_a_seed(fleet, tmp_path):
     assert snapshot(peer.out / "maps") == snapshot(tree)
 
 
-def test_a_version_published_in_mid_transfer_keeps_what_was_decoded(fleet, tmp_path):
+def test_a_version_published_in_mid_transfer_keeps_what_was_decoded(fleet, held, tmp_path):
     tree = write_tree(tmp_path / "tree", SIZE)
     source = fleet.source(tree)
-    peer = fleet.machine().start("--down", "8mbit", peers=[source])
+    peer = fleet.machine().start(peers=[held(source, SIZE // 2)])
     decoded = peer.wait_for("progress", lambda e: e["decoded_bytes"] > SIZE // 4)["decoded_bytes"]
     peer.stop()
     (tree / "news.txt").write_text("the bridge is down\n")
@@ -92,7 +93,7 @@ def test_a_users_files_are_not_trusted_and_not_lost(fleet, tmp_path):
     peer.start(peers=[source]).wait_for("complete", version=2)
     assert snapshot(peer.out / "maps") == snapshot(tree)
     for name, start in [("mine.txt", "my own"), ("notes.txt", "SUPPLIES")]:
-        assert wait_until(lambda name=name: list(peer.out.glob(f"_aside/**/{name}")))[0].read_text().startswith(start)
+        assert wait_for_kept(peer, name).read_text().startswith(start)
         peer.wait_for_log(name)
 
 

@@ -4,13 +4,9 @@ import os
 import shutil
 
 import pytest
+from work import old_files, wait_for_kept, wait_for_no_go, withdraw
 from harness import WITHOUT_OVERRIDE, kestrel, snapshot, wait_until, write_random, write_tree
 from held_link import HeldLink
-
-
-def withdraw(machine, name="maps"):
-    places = ["--config", "/dev/null", "--fleet", machine.fleet.file, "--state", machine.state]
-    kestrel("withdraw", name, "--key", machine.fleet.key, *places)
 
 
 def test_a_second_publisher_is_complete_only_once_its_output_folder_is_current(fleet, tmp_path):
@@ -64,12 +60,12 @@ def test_a_withdrawal_spares_a_users_work_and_the_name_can_return(fleet, tmp_pat
     (peer.out / "maps/tool").chmod(0o755)
     with (peer.out / "maps/tool").open("ab") as writer:
         withdraw(source)
-        peer.wait_for("withdrawn")
-        assert not (peer.out / "maps").exists()
+        wait_until(lambda: not os.path.lexists(peer.out / "maps"), "the name to go")
         writer.write(b"written after the withdrawal")
-    wait_until(lambda: not list((peer.out / ".kestrel").glob("maps@*")), "the space to be freed")
-    kept = [path for path in (peer.out / "_aside").rglob("*") if path.is_file()]
-    assert [path.read_bytes()[-28:] for path in kept] == [b"written after the withdrawal"]
+    tool = wait_for_kept(peer, "tool")
+    wait_until(lambda: old_files(peer) == [tool], "the space to be freed")
+    assert tool.read_bytes().endswith(b"written after the withdrawal")
+    wait_for_no_go(peer, tool)
 
     again = write_tree(tmp_path / "v3", seed=3)
     source.publish(again)

@@ -5,9 +5,10 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from databases import tampered
 from harness import snapshot, wait_until, write_random, write_tree
 from small_disk import SmallDisk
+from trees import kept
+from work import wait_for_kept
 
 
 def with_database(top, size, seed=1):
@@ -52,7 +53,7 @@ def test_a_wrong_mode_is_put_right_during_a_slow_update(updating, tmp_path):
     assert not [event for event in updating.events("discarded") if event["version"] == 2]
 
 
-def test_a_log_that_a_program_left_is_set_aside_during_a_slow_update(fleet, tmp_path):
+def test_a_log_that_a_program_left_is_kept_during_a_slow_update(fleet, tmp_path):
     source = fleet.source(with_database(tmp_path / "v1", 500_000))
     peer = fleet.machine().start("--down", "2mbit", peers=[source])
     peer.wait_for("complete")
@@ -66,7 +67,7 @@ def test_a_log_that_a_program_left_is_set_aside_during_a_slow_update(fleet, tmp_
     wait_until(lambda: not (peer.out / "maps/a.db-wal").exists())
     wait_for_the_update_to_go_on(peer)
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
-    assert log in [path.read_bytes() for path in peer.out.glob("_aside/**/a.db-wal")]
+    assert wait_for_kept(peer, "a.db-wal").read_bytes() == log
 
 
 def test_an_update_does_not_wait_for_a_repair_that_a_program_holds_up(updating):
@@ -94,11 +95,11 @@ def test_a_repair_leaves_a_slow_update_its_room(fleet, tmp_path):
         assert not [event for event in laptop.events("discarded") if event["version"] == 2]
 
 
-def test_a_long_search_of_the_old_files_is_not_blamed_on_the_neighbours(fleet, tmp_path):
+def test_a_long_search_of_the_old_files_is_not_blamed_on_the_neighbours(fleet, barrier, tmp_path):
     source = fleet.source(write_random(tmp_path / "v1/tiles", 20_000_000).parent)
-    laptop = fleet.machine().start(peers=[source])
+    laptop = fleet.machine().start(peers=[source], env=barrier.env())
     laptop.wait_for("complete")
-    with tampered(laptop, "pread64", "delay_enter=300ms", laptop.out / "maps/tiles"):
+    with barrier.before("read", (laptop.out / "maps/tiles").resolve()):
         source.publish(write_random(tmp_path / "v2/tiles", 20_000_000, 2).parent)
         wait_until(lambda: sum(event["phase"] == "checking files" for event in laptop.events("progress")) > 10)
     laptop.wait_for("complete", version=2)
@@ -130,12 +131,12 @@ def test_an_update_that_waits_gives_its_old_tree_up_for_another_bundle(fleet, tm
             laptop.wait_for("complete", name="triage")
 
 
-def test_publishing_what_is_being_fetched_sets_nothing_aside(fleet, tmp_path):
+def test_publishing_what_is_being_fetched_keeps_nothing(fleet, held, tmp_path):
     for seed in range(20):
         write_random(tmp_path / f"maps/{seed}", 300_000, seed)
-    office = fleet.machine().start("--down", "400kbit", peers=[fleet.source(tmp_path / "maps")])
+    office = fleet.machine().start(peers=[held(fleet.source(tmp_path / "maps"), 2_000_000)])
     office.wait_for("progress", lambda event: event["decoded_bytes"])
     office.publish(tmp_path / "maps")
     office.wait_for("complete")
     wait_until(lambda: not list(office.out.glob(".kestrel/maps@*")))
-    assert not list(office.out.glob("_aside/*"))
+    assert not kept(office)

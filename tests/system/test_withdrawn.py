@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 from harness import kestrel, snapshot, wait_until, write_random, write_tree
 from test_fleet import ask_json
-from test_versions import withdraw
+from trees import homes
+from work import old_files, wait_for_go, wait_for_kept, wait_for_no_go, withdraw
 
 
 def signed_files_in(out):
@@ -20,9 +21,15 @@ def source(fleet, tmp_path):
 
 
 @pytest.fixture
-def laptop(fleet, source):
+def link(held, source):
+    """It lets no large version through."""
+    return held(source, 3_000_000)
+
+
+@pytest.fixture
+def laptop(fleet, link):
     """It has installed v1, and is switched off."""
-    machine = fleet.machine().start(peers=[source])
+    machine = fleet.machine().start(peers=[link])
     machine.wait_for("complete")
     machine.stop()
     return machine
@@ -34,35 +41,36 @@ def test_a_withdrawal_leaves_the_state_folder_alone(fleet, source):
     peer.start(peers=[source]).wait_for_log("holds this peer's own records")
     identity = (peer.state / "identity").read_bytes()
     withdraw(source)
-    peer.wait_for("withdrawn")
+    wait_for_no_go(peer, peer.out / "maps")
     assert (peer.state / "identity").read_bytes() == identity
-    assert not (peer.out / "_aside").exists()
+    assert not homes(peer)
 
 
-def test_a_later_versions_floor_removes_the_withdrawn_one(source, laptop, tmp_path):
+def test_a_later_versions_floor_removes_the_withdrawn_one(source, link, laptop, tmp_path):
     (laptop.out / "maps/mine").write_text("field notes")
     withdraw(source)
-    source.publish(write_random(tmp_path / "v3/large", 50_000_000, 3).parent)
+    source.publish(write_random(tmp_path / "v3/large", 10_000_000, 3).parent)
     source.wait_for("complete", version=3)
-    laptop.start("--down", "500kbit", peers=[source])
+    laptop.start(peers=[link])
     wait_until(lambda: not signed_files_in(laptop.out), "the withdrawn files to go")
     assert not (laptop.out / "maps").exists()
-    assert wait_until(lambda: [path.read_text() for path in laptop.out.glob("_aside/*/mine")]) == ["field notes"]
+    assert wait_for_kept(laptop, "mine").read_text() == "field notes"
     laptop.wait_for("progress", version=3)
     assert laptop.status()[0]["older_version"] is None
 
 
-def test_a_version_that_a_withdrawal_has_removed_is_not_called_installed(source, laptop, tmp_path):
-    laptop.start("--down", "500kbit", peers=[source])
+def test_a_version_that_a_withdrawal_has_removed_is_not_called_installed(source, link, laptop, tmp_path):
+    laptop.start(peers=[link])
     withdraw(source)
     laptop.wait_for("withdrawn")
-    source.publish(write_random(tmp_path / "v3/large", 50_000_000, 3).parent)
+    source.publish(write_random(tmp_path / "v3/large", 10_000_000, 3).parent)
     laptop.wait_for("progress", version=3)
     assert laptop.status()[0]["older_version"] is None
 
 
 def test_a_copy_that_its_owner_has_deleted_is_not_called_installed_beside_a_publication(laptop, tmp_path):
-    (laptop.out / "maps").rename(tmp_path / "deleted")
+    (laptop.out / "maps").resolve().rename(tmp_path / "deleted")
+    (laptop.out / "maps").unlink()
     laptop.publish(write_tree(tmp_path / "v2", seed=2))
     laptop.start().wait_for("complete", version=2)
     shown = laptop.status()[0]
@@ -75,24 +83,23 @@ def test_a_withdrawal_that_is_imported_with_another_output_folder_finds_the_inst
     withdraw(source)
     source.wait_for("withdrawn")
     kestrel("export", tmp_path / "stick", *source.places[:-2], "--name", "maps")
-    kestrel("import", tmp_path / "stick", *laptop.places[:-2], "--out", tmp_path / "elsewhere")
+    kestrel("import", tmp_path / "stick", *laptop.places[:-2], "--out", tmp_path / "elsewhere", code=1)
     assert not (laptop.out / "maps").exists()
     assert not signed_files_in(laptop.out)
-    assert [path.read_text() for path in laptop.out.glob("_aside/*/mine")] == ["field notes"]
+    assert [path.read_text() for path in old_files(laptop)] == ["field notes"]
 
 
 @pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with dates", "without dates"])
-def test_withdrawn_files_do_not_return_from_a_backup_but_the_name_is_the_users(source, laptop, tmp_path, copy):
+def test_withdrawn_files_that_return_from_a_backup_are_named_and_prevent_a_go(source, laptop, tmp_path, copy):
     backup = shutil.copytree(laptop.out / "maps", tmp_path / "backup", symlinks=True, copy_function=copy)
     withdraw(source)
     laptop.start(peers=[source]).wait_for("withdrawn")
-    backup.rename(laptop.out / "maps")
-    wait_until(lambda: not signed_files_in(laptop.out), "the withdrawn files to go again")
-
-    laptop.stop()
-    own = snapshot(write_random(laptop.out / "maps/maps/north.bin", 600_000, seed=9).parents[1])
-    laptop.start(peers=[source]).wait_for("withdrawn")
-    assert snapshot(laptop.out / "maps") == own
+    files = snapshot(backup)
+    back = backup.rename(laptop.out / "maps")
+    wait_for_no_go(laptop, back)
+    assert snapshot(back) == files
+    shutil.rmtree(back)
+    wait_for_go(laptop)
 
 
 def test_an_output_folder_that_a_publication_leaves_out_is_still_kept_up(fleet, source, tmp_path):
@@ -112,7 +119,7 @@ def test_a_withdrawal_that_a_seed_stands_in_the_way_of_is_not_called_done(source
     seed = write_random(laptop.out / "maps/mine/other", 1000).parent
     withdraw(source)
     source.wait_for("withdrawn")
-    laptop.start("--seed-from", seed, peers=[source]).wait_for_log("cannot be removed")
+    laptop.start("--seed-from", seed, peers=[source])
     wait_until(lambda: laptop.status()[0]["problem"], "status to say why")
     assert not laptop.status()[0]["complete"]
     assert not laptop.events("withdrawn")
@@ -130,7 +137,7 @@ def test_a_withdrawn_seed_under_the_bundles_name_is_not_called_gone(fleet, sourc
     source.wait_for("withdrawn")
     if not served:
         peer.start("--seed-from", seed, peers=[source])
-    peer.wait_for_log("cannot be removed")
+    peer.wait_for_log(str(seed))
     wait_until(lambda: any(bundle["problem"] for bundle in peer.status()), "status to say why")
     assert not peer.events("withdrawn")
     kestrel("verify", *peer.places, code=1)
@@ -142,7 +149,7 @@ def test_a_withdrawn_seed_under_the_bundles_name_is_not_called_gone(fleet, sourc
 
 
 @pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with dates", "without dates"])
-def test_an_older_withdrawn_version_does_not_return_from_a_backup(fleet, tmp_path, copy):
+def test_an_older_withdrawn_version_that_returns_from_a_backup_prevents_a_go(fleet, tmp_path, copy):
     source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
     peer = fleet.machine().start(peers=[source])
     peer.wait_for("complete")
@@ -157,8 +164,8 @@ def test_an_older_withdrawn_version_does_not_return_from_a_backup(fleet, tmp_pat
 
     backup.rename(peer.out / "maps")
     kestrel("verify", *peer.places, code=1)
-    peer.start(peers=[source]).wait_for("withdrawn")
-    assert not (peer.out / "maps").exists()
+    wait_for_no_go(peer.start(peers=[source]), peer.out / "maps")
+    assert not peer.events("withdrawn")
 
 
 def test_a_stopped_publisher_with_withdrawn_files_is_not_complete(laptop, tmp_path):
@@ -169,15 +176,14 @@ def test_a_stopped_publisher_with_withdrawn_files_is_not_complete(laptop, tmp_pa
     assert not signed_files_in(laptop.out)
 
 
-def test_status_lists_a_users_folder_that_a_withdrawal_set_aside(fleet, source):
+def test_a_users_folder_under_a_name_that_is_withdrawn_is_left_alone_and_named(fleet, source):
     peer = fleet.machine()
-    kestrel("withdraw", "maps", "--key", fleet.key, *source.places[:6])
-    write_random(peer.out / "maps/mine", 100)
-    peer.start(peers=[source]).wait_for("withdrawn")
-    [mine] = wait_until(lambda: list(peer.out.glob("_aside/*/mine")))
+    withdraw(source)
+    files = snapshot(write_random(peer.out / "maps/mine", 100).parent)
+    wait_for_no_go(peer.start(peers=[source]), peer.out / "maps")
     peer.stop()
-    assert peer.status()[0]["aside"] == str(mine.parent)
-    assert peer.status()[0]["aside_folders"] == 1
+    wait_for_no_go(peer, peer.out / "maps")
+    assert snapshot(peer.out / "maps") == files
 
 
 @pytest.mark.parametrize("running", [True, False])
@@ -195,18 +201,17 @@ def test_a_withdrawn_version_that_the_laptop_never_had_gets_no_go(fleet, tmp_pat
         laptop.stop()
     copy = shutil.copytree(tmp_path / "v1", tmp_path / "backup").rename(laptop.out / "maps")
     if not running:
-        assert "may be a withdrawn version" in laptop.verify(code=1).stdout
+        assert str(copy) in laptop.verify(code=1).stdout
         laptop.start(peers=[source])
-    wait_until(lambda: "may be a withdrawn version" in (laptop.status()[0]["problem"] or ""), "status to say why")
+    wait_for_no_go(laptop, copy)
     assert not laptop.status()[0]["complete"]
     laptop.wait_for("complete", name="notes")
     wait_until(lambda: ask_json(fleet, source, "--expect", "9", code=1)["verified"] == 1, "the fleet to hear of it")
     assert snapshot(copy) == snapshot(tmp_path / "v1"), "it may be the user's own"
     assert running or not laptop.events("withdrawn")
 
-    (copy / "records").write_bytes(b"")
-    wait_until(lambda: laptop.status()[0]["complete"], "a tree with no data to pass")
-    laptop.verify()
+    copy.rename(laptop.out / "mine")
+    wait_for_go(laptop)
 
 
 def test_a_seed_that_an_earlier_release_passed_over_is_not_called_gone(fleet, source):
@@ -218,6 +223,6 @@ def test_a_seed_that_an_earlier_release_passed_over_is_not_called_gone(fleet, so
     peer.stop()
     files = snapshot(seed := write_tree(peer.out / "maps"))
     peer.verify(code=1)
-    peer.start("--seed-from", seed, peers=[source]).wait_for_log("may be a withdrawn version")
+    peer.start("--seed-from", seed, peers=[source]).wait_for_log(str(seed))
     assert not peer.events("withdrawn")
     assert snapshot(seed) == files
