@@ -25,7 +25,7 @@ The price is that one closed file closes the whole bundle, and that a grant on s
 The first idea was to compare each entry with what a new one would get today, which needs no record. That is safe, but it takes a
 change to `OUT` for a closing: under the umask 027, a new reader in `OUT`'s default list would close the door against that very reader.
 The home could have been the record, but `chmod -R` on it would then close the tree and the record alike. So a tree that was not open
-to all has a note of what it was given. A lost note makes the tree count as having been open to all, which can only close more.
+to all has a note of what it was given. A lost note makes the tree count as having been open to all, or to its group, which can only close more.
 
 The door, `_versions` and public homes are 0755 whatever the umask is. If they took what `OUT` passed on when they were made, they would
 keep out later readers of `OUT` for good. They are made under another name and renamed, since a crash before the `chmod` would look like

@@ -11,7 +11,6 @@ namespace kestrel::store {
 namespace {
 
 constexpr std::uint32_t kOpen = 0755, kPrivate = 0750, kClosed = 0700, kAllButOwner = 0077, kWritable = 0222;
-constexpr std::string_view kHeritageMemoSuffix = ".given";
 
 Result<Permit> permit_of(disk::FileSystem& disk, const std::string& path) {
   const disk::Stat stat = KESTREL_TRY(disk.stat(path));
@@ -80,12 +79,12 @@ std::optional<Home> home_of(const std::string& top) {
   return home && home->top == top ? home : std::nullopt;
 }
 
-// Without its note a tree counts as having been open to all, so the loss of one lets nobody in.
-Result<Heritage> heritage_of(const Context& context, const std::optional<Home>& home) {
-  if (!home || home->adopted) return Heritage::of(context.disk, context.config.out);
+// Without its note a tree counts as having been open to all, or to its group, so the loss of one lets nobody in.
+Result<Given> given_to(const Context& context, const Earlier& tree, const std::optional<Home>& home) {
+  if (!home || home->adopted) return Given{KESTREL_TRY(Heritage::of(context.disk, context.config.out)), tree.is_private};
   const auto body =
-      Records(Records::Kind::heritage).read_last(context.disk, home->memo(kHeritageMemoSuffix), Unreadable::skip);
-  return Heritage::parse(body.value_or(Bytes{})).value_or(Heritage{});
+      Records(Records::Kind::heritage).read_last(context.disk, home->memo(paths::kGivenMemoSuffix), Unreadable::skip);
+  return Given::parse(body.value_or(Bytes{})).value_or(Given{.is_private = tree.is_private});
 }
 
 // Finds whom the entries that the peer installed let in.
@@ -166,10 +165,10 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
   const Heritage heritage = KESTREL_TRY(Heritage::of(disk, context.config.out));
   const std::uint32_t group = is_private ? KESTREL_TRY(disk.stat(door)).group : disk.user().group;
   KESTREL_TRY(make_with(context, bundle_name, folder, {is_private ? kPrivate : kOpen, group}));
-  if (const auto home = home_of(disk::join(folder, bundle_name)); home && !home->adopted && !heritage.is_open()) {
+  if (const auto home = home_of(disk::join(folder, bundle_name)); home && !home->adopted && (is_private || !heritage.is_open())) {
     Bytes record;
-    Records(Records::Kind::heritage).append(record, heritage.encode());
-    std::ignore = disk::replace_file(disk, home->memo(kHeritageMemoSuffix), record);
+    Records(Records::Kind::heritage).append(record, Given{heritage, is_private}.encode());
+    std::ignore = disk::replace_file(disk, home->memo(paths::kGivenMemoSuffix), record);
   }
   return {};
 }
@@ -183,9 +182,9 @@ Status close_door_to_match(const Context& context, const std::string& bundle_nam
   KESTREL_TRY(inspection.visit(""));
   if (inspection.found.empty()) return {};
 
-  const Heritage heritage = KESTREL_TRY(heritage_of(context, home));
+  const auto [heritage, is_private] = KESTREL_TRY(given_to(context, tree, home));
   std::optional<std::uint32_t> private_group;
-  if (tree.is_private) {
+  if (is_private) {
     private_group =
         is_own_home ? KESTREL_TRY(disk.stat(home->folder)).group : KESTREL_TRY(group_of_private(context, bundle_name));
   }
@@ -209,7 +208,7 @@ Status close_door_to_match(const Context& context, const std::string& bundle_nam
     std::vector<Readers> all;
     for (const auto& entry : inspection.found) all.push_back(entry.first.first);
     // The first releases gave a private version the output folder's group, which must not become the door's.
-    if (tree.is_private && heritage.is_set_group) all.push_back({.groups = {{heritage.group, false}}, .others = true});
+    if (is_private && heritage.is_set_group) all.push_back({.groups = {{heritage.group, false}}, .others = true});
     if (KESTREL_TRY(close_to(disk, door, std::move(all))))
       tell(context, bundle_name, bundle::shown(closed->second) + " has been closed to some users");
   }

@@ -9,6 +9,7 @@ namespace kestrel::store::paths {
 constexpr char kLabelMark = '@';
 constexpr std::string_view kVersionsFolder = "_versions";
 constexpr std::string_view kCopySuffix = ".copy", kProbeSuffix = ".probe", kSpareSuffix = ".spare";  // of staged names
+constexpr std::string_view kGivenMemoSuffix = ".given";
 constexpr std::string_view kBootMemoSuffix = ".boot", kKeptMemoSuffix = ".kept", kJoinedMemoSuffix = ".joined";
 constexpr std::string_view kGoingMark = ".going.";
 

@@ -27,24 +27,27 @@ Result<Heritage> Heritage::of(disk::FileSystem& disk, const std::string& folder)
   return heritage;
 }
 
-Bytes Heritage::encode() const {
+Bytes Given::encode() const {
   Bytes body;
   Writer out(body);
-  out.varint(group);
-  out.varint(closed);
-  out.varint(rules.size());
-  for (const AccessRule& rule : rules) {
+  out.varint(heritage.group);
+  out.varint(heritage.closed);
+  out.varint(heritage.rules.size());
+  for (const AccessRule& rule : heritage.rules) {
     out.varint(rule.kind == Kind::group ? 1 : 0);
     out.varint(rule.id);
     out.varint(rule.bits);
   }
+  out.varint(is_private ? 1 : 0);
   return body;
 }
 
-std::optional<Heritage> Heritage::parse(ByteView body) {
+std::optional<Given> Given::parse(ByteView body) {
   Reader in(body);
-  Heritage heritage{.group = in.varint32(), .closed = in.varint32(kGroup | kOthers), .rules = read_rules(in)};
-  return in.done() ? std::optional(std::move(heritage)) : std::nullopt;
+  Given given;
+  given.heritage = {.group = in.varint32(), .closed = in.varint32(kGroup | kOthers), .rules = read_rules(in)};
+  given.is_private = in.varint(1) == 1;
+  return in.done() ? std::optional(std::move(given)) : std::nullopt;
 }
 
 Permit Permit::given(const Heritage& heritage, std::optional<std::uint32_t> private_group) {

@@ -18,9 +18,15 @@ struct Heritage {
   static Result<Heritage> of(disk::FileSystem& disk, const std::string& folder);
   // Whether it lets everybody read.
   [[nodiscard]] bool is_open() const { return closed == 0 && rules.empty(); }
+};
+
+// What one tree was given.
+struct Given {
+  Heritage heritage;
+  bool is_private = false;
 
   [[nodiscard]] Bytes encode() const;
-  static std::optional<Heritage> parse(ByteView body);
+  static std::optional<Given> parse(ByteView body);
 };
 
 struct Permit {

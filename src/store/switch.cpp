@@ -86,7 +86,7 @@ Status Switch::approach(const Earlier& shown, const std::string& arriving) {
   if (lock && !lock->is_free(head_->name)) return held_by_hook();
   KESTREL_TRY(adopt(shown));
   KESTREL_TRY(wait(arriving));
-  return {};
+  return close_door_to_match(context_, head_->name, shown);  // before the new tree lies behind it
 }
 
 Status Switch::show(const Earlier& shown, const Home& home, Location& location) {

@@ -1,4 +1,4 @@
-// The bodies of the state folder's `stuck`, `drive`, `slices` and `access` records, and of a home's heritage.
+// The bodies of the state folder's `stuck`, `drive`, `slices` and `access` records, and of what a tree was given.
 #include <cstdlib>
 
 #include "store/drive.hpp"
@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = store::DriveRecord::parse(input);
   std::ignore = store::StuckList::Content::parse(input);
   store::OldWishes{}.parse(input);
-  std::ignore = store::Heritage::parse(input);
+  std::ignore = store::Given::parse(input);
   bundle::SliceHashes hashes;
   store::parse_slice_hashes(input, {.segments = {{}, {.slice_checks = {1, 2}}}}, hashes);
   if (hashes.contains(0) || (hashes.contains(1) && hashes[1].size() != 2)) std::abort();

@@ -1,4 +1,5 @@
 // No power cut or failed call leaves a door or a home more open, or more closed, than it should be.
+#include "disk/files.hpp"
 #include "store/homes.hpp"
 #include "tests/store/harness.hpp"
 
