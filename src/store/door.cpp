@@ -81,7 +81,8 @@ std::optional<Home> home_of(const std::string& top) {
 
 // Without its note a tree counts as having been open to all, or to its group, so the loss of one lets nobody in.
 Result<Given> given_to(const Context& context, const Earlier& tree, const std::optional<Home>& home) {
-  if (!home || home->adopted) return Given{KESTREL_TRY(Heritage::of(context.disk, context.config.out)), tree.is_private};
+  if (!home || home->adopted)
+    return Given{KESTREL_TRY(Heritage::of(context.disk, context.config.out)), tree.is_private};
   const auto body =
       Records(Records::Kind::heritage).read_last(context.disk, home->memo(paths::kGivenMemoSuffix), Unreadable::skip);
   return Given::parse(body.value_or(Bytes{})).value_or(Given{.is_private = tree.is_private});
@@ -165,7 +166,8 @@ Status make_behind_door(const Context& context, const std::string& folder, bool 
   const Heritage heritage = KESTREL_TRY(Heritage::of(disk, context.config.out));
   const std::uint32_t group = is_private ? KESTREL_TRY(disk.stat(door)).group : disk.user().group;
   KESTREL_TRY(make_with(context, bundle_name, folder, {is_private ? kPrivate : kOpen, group}));
-  if (const auto home = home_of(disk::join(folder, bundle_name)); home && !home->adopted && (is_private || !heritage.is_open())) {
+  if (const auto home = home_of(disk::join(folder, bundle_name));
+      home && !home->adopted && (is_private || !heritage.is_open())) {
     Bytes record;
     Records(Records::Kind::heritage).append(record, Given{heritage, is_private}.encode());
     std::ignore = disk::replace_file(disk, home->memo(paths::kGivenMemoSuffix), record);

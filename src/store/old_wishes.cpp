@@ -1,7 +1,7 @@
 #include "store/old_wishes.hpp"
 
-#include "store/proof.hpp"
 #include "store/paths.hpp"
+#include "store/proof.hpp"
 #include "store/records.hpp"
 
 namespace kestrel::store {

@@ -36,7 +36,8 @@ TEST_P(Door, IsClosedBeforeAnotherTreeLiesBehindItOrTheClosedOneLosesItsName) {
     peer.offer(next);
     const bool uncut = peer.complete(next, 5s);
     peer.disk.cut_power(calls);
-    const bool has_new_file = std::ranges::any_of(peer.disk.files(kDoor), [&](auto& it) { return !it.starts_with(top); });
+    const bool has_new_file =
+        std::ranges::any_of(peer.disk.files(kDoor), [&](auto& it) { return !it.starts_with(top); });
     if (has_new_file || shown_top(peer.disk.outside(), "/out/maps") != top) {
       ASSERT_EQ(mode_of(peer, kDoor), 0750) << calls;
     }

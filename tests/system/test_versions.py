@@ -4,9 +4,9 @@ import os
 import shutil
 
 import pytest
-from work import old_files, wait_for_kept, wait_for_no_go, withdraw
 from harness import WITHOUT_OVERRIDE, kestrel, snapshot, wait_until, write_random, write_tree
 from held_link import HeldLink
+from work import old_files, wait_for_kept, wait_for_no_go, withdraw
 
 
 def test_a_second_publisher_is_complete_only_once_its_output_folder_is_current(fleet, tmp_path):
