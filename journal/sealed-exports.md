@@ -35,3 +35,10 @@ is the reader that `import` uses, told to go past the cache, and the label is wr
 One run each of a 1.26 GB file, on a virtual ext4 disk of a shared machine at a load of about 28: export took 1.3 s with 0.1.0,
 and 5.0 s sealed and read back. Import took 6.6 s from format 1 and 8.5 s from format 2. Reading back is on one thread, which
 is still faster than most sticks. It was not measured on a real one.
+
+## Exports of 0.1.0 are never changed
+
+Export used to seal them in place. That deleted a user's file named `data0123`, gave 0, and left all 100,000 records readable in
+the image of an exFAT stick. Writing over the files first was no cure, since flash puts each write in a new block. So the
+sealing is gone, with its spare folder, its marks and its search for stray copies. Export names a label of format 1, and says to
+wipe the stick. A folder without a label may be either kind, so it is named without failing the command.
