@@ -85,6 +85,11 @@ void Host::start() {
   config.seed = random_.next();
   clock_.set(now_, Time{Duration{random_.below(Duration{100h}.count())}});
   node_ = std::make_unique<node::Node>(config, static_cast<node::Ports&>(*this));
+  ++config.lineage.starts;
+  node_->census().set_lineage_listener([this](const census::Lineage& lineage) {
+    config.lineage = lineage;
+    ++config.lineage.starts;  // for the next run
+  });
   node_->add_saved(clock(), saved_addresses_);
   node_->set_own_addresses({network_.address(index_)});
   contacts_changed_ = true;

@@ -10,20 +10,16 @@ constexpr Duration kAgesDifferBy = 2min;  // between the keepers of a peer. By m
 constexpr std::size_t kCardsPerRound = 4, kCardsAtLeaving = 32, kHeirs = 3;
 constexpr int kTriesAtLeaving = 4;  // no receipt is waited for
 constexpr Duration kRoundEvery = 1s;
-constexpr unsigned kUnansweredMax = 60;  // each slows the rounds, since an earlier release never answers
+constexpr unsigned kUnansweredMax = 60;  // each slows the rounds
 
 Card card_of(const Entry& entry) { return Card::parse(*entry.card).value_or(Card{}); }
-
-bool outdates(const Card& card, const Card& other) {
-  return card.run == other.run ? card.serial >= other.serial : card.succeeds(other);
-}
 
 bool may_lack_the_newest(const PeerStatus& status, const PeerStatus& own) {
   const auto is_passed = [&](const Holding& theirs) {
     return std::ranges::any_of(
         own.holdings, [&](const Holding& it) { return it.bundle == theirs.bundle && it.number > theirs.number; });
   };
-  return status.holdings.empty() || status.unlisted_unready > 0 ||
+  return status.cloned || status.holdings.empty() || status.unlisted_unready > 0 ||
          std::ranges::any_of(status.holdings, [&](const Holding& it) { return !it.ready() && !is_passed(it); });
 }
 
@@ -41,17 +37,26 @@ bool Absentees::add(const Entry& entry) {
   const auto is_no_older = [&](const Absentee& it) {
     if (it.id != card->id) return false;
     if (*it.entry.card == *entry.card) return it.entry.gone_since > entry.gone_since.value_or(kLongAgo) - kAgesDifferBy;
-    return outdates(card_of(it.entry), *card);
+    return card_of(it.entry).stamp.outdates(card->stamp);
   };
   if (!card || std::ranges::any_of(all_, is_no_older)) return false;
-  drop(card->id, [&](const Card& other) { return outdates(*card, other); });
+  drop(card->id, [&](const Card& other) { return card->stamp.outdates(other.stamp); });
   if (all_.size() == kAbsentMax) all_.pop_front();
   all_.push_back({card->id, entry});
   return owes_any_ = true;
 }
 
 bool Absentees::outdate(const Card& card) {
-  return drop(card.id, [&](const Card& other) { return other.run != card.run || other.serial < card.serial; });
+  return drop(card.id,
+              [&](const Card& other) { return card.stamp.outdates(other.stamp) && !other.stamp.outdates(card.stamp); });
+}
+
+std::vector<SharedBytes> Absentees::cards_of(const link::PeerId& id) const {
+  std::vector<SharedBytes> cards;
+  for (const Absentee& absentee : all_) {
+    if (absentee.id == id) cards.push_back(absentee.entry.card);
+  }
+  return cards;
 }
 
 bool Absentees::has_bad_news_of(const link::PeerId& id) const {
@@ -59,9 +64,8 @@ bool Absentees::has_bad_news_of(const link::PeerId& id) const {
                              [&](const Absentee& it) { return it.id == id && is_bad_news(card_of(it.entry).status); });
 }
 
-bool Absentees::on_return(const link::PeerId& id) {
+void Absentees::on_connected() {
   if (touch_.is_anchor()) unanswered_ = 0;
-  return drop(id, [](const Card& card) { return !is_bad_news(card.status); });
 }
 
 void Absentees::on_handed_back(ByteView card) {

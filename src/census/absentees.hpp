@@ -17,13 +17,14 @@ class Absentees {
  public:
   Absentees(Neighbours& neighbours, const Touch& touch) : neighbours_(neighbours), touch_(touch) {}
 
-  // Takes a gone entry, unless it has that card or one that is known to be later. Returns whether it did.
+  // Takes a gone entry, unless it has that card or one that outdates it. Returns whether it did.
   bool add(const Entry& entry);
-  // The peer itself has just given this card, so those of its other runs are earlier. Returns whether any went.
+  // The peer itself has just given this card. Returns whether any went for it.
   bool outdate(const Card& card);
+  [[nodiscard]] std::vector<SharedBytes> cards_of(const link::PeerId& id) const;
   [[nodiscard]] bool has_bad_news_of(const link::PeerId& id) const;
-  // The peer is back. Bad news stays until it has given a card. Returns whether any went.
-  bool on_return(const link::PeerId& id);
+  // The new neighbour may be a first contact that it owes cards.
+  void on_connected();
 
   // Another peer has left this card here, perhaps the very one that it was handed to. So it is handed on again.
   void on_handed_back(ByteView card);

@@ -1,35 +1,26 @@
 #include "census/card.hpp"
 
 #include <cmath>
+#include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/tagged.hpp"
 
 namespace kestrel::census {
 namespace {
 
-constexpr std::uint8_t kCardVersion = 2;
+constexpr std::uint8_t kCardVersion = 3;
 constexpr std::string_view kSignatureContext = "kestrel census card";
 constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
-constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + 4 + 10 + kSignatureBytes;
+constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + kStampBytesMax + kSignatureBytes;
 constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 
 // A holding's last byte.
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2;
 
 // docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t { earlier_runs = 7, marks = 8, start = 9 };
-
-// A run's top bits count the starts, from 1 and round again. The rest are random, in case a count is lost.
-constexpr int kRandomRunBits = 20;
-constexpr std::uint32_t kStartsCycle = (1U << (32 - kRandomRunBits)) - 1;
-
-std::uint32_t random_bits(std::uint32_t run) { return run % (1U << kRandomRunBits); }
-
-std::uint32_t run_of(std::uint32_t starts, std::uint32_t random) {
-  const std::uint32_t count = starts == 0 ? 0 : (starts - 1) % kStartsCycle + 1;
-  return count << kRandomRunBits | random_bits(random);
-}
+enum class Tag : std::uint8_t { source = 10 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
@@ -88,31 +79,12 @@ void read_holdings(Reader& in, Card& card) {
   status.unlisted_unready = in.varint(status.unlisted);
   status.holdings.resize(in.varint(kHoldingsMax));
   for (Holding& holding : status.holdings) holding = read_holding(in);
-  read_fields<Tag>(in, [&](Tag tag, Reader& value) {
-    while (tag == Tag::marks && value.left() > 0) status.marks.push_back(value.varint());
-    if (tag == Tag::start) {
-      card.series = value.varint32();
-      card.started_ms = value.varint();
-    }
-    while (tag == Tag::earlier_runs && value.left() > 0) card.earlier_runs.push_back(value.varint32());
-  });
+  read_fields<Tag>(in, [&](Tag tag, Reader& /*value*/) { status.source |= tag == Tag::source; });
 }
 
-Bytes fields_of(const link::EndpointConfig& config) {
-  Bytes runs;
-  for (std::size_t i = 1; i < config.starts.tokens.size(); ++i)
-    Writer(runs).varint(random_bits(config.starts.tokens[i]));
-  Bytes fields;
-  Writer out(fields);
-  if (!runs.empty()) write_field(out, Tag::earlier_runs, runs);
-  Bytes marks;
-  for (const std::uint64_t mark : config.marks) Writer(marks).varint(mark);
-  if (!marks.empty()) write_field(out, Tag::marks, marks);
-  Bytes start;
-  for (const std::uint64_t number : {std::uint64_t{config.starts.series}, config.starts.date_ms})
-    Writer(start).varint(number);
-  if (config.starts.date_ms > 0) write_field(out, Tag::start, start);
-  return fields;
+// It has no count of starts that can be trusted, so any card of this format outdates it, and none of another run does.
+Stamp read_stamp_of_earlier_format(Reader& in) {
+  return {.run = in.fixed<std::uint32_t>(), .serial = in.varint(), .lineage = {.starts = 0}};
 }
 
 // One more byte said that some were left out, and nothing else about them.
@@ -165,41 +137,18 @@ std::optional<Card> Card::parse(ByteView bytes) {
   if (bytes.size() < kSignatureBytes || bytes.size() > kCardBytesMax) return std::nullopt;
   Reader in(bytes.first(bytes.size() - kSignatureBytes));
   const std::uint8_t version = in.u8();
-  if (version != 1 && version != kCardVersion) return std::nullopt;
+  if (version < 1 || version > kCardVersion) return std::nullopt;
   Card card{.id = in.array<sizeof(link::PeerId)>(),
-            .run = in.fixed<std::uint32_t>(),
-            .serial = in.varint(),
+            .stamp = version == kCardVersion ? Stamp::read(in) : read_stamp_of_earlier_format(in),
             .status = {.name = read_label(in), .site = read_label(in)}};
+  card.status.cloned = card.stamp.lineage.cloned;
   (version == 1 ? read_holdings_of_format_1 : read_holdings)(in, card);
   if (!in.done()) return std::nullopt;
   return card;
 }
 
-bool Card::follows(std::uint32_t other_run) const {
-  return std::ranges::count(earlier_runs, random_bits(other_run)) > 0;
-}
-
-// A copy of the files begins a new series. An image of the disk does not, but on another machine it has other marks.
-bool Card::shares_folder_with(const Card& other) const {
-  const auto &ours = status.marks, &theirs = other.status.marks;
-  return series == other.series &&
-         (ours.empty() || theirs.empty() || std::ranges::find_first_of(ours, theirs) != ours.end());
-}
-
-std::optional<bool> dated_later(const Card& card, const Card& other) {
-  if (card.started_ms == 0 || other.started_ms == 0) return std::nullopt;
-  return card.started_ms > other.started_ms;
-}
-
-std::optional<bool> counted_later(const Card& card, const Card& other) {
-  const std::uint32_t count = card.run >> kRandomRunBits, other_count = other.run >> kRandomRunBits;
-  if (count == 0 || other_count == 0 || count == other_count || card.series != other.series) return std::nullopt;
-  const std::uint32_t ahead = (count + kStartsCycle - other_count) % kStartsCycle;
-  const bool is_ahead = ahead <= kStartsCycle / 2;
-  const Card &higher = is_ahead ? card : other, &lower = is_ahead ? other : card;
-  // If it remembers another run under that count, the count was set back between the two.
-  const bool should_remember = std::min(ahead, kStartsCycle - ahead) <= higher.earlier_runs.size();
-  return should_remember && !higher.follows(lower.run) ? std::nullopt : std::optional(is_ahead);
+bool is_card_of(const link::PeerId& id, ByteView card) {
+  return card.size() > id.size() && std::ranges::equal(card.subspan(1, id.size()), id);
 }
 
 bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography) {
@@ -240,15 +189,37 @@ void apply_pulse(ByteView pulse, PeerStatus& status) {
   }
 }
 
-CardSigner::CardSigner(const link::PeerId& id, const link::EndpointConfig& config, std::uint32_t random)
+CardSigner::CardSigner(const link::PeerId& id, const link::EndpointConfig& config, Lineage lineage,
+                       std::uint32_t random)
     : id_(id),
       key_(config.identity),
       cryptography_(config.cryptography),
-      run_(run_of(config.starts.count, config.starts.tokens.empty() ? random : config.starts.tokens[0])),
-      samples_(random),
-      fields_(fields_of(config)) {}
+      stamp_{.run = std::max(random, 1U), .lineage = std::move(lineage)},
+      samples_(random) {}
 
-Entry CardSigner::describe(const PeerStatus& status) {
+bool CardSigner::pass(ByteView shown) {
+  const auto card = is_card_of(id_, shown) ? Card::parse(shown) : std::nullopt;
+  Lineage& own = stamp_.lineage;
+  if (!card || card->stamp.run == stamp_.run || own.cloned) return false;  // two clones would never stop jumping
+  const Stamp& other = card->stamp;
+  // That run has seen a card of this one, which is still running. So they have run at the same time.
+  const bool cloned = other.passed == stamp_.run || other.lineage.cloned;
+  if ((!cloned && stamp_.outdates(other)) || !signed_by_its_peer(shown, cryptography_)) return false;
+  own.cloned = cloned;
+  own.rise_above(other.lineage.starts);
+  for (const Challenge challenge : std::views::reverse(other.lineage.challenges)) own.take(challenge);
+  stamp_.passed = other.run;
+  renew();
+  return true;
+}
+
+bool CardSigner::mark_cloned() {
+  if (std::exchange(stamp_.lineage.cloned, true)) return false;
+  renew();
+  return true;
+}
+
+Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> challenges) {
   ++samples_;
   Bytes statement;
   Bytes pulse;
@@ -257,9 +228,11 @@ Entry CardSigner::describe(const PeerStatus& status) {
   out.sized(label(status.site));
   status.digest.write(out);
 
+  Bytes fields;
+  if (Writer tagged(fields); status.source) write_field(tagged, Tag::source);
   auto order = ranked(status.holdings);
   const std::span listed =
-      std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - fields_.size() - statement.size()));
+      std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - fields.size() - statement.size()));
   const std::span unlisted = std::span(order).subspan(listed.size());
   out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::earlier_version; }));
   out.varint(std::ranges::count_if(unlisted, [](const Ranked& each) { return each.rank < Rank::ready; }));
@@ -269,16 +242,17 @@ Entry CardSigner::describe(const PeerStatus& status) {
     write_holding(out, *holding);
     if (!holding->verified) append_pulse_unit(pulse, *holding, rate_step(pulse.size() / kPulseUnitBytes, *holding));
   }
-  out.raw(fields_);
+  out.raw(fields);
 
   if (statement != statement_) {
     statement_ = std::move(statement);
+    ++stamp_.serial;
+    for (const Challenge challenge : challenges) stamp_.lineage.take(challenge);
     Bytes card;
     Writer frame(card);
     frame.u8(kCardVersion);
     frame.raw(id_);
-    frame.fixed(run_);
-    frame.varint(++serial_);
+    stamp_.write(frame);
     frame.raw(statement_);
     frame.raw(cryptography_.sign(key_, with_context(card)));
     card_ = std::make_shared<const Bytes>(std::move(card));

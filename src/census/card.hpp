@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "census/stamp.hpp"
 #include "census/status.hpp"
 
 namespace kestrel::census {
@@ -26,28 +27,15 @@ struct Entry {
 
 struct Card {
   link::PeerId id{};
-  std::uint32_t run = 0;     // differs for each start
-  std::uint64_t serial = 0;  // orders the cards of one run
+  Stamp stamp;
   PeerStatus status;
-  std::vector<std::uint32_t> earlier_runs;  // the random bits of the last few
-  std::uint32_t series = 0;                 // as link::Starts has them
-  std::uint64_t started_ms = 0;
 
-  // Whether its peer remembers that run, which proves that it began before.
-  [[nodiscard]] bool follows(std::uint32_t other_run) const;
-  // False if one of the two may come from a copy of the other's state folder, so that they may have run side by side.
-  [[nodiscard]] bool shares_folder_with(const Card& other) const;
-  // Whether that run had ended when this one began.
-  [[nodiscard]] bool succeeds(const Card& other) const { return follows(other.run) && shares_folder_with(other); }
-  // Also reads format 1, which saved rosters hold. Does not check the signature.
+  // Also reads formats 1 and 2, which saved rosters hold. Does not check the signature.
   static std::optional<Card> parse(ByteView bytes);
 };
 
-// Whether a peer's own count of its starts puts the run of `card` after the other's. Nothing if the counts do not tell.
-[[nodiscard]] std::optional<bool> counted_later(const Card& card, const Card& other);
-// The same by that peer's own calendar.
-[[nodiscard]] std::optional<bool> dated_later(const Card& card, const Card& other);
-
+// Without reading the rest of the card.
+[[nodiscard]] bool is_card_of(const link::PeerId& id, ByteView card);
 [[nodiscard]] bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography = {});
 
 // Never an empty one. A pulse of one byte stands for the one before it, with that as its first byte.
@@ -61,10 +49,19 @@ void apply_pulse(ByteView pulse, PeerStatus& status);
 // Turns this peer's statuses into entries, and signs only when a signed field has changed.
 class CardSigner {
  public:
-  CardSigner(const link::PeerId& id, const link::EndpointConfig& config, std::uint32_t random);
+  CardSigner(const link::PeerId& id, const link::EndpointConfig& config, Lineage lineage, std::uint32_t random);
 
-  // The card is the same object as last time unless it has changed.
-  Entry describe(const PeerStatus& status);
+  // The card is the same object as last time unless it has changed. A new one names those challenges.
+  Entry describe(const PeerStatus& status, std::span<const Challenge> challenges = {});
+  // Makes the next card a new one.
+  void renew() { statement_.clear(); }
+  // Takes any card. If this key signed it in another run, and this run's cards do not outdate it, the next one does.
+  // Returns whether that is so.
+  bool pass(ByteView shown);
+  // Returns whether that is news.
+  bool mark_cloned();
+
+  [[nodiscard]] const Lineage& lineage() const { return stamp_.lineage; }
 
  private:
   struct Rate {
@@ -76,9 +73,9 @@ class CardSigner {
   link::PeerId id_;
   crypto::Secret key_;
   link::Cryptography cryptography_;
-  std::uint32_t run_, samples_;
-  std::uint64_t serial_ = 0;
-  Bytes fields_, statement_;
+  Stamp stamp_;
+  std::uint32_t samples_;
+  Bytes statement_;
   SharedBytes card_;
   std::vector<Rate> rates_;
 };

@@ -27,20 +27,23 @@ std::uint64_t freshness(const link::EndpointConfig& config) {
 
 }  // namespace
 
-Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sampler sampler, std::uint64_t seed)
+Census::Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sampler sampler, std::uint64_t seed,
+               Lineage lineage)
     : neighbours_(endpoint, config.site, seed ^ freshness(config)),
       sampler_(std::move(sampler)),
-      signer_(endpoint.id(), config, static_cast<std::uint32_t>(neighbours_.random().next())),
+      signer_(endpoint.id(), config, lineage, static_cast<std::uint32_t>(neighbours_.random().next())),
+      told_lineage_(std::move(lineage)),
+      id_(endpoint.id()),
       keepers_(neighbours_, touch_, sampler_ != nullptr,
                [this](Time now, const Entry& entry) {
                  for (auto& [watch, tree] : trees_) tree.vouch(now, entry);
                }),
-      roster_(config.cryptography) {}
+      roster_(static_cast<std::uint32_t>(freshness(config)), sampler_ == nullptr, config.cryptography) {}
 
 void Census::on_connected(Time now, link::ConnectionId connection) {
   if (neighbours_.contains(connection)) return;
   neighbours_.add(now, connection);
-  keepers_.on_connected(connection);
+  keepers_.on_connected(now, connection);
   touch_.on_connected(connection);
   witnesses_.on_connected(connection);
   for (auto& [watch, tree] : trees_) tree.on_connected(now, connection);
@@ -54,6 +57,11 @@ void Census::on_closed(Time now, link::ConnectionId connection) {
   for (auto& [watch, tree] : trees_) tree.on_closed(now, connection);
 }
 
+void Census::on_cloned(Time now, const link::PeerId& id) {
+  keepers_.summon(now, id);
+  if (id == id_ && signer_.mark_cloned()) status_changed();
+}
+
 void Census::on_message(Time now, link::ConnectionId connection, ByteView message) {
   const auto decoded = decode(now, message);
   if (!decoded) return;
@@ -62,6 +70,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
   std::visit(Overloaded{[&](const Deposit& deposit) { keepers_.on(now, connection, deposit); },
                         [&](const Receipt& receipt) { keepers_.on(now, connection, receipt); },
                         [&](const Handover& handover) {
+                          pass(now, *handover.entry.card);
                           if (roster_.authentic(*handover.entry.card)) keepers_.on(now, connection, handover);
                         },
                         [&](const HandoverReceipt& receipt) { keepers_.on(now, connection, receipt); },
@@ -76,6 +85,7 @@ void Census::on_message(Time now, link::ConnectionId connection, ByteView messag
                         [&](const Bearing& bearing) { touch_.on(now, connection, bearing); },
                         [&](const Offer& offer) { on(now, connection, offer); },
                         [&](const Refusal& refusal) { on(now, connection, refusal); },
+                        [&](const Reminder& reminder) { on(now, connection, reminder); },
                         [&](const auto& other) {
                           const auto tree = trees_.find(other.watch);
                           if (tree != trees_.end()) tree->second.on(now, connection, other);
@@ -108,16 +118,37 @@ Time Census::poll(Time now) {
 
 void Census::sample(Time now) {
   sampled_at_ = now;
-  const PeerStatus status = sampler_(now);
+  PeerStatus status = sampler_(now);
   lists_.set_own(status.list);
   own_heads_ = status.signed_heads;
   if (status.publisher) touch_.become_anchor();
   witnesses_.set_own(status);
-  Entry entry = signer_.describe(status);
+  status.source = touch_.is_source();
+  std::vector<Challenge> challenges;
+  challenges.reserve(trees_.size());
+  for (const auto& [watch, tree] : trees_) challenges.push_back(tree.challenge());
+  Entry entry = signer_.describe(status, challenges);
+  if (told_lineage_ != signer_.lineage()) lineage_changed_(told_lineage_ = signer_.lineage());
   const bool new_card = entry.card != own_.card;
   own_ = std::move(entry);
   if (new_card) keepers_.set_own(own_.card);
   for (auto& [watch, tree] : trees_) tree.set_own(now, own_, new_card);
+}
+
+bool Census::pass(Time now, ByteView card) {
+  if (!sampler_ || !signer_.pass(card)) return false;
+  sample(now);
+  return true;
+}
+
+// Whoever showed the card gets the one that outdates it. A watcher does so through its tree.
+void Census::on(Time now, link::ConnectionId from, const Reminder& reminder) {
+  const bool passed = pass(now, *reminder.card);
+  if (const auto tree = trees_.find(reminder.watch); tree != trees_.end()) {
+    tree->second.on(now, from, reminder);
+  } else if (passed || reminder.card->empty()) {
+    keepers_.add_keeper(from);
+  }
 }
 
 void Census::part(Time now) {
@@ -128,7 +159,6 @@ void Census::part(Time now) {
 void Census::leave(Time now) {
   if (sampler_) sample(now);
   keepers_.leave(now);
-  touch_.leave(now);
   for (auto& [watch, tree] : trees_) {
     if (!tree.withered(now)) tree.poll(now);
   }
@@ -157,7 +187,7 @@ void Census::on(Time now, link::ConnectionId from, const Offer& offer) {
       if (sampler_) neighbours_.send(now, from, Refusal{offer.watch});  // no count needs an onlooker
       return;
     }
-    plant(now, offer.watch, now - offer.route.beat * kHeartbeat, nullptr);
+    plant(now, offer, nullptr);
   }
   trees_.at(offer.watch).on(now, from, offer);
 }
@@ -195,15 +225,16 @@ void Census::on(Time now, link::ConnectionId from, const Refusal& refusal) {
   if (tree == trees_.end()) return;
   tree->second.on(now, from, refusal);
   if (!watching_ || watching_->watch != refusal.watch) return;
-  watching_->settled = false;
+  if (std::exchange(watching_->settled, false)) watching_->since = now;
   watching_->reached_at.reset();
 }
 
-Tree& Census::plant(Time now, WatchId watch, Time began_at, Roster* roster) {
-  Tree& tree = trees_.try_emplace(watch, now, watch, began_at, neighbours_, keepers_, roster).first->second;
-  if (own_.card) tree.set_own(now, own_, false);
+// The card that a watcher hears names the challenge of that very watch.
+void Census::plant(Time now, const Offer& first, Roster* roster) {
+  Tree& tree = trees_.try_emplace(first.watch, now, first, neighbours_, keepers_, roster).first->second;
+  signer_.renew();
+  if (sampler_) sample(now);
   for (const Entry& entry : keepers_.absent(now)) tree.vouch(now, entry);
-  return tree;
 }
 
 void Census::fell(Time now, WatchId watch) {
@@ -225,7 +256,7 @@ void Census::count_afresh(Time now, Time until) {
   while (!watching_) {
     const WatchId watch = draw_watch();
     if (trees_.contains(watch)) continue;
-    plant(now, watch, now, &roster_);
+    plant(now, {.watch = watch, .challenge = roster_.begin_watch()}, &roster_);
     watching_ = {.watch = watch, .since = now, .until = until, .polled_at = now};
   }
 }
@@ -252,7 +283,7 @@ void Census::settle(Time now) {
   const bool lull = now - std::max(began_at, roster_.grew_at()) > kLull + kLullRoundTrips * rtt;
   if (!lull && now - began_at <= kSettleMax) return;
   if (now - began_at < kAwaitStrangers && (!reached_at || roster_.has_only_saved())) return;
-  watching_->settled = !lists_.awaited() || now - began_at > kSettleMax;
+  watching_->settled = (!lists_.awaited() && !roster_.is_contested()) || now - began_at > kSettleMax;
 }
 
 void Census::request_head(Time now, const std::string& bundle) {
@@ -270,9 +301,12 @@ View Census::view(Time now) const {
             .settled = watching_ && watching_->settled && !was_paused(now),
             .reached = watching_ && trees_.at(watching_->watch).has_children()};
   view.refused = watching_ && !view.reached && has_live_neighbour(now);
-  if (watching_) view.twins = roster_.twins(now, trees_.at(watching_->watch).table());
-  for (std::vector<Row>* rows : {&view.rows, &view.twins}) {
-    for (Row& row : *rows) row.status.list = lists_.find(row.status.digest.hash);
+  view.overdue = watching_ && !view.settled && !was_paused(now) &&
+                 now - watching_->since > kCountLimit + kCountLimitPerRow * static_cast<int>(view.rows.size());
+  view.full = roster_.overflowed() || (watching_ && trees_.at(watching_->watch).table().overflowed());
+  for (Row& row : view.rows) {
+    row.status.list = lists_.find(row.status.digest.hash);
+    view.has_source |= row.status.source && row.answered && !row.silent();
   }
   return view;
 }

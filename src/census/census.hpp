@@ -19,6 +19,8 @@ namespace kestrel::census {
 
 constexpr std::size_t kWatchersMax = 8;  // that the fleet answers at one time
 constexpr Duration kWatchLease = 90s;    // a browser wakes a hidden page only once a minute
+// A count that has not settled by then is overdue. A watcher takes in about 400 cards a second.
+constexpr Duration kCountLimit = 90s, kCountLimitPerRow = 5ms;
 
 class Census {
  public:
@@ -26,13 +28,16 @@ class Census {
   using Sampler = std::function<PeerStatus(Time now)>;
 
   // Without a sampler it is an onlooker, which has no row of its own.
-  Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sampler sampler, std::uint64_t seed);
+  Census(link::Endpoint& endpoint, const link::EndpointConfig& config, Sampler sampler, std::uint64_t seed,
+         Lineage lineage = {});
   Census(const Census&) = delete;
   Census& operator=(const Census&) = delete;
 
   void on_connected(Time now, link::ConnectionId connection);
   void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::census
   void on_closed(Time now, link::ConnectionId connection);
+  // The link has met this key in two places.
+  void on_cloned(Time now, const link::PeerId& id);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time poll(Time now);
 
@@ -44,6 +49,9 @@ class Census {
   void leave(Time now);
   // Whether a tree uses this connection. Closing it costs some resending, and nothing worse.
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
+
+  // It is called with what the next run should begin from, whenever that has changed.
+  void set_lineage_listener(std::function<void(const Lineage&)> listener) { lineage_changed_ = std::move(listener); }
 
   Lists& lists() { return lists_; }
   Keepers& keepers() { return keepers_; }
@@ -73,7 +81,9 @@ class Census {
   WatchId draw_watch();
   void on(Time now, link::ConnectionId from, const Offer& offer);
   void on(Time now, link::ConnectionId from, const Refusal& refusal);
-  Tree& plant(Time now, WatchId watch, Time began_at, Roster* roster);
+  void on(Time now, link::ConnectionId from, const Reminder& reminder);
+  bool pass(Time now, ByteView card);
+  void plant(Time now, const Offer& first, Roster* roster);
   void fell(Time now, WatchId watch);
   void count_afresh(Time now, Time until);
   [[nodiscard]] bool was_paused(Time now) const;
@@ -84,6 +94,9 @@ class Census {
   Neighbours neighbours_;
   Sampler sampler_;
   CardSigner signer_;
+  Lineage told_lineage_;
+  std::function<void(const Lineage&)> lineage_changed_ = [](const Lineage&) {};
+  link::PeerId id_;
   Touch touch_{neighbours_};
   Keepers keepers_;
   Witnesses witnesses_{neighbours_, touch_};

@@ -32,6 +32,12 @@ void Inbox::close(const Put& put) {
   }
 }
 
+bool Inbox::lists(const link::PeerId& id, const Table& table) const {
+  return std::ranges::any_of(places_, [&](const Place& place) {
+    return place.slot && is_card_of(id, *table.cells()[*place.slot].entry.card);
+  });
+}
+
 bool Inbox::owes_answer(Time now) const {
   return now - answered_at_ > kHeartbeat * 3 / 4 || highest_ - acknowledged_ >= kAckWindow / 4;
 }

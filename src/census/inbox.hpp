@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "census/messages.hpp"
+#include "census/table.hpp"
 
 namespace kestrel::census {
 
@@ -24,6 +24,8 @@ class Inbox {
   [[nodiscard]] bool owes_heartbeat(Time now) const;
   Ack acknowledge(Time now, WatchId watch, Route route, Grant grant);
 
+  // Whether that peer is in the child's branch.
+  [[nodiscard]] bool lists(const link::PeerId& id, const Table& table) const;
   [[nodiscard]] std::uint32_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t entries() const { return entries_; }
   // How many of those have yet to come.

@@ -12,8 +12,10 @@ constexpr unsigned kTriesMax = 8;
 constexpr Duration kRetryAfter = 2s;
 // A peer whose connection closes after less silence than this will find a new keeper, unless it is stopping.
 constexpr Duration kSilenceMin = 40s, kUnansweredMin = 3s;
-constexpr int kFarewells = 8, kLodgings = 2;
+constexpr int kFarewells = 8, kLodgings = 2, kReminders = 3;
 constexpr Duration kStartTakes = 5s;  // usually, until a copy is known to be whole
+
+std::uint32_t run_of(const SharedBytes& card) { return Card::parse(*card).value_or(Card{}).stamp.run; }
 
 bool has_lost_a_copy(const Bytes& earlier_card, const PeerStatus& status) {
   const PeerStatus earlier = Card::parse(earlier_card).value_or(Card{}).status;
@@ -26,9 +28,9 @@ bool has_lost_a_copy(const Bytes& earlier_card, const PeerStatus& status) {
 
 void Keepers::set_own(SharedBytes card) {
   const Card parsed = Card::parse(*card).value_or(Card{});
-  if (!own_.card && !parsed.earlier_runs.empty()) judge_start_at_ = kLongAgo;
+  if (!own_.card && parsed.stamp.lineage.starts > 1) judge_start_at_ = kLongAgo;
   lodges_ = (lodges_ && own_.bad_news) || (own_.card && has_lost_a_copy(*own_.card, parsed.status));
-  own_ = {std::move(card), parsed.serial, is_bad_news(parsed.status)};
+  own_ = {std::move(card), parsed.stamp.serial, is_bad_news(parsed.status)};
   deposit_again();
 }
 
@@ -70,8 +72,38 @@ void Keepers::leave(Time now) {
   absentees_.leave(now);
 }
 
-void Keepers::on_connected(link::ConnectionId connection) {
-  if (absentees_.on_return(neighbours_.remote(connection).id)) changed_();
+void Keepers::add_keeper(link::ConnectionId connection) {
+  if (keepers_.try_emplace(connection).second) due_at_ = kLongAgo;
+}
+
+void Keepers::summon(Time now, const link::PeerId& id) {
+  for (const link::ConnectionId each : neighbours_.with_id(id)) remind(now, each, std::make_shared<const Bytes>());
+}
+
+void Keepers::remind(Time now, link::ConnectionId connection, const SharedBytes& card) {
+  for (int i = 0; i < kReminders; ++i) neighbours_.send(now, connection, Reminder{.card = card});
+}
+
+void Keepers::confront(Time now, link::ConnectionId from, const SharedBytes& card) {
+  const Card parsed = Card::parse(*card).value_or(Card{});
+  std::vector<SharedBytes> others = absentees_.cards_of(parsed.id);
+  for (const link::ConnectionId each : neighbours_.with_id(parsed.id)) {
+    if (each == from) continue;
+    const auto kept = kept_.find(each);
+    if (kept != kept_.end() && run_of(kept->second.card) == parsed.stamp.run) continue;
+    if (kept != kept_.end()) others.push_back(kept->second.card);
+    remind(now, each, card);
+  }
+  if (neighbours_.remote(from).id != parsed.id) return;
+  for (const SharedBytes& other : others) {
+    if (run_of(other) != parsed.stamp.run) remind(now, from, other);
+  }
+}
+
+// It may come back from a backup, with a count of starts that is lower than on the cards that it left.
+void Keepers::on_connected(Time now, link::ConnectionId connection) {
+  if (const link::PeerId& id = neighbours_.remote(connection).id; !absentees_.cards_of(id).empty()) summon(now, id);
+  absentees_.on_connected();
   due_at_ = kLongAgo;
 }
 
@@ -98,18 +130,19 @@ void Keepers::on(Time now, link::ConnectionId from, const Deposit& deposit) {
   // Bad news may have been handed on, so what follows it must be too.
   const bool follows_bad_news = absentees_.has_bad_news_of(card->id);
   if (absentees_.outdate(*card)) changed_();
+  if (!deposit.leaving) confront(now, from, deposit.card);
   if (deposit.leaving) {
     kept_.erase(from);
     return note_absent(now, {.card = deposit.card, .gone_since = neighbours_.remote(from).heard_at});
   }
-  if (Kept& kept = kept_[from]; card->serial > kept.serial) {
-    const Kept before = std::exchange(kept, {deposit.card, card->serial, is_bad_news(card->status)});
+  if (Kept& kept = kept_[from]; card->stamp.serial > kept.serial) {
+    const Kept before = std::exchange(kept, {deposit.card, card->stamp.serial, is_bad_news(card->status)});
     if (before.bad_news || kept.bad_news) changed_();
-    // Its own way to a watcher may be down just now, and an earlier release asks for no hand-over.
+    // Its own way to a watcher may be down just now, and its hand-overs may be lost.
     if (follows_bad_news || (before.card && has_lost_a_copy(*before.card, card->status)))
       note_absent(now, {.card = deposit.card, .gone_since = now});
   }
-  neighbours_.send(now, from, Receipt{card->serial});
+  neighbours_.send(now, from, Receipt{card->stamp.serial});
 }
 
 void Keepers::on(Time /*now*/, link::ConnectionId from, const Receipt& receipt) {
@@ -127,6 +160,7 @@ void Keepers::on(Time now, link::ConnectionId from, const Handover& handover) {
   } else if (absentees_.add(handover.entry)) {
     changed_();
     vouch_(now, handover.entry);
+    confront(now, from, handover.entry.card);
   } else {
     absentees_.on_handed_back(*handover.entry.card);
   }
@@ -205,15 +239,17 @@ std::vector<Entry> Keepers::absent(Time now) const {
 }
 
 Bytes Keepers::save(Time now) const {
-  std::vector<Entry> entries = absent(now);
+  Saved saved;
+  for (const Entry& entry : absent(now)) saved.items.push_back({entry});
   for (const auto& [connection, kept] : kept_) {
-    if (kept.bad_news) entries.push_back({.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at});
+    if (kept.bad_news)
+      saved.items.push_back({{.card = kept.card, .gone_since = neighbours_.remote(connection).heard_at}});
   }
-  return save_entries(now, entries);
+  return saved.encode(now);
 }
 
 void Keepers::restore(Time now, ByteView saved, Duration elapsed) {
-  for (const Entry& entry : read_entries(now, saved, elapsed)) absentees_.add(entry);
+  for (const Saved::Item& item : Saved::parse(now, saved, elapsed).items) absentees_.add(item.entry);
 }
 
 }  // namespace kestrel::census

@@ -29,7 +29,12 @@ class Keepers {
   std::vector<link::Address> take_contacts_to_dial(Time now);
   void leave(Time now);
 
-  void on_connected(link::ConnectionId connection);
+  // Leaves this peer's card with that neighbour too.
+  void add_keeper(link::ConnectionId connection);
+  // Asks the neighbours that have this key for their cards.
+  void summon(Time now, const link::PeerId& id);
+
+  void on_connected(Time now, link::ConnectionId connection);
   void on_closed(Time now, link::ConnectionId connection);
   void on(Time now, link::ConnectionId from, const Deposit& deposit);
   void on(Time now, link::ConnectionId from, const Receipt& receipt);
@@ -68,6 +73,9 @@ class Keepers {
   void recruit();
   void take_on_bad_news();
   void note_absent(Time now, const Entry& entry);
+  // Shows a peer the cards of its other runs that are here, and shows this card to the other holders of its key.
+  void confront(Time now, link::ConnectionId from, const SharedBytes& card);
+  void remind(Time now, link::ConnectionId connection, const SharedBytes& card);
 
   Neighbours& neighbours_;
   const Touch& touch_;

@@ -5,8 +5,7 @@
 namespace kestrel::census {
 namespace {
 
-constexpr std::uint8_t kVersion = 2;
-constexpr unsigned kCutOffBit = 1, kDatedBit = 2, kRunsBit = 4;  // of a testimony
+constexpr std::uint8_t kVersion = 3;
 constexpr std::uint32_t kCostMax = 1 << 16;
 static_assert(kReportHeaderBytesMax + kRecordOverheadBytesMax + kCardBytesMax + kPulseBytesMax <=
               link::kMessageBytesMax);
@@ -96,18 +95,14 @@ void write_age(Writer& out, std::optional<std::uint32_t> age) { out.varint(age ?
 
 void write_testimony(Writer& out, const Testimony& testimony) {
   testimony.digest.write(out);
-  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning}) out.u8(flag ? 1 : 0);
-  const auto& dates = testimony.dates;
-  const bool has_runs = dates && dates->publishers.size() > 1;
-  out.u8((testimony.cut_off ? kCutOffBit : 0) | (dates ? kDatedBit : 0) | (has_runs ? kRunsBit : 0));
-  if (dates) {
-    out.varint(dates->stamp);
-    write_age(out, dates->source_age_ms);
-    if (has_runs) out.varint(dates->publishers.size() - 1);
-    for (const auto& [first, age] : dates->publishers) {
-      if (first > 0) out.varint(first);
-      write_age(out, age);
-    }
+  for (const bool flag : {testimony.publisher, testimony.met_blank, testimony.learning, testimony.cut_off})
+    out.u8(flag ? 1 : 0);
+  out.varint(testimony.dates.stamp);
+  write_age(out, testimony.dates.source_age_ms);
+  out.varint(testimony.dates.publishers.size() - 1);
+  for (const auto& [first, age] : testimony.dates.publishers) {
+    if (first > 0) out.varint(first);
+    write_age(out, age);
   }
   for (const link::Address& backer : testimony.backers) backer.write(out);
 }
@@ -117,9 +112,9 @@ std::optional<std::uint32_t> read_age(Reader& in) {
   return age_and_one > 0 ? std::optional(age_and_one - 1) : std::nullopt;
 }
 
-Testimony::Dates read_dates(Reader& in, bool has_runs) {
+Testimony::Dates read_dates(Reader& in) {
   Testimony::Dates dates{in.varint(), read_age(in)};
-  std::uint64_t more = has_runs ? in.varint(kRunsMax - 1) : 0;
+  std::uint64_t more = in.varint(kRunsMax - 1);
   dates.publishers = {{0, read_age(in)}};
   for (; more > 0; --more) {
     const Testimony::Dates::Run run{in.varint32(), read_age(in)};
@@ -130,22 +125,20 @@ Testimony::Dates read_dates(Reader& in, bool has_runs) {
 }
 
 Testimony read_testimony(Reader& in) {
-  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
-  const std::uint64_t flags = in.varint(kCutOffBit | kDatedBit | kRunsBit);
-  testimony.cut_off = (flags & kCutOffBit) != 0;
-  if ((flags & kDatedBit) != 0) testimony.dates = read_dates(in, (flags & kRunsBit) != 0);
+  Testimony testimony{ListDigest::read(in), in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1, in.varint(1) == 1};
+  testimony.dates = read_dates(in);
   while (in.left() > 0 && testimony.backers.size() < kBackersMax) testimony.backers.push_back(link::Address::read(in));
   return testimony;
 }
 
 void write_bearing(Writer& out, const Bearing& bearing) {
   for (const std::uint32_t number : {bearing.serial, bearing.heard, bearing.hops}) out.varint(number);
-  for (const bool flag : {bearing.unconfirmed, bearing.leaving}) out.u8(flag ? 1 : 0);
+  out.u8(bearing.unconfirmed ? 1 : 0);
   if (bearing.as_contact) bearing.as_contact->write(out);
 }
 
 Bearing read_bearing(Reader& in) {
-  Bearing bearing{in.varint32(), in.varint32(), in.varint32(Bearing::kCutOff), in.varint(1) == 1, in.varint(1) == 1};
+  Bearing bearing{in.varint32(), in.varint32(), in.varint32(Bearing::kCutOff), in.varint(1) == 1};
   if (in.left() > 0) bearing.as_contact = link::Address::read(in);
   return bearing;
 }
@@ -154,7 +147,7 @@ Bearing read_bearing(Reader& in) {
 std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
   switch (kind) {
     case 0:
-      return Offer{read_watch(in), read_route(in)};
+      return Offer{read_watch(in), read_route(in), Challenge::read(in)};
     case 1:
       return Seek{read_watch(in)};
     case 2:
@@ -173,7 +166,7 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
     case 8:
       return read_list_page(in);
     case 9:
-      return Question{in.varint(1) == 1, in.left() > 0 ? std::optional(in.varint()) : std::nullopt};
+      return Question{in.varint(1) == 1, in.varint()};
     case 10:
       return read_testimony(in);
     case 11:
@@ -182,10 +175,12 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
       return HeadReply{to_bytes(in.rest())};
     case 13:
       return read_bearing(in);
-    case 15:
-      return Refusal{read_watch(in)};
     case 14:
       return Handover{{.card = read_card(in), .gone_since = now - std::chrono::seconds(in.varint32())}};
+    case 15:
+      return Refusal{read_watch(in)};
+    case 16:
+      return Reminder{read_watch(in), read_card(in)};
     default:
       return std::nullopt;
   }
@@ -196,13 +191,18 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
 Bytes encode(Time now, const Message& message) {
   Bytes bytes;
   Writer out(bytes);
-  out.u8(link::first_byte(link::Channel::census, static_cast<std::uint8_t>(message.index())));
-  out.u8(kVersion);
+  out.u8(link::first_byte(link::Channel::census, kVersion));
+  out.u8(static_cast<std::uint8_t>(message.index()));
   std::visit(Overloaded{[&](const Offer& offer) {
                           write_watch(out, offer.watch);
                           write_route(out, offer.route);
+                          offer.challenge.write(out);
                         },
                         [&](const Refusal& refusal) { write_watch(out, refusal.watch); },
+                        [&](const Reminder& reminder) {
+                          write_watch(out, reminder.watch);
+                          out.sized(*reminder.card);
+                        },
                         [&](const Seek& seek) { write_watch(out, seek.watch); },
                         [&](const Report& report) {
                           write_watch(out, report.watch);
@@ -238,7 +238,7 @@ Bytes encode(Time now, const Message& message) {
                         },
                         [&](const Question& question) {
                           out.u8(question.relay ? 1 : 0);
-                          if (question.stamp) out.varint(*question.stamp);
+                          out.varint(question.stamp);
                         },
                         [&](const Testimony& testimony) { write_testimony(out, testimony); },
                         [&](const HeadRequest& request) { out.sized(as_bytes(request.bundle)); },
@@ -254,8 +254,8 @@ Bytes encode(Time now, const Message& message) {
 
 std::optional<Message> decode(Time now, ByteView bytes) {
   Reader in(bytes);
-  const unsigned kind = in.u8() & 0x0fU;
-  if (in.u8() != kVersion) return std::nullopt;
+  if (in.u8() != link::first_byte(link::Channel::census, kVersion)) return std::nullopt;
+  const unsigned kind = in.u8();
   auto message = read_body(now, kind, in);
   if (!in.done()) return std::nullopt;
   return message;

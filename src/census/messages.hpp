@@ -35,6 +35,7 @@ struct Record {
 struct Offer {
   WatchId watch{};
   Route route;
+  Challenge challenge;  // before the watch's first beat
 };
 // "I have lost my way to this watcher."
 struct Seek {
@@ -81,6 +82,11 @@ struct HandoverReceipt {
   static HandoverReceipt of(ByteView card) { return {Reader(crypto::sha256(card)).fixed<std::uint64_t>()}; }
   bool operator==(const HandoverReceipt&) const = default;
 };
+// "This card has your key: outdate it." Without a card: "I know another run of your key, so leave your card with me."
+struct Reminder {
+  WatchId watch{};  // unless it is 0, the card's peer may be further down in that tree
+  SharedBytes card;
+};
 // "Send me these pages of the list of heads that has this hash."
 struct ListRequest {
   crypto::Hash hash{};
@@ -93,8 +99,8 @@ struct ListPage {
 };
 // "Which heads do you know?"
 struct Question {
-  bool relay = false;                  // "and ask your first contacts the same"
-  std::optional<std::uint64_t> stamp;  // the asker's time, which comes back in the answer's dates
+  bool relay = false;       // "and ask your first contacts the same"
+  std::uint64_t stamp = 0;  // the asker's time, which comes back in the answer's dates
 };
 struct Testimony {
   // How long ago a source had just this list, if one is known to have had it. See witnesses.hpp.
@@ -116,7 +122,7 @@ struct Testimony {
   bool learning = false;               // it may be about to know more, from its disk or from a first contact
   bool cut_off = false;                // from its first contacts, so that it may have missed versions
   std::vector<link::Address> backers;  // first contacts of its own that have lately given the same digest
-  std::optional<Dates> dates;          // if the question had a stamp
+  Dates dates;
 };
 // "Send me your newest signed head of this name."
 struct HeadRequest {
@@ -133,12 +139,11 @@ struct Bearing {
   std::uint32_t heard = 0;   // the receiver's serial, as the sender last had it
   std::uint32_t hops = kCutOff;
   bool unconfirmed = false;                 // answer it
-  bool leaving = false;                     // the sender is stopping
   std::optional<link::Address> as_contact;  // the receiver is a first contact of the sender's, at this address
 };
 
 using Message = std::variant<Offer, Seek, Report, Ack, Deposit, Receipt, HandoverReceipt, ListRequest, ListPage,
-                             Question, Testimony, HeadRequest, HeadReply, Bearing, Handover, Refusal>;
+                             Question, Testimony, HeadRequest, HeadReply, Bearing, Handover, Refusal, Reminder>;
 
 constexpr std::size_t kListPageBytes = 1024, kListPagesAskedMax = 48, kBackersMax = 4, kRunsMax = 96;
 

@@ -23,6 +23,12 @@ class Neighbours {
   [[nodiscard]] Time added_at(link::ConnectionId connection) const { return added_at_.at(connection); }
   [[nodiscard]] bool contains(link::ConnectionId connection) const { return std::ranges::count(all_, connection) > 0; }
   [[nodiscard]] const std::vector<link::ConnectionId>& all() const { return all_; }
+  // More than one only for a clone, or just after a restart.
+  [[nodiscard]] std::vector<link::ConnectionId> with_id(const link::PeerId& id) const {
+    std::vector<link::ConnectionId> found = endpoint_.connections_with(id);
+    std::erase_if(found, [&](link::ConnectionId each) { return !added_at_.contains(each); });
+    return found;
+  }
   // Requires that there is one.
   link::ConnectionId any() { return all_[random_.below(all_.size())]; }
 

@@ -7,18 +7,34 @@
 namespace kestrel::census {
 namespace {
 
-constexpr Duration kPresentFor = 2s;  // after a roll call
-constexpr std::size_t kRivalsMax = 16;
+constexpr Duration kPresentFor = 2s;         // after a roll call
+constexpr std::uint32_t kBeatsAheadMax = 5;  // of the last roll call, before the watcher counts as paused
+constexpr std::size_t kRunsKeptMax = 16;
+// The page of a peer and `kestrel fleet` beside it read the same file, and must not come to share a name.
+constexpr std::uint32_t kOnlookerBit = 1;
 
-Card card_of(const SharedBytes& card) { return Card::parse(*card).value_or(Card{}); }
+PeerStatus status_on(const SharedBytes& card) { return Card::parse(*card).value_or(Card{}).status; }
 
-void doubt_copies(PeerStatus& status, const Bytes& rival) {
-  const PeerStatus other = Card::parse(rival).value_or(Card{}).status;
-  for (Holding& holding : status.holdings) holding.verified &= other.bears_out(holding, status.digest);
+void keep_worst(PeerStatus& status, const PeerStatus& other) {
+  for (Holding& holding : status.holdings) {
+    if (holding.ready()) holding.verified = other.bears_out(holding, status.digest);
+  }
   if (other.digest != status.digest || !other.all_ready()) status.unlisted_unready = status.unlisted;
+  status.cloned |= other.cloned;
 }
 
 }  // namespace
+
+Roster::Roster(std::uint32_t watcher, bool is_onlooker, const link::Cryptography& cryptography)
+    : cryptography_(cryptography), challenge_{(watcher & ~kOnlookerBit) | (is_onlooker ? kOnlookerBit : 0)} {}
+
+Challenge Roster::begin_watch() {
+  watch_began_with_ = challenge_.number += kBeatsAheadMax;
+  for (auto& [id, known] : known_) {
+    for (Run& run : known.runs) run.news_number = std::min(run.news_number, challenge_.number);
+  }
+  return challenge_;
+}
 
 void Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change) {
   if (change.card && !authentic(*change.card)) {
@@ -26,193 +42,129 @@ void Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry&
     if (slot) table.release(*slot);
     return slot.reset();
   }
+  Entry entry = change;
   if (!change.gone_since) {
     table.put(slot, change);
-    if (slot) note(now, table.cells()[*slot].entry, Origin::news);
-    return;
+    if (slot) entry = table.cells()[*slot].entry;
+  } else if (slot) {
+    if (!entry.card) entry.card = table.cells()[*slot].entry.card;
+    table.release(*slot);
+    slot.reset();
   }
-  Entry entry = change;
-  if (!entry.card && slot) entry.card = table.cells()[*slot].entry.card;
-  if (entry.card) note(now, entry, Origin::news);
-  if (slot) table.release(*slot);
-  slot.reset();
+  if (const auto card = entry.card ? Card::parse(*entry.card) : std::nullopt) note(now, entry, *card, Origin::news);
 }
 
-void Roster::roll_call(Time now, const Table& table) {
+std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challenge challenge) {
+  challenge_ = challenge;
+  std::vector<SharedBytes> to_show;
   for (const Table::Cell& cell : table.cells()) {
-    if (cell.entry.card) note(now, cell.entry, Origin::roll_call);
+    const auto card = cell.entry.card ? Card::parse(*cell.entry.card) : std::nullopt;
+    const Known* known = card ? note(now, cell.entry, *card, Origin::roll_call) : nullptr;
+    if (known == nullptr || card->status.cloned) continue;  // nothing can mend that one
+    for (const Run& run : known->runs) {
+      if (run.stamp.run != card->stamp.run && !card->stamp.outdates(run.stamp)) to_show.push_back(run.card);
+    }
   }
+  contested_ = !to_show.empty();
+  return to_show;
 }
 
 bool Roster::authentic(const Bytes& card) const {
   const auto parsed = Card::parse(card);
   if (!parsed) return false;
   const auto known = known_.find(parsed->id);
-  return (known != known_.end() && *known->second.card == card) || signed_by_its_peer(card, cryptography_);
+  const auto is_same = [&](const Run& run) { return *run.card == card; };
+  return (known != known_.end() && std::ranges::any_of(known->second.runs, is_same)) ||
+         signed_by_its_peer(card, cryptography_);
 }
 
-// Serials order the cards of one run. Between runs there is no common clock, so a peer that is heard wins, and hearsay
-// is weighed.
-void Roster::note(Time now, const Entry& entry, Origin origin) {
-  const auto card = Card::parse(*entry.card);
-  if (!card || (bytes_ > kRosterBytesMax && !known_.contains(card->id))) return;
-  Known& known = known_[card->id];
-  const Time heard_at = entry.gone_since.value_or(now);
-  if (!known.card || (!entry.gone_since && now - known.present_at > kSilentAfter)) grew_at_ = now;
-
-  const bool same_run = known.card && known.run == card->run;
-  const std::optional<Time> vouched_at = origin == Origin::news ? entry.gone_since : std::nullopt;
-  bool wins = same_run ? card->serial > known.serial : heard_at > known.heard_at;
-  if (known.card && !same_run && entry.gone_since && now - known.present_at >= kPresentFor) {
-    const std::optional<bool> later = is_later(*card, known, wins, origin);
-    if (!later) {
-      add_rival(known, wins ? Rival{known.card, known.run, known.serial, known.heard_at, known.vouched_at}
-                            : Rival{entry.card, card->run, card->serial, heard_at, vouched_at});
-    }
-    wins = later.value_or(wins);
+Roster::Known* Roster::note(Time now, const Entry& entry, const Card& card, Origin origin) {
+  const bool is_new = !known_.contains(card.id), is_present = !entry.gone_since;
+  if (is_new && bytes_ > kRosterBytesMax) {
+    overflowed_ = true;
+    return nullptr;
   }
+  Known& known = known_[card.id];
+  if (is_new || (is_present && now - known.present_at > kSilentAfter)) grew_at_ = now;
   known.only_saved &= origin == Origin::saved;
-  if (wins) {
+
+  auto run = std::ranges::find(known.runs, card.stamp.run, [](const Run& it) { return it.stamp.run; });
+  if (run == known.runs.end()) run = known.runs.emplace(run);
+  const bool is_news = !run->card || card.stamp.serial > run->stamp.serial;
+  if (is_news) {
     ++edition_;
-    bytes_ += entry.card->size() - (known.card ? known.card->size() : 0);
-    known.card = entry.card;
-    known.pulse = entry.pulse;
-    known.run = card->run;
-    known.serial = card->serial;
-    known.needs = card->status.unlisted > 0 ? card->status.digest : ListDigest{};
-    known.heard_at = std::max(heard_at, known.heard_at);
-    known.dated_by_calendar = origin == Origin::saved || (same_run && known.dated_by_calendar);
-  } else if (same_run && origin != Origin::roll_call) {
-    known.heard_at = std::max(known.heard_at, heard_at);
-    if (card->serial == known.serial && !entry.gone_since) known.pulse = entry.pulse;
+    bytes_ += entry.card->size() - (run->card ? run->card->size() : 0);
+    const PeerStatus& status = card.status;
+    // Any card of this format is later than one of an earlier format. Another's file is news to the next watch.
+    const std::uint32_t number = card.stamp.lineage.starts == 0 ? 0
+                                 : origin == Origin::saved      ? UINT32_MAX
+                                                                : challenge_.number;
+    *run = {card.stamp,    entry.card,          entry.pulse, status.all_ready(),
+            status.digest, status.unlisted > 0, number,      run->present_at};
   }
-  if (known.run == card->run) known.vouched_at = same_run ? std::max(known.vouched_at, vouched_at) : vouched_at;
-  if (origin == Origin::roll_call && !same_run && known.present_at == now) known.overlapped_at = now;
-  if (origin != Origin::saved) note_departure(now, known, entry, *card);
-  if (entry.gone_since) return drop_earlier_rivals(known);
-  // A run that began after this one and has ended ran beside it, or beside its stale entry, if only between roll calls.
-  for (Departed& it : known.departed) it.overlapped |= card_of(it.entry.card).succeeds(*card);
-  if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
-  known.present_at = now;
-  known.dated_by_calendar = false;
-  for (const Rival& rival : std::exchange(known.rivals, {})) bytes_ -= rival.card->size();
+  // A branch still lists a peer for some seconds after it has gone.
+  if (is_news || origin != Origin::roll_call) known.heard_at = std::max(known.heard_at, entry.gone_since.value_or(now));
+  if (is_present) {
+    if (card.stamp.serial == run->stamp.serial) run->pulse = entry.pulse;
+    if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
+    known.present_at = run->present_at = now;
+    known.answer_number = challenge_.number;
+  }
+  if (known.runs.size() > 1) drop_outdated(now, known);
+  return &known;
 }
 
-// Short of proof, there are three witnesses, and each can be wrong: the peer's count of starts, after a backup was
-// restored; the peer's calendar; and the cards' ages, which rest on the calendar of whoever saved them. A keeper seldom
-// has, so its age needs only one of the others beside it. That of a saved roster needs both.
-std::optional<bool> Roster::is_later(const Card& card, const Known& known, bool by_age, Origin origin) {
-  const Card other = card_of(known.card);
-  if (card.succeeds(other)) return true;
-  if (other.succeeds(card)) return false;
-  // One that was copied from the other may have ended first, or the ages may be wrong.
-  if (by_age ? other.follows(card.run) : card.follows(other.run)) return std::nullopt;
-  const std::optional<bool> by_count = counted_later(card, other), by_date = dated_later(card, other);
-  bool agreed = by_count == by_age || by_date.value_or(by_age) == by_age;
-  if (known.dated_by_calendar || origin == Origin::saved) {
-    // Without dates, as from an earlier release, a saved card cannot outrank one that a keeper still speaks for.
-    agreed = by_count == by_age && (by_date ? by_date == by_age : by_age || origin == Origin::saved);
-  }
-  return agreed ? std::optional(by_age) : std::nullopt;
-}
-
-void Roster::add_rival(Known& known, Rival rival) {
-  const auto same = std::ranges::find(known.rivals, rival.run, &Rival::run);
-  if (same != known.rivals.end()) {
-    same->vouched_at = rival.vouched_at = std::max(same->vouched_at, rival.vouched_at);
-    if (same->serial >= rival.serial) return;
-    bytes_ -= same->card->size();
-    known.rivals.erase(same);
-  }
-  if (known.rivals.size() == kRivalsMax || bytes_ > kRosterBytesMax) return;
+void Roster::drop_outdated(Time now, Known& known) {
+  std::vector<const Run*> kept = standing(now, known);
+  kept.resize(std::min(kept.size(), kRunsKeptMax));
+  if (kept.size() == known.runs.size()) return;
   ++edition_;
-  bytes_ += rival.card->size();
-  known.rivals.push_back(std::move(rival));
+  std::vector<Run> runs;
+  runs.reserve(kept.size());
+  for (const Run* run : kept) runs.push_back(*run);
+  for (const Run& run : runs) bytes_ += run.card->size();
+  for (const Run& run : std::exchange(known.runs, std::move(runs))) bytes_ -= run.card->size();
 }
 
-// Once keepers have spoken for both runs, the calendar of a saved roster has no part in their order.
-void Roster::drop_earlier_rivals(Known& known) {
-  std::erase_if(known.rivals, [&](const Rival& rival) {
-    if (!rival.vouched_at || rival.vouched_at >= known.vouched_at) return false;
-    const Card card = card_of(known.card), other = card_of(rival.card);
-    if (!card.shares_folder_with(other)) return false;
-    if (!counted_later(card, other).value_or(false) || !dated_later(card, other).value_or(true)) return false;
-    ++edition_;
-    bytes_ -= rival.card->size();
-    return true;
+// A run that is heard may be a clone's, or one before a restart that its branch has yet to miss.
+bool Roster::stands(Time now, const Known& known, const Run& run) {
+  const auto outdates_it = [&](const Run& other) { return &other != &run && other.stamp.outdates(run.stamp); };
+  return now - run.present_at < kPresentFor || std::ranges::none_of(known.runs, outdates_it);
+}
+
+std::vector<const Roster::Run*> Roster::standing(Time now, const Known& known) {
+  std::vector<const Run*> runs;
+  for (const Run& run : known.runs) {
+    if (stands(now, known, run)) runs.push_back(&run);
+  }
+  std::ranges::sort(runs, std::greater{}, [](const Run* run) {
+    const Stamp& stamp = run->stamp;
+    return std::tuple(stamp.lineage.cloned, !run->ready, run->digest.height, stamp.lineage.starts, stamp.run);
   });
-}
-
-void Roster::note_departure(Time now, Known& known, const Entry& entry, const Card& card) {
-  Departed latest{entry, card.run, card.serial, now - known.overlapped_at < kPresentFor};
-  std::erase_if(known.departed, [&](const Departed& it) {
-    const bool again = it.run == card.run && entry.gone_since;
-    if (again) {
-      if (it.serial > card.serial) latest.entry = it.entry, latest.serial = it.serial;
-      latest.entry.gone_since = std::max(it.entry.gone_since, entry.gone_since);
-      latest.overlapped |= it.overlapped && is_recent(now, known, it);
-    }
-    const bool goes = again || (it.run == card.run && it.serial < card.serial) || !is_recent(now, known, it);
-    if (goes) bytes_ -= it.entry.card->size();
-    return goes;
-  });
-  if (!is_recent(now, known, latest) || known.departed.size() == kRivalsMax || bytes_ > kRosterBytesMax) return;
-  bytes_ += latest.entry.card->size();
-  known.departed.push_back(std::move(latest));
-}
-
-// A clone may only be between two parents, so like any peer it stays until it is silent. Of clones that fall silent
-// together, none has the last word.
-bool Roster::is_recent(Time now, const Known& known, const Departed& departed) {
-  return departed.entry.gone_since > now - kSilentAfter - (departed.overlapped ? unheard_for(now, known) : 0s);
-}
-
-bool Roster::is_lost_clone(Time now, const Known& known, const Departed& departed) {
-  if (departed.run == known.run || !is_recent(now, known, departed)) return false;
-  const Card card = card_of(known.card), gone = card_of(departed.entry.card);
-  const bool names_its_runs = card.started_ms > 0;  // an earlier release does not
-  const bool restarted =
-      card.shares_folder_with(gone) && (card.follows(gone.run) || counted_later(card, gone).value_or(false));
-  return names_its_runs && !restarted;
+  return runs;
 }
 
 Duration Roster::unheard_for(Time now, const Known& known) {
-  return now - known.present_at < kPresentFor ? 0s : now - known.heard_at;
+  return now - known.present_at < kPresentFor ? 0s : std::max<Duration>(now - known.heard_at, 1us);
 }
 
 std::vector<Row> Roster::rows(Time now) const {
   std::vector<Row> rows;
   rows.reserve(known_.size());
   for (const auto& [id, known] : known_) {
-    if (auto card = Card::parse(*known.card)) {
-      apply_pulse(known.pulse, card->status);
-      for (const Rival& rival : known.rivals) doubt_copies(card->status, *rival.card);
-      for (const Departed& it : known.departed) {
-        if (unheard_for(now, known) > 0s && is_lost_clone(now, known, it)) doubt_copies(card->status, *it.entry.card);
-      }
-      rows.push_back({id, std::move(card->status), unheard_for(now, known), known.last_rate});
-    }
-  }
-  return rows;
-}
-
-std::vector<Row> Roster::twins(Time now, const Table& table) const {
-  std::vector<Row> rows;
-  const auto add = [&](Card card, const Bytes& pulse, const Known& known) {
-    apply_pulse(pulse, card.status);
-    rows.push_back({card.id, std::move(card.status), unheard_for(now, known), known.last_rate, true});
-  };
-  for (const Table::Cell& cell : table.cells()) {
-    auto card = cell.entry.card ? Card::parse(*cell.entry.card) : std::nullopt;
-    if (!card || !known_.contains(card->id)) continue;
-    const Known& known = known_.at(card->id);
-    if (card->run != known.run || card->serial > known.serial) add(std::move(*card), cell.entry.pulse, known);
-  }
-  for (const auto& [id, known] : known_) {
-    for (const Departed& it : known.departed) {
-      if (unheard_for(now, known) == 0s && is_lost_clone(now, known, it))
-        add(card_of(it.entry.card), it.entry.pulse, known);
-    }
+    const std::vector<const Run*> runs = standing(now, known);
+    PeerStatus status = status_on(runs.front()->card);
+    apply_pulse(runs.front()->pulse, status);
+    for (const Run* other : std::span(runs).subspan(1)) keep_worst(status, status_on(other->card));
+    std::uint32_t news_number = known.answer_number;
+    for (const Run* run : runs) news_number = std::max(news_number, run->news_number);
+    rows.push_back({.id = id,
+                    .status = std::move(status),
+                    .unheard_for = unheard_for(now, known),
+                    .last_bytes_per_second = known.last_rate,
+                    .answered = known.answer_number >= watch_began_with_,
+                    .answer_number = known.answer_number,
+                    .news_number = news_number});
   }
   return rows;
 }
@@ -220,8 +172,10 @@ std::vector<Row> Roster::twins(Time now, const Table& table) const {
 ListsNeeded Roster::lists_needed(Time now) const {
   std::set<std::pair<std::uint64_t, crypto::Hash>, std::greater<>> heard, silent;
   for (const auto& [id, known] : known_) {
-    if (known.needs.height > 0)
-      (unheard_for(now, known) == 0s ? heard : silent).emplace(known.needs.height, known.needs.hash);
+    for (const Run& run : known.runs) {
+      if (run.needs_list && run.digest.height > 0)
+        (now - run.present_at < kPresentFor ? heard : silent).emplace(run.digest.height, run.digest.hash);
+    }
   }
   ListsNeeded needed;
   if (!heard.empty()) needed.heard = heard.begin()->second;
@@ -236,33 +190,28 @@ bool Roster::has_only_saved() const {
 }
 
 Bytes Roster::save(Time now) const {
-  std::vector<Entry> entries;
+  Saved saved{challenge_};
   for (const auto& [id, known] : known_) {
-    const Time heard_at = now - unheard_for(now, known);
-    entries.push_back({known.card, known.pulse, heard_at});
-    for (const Rival& rival : known.rivals) entries.push_back({rival.card, {}, std::min(heard_at, rival.heard_at)});
-    for (const Departed& departed : known.departed) {
-      if (departed.overlapped && heard_at < now && is_lost_clone(now, known, departed))
-        entries.push_back({departed.entry.card, {}, heard_at});
-    }
+    for (const Run* run : standing(now, known))
+      saved.items.push_back(
+          {{run->card, run->pulse, now - unheard_for(now, known)}, known.answer_number, run->news_number});
   }
-  return save_entries(now, entries);
+  return saved.encode(now);
 }
 
-void Roster::restore(Time now, ByteView saved, Duration elapsed) {
-  std::optional<link::PeerId> last;
-  for (const Entry& entry : read_entries(now, saved, elapsed)) {
+void Roster::restore(Time now, ByteView bytes, Duration elapsed) {
+  const Saved saved = Saved::parse(now, bytes, elapsed);
+  const bool is_own =
+      saved.challenge.number > 0 && ((saved.challenge.watcher ^ challenge_.watcher) & kOnlookerBit) == 0;
+  // It may have beaten on after the save.
+  if (is_own) challenge_ = {saved.challenge.watcher, saved.challenge.number + static_cast<std::uint32_t>(elapsed / 1s)};
+  for (const auto& [entry, answer_number, news_number] : saved.items) {
     const auto card = authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
-    if (!card) continue;
-    const auto known = known_.find(card->id);
-    const bool is_further = std::exchange(last, card->id) == card->id && known != known_.end();
-    const Card first = is_further ? card_of(known->second.card) : Card{};
-    // A further card is a saved rival, or in a keeper's file just another run. Only with all three witnesses at hand
-    // does weighing it give no less doubt than it did before.
-    if (!is_further || (first.shares_folder_with(*card) && dated_later(first, *card).has_value())) {
-      note(now, entry, Origin::saved);
-    } else if (!first.succeeds(*card)) {
-      add_rival(known->second, {entry.card, card->run, card->serial, entry.gone_since.value_or(now)});
+    Known* known = card ? note(now, entry, *card, Origin::saved) : nullptr;
+    if (known == nullptr || !is_own) continue;
+    known->answer_number = std::min(answer_number, challenge_.number);
+    for (Run& run : known->runs) {
+      if (*run.card == *entry.card) run.news_number = news_number;
     }
   }
 }

@@ -1,4 +1,7 @@
 // The watcher's list of every peer that it has heard of. Only a card that its own peer signed gets in.
+//
+// A key's row is the worst of the cards that stand: those that no other outdates (stamp.hpp), and those of its runs
+// that are heard now.
 #pragma once
 
 #include <map>
@@ -8,83 +11,74 @@
 
 namespace kestrel::census {
 
-constexpr std::size_t kRosterBytesMax = 32 << 20;  // of cards: 200,000 ordinary ones
+constexpr std::size_t kRosterBytesMax = 32 << 20;  // of cards: 140,000 ordinary ones
 
 class Roster {
  public:
-  explicit Roster(const link::Cryptography& cryptography = {}) : cryptography_(cryptography) {}
+  // `watcher` names it in its challenges, until it restores a roster that a watcher of its own kind has saved.
+  Roster(std::uint32_t watcher, bool is_onlooker, const link::Cryptography& cryptography = {});
 
+  // Returns the challenge of a new watch, to which its beats add.
+  Challenge begin_watch();
   // Table::put for the watcher's own table, which keeps only authentic entries that are not gone.
   void put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change);
-  // Notes that the peers in that table are still there. Call each second.
-  void roll_call(Time now, const Table& table);
+  // Notes that the peers in that table are still there, as of this challenge. Call each second. Returns the cards that
+  // those peers have yet to be shown, since their own do not outdate them.
+  std::vector<SharedBytes> roll_call(Time now, const Table& table, Challenge challenge);
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;
-  // The other runs of peers that are heard now. Either a state folder was cloned and both machines run, or a peer has
-  // just restarted and some branch in that table has not yet missed the run before. Nothing tells these apart.
-  [[nodiscard]] std::vector<Row> twins(Time now, const Table& table) const;
   [[nodiscard]] ListsNeeded lists_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
+  // Whether the last roll call returned any card.
+  [[nodiscard]] bool is_contested() const { return contested_; }
   // Whether some row is known only from a saved roster.
   [[nodiscard]] bool has_only_saved() const;
-  // Rises when a card comes onto the list or replaces another.
+  // Whether it has had to drop a card.
+  [[nodiscard]] bool overflowed() const { return overflowed_; }
+  // Rises when a card comes onto the list or leaves it.
   [[nodiscard]] std::uint64_t edition() const { return edition_; }
 
   [[nodiscard]] Bytes save(Time now) const;
   void restore(Time now, ByteView saved, Duration elapsed);
 
  private:
-  // A card of another run, which may be the later one.
-  struct Rival {
-    SharedBytes card;
-    std::uint32_t run = 0;
-    std::uint64_t serial = 0;
-    Time heard_at;
-    std::optional<Time> vouched_at;  // the same by a keeper's word alone
-  };
-  // A run that a branch has lost, or that a keeper has lately spoken for.
-  struct Departed {
-    Entry entry;
-    std::uint32_t run = 0;
-    std::uint64_t serial = 0;
-    bool overlapped = false;  // it was heard beside another run until then
-  };
-  struct Known {
+  // The latest card of one run.
+  struct Run {
+    Stamp stamp;
     SharedBytes card;
     Bytes pulse;
-    std::uint32_t run = 0;
-    std::uint64_t serial = 0;
-    ListDigest needs;  // the card's, if it leaves out some bundles
+    bool ready = false;
+    ListDigest digest;
+    bool needs_list = false;        // the card leaves out some bundles
+    std::uint32_t news_number = 0;  // the challenge's when it got here
+    Time present_at = kLongAgo;     // when some branch of the tree last had it
+  };
+  struct Known {
+    std::vector<Run> runs;  // never empty
     double last_rate = 0;
-    Time heard_at = kLongAgo;
-    Time present_at = kLongAgo;      // when some branch of the tree last had it
-    bool dated_by_calendar = false;  // restored, and not heard since
-    bool only_saved = true;          // restored, and nobody has spoken for it since
-    std::vector<Rival> rivals;       // until the peer is heard again, only copies that they have too count
-    Time overlapped_at = kLongAgo;   // when one roll call last found two of its runs
-    std::optional<Time> vouched_at;  // when a keeper last heard this run
-    std::vector<Departed> departed;
+    Time heard_at = kLongAgo, present_at = kLongAgo;
+    std::uint32_t answer_number = 0;
+    bool only_saved = true;  // restored, and nobody has spoken for it since
   };
   enum class Origin : std::uint8_t { news, roll_call, saved };
 
-  void note(Time now, const Entry& entry, Origin origin);
-  // Whether a card of another run is later than the known one, given what their ages say. Nothing if in doubt.
-  static std::optional<bool> is_later(const Card& card, const Known& known, bool by_age, Origin origin);
-  void add_rival(Known& known, Rival rival);
-  void drop_earlier_rivals(Known& known);
-  void note_departure(Time now, Known& known, const Entry& entry, const Card& card);
-  static bool is_recent(Time now, const Known& known, const Departed& departed);
-  // Whether that run may be a clone's, which still runs.
-  static bool is_lost_clone(Time now, const Known& known, const Departed& departed);
+  Known* note(Time now, const Entry& entry, const Card& card, Origin origin);
+  void drop_outdated(Time now, Known& known);
+  // The worst comes first.
+  static std::vector<const Run*> standing(Time now, const Known& known);
+  static bool stands(Time now, const Known& known, const Run& run);
   static Duration unheard_for(Time now, const Known& known);
 
   link::Cryptography cryptography_;
   std::map<link::PeerId, Known> known_;
+  Challenge challenge_;
+  std::uint32_t watch_began_with_ = UINT32_MAX;  // that challenge's number
   std::size_t bytes_ = 0;
   std::uint64_t edition_ = 0;
   Time grew_at_ = kLongAgo;
+  bool contested_ = false, overflowed_ = false;
 };
 
 }  // namespace kestrel::census

@@ -5,9 +5,18 @@
 
 namespace kestrel::census {
 
-// One that is not gone is saved as heard just now.
-Bytes save_entries(Time now, std::span<const Entry> entries);
-// The gone entries of what that gave, `elapsed` ago, up to any damage to its frame. Their cards are unchecked.
-std::vector<Entry> read_entries(Time now, ByteView saved, Duration elapsed);
+struct Saved {
+  struct Item {
+    Entry entry;                                       // one that is not gone is saved as heard just now
+    std::uint32_t answer_number = 0, news_number = 0;  // as in Row
+  };
+
+  Challenge challenge;  // the watcher's latest. Its number is 0 if there has been none
+  std::vector<Item> items;
+
+  [[nodiscard]] Bytes encode(Time now) const;
+  // What was encoded `elapsed` ago, up to any damage to its frame. The entries are gone, and their cards unchecked.
+  static Saved parse(Time now, ByteView bytes, Duration elapsed);
+};
 
 }  // namespace kestrel::census

@@ -47,17 +47,13 @@ struct Holding {
   bool operator==(const Holding&) const = default;
 };
 
-// A mark's low bits tell the machine. Any others tell its boot, for a mark that all of that machine's peers share.
-constexpr int kMachineMarkBits = 49;  // seven bytes on a card
-
 struct PeerStatus {
   std::string name, site;
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
   std::uint64_t unlisted = 0, unlisted_unready = 0;  // names for which its card had no room
   ListDigest digest;
-  bool source = false;               // it is a publisher, or a first contact with nobody further to ask
-  bool cloned = false;               // its key has run in two places at once
-  std::vector<std::uint64_t> marks;  // a row that has one of these is the same machine, under any key and name
+  bool source = false;  // it is a publisher, or a first contact with nobody further to ask
+  bool cloned = false;  // its key has run in two places at once
   // Not on the card.
   SharedList list;                            // the one that has this digest, where it is known
   bool publisher = false;                     // one of those heads was published on this machine
@@ -94,9 +90,9 @@ struct Row {
   PeerStatus status;
   Duration unheard_for{};
   double last_bytes_per_second = 0;  // at which this watcher last saw it receive
-  bool twin = false;                 // another row has this id
   bool answered = false;             // this watch, though it may have gone off since
   std::uint64_t answer_number = 0;   // higher for a key that answered this watcher later. 0 if it never did
+  std::uint64_t news_number = 0;     // the same, or when its latest card first got here if that was later
 
   [[nodiscard]] bool silent() const { return unheard_for >= kSilentAfter; }
 };
@@ -109,7 +105,6 @@ struct View {
   bool overdue = false;     // it has not settled within its time limit. It still may
   bool full = false;        // cards were dropped for want of room
   bool has_source = false;  // a publisher or a first contact has just answered, so no newer version is out of sight
-  std::vector<Row> twins;   // see Roster::twins
 };
 
 }  // namespace kestrel::census

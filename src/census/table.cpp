@@ -3,8 +3,10 @@
 namespace kestrel::census {
 
 void Table::put(std::optional<Slot>& slot, const Entry& change) {
-  if (change.card && bytes_ + change.card->size() > kTableBytesMax) return;
-  if (!slot && change.card) slot = take();
+  if (!slot && change.card) {  // a new card always gets the slot of the one before, which would otherwise pass for it
+    if (bytes_ + change.card->size() <= kTableBytesMax) slot = take();
+    overflowed_ |= !slot;
+  }
   if (!slot) return;
 
   Cell& cell = cells_[*slot];

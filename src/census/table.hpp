@@ -24,6 +24,8 @@ class Table {
 
   [[nodiscard]] const std::vector<Cell>& cells() const { return cells_; }
   [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(cells_.size() - free_.size()); }
+  // Whether it has had to drop a card.
+  [[nodiscard]] bool overflowed() const { return overflowed_; }
 
  private:
   std::optional<Slot> take();
@@ -32,6 +34,7 @@ class Table {
   std::set<Slot> free_;
   std::size_t bytes_ = 0;
   std::uint64_t changes_ = 0;
+  bool overflowed_ = false;
 };
 
 }  // namespace kestrel::census

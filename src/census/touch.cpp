@@ -89,15 +89,6 @@ void Touch::tell(Time now, link::ConnectionId connection, Known& known) {
   neighbours_.send(now, connection, known.own);
 }
 
-void Touch::leave(Time now) {
-  for (auto& [connection, known] : known_) {
-    if (known.hops <= hops()) continue;  // it is not in touch through this peer
-    known.own.hops = hops();             // of which a new neighbour has not heard yet
-    known.own.leaving = true;
-    tell(now, connection, known);
-  }
-}
-
 std::optional<link::Address> Touch::as_contact(link::ConnectionId connection) const {
   const link::Remote& remote = neighbours_.remote(connection);
   if (std::ranges::count(contacts_, remote.address) > 0) return remote.address;
@@ -120,6 +111,10 @@ std::vector<link::ConnectionId> Touch::connected_contacts() const {
   std::vector<link::ConnectionId> found = neighbours_.all();
   std::erase_if(found, [&](link::ConnectionId each) { return !is_contact(each); });
   return found;
+}
+
+bool Touch::is_source() const {
+  return anchor_ || std::ranges::any_of(contacts_, [&](const link::Address& it) { return neighbours_.is_own(it); });
 }
 
 std::uint32_t Touch::hops() const {

@@ -28,7 +28,6 @@ class Touch {
   void on(Time now, link::ConnectionId from, const Bearing& bearing);
   // A peer that is never polled only answers, and nobody is in touch through it.
   Time poll(Time now);
-  void leave(Time now);
 
   [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
   [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !in_touch(); }
@@ -44,6 +43,8 @@ class Touch {
   [[nodiscard]] std::vector<link::ConnectionId> connected_contacts() const;
   [[nodiscard]] bool is_anchor() const { return anchor_; }
   [[nodiscard]] bool is_anchor(link::ConnectionId connection) const { return known_.at(connection).hops == 0; }
+  // Whether it is an anchor, or will be one as soon as any peer dials it.
+  [[nodiscard]] bool is_source() const;
   [[nodiscard]] bool has_nearer() const { return !anchor_ && in_touch(); }
 
  private:

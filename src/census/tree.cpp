@@ -34,22 +34,27 @@ constexpr Duration kFirstWave = 20s;
 constexpr Duration kFirstWaveEnds = kFirstWave + kCallFor, kLately = 15s;
 constexpr std::uint32_t kSmallGap = 32;
 
+// In each second, until the peer has answered. No hop repeats them, so the watcher sends enough for several that lose.
+constexpr std::size_t kRemindersMax = 16;
+constexpr int kReminderCopies = 4;
+
 }  // namespace
 
 // Epochs start from the time, so that they also rise when a withered tree grows again.
-Tree::Tree(Time now, WatchId watch, Time began_at, Neighbours& neighbours, const Keepers& keepers, Roster* roster)
-    : watch_(watch),
+Tree::Tree(Time now, const Offer& first, Neighbours& neighbours, const Keepers& keepers, Roster* roster)
+    : first_(first),
+      watch_(first.watch),
       neighbours_(neighbours),
       keepers_(keepers),
       roster_(roster),
       epoch_(static_cast<std::uint32_t>(now.time_since_epoch() / kTick)),
-      began_at_(began_at),
+      began_at_(now - first.route.beat * kHeartbeat),
       started_at_(now),
       beat_at_(now),
       tick_at_(roster != nullptr ? now : now + Duration(neighbours.random().below(kTick.count() / 2)) + kTick / 4) {
   for (const link::ConnectionId connection : neighbours.all()) {
     offers_left_[connection] = kOffersPerNeighbour;
-    if (neighbours.added_at(connection) <= began_at + kFirstWave) awaited_[connection] = kNever;
+    if (neighbours.added_at(connection) <= began_at_ + kFirstWave) awaited_[connection] = kNever;
   }
 }
 
@@ -89,7 +94,7 @@ void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Seek& /*seek*/) {
-  if (rooted()) neighbours_.send(now, from, Offer{watch_, route_});
+  if (rooted()) neighbours_.send(now, from, own_offer());
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Report& report) {
@@ -127,6 +132,24 @@ void Tree::on(Time now, link::ConnectionId from, const Refusal& /*refusal*/) {
   awaited_[from] = now;
 }
 
+void Tree::on(Time now, link::ConnectionId from, const Reminder& reminder) {
+  if (uplink_ && uplink_->parent() == from) remind(now, reminder.card, 1);
+}
+
+void Tree::remind(Time now, const SharedBytes& card, int copies) {
+  const link::PeerId id = Card::parse(*card).value_or(Card{}).id;
+  for (const auto& [child, inbox] : children_) {
+    if (!inbox.lists(id, table_)) continue;
+    for (int i = 0; i < copies; ++i) neighbours_.send(now, child, Reminder{watch_, card});
+  }
+}
+
+void Tree::remind_some(Time now, std::span<const SharedBytes> cards) {
+  const std::size_t first = cards.size() > kRemindersMax ? neighbours_.random().below(cards.size()) : 0;
+  for (std::size_t i = 0; i < std::min(cards.size(), kRemindersMax); ++i)
+    remind(now, cards[(first + i) % cards.size()], kReminderCopies);
+}
+
 Time Tree::poll(Time now) {
   if (now >= tick_at_) {
     tick_at_ = now + kTick;
@@ -152,7 +175,7 @@ void Tree::tick(Time now) {
 
   if (roster_ != nullptr) {
     route_.beat = static_cast<std::uint32_t>((now - started_at_) / kHeartbeat) + 1;
-    if (ticks_ % 2 == 0) roster_->roll_call(now, table_);
+    if (ticks_ % 2 == 0) remind_some(now, roster_->roll_call(now, table_, challenge()));
   } else {
     choose_parent(now);
   }
@@ -209,7 +232,7 @@ void Tree::spread_offers(Time now) {
   }
   if (ticks_ % 2 == 0 && !offers_left_.empty() && roster_ == nullptr) return;
   for (auto& [connection, left] : offers_left_) {
-    neighbours_.send(now, connection, Offer{watch_, route_});
+    neighbours_.send(now, connection, own_offer());
     --left;
   }
   std::erase_if(offers_left_, [](const auto& pair) { return pair.second == 0; });
@@ -228,7 +251,7 @@ void Tree::call_roll(Time now) {
     }
     if (!first) {  // most come unasked
       neighbours_.send(now, connection, Seek{watch_});
-      if (!offers_left_.contains(connection)) neighbours_.send(now, connection, Offer{watch_, route_});
+      if (!offers_left_.contains(connection)) neighbours_.send(now, connection, own_offer());
     }
     ++next;
   }
@@ -276,6 +299,7 @@ std::uint64_t Tree::outstanding(Time now, const Inbox& inbox) const {
 }
 
 std::uint64_t Tree::outstanding(Time now) const {
+  if (table_.overflowed()) return kSlotsMax;  // so that no count ends without the cards that were dropped
   std::uint64_t count = awaited_.empty() ? 0 : 1;
   for (const auto& [connection, inbox] : children_) count += outstanding(now, inbox);
   return count;

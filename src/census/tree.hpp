@@ -19,8 +19,8 @@ namespace kestrel::census {
 
 class Tree {
  public:
-  // The watcher itself passes its roster, which gets all that arrives. The watch began at `began_at`.
-  Tree(Time now, WatchId watch, Time began_at, Neighbours& neighbours, const Keepers& keepers, Roster* roster);
+  // The watcher itself passes its roster, which gets all that arrives. `first` tells of the watch.
+  Tree(Time now, const Offer& first, Neighbours& neighbours, const Keepers& keepers, Roster* roster);
 
   // With `at_once`, the next poll sends it.
   void set_own(Time now, const Entry& entry, bool at_once);
@@ -34,6 +34,8 @@ class Tree {
   void on(Time now, link::ConnectionId from, const Report& report);
   void on(Time now, link::ConnectionId from, const Ack& ack);
   void on(Time now, link::ConnectionId from, const Refusal& refusal);
+  // Passes it on towards the card's peer.
+  void on(Time now, link::ConnectionId from, const Reminder& reminder);
   // Requires !withered(now).
   Time poll(Time now);
   // Marks every entry as gone.
@@ -45,6 +47,10 @@ class Tree {
   // Whether nearly all the entries that are to come are here.
   [[nodiscard]] bool caught_up(Time now) const;
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }
+  // The watcher's latest that has got here.
+  [[nodiscard]] Challenge challenge() const {
+    return {first_.challenge.watcher, first_.challenge.number + std::max(route_.beat, first_.route.beat)};
+  }
   [[nodiscard]] Duration beatless_for(Time now) const { return roster_ != nullptr ? 0s : now - beat_at_; }
   [[nodiscard]] bool withered(Time now) const;
 
@@ -61,6 +67,8 @@ class Tree {
   void advance(Time now, Route route);
   void spread_offers(Time now);
   void call_roll(Time now);
+  void remind(Time now, const SharedBytes& card, int copies);
+  void remind_some(Time now, std::span<const SharedBytes> cards);
   void count_entries();
   void answer(Time now, link::ConnectionId child, Inbox& inbox);
   void drop_child(Time now, link::ConnectionId child);
@@ -70,8 +78,10 @@ class Tree {
   [[nodiscard]] std::uint64_t outstanding(Time now) const;
   [[nodiscard]] std::uint64_t outstanding(Time now, const Inbox& inbox) const;
   [[nodiscard]] bool improves(const Route& route) const;
+  [[nodiscard]] Offer own_offer() const { return {watch_, route_, first_.challenge}; }
   [[nodiscard]] bool rooted() const { return roster_ != nullptr || (uplink_ && joined_); }
 
+  Offer first_;
   WatchId watch_;
   Neighbours& neighbours_;
   const Keepers& keepers_;

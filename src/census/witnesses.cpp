@@ -84,7 +84,7 @@ void Witnesses::on(Time now, link::ConnectionId from, const Question& question) 
       }
     }
   }
-  if (question.stamp) testimony.dates = dates(now, *question.stamp);
+  testimony.dates = dates(now, question.stamp);
   neighbours_.send(now, from, testimony);
 }
 
@@ -123,25 +123,19 @@ void Witnesses::on(Time now, link::ConnectionId from, const Testimony& testimony
   const auto found = known_.find(from);
   if (found == known_.end() || now < started_at_) return;
   Known& known = found->second;
-  if (const auto& dates = testimony.dates) {
-    if (dates->stamp > static_cast<std::uint64_t>((now - started_at_) / 1ms)) return;
-    // Ages count from the question, since the answer may have been held up for any time.
-    const Time asked_at = started_at_ + std::chrono::milliseconds(dates->stamp);
-    const auto date_of = [&](auto age) { return age ? asked_at - std::chrono::milliseconds(*age) : kLongAgo; };
-    known.source_at = date_of(dates->source_age_ms);
-    known.publishers_at.clear();
-    known.chosen_at.clear();
-    // One of several publishers speaks for itself only to those who have chosen it.
-    const Time chosen_at = touch_.is_contact(from) ? asked_at : kLongAgo;
-    for (const auto& [first, age] : dates->publishers) {
-      known.publishers_at[first] = date_of(age);
-      known.chosen_at[first] = age == 0U ? chosen_at : kLongAgo;
-    }
-  } else {
-    if (known.word && known.word->dates) return;
-    known.source_at = testimony.publisher ? std::max(neighbours_.added_at(from), now - patience(from)) : kLongAgo;
-    known.publishers_at = {{0, known.source_at}};
-    known.chosen_at = {{0, kLongAgo}};
+  const Testimony::Dates& dates = testimony.dates;
+  if (dates.stamp > static_cast<std::uint64_t>((now - started_at_) / 1ms)) return;
+  // Ages count from the question, since the answer may have been held up for any time.
+  const Time asked_at = started_at_ + std::chrono::milliseconds(dates.stamp);
+  const auto date_of = [&](auto age) { return age ? asked_at - std::chrono::milliseconds(*age) : kLongAgo; };
+  known.source_at = date_of(dates.source_age_ms);
+  known.publishers_at.clear();
+  known.chosen_at.clear();
+  // One of several publishers speaks for itself only to those who have chosen it.
+  const Time chosen_at = touch_.is_contact(from) ? asked_at : kLongAgo;
+  for (const auto& [first, age] : dates.publishers) {
+    known.publishers_at[first] = date_of(age);
+    known.chosen_at[first] = age == 0U ? chosen_at : kLongAgo;
   }
   known.word = testimony;
   known.word_at = now;
@@ -175,12 +169,8 @@ Time Witnesses::poll(Time now) {
   return now + kAskEvery;
 }
 
-// An earlier release ignores a question with a stamp.
 void Witnesses::ask(Time now, link::ConnectionId connection, bool relay) {
   neighbours_.send(now, connection, Question{relay, static_cast<std::uint64_t>((now - started_at_) / 1ms)});
-  const std::optional<Testimony>& word = known_.at(connection).word;
-  const bool overdue = now - neighbours_.added_at(connection) > patience(connection) / 2;
-  if (word ? !word->dates : overdue) neighbours_.send(now, connection, Question{relay});
 }
 
 // One that answers is enough.

@@ -7,8 +7,7 @@
 
 #include "census/census.hpp"
 #include "host/clock.hpp"
-#include "host/machine_mark.hpp"
-#include "host/start_count.hpp"
+#include "host/lineage_file.hpp"
 #include "host/waiter.hpp"
 
 namespace kestrel::host {
@@ -28,13 +27,16 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   daemon->store_ = KESTREL_TRY(StoreThreads::start(std::make_shared<PosixFileSystem>(), config.store, on_notice));
 
   config.node.link.identity = daemon->store_->store().identity();
-  config.node.link.starts = count_start(daemon->disk_, daemon->state_);
-  config.node.link.marks = machine_marks(config.store.out, config.listen, config.node.link.fleet_secret);
+  const link::PeerId id = crypto::public_key(config.node.link.identity);
+  config.node.lineage = count_start(daemon->disk_, daemon->state_, id);
   config.node.link.entropy = random_secret();
   config.node.link.draw_secret = random_secret;
   config.node.seed = random_seed();
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);
+  daemon->node_->census().set_lineage_listener([self = daemon.get(), id](const census::Lineage& lineage) {
+    self->saver_.post([=] { save_lineage(self->disk_, self->state_, id, lineage); });
+  });
   daemon->node_->add_saved(daemon->reader_.now(), read_addresses(daemon->disk_, daemon->state_, AddressFile::peers));
   // Not in the background, since `kestrel fleet` may look as soon as the peer says that it listens.
   std::ignore = write_addresses(daemon->disk_, daemon->state_, AddressFile::own, {daemon->address()});

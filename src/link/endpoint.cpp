@@ -37,9 +37,15 @@ Connection* Endpoint::find(ConnectionId id) const {
   return found != connections_.end() && found->second->id() == id ? found->second.get() : nullptr;
 }
 
+std::vector<ConnectionId> Endpoint::connections_with(const PeerId& peer) const {
+  std::vector<ConnectionId> found;
+  for (auto [at, end] = announced_.equal_range(peer); at != end; ++at) found.push_back(at->second);
+  return found;
+}
+
 std::vector<Connection*> Endpoint::connections_to(const PeerId& peer) const {
   std::vector<Connection*> found;
-  for (auto [at, end] = announced_.equal_range(peer); at != end; ++at) found.push_back(find(at->second));
+  for (const ConnectionId each : connections_with(peer)) found.push_back(find(each));
   return found;
 }
 

@@ -22,7 +22,7 @@ constexpr std::size_t kAdviceBytesMax = 256;
 constexpr std::size_t kSiteBytesMax = 64;  // a longer label is cut to this
 constexpr Duration kDialTime = 5s;         // a dial sends copies for so long, and then only listens
 constexpr Duration kRoundTripMax = 8s;     // with queues
-constexpr unsigned kWireVersion = 2;
+constexpr unsigned kWireVersion = 3;
 
 // Names one connection within one Endpoint. Never reused.
 enum class ConnectionId : std::uint32_t {};
@@ -134,20 +134,10 @@ struct Cryptography {
   decltype(&crypto::verify) verify = crypto::verify;
 };
 
-// Of one identity, with the present start.
-struct Starts {
-  std::uint32_t count = 0;            // 0 if unknown
-  std::vector<std::uint32_t> tokens;  // a random number for each of the last few, the present one first
-  std::uint32_t series = 0;   // random, and drawn anew if the count begins again. 0 if an earlier release began it
-  std::uint64_t date_ms = 0;  // of this start, by this machine's calendar. 0 if unknown
-};
-
 struct EndpointConfig {
   crypto::Secret fleet_secret{};
   crypto::Secret identity{};  // this peer's lasting private key
-  Starts starts;
-  std::vector<std::uint64_t> marks;  // of the machine, which outlast the identity
-  crypto::Secret entropy{};          // fresh for each start: the static key derives from it
+  crypto::Secret entropy{};   // fresh for each start: the static key derives from it
   // The system's generator, asked for each ephemeral key. Null only in simulations, where those derive from `entropy`.
   crypto::Secret (*draw_secret)() = nullptr;
   std::string site;
@@ -192,6 +182,8 @@ class Endpoint {
   [[nodiscard]] const PeerId& id() const;
   // Valid from on_connected until on_closed returns.
   [[nodiscard]] const Remote& remote(ConnectionId connection) const;
+  // Those between on_connected and on_closed.
+  [[nodiscard]] std::vector<ConnectionId> connections_with(const PeerId& peer) const;
   [[nodiscard]] const Counters& counters() const;
   // Those who send data or reports must wait for it, and spend it.
   UpCap& up_cap();

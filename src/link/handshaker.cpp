@@ -18,7 +18,7 @@ constexpr std::size_t kOwnAddressesMax = 32;
 Handshaker::Handshaker(const EndpointConfig& config, Sender& sender)
     : sender_(sender),
       suite_(config.cryptography.suite(config)),
-      deferral_key_(crypto::hmac(config.fleet_secret, as_bytes("kestrel link 2 deferral"))),
+      deferral_key_(crypto::hmac(config.fleet_secret, as_bytes("kestrel link 3 deferral"))),
       own_{.id = crypto::public_key(config.identity),
            .certificate = suite_->certificate(),
            .run = fresh_token(),

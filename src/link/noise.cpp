@@ -4,9 +4,9 @@ namespace kestrel::link {
 namespace {
 
 constexpr std::string_view kProtocolName = "Noise_IXpsk0_25519_ChaChaPoly_SHA256";
-constexpr std::string_view kPrologue = "kestrel link 2";
+constexpr std::string_view kPrologue = "kestrel link 3";
 // The fleet's secret has other uses, and a pre-shared key must have none outside Noise (section 14).
-constexpr std::string_view kPskLabel = "kestrel link 2 handshake";
+constexpr std::string_view kPskLabel = "kestrel link 3 handshake";
 constexpr std::size_t kKeyBytes = sizeof(crypto::PublicKey);
 static_assert(kProtocolName.size() > sizeof(crypto::Hash), "a shorter name is padded, not hashed");
 static_assert(kExchangeOverheadBytes == 2 * (kKeyBytes + crypto::kTagBytes));
@@ -26,7 +26,7 @@ std::array<crypto::Hash, Count> hkdf(const crypto::Hash& chaining_key, ByteView 
 
 // What an identity signs. The prefix keeps it apart from all else that the identity signs.
 Bytes certified_bytes(const crypto::PublicKey& static_key) {
-  Bytes bytes = to_bytes(as_bytes("kestrel link 2 static key"));
+  Bytes bytes = to_bytes(as_bytes("kestrel link 3 static key"));
   Writer(bytes).raw(static_key);
   return bytes;
 }
@@ -35,8 +35,8 @@ class AeadSeal final : public Seal {
  public:
   // Noise's own keys may meet only the cipher in its protocol's name, and no associated data (sections 14 and 5).
   AeadSeal(crypto::Cipher cipher, const crypto::Secret& key)
-      : aead_(cipher, crypto::hmac(key, as_bytes(cipher == crypto::Cipher::aes256_gcm ? "kestrel link 2 AESGCM"
-                                                                                      : "kestrel link 2 ChaChaPoly"))) {
+      : aead_(cipher, crypto::hmac(key, as_bytes(cipher == crypto::Cipher::aes256_gcm ? "kestrel link 3 AESGCM"
+                                                                                      : "kestrel link 3 ChaChaPoly"))) {
   }
 
   void seal(std::uint64_t nonce, ByteView associated, ByteView plain, ByteSpan sealed) override {

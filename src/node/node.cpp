@@ -49,7 +49,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
               status.site = site;
               return status;
             },
-            Random::mix(config.seed + 3)) {
+            Random::mix(config.seed + 3), config.lineage) {
     census_.witnesses().set_role(config.witness_role);
   }
 
@@ -101,10 +101,12 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   }
 
   void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
+    if (trouble == link::Trouble::cloned_identity) census_.on_cloned(now, remote.id);
     if (trouble == link::Trouble::narrow_path && !progress_.on_narrow_path(now, remote.address)) return;
     warn(trouble == link::Trouble::narrow_path
              ? fmt::format("the path to {} drops full-size packets: it must carry 1,280 bytes", remote.address.text())
-             : fmt::format("{} has the identity of another running peer: give each machine a state folder of its own",
+             : fmt::format("{} has the identity of another running peer. On each of the two machines, stop the peer, "
+                           "delete `identity` from its state folder, and start it again",
                            remote.address.text()));
   }
 

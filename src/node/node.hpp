@@ -32,6 +32,7 @@ struct Config {
   std::shared_ptr<const assemble::Coder> coder = std::make_shared<assemble::Coder>();
   bool has_hook = false;  // a copy counts for a go only after set_hook
   census::Witnesses::Role witness_role;
+  census::Lineage lineage;  // see Census::set_lineage_listener
 };
 
 class Node {

@@ -89,7 +89,7 @@ void add_up(Assessment& all) {
 
 // A publisher's own state folder speaks for it, whether or not its peer runs.
 bool has_fresh_word(const census::View& view, const Goal& goal) {
-  return view.has_source || view.settled ||
+  return view.has_source ||
          std::ranges::any_of(goal.publications, [](const store::Publication& own) { return !own.replaced; });
 }
 
@@ -118,12 +118,6 @@ Assessment assess(census::View view, const Goal& goal) {
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
   const Targets targets(heard_of, all.peers, goal);
   for (Peer& peer : all.peers) judge(peer, targets, goal);
-  for (census::Row& row : view.twins) {  // the runs of one key count once, for the worst
-    Peer twin{.row = std::move(row)};
-    judge(twin, targets, goal);
-    const auto same = std::ranges::find(all.peers, twin.row.id, [](const Peer& peer) { return peer.row.id; });
-    if (same != all.peers.end() && twin.state < same->state) *same = std::move(twin);
-  }
   all.missing = choose_machines(all.peers, goal);
   all.versions = without_ended(list_versions(all.peers, goal));
   all.in_touch = has_fresh_word(view, goal);

@@ -7,10 +7,10 @@ namespace {
 
 using Keys = std::vector<Peer*>;  // of one name
 
-// A key that this watcher never heard itself may be the later one.
+// A card that reached this watcher after that answer may be the later one.
 bool has_answered_since(const Peer& later, const Peer& earlier) {
   if (earlier.answers()) return false;
-  return later.answers() || (earlier.row.answer_number > 0 && later.row.answer_number > earlier.row.answer_number);
+  return later.answers() || later.row.answer_number > earlier.row.news_number;
 }
 
 void drop_replaced(Keys& keys) {

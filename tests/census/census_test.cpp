@@ -61,6 +61,32 @@ TEST_P(CensusTest, DoesNotSettleWhileCardsAreHeldUp) {
   EXPECT_EQ(answering(watch_until_settled()), kPeers);
 }
 
+TEST_P(CensusTest, ACountThatCannotSettleIsOverdueAtItsLimitAndMayStillSettle) {
+  fleet.datagram_bytes_max = 100;
+  EXPECT_FALSE(watch(kCountLimit).overdue);
+  const View late = watch(1s);
+  EXPECT_TRUE(late.overdue);
+  EXPECT_FALSE(late.settled);
+  fleet.datagram_bytes_max = SIZE_MAX;
+  EXPECT_FALSE(watch_until_settled().overdue);
+}
+
+TEST_P(CensusTest, HasASourceOnlyWhileAPublisherAnswers) {
+  EXPECT_FALSE(watch_until_settled().has_source);
+  fleet.publisher = 9;
+  EXPECT_TRUE(watch(15s).has_source);
+  fleet.kill(9);
+  EXPECT_FALSE(watch(40s).has_source);
+  fleet.run_for(kWatchLease + 60s);
+  EXPECT_FALSE(watch_until_settled().has_source);
+}
+
+TEST_P(CensusTest, OrAFirstContactWithNobodyFurtherToAsk) {
+  const link::Address contact = fleet[9].endpoint.remote(fleet[9].connections.front()).address;
+  fleet[9].census.witnesses().set_contacts({contact});
+  EXPECT_TRUE(watch_until_settled().has_source);
+}
+
 TEST_P(CensusTest, ChangesShowWithinFifteenSeconds) {
   watch(30s);
   set_all({.bundle = "maps", .number = 1, .total_bytes = 1000, .phase = 7, .progress = 0.75});

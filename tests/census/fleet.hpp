@@ -38,9 +38,12 @@ class Fleet {
     Peer(Fleet& fleet, std::uint32_t index, const link::EndpointConfig& config)
         : endpoint(config, *this, *this),
           census(
-              endpoint, config, [&fleet, index](Time now) { return fleet.status_of(index, now); }, index),
+              endpoint, config, [&fleet, index](Time now) { return fleet.status_of(index, now); }, index,
+              fleet.lineage(index)),
           fleet_(fleet),
-          index_(index) {}
+          index_(index) {
+      census.set_lineage_listener([&fleet, index](const Lineage& lineage) { fleet.lineage(index) = lineage; });
+    }
 
     link::Endpoint endpoint;
     Census census;
@@ -61,6 +64,9 @@ class Fleet {
       last_message.assign(message.begin(), message.end());
       if (fleet_.garble) fleet_.garble(index_, last_message);
       census.on_message(now, connection, last_message);
+    }
+    void on_trouble(Time now, link::Trouble trouble, const link::Remote& remote) override {
+      if (trouble == link::Trouble::cloned_identity) census.on_cloned(now, remote.id);
     }
     void on_closed(Time now, link::ConnectionId connection) override {
       std::erase(connections, connection);
@@ -88,6 +94,9 @@ class Fleet {
   // May change a message as it arrives, as bad memory would.
   std::function<void(std::uint32_t index, Bytes& message)> garble;
 
+  // The machines that have another's key when they next start.
+  std::map<std::uint32_t, std::uint32_t> keys;
+
   // Whether the link between two peers is down just now.
   std::function<bool(std::uint32_t from, std::uint32_t to)> fades;
 
@@ -110,10 +119,14 @@ class Fleet {
     return *machines_[index].peer;
   }
 
+  // As its disk has it.
+  Lineage& lineage(std::uint32_t index) { return machines_[index].lineage; }
+
   void kill(std::uint32_t index) { machines_[index].peer.reset(); }
   // With the same identity, at a new address.
   void restart(std::uint32_t index) {
     ++machines_[index].port;
+    ++lineage(index).starts;
     machines_[index].peer = make_peer(index);
     dial(index);
   }
@@ -149,6 +162,7 @@ class Fleet {
  private:
   struct Machine {
     std::unique_ptr<Peer> peer;
+    Lineage lineage;
     std::uint16_t port = 1000;
     Time wake_at = kNever;
   };
@@ -168,7 +182,7 @@ class Fleet {
     const auto secret = [](std::uint64_t number) { return crypto::sha256(as_bytes(std::to_string(number))); };
     return std::make_unique<Peer>(
         *this, index,
-        link::EndpointConfig{.identity = secret(index),
+        link::EndpointConfig{.identity = secret(keys.contains(index) ? keys.at(index) : index),
                              .entropy = secret(random_.next()),
                              .site = site_of(index),
                              .cryptography = config_.ciphers ? link::Cryptography{} : sim::kNullCipher});

@@ -8,7 +8,7 @@ namespace {
 
 SharedBytes card_of(const PeerStatus& status) {
   const link::EndpointConfig config{.identity = {1}};
-  return CardSigner(crypto::public_key(config.identity), config, 1).describe(status).card;
+  return CardSigner(crypto::public_key(config.identity), config, {}, 1).describe(status).card;
 }
 
 TEST(Card, ListsWhatIsNotReadyAndCountsTheRest) {

@@ -54,7 +54,7 @@ TEST_F(LastWord, AndSoDoesItsRepair) {
   EXPECT_FALSE(publisher_speaks_for_it(false));
 }
 
-TEST_F(LastWord, AlsoFromAnEarlierReleaseThatSendsNoHandovers) {
+TEST_F(LastWord, AlsoIfItsOwnHandoversAreLost) {
   fleet_.garble = [this](std::uint32_t, Bytes& bytes) {
     const auto message = decode(fleet_.now(), bytes);
     const auto* handover = message ? std::get_if<Handover>(&*message) : nullptr;

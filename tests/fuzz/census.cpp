@@ -23,8 +23,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::size_t length = in.u8();
     Bytes message = to_bytes(in.raw(std::min(length, in.left())));
     if (message.size() < 2) continue;
-    message[0] = link::first_byte(link::Channel::census, message[0] & 15);
-    if ((choice & 1) != 0 && message.size() >= 6 && heard.size() >= 6) std::copy_n(&heard[1], 5, &message[1]);
+    message[1] = (message[0] & 15) + (message[1] == 0 ? 16 : 0);  // the kind
+    message[0] = census::encode(fleet.now(), census::Seek{})[0];
+    if ((choice & 1) != 0 && message.size() >= 6 && heard.size() >= 6) std::copy_n(&heard[2], 4, &message[2]);
     if (const auto decoded = census::decode(fleet.now(), message)) {
       if (!census::decode(fleet.now(), census::encode(fleet.now(), *decoded))) std::abort();
     }

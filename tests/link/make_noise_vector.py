@@ -21,7 +21,7 @@ def key(first_byte: int) -> bytes:
 
 
 def derive(secret: bytes, purpose: bytes) -> bytes:
-    return hmac.digest(secret, b"kestrel link 2 " + purpose, "sha256")
+    return hmac.digest(secret, b"kestrel link 3 " + purpose, "sha256")
 
 
 def begin(initiator: bool, static: int, ephemeral: int) -> HandshakeState:
@@ -29,13 +29,13 @@ def begin(initiator: bool, static: int, ephemeral: int) -> HandshakeState:
     state = HandshakeState(symmetric, NoGenDH(X25519DH(), PrivateKey(key(ephemeral))))
     pattern = PSKPatternModifier(0).modify(IXHandshakePattern())
     own = X25519DH().generate_keypair(PrivateKey(key(static)))
-    state.initialize(pattern, initiator, b"kestrel link 2", s=own, psks=(derive(key(9), b"handshake"),))
+    state.initialize(pattern, initiator, b"kestrel link 3", s=own, psks=(derive(key(9), b"handshake"),))
     return state
 
 
 def datagram(cipher: AESGCMCipher | ChaChaPolyCipher, split: CipherState, message: bytes) -> bytes:
     """Number 258 of those to index 5."""
-    header = bytes([0x23, 5, 0, 2, 1, 0])
+    header = bytes([0x33, 5, 0, 2, 1, 0])
     return header + bytes(cipher.encrypt(derive(split._key, cipher.name.encode()), 258, header, message))
 
 

@@ -23,7 +23,7 @@ std::string sealed_hex(crypto::Cipher cipher, const SessionKeys& keys, std::stri
 struct Noise : ::testing::Test {
   Noise() { EXPECT_TRUE(initiator.write(key(2), as_bytes("first"), first)); }
 
-  const Transcript start{as_bytes("kestrel link 2"), crypto::hmac(key(9), as_bytes("kestrel link 2 handshake"))};
+  const Transcript start{as_bytes("kestrel link 3"), crypto::hmac(key(9), as_bytes("kestrel link 3 handshake"))};
   const crypto::ExchangeKey initiator_key{key(1)}, responder_key{key(3)};
   NoiseExchange initiator{start, initiator_key, true}, responder{start, responder_key, false};
   Bytes first, second;

@@ -77,7 +77,7 @@ def test_its_status_says_why_there_is_no_go_until_the_record_is_deleted(office, 
 def test_a_watch_that_is_under_way_notices_that_deletion(fleet, office, tmp_path):
     lose_a_publication(office, tmp_path / "newer")
     watcher = fleet.machine()
-    watcher.launch([KESTREL, "fleet", *office.places[:6], "--expect", "1", "--wait", "--json"])
+    watcher.launch([KESTREL, "fleet", *office.places[:6], "--expect", "1", "--min-version", "1", "--wait", "--json"])
     wait_until(lambda: watcher.events())
     (office.state / "publications/maps.last").unlink()
     assert watcher.wait_for_exit() == 0

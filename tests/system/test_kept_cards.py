@@ -2,20 +2,24 @@
 
 import shutil
 import signal
-import time
 
 import pytest
 from harness import events_in, kestrel, wait_until, write_random
-from test_fleet import ask_json, by_name, join
-from test_saved_roster import HOUR_S, cache, laptop_counts, office, start_unfinished  # noqa: F401
+from laptops import HOUR_S, cache, laptop_counts, office, set_back, start_unfinished  # noqa: F401
+from watching import ask_json, by_name, join
 
 # ruff: noqa: F811
 
 
-def wait_until_kept(keeper):
+def wait_until_kept(keeper, times=1):
     return wait_until(
-        lambda: [it for it in keeper.state.glob("kept-*") if not it.suffix and b"laptop" in it.read_bytes()]
+        lambda: [it for it in keeper.state.glob("kept-*") if not it.suffix and it.read_bytes().count(b"laptop") >= times]
     )[0]
+
+
+def is_in_touch(machine):
+    record = machine.state / "last-contact"
+    return record.exists() and record.read_bytes().partition(b"\n")[2][:1] == b"\1"
 
 
 @pytest.fixture
@@ -38,8 +42,7 @@ def test_a_loss_that_was_reported_outlasts_a_crash_of_its_keeper(office, loser, 
     getattr(loser, end)()
     kept = wait_until_kept(office)
     office.kill()
-    saved = kept.read_bytes()
-    kept.write_bytes((int.from_bytes(saved[:8], "little") - hours_later * HOUR_S).to_bytes(8, "little") + saved[8:])
+    set_back(kept, hours_later * HOUR_S)
     assert not laptop_counts(office.start("--name", "office"), "--expect", "9", code=1)
 
 
@@ -66,7 +69,7 @@ def test_a_finished_laptop_counts_after_its_only_keeper_has_left_too(fleet, offi
     camp.wait_for("complete")
     office.stop()
     laptop = join(fleet, camp, "laptop")
-    assert laptop_counts(camp, "--expect", "2", "--wait", code=0)
+    assert laptop_counts(camp, "--expect", "2", "--min-version", "1", "--wait", code=0)
     shutil.rmtree(cache)
     laptop.stop()
     camp.stop()
@@ -104,14 +107,15 @@ def test_a_keeper_that_stops_hands_on_the_loss_of_a_laptop_that_has_just_lost_po
     office.kill()
     camp.stop()
     (laptop.out / "maps").unlink()
-    for kept in [*office.state.glob("kept-*"), *camp.state.glob("kept-*")]:
-        kept.unlink()
+    for kept in [*office.state.glob("kept-*"), *camp.state.glob("kept-*"), camp.state / "last-contact"]:
+        kept.unlink(missing_ok=True)
     start_unfinished(laptop, camp.start("--name", "camp", peers=[office]))
     wait_until_kept(camp)
     laptop.kill()
     office.start("--name", "office", listen=office.address)
     office.wait_for_log("connected to the fleet")
-    time.sleep(3)  # for the camp to learn that the office is an anchor. Without that, it tells any neighbour
+    # Until the camp knows that the office is an anchor, it would tell any neighbour.
+    wait_until(lambda: is_in_touch(camp), "the camp to be in touch")
     camp.stop()
     wait_until_kept(office)
 
@@ -174,7 +178,7 @@ def test_a_loss_that_is_found_at_a_start_is_handed_on_by_a_relay_that_publishes(
     (laptop.out / "maps").unlink()
     start_unfinished(laptop, camp)
     # What the camp keeps of a neighbour that is still here is not handed on unless that neighbour asks for it.
-    time.sleep(8)
+    wait_until_kept(camp, times=2)
     laptop.process.send_signal(signal.SIGSTOP)
     for kept in office.state.glob("kept-*"):
         kept.unlink()

@@ -3,44 +3,13 @@
 import shutil
 import signal
 import subprocess
-import time
 
 import pytest
-from harness import events_in, kestrel, write_random
+from harness import kestrel, write_random
+from laptops import HOUR_S, SLOW, cache, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
 from mounted import mounted
 
-HOUR_S = 3600
-SLOW = ["--down", "200kbit"]  # the bundle takes over two minutes
-
-
-@pytest.fixture
-def cache(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-    return tmp_path / "cache/kestrel"
-
-
-@pytest.fixture
-def office(fleet, tmp_path, cache):
-    return fleet.source(write_random(tmp_path / "bundle", 4_000_000), "--name", "office")
-
-
-def laptop_counts(contact, *options, code):
-    places = ["--config", "/dev/null", "--fleet", contact.fleet.file, "--state", contact.fleet.folder / "none"]
-    view = events_in(kestrel("fleet", *places, "--peer", contact.address, "--json", *options, code=code).stdout)[-1]
-    [row] = [peer for peer in view["peers"] if peer["name"] == "laptop"]
-    return row["state"] == "verified"
-
-
-def move_the_date(cache, seconds):
-    """As if the watcher's date had jumped since it saved its roster, which starts with the date."""
-    [roster] = cache.glob("roster-*")
-    saved = roster.read_bytes()
-    roster.write_bytes((int.from_bytes(saved[:8], "little") - seconds).to_bytes(8, "little") + saved[8:])
-
-
-def start_unfinished(laptop, contact):
-    laptop.start("--name", "laptop", *SLOW, peers=[contact])
-    laptop.wait_for("progress", lambda event: event["packets_received"] > 50)
+# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("jump_s", [-HOUR_S, 0, HOUR_S])
@@ -51,7 +20,6 @@ def test_a_later_run_that_lost_its_copy_prevents_a_go_whatever_the_date(fleet, o
     (laptop.out / "maps").unlink()
     start_unfinished(laptop, office)
     laptop.stop()
-    time.sleep(3)  # with the date set back, the saved card seems new, so the keeper's must be older than that
 
     move_the_date(cache, jump_s)
     assert not laptop_counts(office, "--expect", "2", code=1)
@@ -104,7 +72,6 @@ def test_nor_does_it_bring_back_a_copy_that_was_lost_while_another_was_gained(fl
     camp = fleet.source(write_random(tmp_path / "forms", 1000), "--name", "camp", name="forms")
     laptop = fleet.machine().start("--name", "laptop", peers=[office])
     laptop.wait_for("complete")
-    time.sleep(2)  # for its card to reach the office
     laptop.stop()
     office.process.send_signal(signal.SIGSTOP)
     (laptop.out / "maps").unlink()

@@ -1,76 +1,84 @@
-"""Two running peers that have one identity, since a state folder was copied."""
+"""Two machines that have one identity, since a state folder was copied."""
 
 import os
 import shutil
 import signal
-import subprocess
 
 import pytest
-from harness import kestrel, wait_until, write_random
-from test_fleet import ask_json, by_name, join, own_cache  # noqa: F401
-from test_fresh_go import modified
+from harness import wait_until, write_random
+from laptops import cache, copy_disk, finish, laptop_counts, modified, office, start_unfinished  # noqa: F401
+from watching import ask_json, by_name, join
+
+# ruff: noqa: F811
 
 
-def cloned(fleet, tmp_path):
-    """A publisher that is stopped, and a standby with a copy of its state folder."""
-    office, standby = fleet.source(write_random(tmp_path / "v1", 1000)), fleet.machine()
-    office.stop()
-    shutil.copytree(office.state, standby.state, dirs_exist_ok=True)
-    return office, standby
+def states(fleet, office):
+    return {name: peer["state"] for name, peer in by_name(ask_json(fleet, office, "--expect", "9", code=1)).items()}
+
+
+def wait_until_cloned(machine):
+    """As its own record has it, so that nobody need watch."""
+    wait_until(lambda: (machine.state / "starts").read_bytes().partition(b"\n")[2][33] == 1, "it to know of its clone")
 
 
 @pytest.mark.parametrize("contact", ["laptop", "office"])
-def test_a_publication_that_was_ignored_on_a_cloned_standby_prevents_a_go(fleet, tmp_path, contact):
-    office, standby = cloned(fleet, tmp_path)
-    for number in (2, 3):
-        office.publish(write_random(tmp_path / f"v{number}", 1000, seed=number))
-        office.start().wait_for("complete", version=number)
-        office.stop()
-    laptop = join(fleet, office.start(), "laptop")
-    laptop.wait_for("complete", version=3)
-    standby.publish(write_random(tmp_path / "other", 1000, seed=4))
-    standby.start("--name", "standby", peers=[laptop if contact == "laptop" else office])
-    standby.wait_for_log("There is no go until")
-    standby.wait_for("complete", version=3)
-
-    # Long enough for a peer to be taken for silent, which takes 20 s.
-    kestrel("fleet", *office.places[:6], "--expect", "2", "--wait", "--timeout", "60s", code=1)
-    view = ask_json(fleet, office, "--expect", "2", code=1)
-    assert by_name(view)["standby"]["state"] == "publication_ignored"
-
-    standby.stop()
-    assert ask_json(fleet, office, "--expect", "2", "--wait")["known"] == 2
+def test_a_standby_that_has_the_publishers_identity_prevents_a_go(fleet, office, contact):
+    office.stop()
+    standby = fleet.machine()
+    shutil.copytree(office.state, standby.state)
+    laptop = join(fleet, office.start("--name", "office"), "laptop")
+    laptop.wait_for("complete")
+    standby.start("--name", "office", peers=[laptop if contact == "laptop" else office]).wait_for("complete")
+    wait_until_cloned(office)
+    assert by_name(ask_json(fleet, office, "--expect", "2", code=1))["office"]["state"] == "cloned"
 
 
-def test_twins_that_are_both_ready_count_once(fleet, tmp_path):
-    office, standby = cloned(fleet, tmp_path)
-    laptop = join(fleet, office.start(), "laptop")
-    standby.start("--name", "standby", peers=[laptop]).wait_for("complete")
-    view = ask_json(fleet, office, "--expect", "2", "--wait")
-    assert (view["known"], view["verified"], view["versions"][0]["verified"]) == (2, 2, 2)
+def test_clones_that_ran_together_prevent_a_go_until_both_have_new_identities(fleet, office):
+    laptop, spare = fleet.machine(), fleet.machine()
+    finish(laptop, office)
+    copy_disk(laptop, spare)
+    for each in (laptop, spare):
+        each.start("--name", "laptop", peers=[office])
+    wait_until_cloned(laptop)
+    for each in (laptop, spare):
+        each.stop()
+    assert states(fleet, office)["laptop"] == "cloned"
+    finish(laptop, office)
+    assert not laptop_counts(office, "--expect", "2", code=1)
+
+    for each, name in [(laptop, "laptop"), (spare, "spare")]:
+        (each.state / "identity").unlink()
+        each.start("--name", name, peers=[office])
+    assert ask_json(fleet, office, "--expect", "3", "--wait")["verified"] == 3
 
 
-def start_a_backup_of_a_running_laptop(fleet, *contacts):
-    """The backup has run on a spare machine, which is off again."""
-    laptop, spare = fleet.machine().start("--name", "laptop", peers=contacts), fleet.machine()
+def test_an_image_of_a_running_laptop_does_not_speak_for_it(fleet, office, cache):
+    colleague, spare = join(fleet, office, "colleague"), fleet.machine()
+    laptop = fleet.machine().start("--name", "laptop", peers=[office, colleague])
     laptop.wait_for("complete")
     laptop.process.send_signal(signal.SIGSTOP)  # or a record may be renamed under the copy
     os.waitid(os.P_PID, laptop.process.pid, os.WSTOPPED)
-    subprocess.run(["cp", "-a", laptop.state, laptop.out, spare.folder], check=True)
+    copy_disk(laptop, spare)
     laptop.process.send_signal(signal.SIGCONT)
-    spare.start("--name", "laptop", peers=contacts).wait_for("complete")
-    ask_json(fleet, contacts[0], "--expect", len(contacts) + 1, "--wait")
+    spare.start("--name", "laptop", peers=[office, colleague]).wait_for("complete")
+    wait_until_cloned(laptop)
     spare.stop()
-    return laptop
-
-
-def test_a_backup_of_a_running_laptop_does_not_speak_for_it(fleet, tmp_path):
-    office = fleet.source(write_random(tmp_path / "v1", 1000))
-    colleague = join(fleet, office, "colleague")
-    laptop = start_a_backup_of_a_running_laptop(fleet, office, colleague)
     colleague.stop()  # with the spare's card, which it hands on when it is back
     with modified(laptop):
-        wait_until(lambda: by_name(ask_json(fleet, office, "--expect", "9", code=1))["laptop"]["state"] == "modified")
         laptop.stop()
     colleague.start("--name", "colleague", peers=[office]).wait_for("complete")
-    ask_json(fleet, office, "--expect", "3", "--wait", "--timeout", "30s", code=1)
+    assert not laptop_counts(office, "--expect", "3", code=1)
+
+
+def test_of_clones_that_never_ran_together_the_last_speaks_for_both(fleet, office, tmp_path):
+    """A limit: one laptop that missed an update, and then took it, would have signed the same cards."""
+    laptop, spare = fleet.machine(), fleet.machine()
+    finish(laptop, office)
+    copy_disk(laptop, spare)
+    office.publish(write_random(tmp_path / "v2", 4_000_000, seed=2))
+    office.wait_for("complete", version=2)
+    start_unfinished(laptop, office)
+    laptop.stop()
+    spare.start("--name", "laptop", peers=[office]).wait_for("complete", version=2)
+    spare.stop()
+    assert laptop_counts(office, "--expect", "2", code=0)

@@ -15,7 +15,7 @@ Verdict verdict(std::vector<census::Row> rows, const Goal& goal) {
 
 census::Row off(std::string name, census::Holding holding, std::uint64_t answer_number, Duration unheard_for = 1h) {
   census::Row row = peer(std::move(name), {std::move(holding)}, unheard_for);
-  row.answer_number = answer_number;
+  row.answer_number = row.news_number = answer_number;
   return row;
 }
 
@@ -105,7 +105,8 @@ TEST(Machines, ANameBelongsToTheKeyThatLastAnsweredWhateverTheAgesSay) {
 }
 
 TEST(Machines, AKeyOfWhichNewsCameAfterTheLastAnswerIsNotReplaced) {
-  const census::Row wiped = off("pc", fetching(0.1, 1e4), 0);
+  census::Row wiped = off("pc", fetching(0.1, 1e4), 0);
+  wiped.news_number = 2;
   EXPECT_EQ(verdict({off("pc", verified(), 1), wiped}, {.expected = 1}), Verdict::no_go);
 }
 
