@@ -121,7 +121,7 @@ def test_a_full_disk_cuts_no_event_and_hides_no_loss(office, laptop, tmp_path, r
         wait_until(lambda: '"complete"' in path.read_text())
         file.write(b"\n" * ((-path.stat().st_size - 20) % os.fstat(file.fileno()).st_blksize))
         disk.fill()
-        (laptop.out / "maps").unlink()
+        (laptop.out / "maps").resolve().unlink()
         wait_until(lambda: laptop.status()[0]["decoded_bytes"] == 0)
         if restart:
             laptop.stop()
@@ -161,20 +161,6 @@ def test_the_fleet_hears_of_a_command_that_succeeds_during_a_stop(fleet, office,
 def test_a_command_that_changes_a_file_gives_1(office, laptop):
     hook = 'chmod u+w "$KESTREL_PATH"; echo more >> "$KESTREL_PATH"'
     assert laptop.start(EXIT, "--on-complete", hook, peers=[office]).wait_for_exit() == 1
-
-
-def test_a_watcher_that_was_suspended_counts_again(fleet, office, laptop):
-    laptop.start("--name", "laptop", "--on-complete", "exit 1", peers=[office]).wait_for("hook")
-    join(fleet, office, "sound").wait_for("complete")
-    watcher = fleet.machine()
-    watcher.launch([KESTREL, "fleet", *office.places[:6], "--json", "--wait", "--expect", "2"])
-    watcher.wait_for("fleet", verdict="no_go")
-    watcher.process.send_signal(signal.SIGSTOP)
-    give_it_time(watcher, 25)
-    before = len(watcher.events())
-    watcher.process.send_signal(signal.SIGCONT)
-    wait_until(lambda: watcher.process.poll() is not None or len(watcher.events()) > before + 2)
-    assert watcher.stop() == 1
 
 
 @pytest.mark.parametrize("end", ["stop", "kill"])

@@ -142,7 +142,7 @@ def test_a_loss_that_nobody_read_is_repeated_after_a_kill(fleet, source):
     peer = fleet.machine()
     assert peer.start("--exit-when-complete", peers=[source]).wait_for_exit() == 0
     source.stop()
-    (peer.out / "maps").unlink()
+    (peer.out / "maps").resolve().unlink()
     reading, writing = full_pipe()
     peer.launch(peer.command(), stdout=writing)
     os.close(writing)
