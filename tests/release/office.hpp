@@ -5,6 +5,7 @@
 #include "release/publish.hpp"
 #include "release/stick.hpp"
 #include "release/verify.hpp"
+#include "store/homes.hpp"
 #include "tests/bundle/samples.hpp"
 
 namespace kestrel::release {
@@ -46,6 +47,7 @@ class Office : public testing::Test {
     return outcome.carried;
   }
   [[nodiscard]] FleetKeys fleet() const { return {publisher, crypto::Secret{6}}; }
+  std::string installed(const std::string& name = "kit") { return store::shown_top(disk, "/out/" + name); }
   Verdict verdict(const std::string& state) {
     return must(verify(disk, {.state = state, .out = "/out", .publisher = publisher})).at(0);
   }

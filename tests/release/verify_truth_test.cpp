@@ -40,19 +40,26 @@ TEST_F(VerifyTruth, ALogWithContentIsAChangeToItsDatabase) {
                           "differs /out/kit/stock.csv", "extra /out/kit/stock.csv-wal"));
 }
 
-TEST_F(VerifyTruth, StartsAgainWhenAnUpdateComesInBetween) {
+// The previous tree stays whole, and the one before it goes.
+TEST_F(VerifyTruth, StartsAgainWhenUpdatesTakeItsTreeAway) {
   deliver();
-  disk.put("/in/stock.csv", bundle::records(400'000, 3));
-  bool updated = false;
-  const auto update_first = [&](std::size_t count, const std::function<void(std::size_t)>& task) {
-    if (!std::exchange(updated, true)) deliver();
-    for (std::size_t i = 0; i < count; ++i) task(i);
+  std::uint64_t seed = 2;
+  const auto verify_during = [&](int updates) {
+    const auto update_first = [&](std::size_t count, const std::function<void(std::size_t)>& task) {
+      for (; updates > 0; --updates) {
+        disk.put("/in/stock.csv", bundle::records(400'000, ++seed));
+        deliver();
+      }
+      for (std::size_t i = 0; i < count; ++i) task(i);
+    };
+    const Verdict found =
+        must(verify(disk, {.state = "/laptop", .publisher = publisher, .parallel = update_first})).at(0);
+    EXPECT_THAT(lines(found.differences), IsEmpty());
+    EXPECT_TRUE(found.ok());
+    return found.head->number;
   };
-  const Verdict found =
-      must(verify(disk, {.state = "/laptop", .publisher = publisher, .parallel = update_first})).at(0);
-  EXPECT_THAT(lines(found.differences), IsEmpty());
-  EXPECT_TRUE(found.ok());
-  EXPECT_EQ(found.head->number, 2);
+  EXPECT_EQ(verify_during(1), 1);
+  EXPECT_EQ(verify_during(2), 4);
 }
 
 TEST_F(VerifyTruth, NamesABundleWhoseRecordsAreDamagedAndStillChecksTheOthers) {

@@ -131,7 +131,8 @@ def test_what_is_left_out_stays_at_home_and_does_not_spoil_the_publishers_copy(f
     peer = fleet.machine().start(peers=[machine])
     peer.wait_for("complete")
     assert snapshot(peer.out / "maps") == wanted
-    assert "lies in the output folder" in publish(peer, peer.out / "maps", code=2).stderr
+    for path in (peer.out / "maps", f"{peer.out}/maps/.", (peer.out / "maps").resolve(), peer.out / "_versions"):
+        assert "lies in the output folder" in publish(peer, path, code=2).stderr
 
 
 def test_it_says_why_a_bundle_is_private(fleet, tmp_path):

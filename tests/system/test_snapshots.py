@@ -175,3 +175,13 @@ def test_a_withdrawal_removes_every_snapshot_of_its_bundle_and_no_other(fleet, t
             office.kill()
         kestrel(*signing(office, "withdraw", "maps"))
         assert snapshots(office.state) == others
+
+
+def test_so_does_a_withdrawal_that_another_machine_has_signed(fleet, tmp_path):
+    office = fleet.source(write_tree(tmp_path / "tree"))
+    other = fleet.machine().start(peers=[office])
+    other.wait_for("complete")
+    assert snapshots(office.state)
+    kestrel(*signing(other, "withdraw", "maps"))
+    office.wait_for("withdrawn")
+    wait_until(lambda: not snapshots(office.state), "the snapshot to go")

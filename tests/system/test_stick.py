@@ -39,10 +39,12 @@ def test_outdated_and_cut_short_exports_are_named_and_stop_only_themselves(fleet
     assert snapshot(laptop.out / "orders") == snapshot(tmp_path / "orders")
 
 
-def test_an_export_that_an_update_overtakes_writes_the_new_version(fleet, tmp_path):
+@pytest.mark.parametrize(("newest", "exported"), [(2, 1), (3, 3)])
+def test_an_export_that_updates_overtake_writes_one_whole_version(fleet, tmp_path, newest, exported):
+    """The previous tree stays, and the one before it goes."""
     source, laptop, stick = fleet.source(write_random(tmp_path / "v1", 9000)), fleet.machine(), tmp_path / "stick"
     laptop.start(peers=[source]).wait_for("complete")
-    trace = tmp_path / "trace"
+    first, trace = (laptop.out / "maps").resolve(), tmp_path / "trace"
     trace.touch()
     stopped = [
         "strace",
@@ -57,14 +59,16 @@ def test_an_export_that_an_update_overtakes_writes_the_new_version(fleet, tmp_pa
     with subprocess.Popen([*stopped, KESTREL, "export", stick, *laptop.places[:6]], start_new_session=True) as export:
         try:
             wait_until(lambda: "stopped by SIGSTOP" in trace.read_text(), "the export to have chosen its version")
-            source.publish(write_random(tmp_path / "v2", 8000, seed=2))
-            laptop.wait_for("complete", version=2)
+            for version in range(2, newest + 1):
+                source.publish(write_random(tmp_path / f"v{version}", 8000, seed=version))
+                laptop.wait_for("complete", version=version)
+            wait_until(lambda: first.exists() == (exported == 1), "the first tree to go")
         finally:
             os.killpg(export.pid, signal.SIGCONT)
     assert export.returncode == 0
     other = fleet.machine()
     kestrel("import", stick, *other.places)
-    assert snapshot(other.out / "maps") == snapshot(tmp_path / "v2")
+    assert snapshot(other.out / "maps") == snapshot(tmp_path / f"v{exported}")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
