@@ -274,8 +274,10 @@ std::optional<Subject> look_again(disk::FileSystem& disk, const VerifyRequest& r
 Verdict verify_bundle(disk::FileSystem& disk, const VerifyRequest& request, Subject subject) {
   for (int attempt = 1;; ++attempt) {
     Verdict verdict = judge(disk, request, subject);
-    const std::optional<Subject> now =
-        verdict.ok() && verdict.differences.empty() ? std::nullopt : look_again(disk, request, verdict.head->name);
+    // A tree that has been replaced meanwhile is still sound, but no longer what programs find.
+    const bool stands =
+        verdict.ok() && verdict.differences.empty() && store::shown_top(disk, subject.path) == subject.top;
+    const std::optional<Subject> now = stands ? std::nullopt : look_again(disk, request, verdict.head->name);
     if (!now) return verdict;
     if (now->same_as(subject) && !(now->between_names() && store::peer_is_running(disk, request.state))) return verdict;
     if (attempt == kAttemptsMax) {

@@ -479,6 +479,7 @@ void Keeper::note(const Status& status) {
   if (same && stage_ != Stage::refused) return;
   problem_ = error;
   context_.outputs.notify(Blocked{head().id(), problem_});
+  if (holding() == nullptr && !head()->withdrawn) account_->set_complete(false);  // nothing has checked its files
   if (saved_) account_->record_problem(problem_->message);
   if (!saved_) context_.stuck.set(head(), problem_->message);
 }

@@ -112,6 +112,9 @@ Status Switch::replace(const Earlier& shown, const Home& home, Leases& leases) {
       KESTREL_TRY(std::move(exchanged));
       Status unopposed = leases.outlast_openers();
       if (!unopposed) KESTREL_TRY(disk_.exchange(way_out.top, path_));
+      // A file that is saved over the link would inherit the log. The leases keep out that log's readers too.
+      if (unopposed && awaits_logs(disk_, way_out) && own_log(disk_, path_).value_or(std::nullopt))
+        std::ignore = send_logs_after(disk_, path_, way_out);  // or else the pruning does
       return unopposed;
     }
     if (KESTREL_TRY(linked_home(disk_, path_, head_->name))) return rename_link_over(way_out, leases);
