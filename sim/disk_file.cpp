@@ -129,16 +129,18 @@ class MemoryFile final : public disk::File {
     return alive() && device_->options.leases && is_in_use(Lease::against_all);
   }
 
-  // Without leases it is as for root, who finds the writers in the process table.
   std::unique_ptr<disk::Barrier> bar(std::span<File* const> files, disk::Bars bars) override {
     const auto guard = begin_call();
     const Lease lease = bars == disk::Bars::writers ? Lease::against_writers : Lease::against_all;
+    const auto own = [](File* file) -> MemoryFile& { return dynamic_cast<MemoryFile&>(*file); };
+    const auto in_use = std::ranges::find_if(
+        files, [&](File* file) { return alive() && device_->options.leases && own(file).is_in_use(lease); });
     std::vector<MemoryBarrier::Post> posts;
-    for (File* each : files) {
-      auto& file = dynamic_cast<MemoryFile&>(*each);
-      const bool in_use = !file.take(lease) && file.is_in_use(lease);
-      posts.push_back({file.handle_, in_use ? disk::Writers::some : disk::Writers::none});
+    for (File* file : files) {
+      const bool stands = in_use == files.end() && own(file).take(lease);
+      posts.push_back({own(file).handle_, stands ? disk::Writers::none : disk::Writers::unknown});
     }
+    if (in_use != files.end()) posts[in_use - files.begin()].found = disk::Writers::some;
     return std::make_unique<MemoryBarrier>(device_, std::move(posts));
   }
 

@@ -131,8 +131,13 @@ void MemoryDisk::put(const std::string& path, ByteView bytes, std::uint32_t mode
 }
 
 std::optional<Bytes> MemoryDisk::get(const std::string& path) {
-  auto bytes = disk::read_file(outside(), path, UINT64_MAX);
-  return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
+  const std::scoped_lock guard(device_->mutex);
+  const auto found = device_->find(path, Links::follow);
+  if (!found || device_->image[found->inode].kind != Kind::file) return std::nullopt;
+  const SparseBytes& content = device_->image[device_->image.content(found->inode)].body.bytes;
+  Bytes bytes(content.size());
+  bytes.resize(content.read(0, bytes));
+  return bytes;
 }
 
 std::vector<std::string> MemoryDisk::files(const std::string& folder) {

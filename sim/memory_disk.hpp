@@ -82,6 +82,7 @@ class MemoryDisk final : public disk::FileSystem {
   disk::FileSystem& outside();
   // Makes or replaces a file and its missing parents, durably. Throws if it cannot.
   void put(const std::string& path, ByteView bytes, std::uint32_t mode = 0644);
+  // It meets no lease.
   std::optional<Bytes> get(const std::string& path);
   // The paths of all regular files beneath a folder, sorted. Follows no link beneath it.
   std::vector<std::string> files(const std::string& folder = "/");

@@ -5,6 +5,7 @@
 
 #include "disk/files.hpp"
 #include "sim/must.hpp"
+#include "sim/top_of.hpp"
 
 namespace kestrel::sim {
 
@@ -153,7 +154,8 @@ void write_tree(MemoryDisk& disk, const std::string& top, const FileTree& tree) 
   disk.options().capacity_bytes = capacity;
 }
 
-FileTree read_tree(MemoryDisk& disk, const std::string& top) {
+FileTree read_tree(MemoryDisk& disk, const std::string& at) {
+  const std::string top = top_of(disk, at);
   FileTree tree;
   for (std::vector<std::string> todo{""}; !todo.empty();) {
     const std::string rest = std::move(todo.back());

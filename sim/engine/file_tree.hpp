@@ -25,8 +25,8 @@ void change_tree(FileTree& tree, std::uint64_t new_bytes, Random& random);
 
 // As cp would, with nothing synced, but even on a full disk. What `top` held is removed first.
 void write_tree(MemoryDisk& disk, const std::string& top, const FileTree& tree);
-// Empty if `top` is missing.
-FileTree read_tree(MemoryDisk& disk, const std::string& top);
+// Of top_of(at). Empty if that is missing.
+FileTree read_tree(MemoryDisk& disk, const std::string& at);
 // Says how the first item of `wanted` that `found` lacks is different, or gives "".
 std::string first_difference(const FileTree& wanted, const FileTree& found);
 

@@ -211,9 +211,9 @@ void Checker::check_files(Time now, const bundle::VersionId& version) {
   if (!problem.empty()) history_.violation(now, host_, "promise 1: in the end {}", problem);
 }
 
-// Where the file system can swap two names, an installed version is only ever replaced whole, by a newer one.
+// An installed version is only ever replaced whole, by a newer one.
 void Checker::check_installs(Time now, MemoryDisk& disk) {
-  if (harmed_ || !disk.options().exchanges) return;
+  if (harmed_) return;
   for (const auto& [path, head] : installed_) {
     const FileTree found = read_tree(disk, path);
     const auto fits = [&, &old = head](const auto& entry) {

@@ -27,6 +27,7 @@ class Checker final : public Tap {
 
   // Stored bytes were harmed, or could not be read. The peer may discard from now on.
   void excuse_discards() { harmed_ = true; }
+  [[nodiscard]] bool harmed() const { return harmed_; }
   // The peer's own records were lost or harmed, so it may have forgotten anything that it has reported.
   void forget_reports();
   // Whether the running peer has said that this version is complete, and has not taken that back.

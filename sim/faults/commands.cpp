@@ -48,7 +48,7 @@ std::string check_lasts(const Report& before, const Report& after) {
 
 // Programs read a signed file together with a log that lies beside it, so its own bytes do not make it sound.
 bool has_log(MemoryDisk& medium, const std::string& path) {
-  return !medium.get(path + "-wal").value_or(Bytes{}).empty();
+  return !medium.get(medium.outside().resolve(path).value_or(path) + "-wal").value_or(Bytes{}).empty();
 }
 
 // `medium` holds all that has been written, and nothing that only a cache has.

@@ -183,7 +183,8 @@ void Faults::live_edit(Host& host) {
   const std::optional<std::string> path = draw_file(host, {"/out"});
   if (!path) return;
   note_harm(host, *path);
-  if (!path->starts_with("/out/.")) to_restart_.insert(host.index());
+  const auto is_it = [&](const std::string& name) { return disk(host).outside().resolve(name) == *path; };
+  if (std::ranges::any_of(installed_files(disk(host)), is_it)) to_restart_.insert(host.index());
   const std::uint64_t size = disk(host).outside().stat(*path)->size;
   if (random_.chance(0.15)) return must(disk(host).outside().remove(*path));
   if (random_.chance(0.15)) return must(must(disk(host).outside().open(*path, disk::Access::write))->resize(size / 2));

@@ -4,7 +4,7 @@
 #include "disk/files.hpp"
 #include "sim/must.hpp"
 #include "store/in_use.hpp"
-#include "store/state_folder.hpp"
+#include "store/report.hpp"
 
 namespace kestrel::sim {
 
@@ -13,14 +13,6 @@ namespace {
 constexpr std::size_t kMarkBytes = 16;
 constexpr std::array<std::uint8_t, 4> kLogHeader{0x37, 0x7f, 0x06, 0x82};
 constexpr Duration kOperatorLooksEvery = 20s;
-
-std::vector<std::string> installed_files(MemoryDisk& disk) {
-  std::vector<std::string> paths = disk.files("/out");
-  std::erase_if(paths, [](const std::string& path) {
-    return path.starts_with("/out/.") || path.starts_with("/out/_") || store::principal_of(path) != path;
-  });
-  return paths;
-}
 
 void tighten(MemoryDisk& disk) {
   std::uint64_t& capacity = disk.options().capacity_bytes;
@@ -34,11 +26,24 @@ bool has_all(const std::optional<Bytes>& bytes, const std::vector<std::string>& 
 
 }  // namespace
 
+std::vector<std::string> installed_files(MemoryDisk& disk) {
+  std::vector<std::string> paths;
+  for (const disk::Entry& entry : disk.outside().list("/out").value_or(std::vector<disk::Entry>{})) {
+    if (entry.name.starts_with('.') || entry.name.starts_with('_')) continue;
+    const std::string name = "/out/" + entry.name;
+    std::ranges::copy(disk.files(name), std::back_inserter(paths));
+    if (disk.outside().open(name, disk::Access::read)) paths.push_back(name);
+  }
+  std::erase_if(paths, [](const std::string& path) { return store::principal_of(path) != path; });
+  std::ranges::sort(paths);
+  return paths;
+}
+
 bool Programs::start(std::uint32_t host) {
   const std::vector<std::string> paths = installed_files(disk(host));
   if (paths.empty()) return false;
-  const std::string& path = paths[random_.below(paths.size())];
   disk::FileSystem& outside = disk(host).outside();
+  const std::string path = must(outside.resolve(paths[random_.below(paths.size())]));  // as SQLite does
   Program& program = programs_.emplace_back(Program{host, must(outside.open(path, disk::Access::write))});
   if (random_.chance(0.4)) {
     // An empty log would be a mere added file, which the checks of a complete copy do not allow for.
@@ -102,18 +107,38 @@ void Programs::follow_advice() {
   trial_.fleet.at(trial_.fleet.now() + kOperatorLooksEvery, [this] { follow_advice(); });
   for (const std::uint32_t host : trial_.honest()) {
     disk::FileSystem& outside = disk(host).outside();
-    std::string advice;
-    for (const auto& bundle : store::read_bundles(outside, "/state").value_or(std::vector<store::BundleStatus>{})) {
+    std::string advice, left;
+    MemoryDisk copy;  // since `status` syncs
+    copy.restore(disk(host).snapshot());
+    const store::Report report = store::read_report(copy, "/state").value_or(store::Report{});
+    for (const store::BundleStatus& bundle : report.bundles) {
       if (bundle.newest.modified.find("no longer restored") != std::string::npos) advice += bundle.newest.modified;
+      if (bundle.newest.problem.find("or move them away") != std::string::npos) left += bundle.newest.problem;
     }
     for (const std::string& path : advice.empty() ? std::vector<std::string>{} : installed_files(disk(host))) {
-      if (advice.find(bundle::shown(path)) == std::string::npos) continue;
-      const std::string moved = fmt::format("/out/_moved/{}", ++moves_);
-      must(disk::make_folders(outside, disk::parent_of(moved)));
-      for (const char* suffix : {"", "-wal"}) std::ignore = outside.rename(path + suffix, moved + suffix);
-      trial_.history.record(trial_.fleet.now(), trial_.fleet.host(host), "moved_away", {{"path", path}});
+      if (advice.find(bundle::shown(path)) != std::string::npos) move_away(host, must(outside.resolve(path)));
+    }
+    if (left.empty()) continue;
+    // Without leases, only a restart of the machine shows that no program has the files open.
+    if (!disk(host).options().leases && restarted_for_.emplace(host, left).second) {
+      trial_.fleet.host(host).kill(trial_.fleet.now(), true);
+      trial_.fleet.host(host).start_at(trial_.fleet.now());
+      continue;
+    }
+    if (!trial_.checker(host).harmed()) continue;  // so a withdrawal must need no other help
+    for (const std::string& path : disk(host).files("/out")) {
+      if (left.find(bundle::shown(path)) != std::string::npos && outside.stat(path)) move_away(host, path);
     }
   }
+}
+
+void Programs::move_away(std::uint32_t host, const std::string& path) {
+  disk::FileSystem& outside = disk(host).outside();
+  const std::string moved = fmt::format("/out/_moved/{}", ++moves_);
+  must(disk::make_folders(outside, disk::parent_of(moved)));
+  for (const char* suffix : {"", "-wal"}) std::ignore = outside.rename(path + suffix, moved + suffix);
+  for (const char* folder : {"/out", "/out/_moved"}) must(outside.sync_folder(folder));
+  trial_.history.record(trial_.fleet.now(), trial_.fleet.host(host), "moved_away", {{"path", path}});
 }
 
 std::string Programs::find_loss(const Program& program) {

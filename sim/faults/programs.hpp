@@ -7,6 +7,9 @@
 
 namespace kestrel::sim {
 
+// The files that programs find through OUT/NAME, by those paths, and without databases' logs.
+std::vector<std::string> installed_files(MemoryDisk& disk);
+
 class Programs {
  public:
   Programs(Trial& trial, std::uint64_t seed) : trial_(trial), random_(seed) {}
@@ -20,7 +23,7 @@ class Programs {
   // Another fault may have destroyed what has been written on this host so far.
   void excuse(std::uint32_t host);
   // Each writes a last time, and ends. From now on an operator moves away each file that `status` says is no longer
-  // restored.
+  // restored, or holds up a withdrawal.
   void calm();
   // Has every replaced tree pruned, and then looks for every write.
   void check();
@@ -41,12 +44,15 @@ class Programs {
   // Returns the mark, unless the disk refused it.
   std::optional<std::string> write_mark(disk::File& file, bool append);
   void follow_advice();
+  // With its log.
+  void move_away(std::uint32_t host, const std::string& path);
   [[nodiscard]] std::string find_loss(const Program& program);
   MemoryDisk& disk(std::uint32_t host) { return trial_.storage(host).disk; }
 
   Trial& trial_;
   Random random_;
   std::list<Program> programs_;
+  std::set<std::pair<std::uint32_t, std::string>> restarted_for_;  // hosts, with what `status` said
   std::uint64_t marks_ = 0, moves_ = 0;
 };
 

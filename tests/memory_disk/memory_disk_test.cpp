@@ -214,7 +214,7 @@ TEST(MemoryDisk, AWriterWaitsAtABarrierWithTheFileThatItChoseAndOutlivesAKill) {
   disk.put("/f", as_bytes("old"));
   const auto file = disk.open("/f", Access::read).value();
   const auto barrier = file->bar(std::array{file.get()}, disk::Bars::writers);
-  EXPECT_EQ(text_of(disk, "/f"), "old");
+  EXPECT_TRUE(disk::read_file(disk.outside(), "/f", 3));
   EXPECT_TRUE(barrier->found(0) == disk::Writers::none && !barrier->challenged(0));
   const auto writer = disk.outside().open("/f", Access::write).value();
   EXPECT_TRUE(barrier->challenged(0));
@@ -225,6 +225,24 @@ TEST(MemoryDisk, AWriterWaitsAtABarrierWithTheFileThatItChoseAndOutlivesAKill) {
   EXPECT_EQ(text_of(disk, "/g"), "new");
   disk.cut_power();
   EXPECT_FALSE(writer->sync());
+}
+
+TEST(MemoryDisk, ReadersCountOnlyAtABarrierForEveryoneWhichThenStandsNowhere) {
+  using enum disk::Writers;
+  MemoryDisk disk;
+  for (const char* path : {"/f", "/g"}) disk.put(path, as_bytes("x"));
+  const auto f = disk.open("/f", Access::read).value(), g = disk.open("/g", Access::read).value();
+  const auto found = [&](disk::Bars bars) {
+    const auto barrier = f->bar(std::array{f.get(), g.get()}, bars);
+    const bool read = disk::read_file(disk.outside(), "/f", 1).has_value();
+    return std::tuple(barrier->found(0), barrier->found(1), read, barrier->challenged(0));
+  };
+  EXPECT_EQ(found(disk::Bars::everyone), std::tuple(none, none, false, true));
+  const auto reader = disk.outside().open("/g", Access::read).value();
+  EXPECT_EQ(found(disk::Bars::writers), std::tuple(none, none, true, false));
+  EXPECT_EQ(found(disk::Bars::everyone), std::tuple(unknown, some, true, false));
+  disk.options().leases = false;
+  EXPECT_EQ(found(disk::Bars::everyone), std::tuple(unknown, unknown, true, false));
 }
 
 }  // namespace

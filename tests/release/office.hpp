@@ -5,6 +5,7 @@
 #include "release/publish.hpp"
 #include "release/stick.hpp"
 #include "release/verify.hpp"
+#include "sim/top_of.hpp"
 #include "tests/bundle/samples.hpp"
 
 namespace kestrel::release {

@@ -127,7 +127,7 @@ TEST_F(SealedStick, AnOlderExportIsInstalledIfTheNewerIsDamaged) {
     const Outcome outcome = must(import_all());
     EXPECT_THAT(carried(outcome), ElementsAre("kit 1")) << path;
     EXPECT_THAT(outcome.failed, ElementsAre(Says(path)));
-    EXPECT_THAT(lines(compare(disk, "/out/kit", index())), IsEmpty());
+    EXPECT_THAT(lines(compare(disk, top_of(disk, "/out/kit"), index())), IsEmpty());
     must(to_stick());
     EXPECT_THAT(carried(must(import_all())), ElementsAre("kit 2"));
   }

@@ -10,7 +10,7 @@ class Stick : public Office {
   Stick() { must(publish(disk, request())); }
   // Whether the laptop's copy is the same as a folder or file.
   bool laptop_has(const std::string& path, const std::string& name = "kit") {
-    return compare(disk, "/out/" + name, must(bundle::build_version(disk, path)).index).empty();
+    return compare(disk, top_of(disk, "/out/" + name), must(bundle::build_version(disk, path)).index).empty();
   }
 };
 
@@ -143,11 +143,12 @@ TEST_F(Stick, APowerCutAtAnyPointOfAnUpdateLeavesOneWholeVersionAndTheNextTryFin
     std::ignore = from_stick();
     const bool cut = !disk.running();
     disk.restart();
-    EXPECT_TRUE(compare(disk, "/out/kit", old_index).empty() || compare(disk, "/out/kit", new_index).empty())
+    EXPECT_TRUE(compare(disk, top_of(disk, "/out/kit"), old_index).empty() ||
+                compare(disk, top_of(disk, "/out/kit"), new_index).empty())
         << changes;
     const auto again = from_stick();
     ASSERT_TRUE(again) << changes << ": " << again.error().message;
-    EXPECT_THAT(lines(compare(disk, "/out/kit", new_index)), ElementsAre()) << changes;
+    EXPECT_THAT(lines(compare(disk, top_of(disk, "/out/kit"), new_index)), ElementsAre()) << changes;
     if (!cut) break;
   }
 }

@@ -61,14 +61,15 @@ TEST(Damage, FlipsInEveryFileAreRepairedKeepingWhatIsSound) {
     begin(peer, release, 20);
     if (seed % 2 == 0) peer.complete(release);
     rot(peer, "/", random);
+    const std::string top = top_of(peer.disk, "/out/maps");
     const Listing rotten = list_tree(peer.disk, "/out/maps");
     must(peer.start());
     EXPECT_TRUE(peer.complete(release));
     EXPECT_THAT(peer.lost, testing::AllOf(testing::Gt(0), testing::Le(9)));
     EXPECT_FALSE(peer.discards.empty());
     peer.run(3s);
-    EXPECT_EQ(peer.disk.files("/out/_aside").size(), seed % 2 == 0 ? 2 : 0);
-    for (const auto& [path, content] : list_tree(peer.disk, "/out/_aside/maps-1")) EXPECT_EQ(content, rotten.at(path));
+    EXPECT_EQ(peer.kept().size(), seed % 2 == 0 ? 2 : 0);
+    expect_kept_as(peer, top, rotten);
   }
 }
 
@@ -156,22 +157,23 @@ TEST(Damage, DecayIsFoundByAReadAndNeverServed) {
   EXPECT_EQ(peer.completions, 2);
 }
 
-TEST(Damage, AnInstalledFileThatAUserEditsIsKeptAsideAndRestored) {
+TEST(Damage, AnInstalledFileThatAUserEditsIsKeptAndRestored) {
   Peer peer;
   begin(peer, folder_v1(), SIZE_MAX);
   peer.disk.edit("/out/maps/a/big", 100'000, as_bytes("mine"));
   peer.disk.edit("/out/maps/a/b/tiny", 20, as_bytes("appended"));
   must(peer.disk.outside().remove("/out/maps/run"));
+  const std::string top = top_of(peer.disk, "/out/maps");
   const Listing edited = list_tree(peer.disk, "/out/maps");
   peer.run(10s);
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
-  EXPECT_THAT(peer.disk.files("/out/_aside"), ElementsAre("/out/_aside/maps-1/a/b/tiny", "/out/_aside/maps-1/a/big"));
-  for (const auto& [path, content] : list_tree(peer.disk, "/out/_aside/maps-1")) EXPECT_EQ(content, edited.at(path));
-  EXPECT_THAT(peer.discards.at(0).reason, HasSubstr("/out/maps/"));
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a/b/tiny"), InAHome("a/big")));
+  expect_kept_as(peer, top, edited);
+  EXPECT_THAT(peer.discards.at(0).reason, HasSubstr(top + "/"));
   EXPECT_EQ(peer.completions, 2);
 }
 
-TEST(Damage, AnEditIsKeptAsideEvenIfItsDateIsPutBack) {
+TEST(Damage, AnEditIsKeptEvenIfItsDateIsPutBack) {
   for (const Release* release : {&file_v1(), &folder_v1()}) {
     for (const char* when : {"running", "stopped", "restarted before the repair"}) {
       SCOPED_TRACE(when);
@@ -191,7 +193,7 @@ TEST(Damage, AnEditIsKeptAsideEvenIfItsDateIsPutBack) {
       }
       peer.run(10s);
       EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release->listing);
-      const auto kept = peer.disk.files("/out/_aside");
+      const auto kept = peer.kept();
       ASSERT_EQ(kept.size(), 1);
       EXPECT_TRUE(peer.disk.get(kept[0]) == edited);
     }
@@ -214,7 +216,8 @@ TEST(Damage, ARemovedInstallIsStagedAgainAndNeverSeenInPart) {
     for (const bool running : {true, false}) {
       Peer peer;
       begin(peer, *release, SIZE_MAX);
-      must(disk::remove_tree(peer.disk.outside(), "/out/maps"));
+      must(disk::remove_tree(peer.disk.outside(), top_of(peer.disk, "/out/maps")));
+      must(peer.disk.outside().remove("/out/maps"));
       peer.between_steps = [&] {
         ASSERT_THAT(list_tree(peer.disk, "/out/maps"), testing::AnyOf(IsEmpty(), release->listing));
       };
@@ -262,7 +265,7 @@ TEST(Damage, ALostStateFolderCostsNoDownload) {
     EXPECT_TRUE(peer.complete(file_v1()));
     peer.run(1s);
     EXPECT_LE(peer.puts, file_v1().blobs.size() + 1);
-    EXPECT_THAT(peer.disk.files("/out"), ElementsAre("/out/.kestrel/lock", "/out/maps"));
+    EXPECT_THAT(peer.disk.files("/out"), ElementsAre("/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
   }
 }
 

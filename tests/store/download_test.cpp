@@ -110,7 +110,7 @@ TEST_F(Downloads, CompletedFollowsARestartOnlyAfterEveryByteIsRead) {
   EXPECT_EQ(peer.puts, 0);
 }
 
-TEST_F(Downloads, TheLastSegmentCostsThreeSyncsAndNoRereading) {
+TEST_F(Downloads, TheLastSegmentCostsFewSyncsAndNoRereading) {
   peer.offer(file_v1());
   must(peer.start());
   peer.puts_left = file_v1().blobs.size() - 1;
@@ -118,7 +118,8 @@ TEST_F(Downloads, TheLastSegmentCostsThreeSyncsAndNoRereading) {
   const sim::MemoryDisk::Counts before = peer.disk.counts();
   peer.puts_left = 1;
   ASSERT_TRUE(peer.complete(file_v1()));
-  EXPECT_EQ(peer.counts_at_completion.syncs - before.syncs, 3);  // the data, the ledger, the output folder
+  // The data, the ledger, the home, the tree's name and the link. The first version's door takes the others.
+  EXPECT_LE(peer.counts_at_completion.syncs - before.syncs, 9);
   EXPECT_EQ(peer.counts_at_completion.bytes_read - before.bytes_read, file_v1().index.segments.back().plain.bytes);
 }
 
@@ -280,7 +281,7 @@ TEST_F(Downloads, AnUpdateFetchesOnlyWhatChangedAndKeepsTheOldVersionWhileThereI
   peer.leave_free(1 << 20);
   peer.run(3s);
   EXPECT_EQ(must(peer.disk.list("/state/versions")).size(), 1);
-  EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+  EXPECT_THAT(peer.scraps(), IsEmpty());
   EXPECT_THAT(peer.remarks, IsEmpty());
 }
 
@@ -322,31 +323,31 @@ TEST_F(Downloads, AVersionThatIsStillToBePrunedMakesRoomForTheNext) {
   const Release third = Release::make({{"", noise(300'000, 3)}}, 3);
   peer.disk.options().capacity_bytes += 200'000 - must(peer.disk.outside().free_bytes("/"));
   install(third);
-  EXPECT_THAT(peer.disk.files("/out"), ElementsAre("/out/.kestrel/lock", "/out/maps"));
+  EXPECT_THAT(peer.disk.files("/out"), ElementsAre("/out/.kestrel/lock", top_of(peer.disk, "/out/maps")));
 }
 
-TEST_F(Downloads, WhatAUserAddedOrChangedIsSetAsideAndNamed) {
+TEST_F(Downloads, WhatAUserAddedOrChangedStaysWhereItIsAndIsNamed) {
   install(folder_v1());
   peer.stop();
   peer.disk.put("/out/maps/notes/today", as_bytes("mine"));
   peer.disk.edit("/out/maps/a/b/small", 0, as_bytes("edited"));
   peer.disk.edit("/out/maps/run", 5, as_bytes("sly"), true);
   const Listing changed = list_tree(peer.disk, "/out/maps");
+  const std::string top = top_of(peer.disk, "/out/maps");
   install(folder_v2());
-  const std::string aside = "/out/_aside/maps-1";
-  EXPECT_THAT(peer.disk.files("/out/_aside"),
-              ElementsAre(aside + "/a/b/small", aside + "/notes/today", aside + "/run"));
-  for (const auto& [path, content] : list_tree(peer.disk, aside)) EXPECT_EQ(content, changed.at(path));
+  EXPECT_THAT(peer.kept(), ElementsAre(top + "/a/b/small", top + "/notes/today", top + "/run"));
+  expect_kept_as(peer, top, changed);
   for (const char* name : {"maps/notes", "maps/a/b/small", "maps/run"})
     EXPECT_THAT(peer.remarks, Contains(HasSubstr(name)));
 }
 
-TEST_F(Downloads, SomethingElseInTheBundlesPlaceIsSetAside) {
+TEST_F(Downloads, SomethingElseInTheBundlesPlaceIsKept) {
   peer.disk.put("/home/mine", as_bytes("mine"));
   must(disk::make_folders(peer.disk, "/out"));
   must(peer.disk.make_link("/out/maps", "/home"));
   install(folder_v1());
-  EXPECT_EQ(must(peer.disk.read_link("/out/_aside/maps-1/maps")), "/home");
+  ASSERT_THAT(peer.kept(), ElementsAre(InAHome("")));
+  EXPECT_EQ(must(peer.disk.read_link(peer.kept()[0])), "/home");
   EXPECT_THAT(peer.disk.files("/home"), ElementsAre("/home/mine"));
 }
 

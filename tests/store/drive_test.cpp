@@ -1,6 +1,5 @@
 // An output folder whose drive is away is waited for.
 #include "disk/files.hpp"
-#include "store/paths.hpp"
 #include "store/report.hpp"
 #include "tests/store/harness.hpp"
 
@@ -100,7 +99,7 @@ TEST(Drive, ThatIsMinutesLateAfterAKillAtTheSwitchCostsNothing) {
     peer.disk.kill_after(calls);
     if (peer.complete(file_v2()) && peer.disk.running()) break;
     peer.stop();
-    if (!other.stat(paths::switching("/out", file_v2().head))) continue;
+    if (!is_amid_switch(peer, file_v2())) continue;
     ++foretold;
 
     must(other.rename("/out", "/drawer"));
@@ -116,7 +115,7 @@ TEST(Drive, ThatIsMinutesLateAfterAKillAtTheSwitchCostsNothing) {
     peer.run(3s);
     EXPECT_EQ(must(read_report(other, "/state")).bundles.at(0).newest.problem, "");
     EXPECT_THAT(peer.discards, IsEmpty());
-    EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+    EXPECT_THAT(peer.kept(), IsEmpty());
   }
   EXPECT_GT(foretold, 3);
 }
@@ -130,7 +129,6 @@ TEST_F(Drives, AnOldWithdrawalIsNotCarriedOutAgainOnAUsersFolder) {
   peer.run(5s);
   peer.stop();
   peer.disk.put("/media/bundles/maps/mine", noise(100, 1));
-  peer.tolerated = {"", "mine"};
   unmount();
   must(peer.start());
   peer.run(5s);
@@ -138,9 +136,10 @@ TEST_F(Drives, AnOldWithdrawalIsNotCarriedOutAgainOnAUsersFolder) {
   peer.stop();
   mount();
   must(peer.start());
-  EXPECT_TRUE(peer.complete(withdrawal));
-  peer.run(5s);
+  EXPECT_FALSE(peer.complete(withdrawal, 20s));
   EXPECT_TRUE(other.stat("/media/bundles/maps/mine"));
+  must(other.rename("/media/bundles/maps", "/media/bundles/my maps"));
+  EXPECT_TRUE(peer.complete(withdrawal));
 }
 
 TEST_F(Drives, AFolderThatWasRemovedFromItsDriveIsFetchedAgain) {

@@ -4,6 +4,8 @@
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
+#include "store/ledger.hpp"
+#include "store/leftovers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -13,30 +15,35 @@ constexpr Duration kTick = 250ms;  // one segment arrives in each
 constexpr std::uint64_t kPacketsInATick = 3;
 constexpr int kStepsInATickMax = 100'000;
 
-void put_files(sim::MemoryDisk& disk, const std::string& top, const Files& files) {
+void put_files(sim::MemoryDisk& disk, const std::string& top, const Files& files, bool bare) {
   for (const auto& [path, bytes] : files)
     disk.put(disk::join(top, path), bytes, path == "run" || path.empty() ? 0755 : 0644);
   if (files.contains("")) return;
-  disk.put(top + "/empty", {});
-  must(disk.outside().make_folder(top + "/hollow"));
-  must(disk.outside().make_link(top + "/link", "empty"));
+  if (!bare) {
+    disk.put(top + "/empty", {});
+    must(disk.outside().make_folder(top + "/hollow"));
+    must(disk.outside().make_link(top + "/link", "empty"));
+  }
   must(disk.outside().sync_all(top));
 }
 
-void list_into(Listing& listing, sim::MemoryDisk& disk, const std::string& top, const std::string& relative) {
-  const std::string path = disk::join(top, relative);
-  const auto found = disk.outside().stat(path);
-  if (!found) return;
-  if (found->kind == disk::Kind::link) {
-    listing[relative] = "link to " + must(disk.outside().read_link(path));
-  } else if (found->kind == disk::Kind::file) {
-    listing[relative] = ((found->mode & 0100) != 0 ? "program " : "file ") + to_hex(crypto::sha256(*disk.get(path)));
-  } else {
-    listing[relative] = "folder";
-    for (const disk::Entry& entry : must(disk.outside().list(path))) {
-      list_into(listing, disk, top, disk::join(relative, entry.name));
-    }
+Release build(const Files& files, std::uint64_t number, const std::string& name, bool is_private, bool bare) {
+  sim::MemoryDisk disk;
+  put_files(disk, "/top", files, bare);
+  bundle::Built built = must(bundle::build_version(disk, "/top", {.segment_groups = 1}));
+  built.head.name = name;
+  built.head.number = number;
+  built.head.is_private = is_private;
+  Release release{must(bundle::SignedHead::sign(built.head, kKey)), built.index, files, list_tree(disk, "/top")};
+  release.bare = bare;
+  release.pages = built.index.pages;
+  for (std::uint32_t i = 0; i < built.index.segments.size(); ++i) {
+    const SharedBytes plain = must(bundle::read_segment(disk, "/top", built.index, i));
+    release.blobs.push_back(bundle::pack(built.index.segments[i], plain));
+    release.pages[built.index.segments[i].chunk_list] =
+        std::make_shared<const Bytes>(bundle::make_chunk_list(built.index.segments[i], *plain, *release.blobs.back()));
   }
+  return release;
 }
 
 code::Packet nth_packet(const VersionId& version, std::uint32_t segment, std::uint64_t n) {
@@ -46,10 +53,15 @@ code::Packet nth_packet(const VersionId& version, std::uint32_t segment, std::ui
 
 }  // namespace
 
-Listing list_tree(sim::MemoryDisk& disk, const std::string& top) {
-  Listing listing;
-  list_into(listing, disk, top, "");
-  return listing;
+Bytes database(std::uint64_t seed, std::size_t size) {
+  Bytes bytes = noise(size, seed);
+  std::ranges::copy(as_bytes(std::string_view("SQLite format 3\0\x10\0\2\2", 20)), bytes.begin());
+  return bytes;
+}
+
+testing::Matcher<std::string> InAHome(const std::string& entry) {  // NOLINT(readability-identifier-naming)
+  const std::string rest = entry.empty() || entry.starts_with('-') ? entry : '/' + entry;
+  return testing::MatchesRegex("/[a-z]+/_versions/maps/[0-9]+-[0-9a-f]{24}/maps" + rest);
 }
 
 const crypto::PublicKey& publisher() {
@@ -58,21 +70,11 @@ const crypto::PublicKey& publisher() {
 }
 
 Release Release::make(const Files& files, std::uint64_t number, const std::string& name, bool is_private) {
-  sim::MemoryDisk disk;
-  put_files(disk, "/top", files);
-  bundle::Built built = must(bundle::build_version(disk, "/top", {.segment_groups = 1}));
-  built.head.name = name;
-  built.head.number = number;
-  built.head.is_private = is_private;
-  Release release{must(bundle::SignedHead::sign(built.head, kKey)), built.index, files, list_tree(disk, "/top")};
-  release.pages = built.index.pages;
-  for (std::uint32_t i = 0; i < built.index.segments.size(); ++i) {
-    const SharedBytes plain = must(bundle::read_segment(disk, "/top", built.index, i));
-    release.blobs.push_back(bundle::pack(built.index.segments[i], plain));
-    release.pages[built.index.segments[i].chunk_list] =
-        std::make_shared<const Bytes>(bundle::make_chunk_list(built.index.segments[i], *plain, *release.blobs.back()));
-  }
-  return release;
+  return build(files, number, name, is_private, false);
+}
+
+Release Release::make_bare(const Files& files, std::uint64_t number) {
+  return build(files, number, "maps", false, true);
 }
 
 Release Release::withdrawal(std::uint64_t number) {
@@ -91,7 +93,7 @@ Release Release::with_floor(std::uint64_t floor) const {
   return release;
 }
 
-void Release::put(sim::MemoryDisk& disk, const std::string& top) const { put_files(disk, top, files); }
+void Release::put(sim::MemoryDisk& disk, const std::string& top) const { put_files(disk, top, files, bare); }
 
 const Release& folder_v1() {
   static const Release release = Release::make({{"a/big", noise(200'000, 1)},
@@ -165,6 +167,7 @@ void Peer::settle() {
     ASSERT_LT(steps, kStepsInATickMax) << "the store never rests";
     for (; !requests_.empty(); requests_.pop_front()) store_->submit(std::move(requests_.front()));
     const Time next = std::min(store_->step(Lane::serve, now_), store_->step(Lane::work, now_));
+    meddled = false;
     if (between_steps) between_steps();
     if (next > now_ && requests_.empty()) return;
   }
@@ -230,14 +233,51 @@ bool Peer::holds(const Release& release, std::uint32_t segment) const {
   return transfer != transfers_.end() && transfer->second.held.test(segment);
 }
 
-std::vector<Listing> Peer::replaced() {
-  std::vector<Listing> trees;
-  for (const disk::Entry& entry : must(disk.outside().list("/out/.kestrel"))) {
-    if (entry.name.ends_with(".old") || entry.name.ends_with(".damaged")) {
-      trees.push_back(list_tree(disk, "/out/.kestrel/" + entry.name));
+std::vector<std::string> Peer::kept() {
+  std::vector<std::string> paths;
+  for (const std::string& path : list_kept(disk.outside(), config.out, "maps")) {
+    if (must(disk.outside().stat(path)).kind != disk::Kind::folder) {
+      paths.push_back(path);
+    } else {
+      std::ranges::copy(disk.files(path), std::back_inserter(paths));
     }
   }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+std::vector<std::string> Peer::scraps() {
+  const std::vector<std::string> listed = kept();
+  const std::string top = top_of(disk, disk::join(config.out, "maps"));
+  const std::vector<std::string> homes = homes_in(disk, config.out);
+  const auto is_note_about = [&](const std::string& home, const std::string& path) {
+    return path.starts_with(disk::join(config.out, ".kestrel/_home.maps@" + disk::name_of(home)));
+  };
+  std::vector<std::string> found = disk.files(config.out);
+  std::erase_if(found, [&](const std::string& path) {
+    return path == top || path.starts_with(top + '/') || path == disk::join(config.out, ".kestrel/lock") ||
+           std::ranges::any_of(homes, [&](const auto& home) { return is_note_about(home, path); }) ||
+           std::ranges::binary_search(listed, path);
+  });
+  return found;
+}
+
+std::vector<Listing> Peer::replaced() {
+  const std::vector<std::string> listed = kept();
+  const auto is_kept = [&](const std::string& path) { return std::ranges::binary_search(listed, path); };
+  std::vector<Listing> trees;
+  for (const std::string& home : homes_in(disk, config.out)) {
+    const std::string top = home + "/maps";
+    if (top == top_of(disk, disk::join(config.out, "maps")) || std::ranges::all_of(disk.files(home), is_kept)) continue;
+    std::erase_if(trees.emplace_back(list_tree(disk, top)),
+                  [&](const auto& entry) { return is_kept(disk::join(top, entry.first)); });
+  }
   return trees;
+}
+
+bool is_amid_switch(Peer& peer, const Release& release) {
+  const auto ledger = read_saved_ledger(peer.disk.outside(), peer.config.state, to_hex(release.head.id()));
+  return ledger && (ledger->switching || ledger->is_pending());
 }
 
 void Peer::leave_free(std::uint64_t bytes) { disk.options().capacity_bytes = disk.snapshot().used_bytes() + bytes; }
@@ -248,6 +288,13 @@ void Peer::forget_history() {
 }
 
 // ---- Checking ----
+
+void expect_kept_as(Peer& peer, const std::string& top, const Listing& listing) {
+  for (const std::string& path : peer.kept()) {
+    ASSERT_THAT(path, testing::StartsWith(top + '/'));
+    EXPECT_EQ(list_tree(peer.disk, path).at(""), listing.at(path.substr(top.size() + 1)));
+  }
+}
 
 void Peer::notify(Notice notice) {
   if (disk.running()) std::visit([&](const auto& heard) { hear(heard); }, notice);
@@ -339,7 +386,13 @@ void Peer::hear(const Completed& notice) {
   const bundle::SignedHead& head = transfer.release->head;
   Listing found = list_tree(disk, head->withdrawn ? disk::join(config.out, head->name) : notice.path);
   for (const std::string& path : tolerated) found.erase(path);
-  EXPECT_EQ(found, transfer.release->listing) << "a wrong Completed";
+  if (!meddled) {
+    EXPECT_EQ(found, transfer.release->listing) << "a wrong Completed";
+  }
+  if (head->withdrawn && !meddled) {
+    EXPECT_THAT(disk.files(disk::join(config.out, "_versions/" + head->name)), testing::IsEmpty())
+        << "a withdrawal is complete, and files are left";
+  }
   EXPECT_EQ(records_[notice.version].progress.decoded_bytes, transfer.release->bytes());
   transfer.completed = true;
   ++completions;

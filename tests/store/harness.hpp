@@ -7,6 +7,7 @@
 #include "store/state_folder.hpp"
 #include "store/store.hpp"
 #include "tests/bundle/samples.hpp"
+#include "tests/store/layout.hpp"
 
 namespace kestrel::store {
 
@@ -16,9 +17,11 @@ using bundle::noise;
 
 // Regular files by their paths in a bundle. The path "" makes a bundle of one file.
 using Files = std::map<std::string, Bytes>;
-// Each path beneath a top, with its kind and its content's hash or its target.
-using Listing = std::map<std::string, std::string>;
-Listing list_tree(sim::MemoryDisk& disk, const std::string& top);
+
+// Whole pages under the header of an SQLite database in WAL mode.
+Bytes database(std::uint64_t seed, std::size_t size = 8192);
+// Matches the path of this entry of some tree of "maps" in _versions. A lone file's log is "-wal".
+testing::Matcher<std::string> InAHome(const std::string& entry);  // NOLINT(readability-identifier-naming)
 
 struct Release {
   bundle::SignedHead head;
@@ -27,10 +30,13 @@ struct Release {
   Listing listing;
   std::vector<SharedBytes> blobs;
   bundle::Pages pages;  // lists of chunks too
+  bool bare = false;
 
   // A folder also gets an empty file, an empty folder and a link, and its file "run" is executable, as is a lone file.
   static Release make(const Files& files, std::uint64_t number = 1, const std::string& name = "maps",
                       bool is_private = false);
+  // With nothing added, so that it needs no links.
+  static Release make_bare(const Files& files, std::uint64_t number = 1);
   static Release withdrawal(std::uint64_t number);
   // The same, as published after the withdrawal that has the number `floor`.
   [[nodiscard]] Release with_floor(std::uint64_t floor) const;
@@ -56,6 +62,7 @@ class Peer : private Outputs {
   std::size_t puts_left = SIZE_MAX;  // after these, segments get their packets but are not finished
   std::set<std::string> tolerated;   // paths that a user has added to a bundle
   std::function<void()> between_steps;
+  bool meddled = false;  // a user has written in the midst of this step, perhaps after the store's last look
 
   // What has been heard, through all restarts.
   std::vector<std::string> remarks;
@@ -84,7 +91,11 @@ class Peer : private Outputs {
   [[nodiscard]] Progress progress(const Release& release) const;
   [[nodiscard]] bool holds(const Release& release, std::uint32_t segment) const;
   SharedBytes ask(Request read);
-  // The trees that installs have replaced, in no order.
+  // The files that `status` lists as a user's work, sorted.
+  std::vector<std::string> kept();
+  // The files in the output folder that are not shown, not kept, and not the lock or a note about a home.
+  std::vector<std::string> scraps();
+  // The trees that installs have replaced, without their kept files, unless they have no others.
   std::vector<Listing> replaced();
   // Shrinks or grows the disk.
   void leave_free(std::uint64_t bytes);
@@ -142,5 +153,10 @@ class Peer : private Outputs {
   bool falls_back_ = false;  // the next target may be an older version
   SharedBytes last_read_;
 };
+
+// Whether the last saved ledger has foretold this version's switch, and has not heard that it is over.
+bool is_amid_switch(Peer& peer, const Release& release);
+// Each kept file is still beneath `top`, and is as `listing` has it.
+void expect_kept_as(Peer& peer, const std::string& top, const Listing& listing);
 
 }  // namespace kestrel::store

@@ -21,7 +21,7 @@ void install(Peer& peer, const Release& release) {
   peer.run(10s);
 }
 
-TEST(HiddenWrite, IsSetAsideByARepairAndByAnUpdate) {
+TEST(HiddenWrite, IsKeptByARepairAndByAnUpdate) {
   for (const auto& [first, path] : {std::pair(&folder_v1(), "/out/maps/a/big"), {&file_v1(), "/out/maps"}}) {
     for (const std::string_view then : {"repair", "update of that file", "update that would link it"}) {
       for (const bool links : {true, false}) {
@@ -40,7 +40,7 @@ TEST(HiddenWrite, IsSetAsideByARepairAndByAnUpdate) {
 
         EXPECT_EQ(list_tree(peer.disk, "/out/maps"), wanted.listing);
         EXPECT_THAT(peer.replaced(), testing::IsEmpty());
-        const std::vector<std::string> kept = peer.disk.files("/out/_aside");
+        const std::vector<std::string> kept = peer.kept();
         ASSERT_EQ(kept.size(), 1);
         EXPECT_TRUE(peer.disk.get(kept[0]) == written);
       }
@@ -56,7 +56,7 @@ TEST(HiddenWrite, DoesNotCountTowardsTheLimitOfRestores) {
     install(peer, folder_v1());
     EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
   }
-  EXPECT_EQ(peer.disk.files("/out/_aside").size(), 5);
+  EXPECT_EQ(peer.kept().size(), 5);
 }
 
 }  // namespace

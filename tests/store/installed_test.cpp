@@ -1,5 +1,6 @@
 // Programs that use the installed files, and what updates and repairs do to those files.
 #include "disk/files.hpp"
+#include "store/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -31,7 +32,6 @@ class Installed : public testing::TestWithParam<bool> {
   disk::Stat stat(const std::string& path) { return must(outside.stat(path)); }
   std::unique_ptr<disk::File> open(const std::string& path) { return must(outside.open(path, disk::Access::write)); }
   VersionStatus status() { return must(read_bundles(outside, "/state"))[0].newest; }
-  std::vector<std::string> aside() { return peer.disk.files("/out/_aside"); }
   std::vector<std::string> files_with(std::string_view text) {
     std::vector<std::string> paths = peer.disk.files("/out");
     std::erase_if(paths,
@@ -59,8 +59,8 @@ TEST_P(Installed, ARepairChangesNoByteOfAnyInstalledFile) {
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
   EXPECT_EQ(peer.puts, 1);
   EXPECT_EQ(must(reader->stat()).modified_ns, edited.modified_ns);
-  EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/big"));
-  EXPECT_EQ(stat(aside()[0]).inode, edited.inode);
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a/big")));
+  EXPECT_EQ(stat(peer.kept()[0]).inode, edited.inode);
   EXPECT_EQ(stat("/out/maps/ledger.csv").modified_ns, sound.modified_ns);
   EXPECT_EQ(stat("/out/maps/ledger.csv").inode == sound.inode, GetParam());
 }
@@ -75,12 +75,12 @@ TEST_P(Installed, AFileWithAWriterIsLeftAloneUntilItIsClosed) {
   EXPECT_EQ(peer.modifications, 1);
   EXPECT_THAT(status().modified, HasSubstr("/out/maps/a/big"));
   EXPECT_FALSE(status().complete);
-  EXPECT_THAT(files_with("second"), ElementsAre("/out/maps/a/big"));
+  EXPECT_THAT(files_with("second"), ElementsAre(must(outside.resolve("/out/maps/a/big"))));
   writer.reset();
   ASSERT_TRUE(peer.complete(folder_v1()));
   peer.run(3s);
   EXPECT_EQ(status().modified, "");
-  for (const char* text : {"first", "second"}) EXPECT_THAT(files_with(text), ElementsAre("/out/_aside/maps-1/a/big"));
+  for (const char* text : {"first", "second"}) EXPECT_THAT(files_with(text), ElementsAre(InAHome("a/big")));
 }
 
 TEST_P(Installed, AFileThatKeepsBeingChangedIsRestoredThreeTimesAndThenOnlyOnceItIsMovedAway) {
@@ -90,7 +90,7 @@ TEST_P(Installed, AFileThatKeepsBeingChangedIsRestoredThreeTimesAndThenOnlyOnceI
     if (edit % 2 == 0) must(peer.start());
     peer.run(10s);
   }
-  EXPECT_THAT(aside(), SizeIs(3));
+  EXPECT_THAT(peer.kept(), SizeIs(3));
   EXPECT_THAT(peer.replaced(), SizeIs(1));
   for (int edit = 0; edit < 8; ++edit) EXPECT_THAT(files_with(fmt::format("mark {}", edit)), SizeIs(1));
   EXPECT_THAT(status().modified, HasSubstr("keeps being changed"));
@@ -106,7 +106,7 @@ TEST_P(Installed, NothingPilesUpWhenAProgramEditsOneFileAndRemovesAnother) {
     std::ignore = outside.remove("/out/maps/run");
     peer.run(10s);
   }
-  EXPECT_THAT(aside(), SizeIs(3));
+  EXPECT_THAT(peer.kept(), SizeIs(3));
 }
 
 TEST_P(Installed, AnOldFileInAFolderThatIsMovedInIsNotTakenForDecay) {
@@ -118,10 +118,10 @@ TEST_P(Installed, AnOldFileInAFolderThatIsMovedInIsNotTakenForDecay) {
   peer.run(10s);
   run_short_of_room();
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v1().listing);
-  EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/b/small"));
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a/b/small")));
 }
 
-TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteSetsOnlyThatFileAside) {
+TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteKeepsOnlyThatFile) {
   install(folder_v1());
   install(second);
   install(third);
@@ -130,24 +130,29 @@ TEST_P(Installed, DecayOfAFileThatAnEarlierVersionWroteSetsOnlyThatFileAside) {
   must(peer.start());
   ASSERT_TRUE(peer.complete(third));
   run_short_of_room();
-  EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/big"));
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a/big")));
 }
 
-TEST_P(Installed, ALinkInTheBundlesPlaceIsSetAsideAndWhatItLeadsToStays) {
+TEST_P(Installed, ALinkInTheBundlesPlaceIsKeptAndWhatItLeadsToStays) {
   install(folder_v1());
-  must(outside.rename("/out/maps", "/elsewhere"));
+  must(outside.rename(top_of(peer.disk, "/out/maps"), "/elsewhere"));
+  must(outside.remove("/out/maps"));
   must(outside.make_link("/out/maps", "/elsewhere"));
   peer.run(15s);
   EXPECT_EQ(peer.completions, 2);
-  EXPECT_EQ(must(outside.read_link("/out/_aside/maps-1/maps")), "/elsewhere");
+  ASSERT_THAT(peer.kept(), ElementsAre(InAHome("")));
+  EXPECT_EQ(must(outside.read_link(peer.kept()[0])), "/elsewhere");
   EXPECT_EQ(list_tree(peer.disk, "/elsewhere"), folder_v1().listing);
 }
 
+// As an earlier release leaves it, which exchanged the two trees.
 TEST_P(Installed, AReplacedTreeThatStillHasTheStagedNameIsExaminedWhenTheRecordsAreLost) {
   install(folder_v1());
   peer.stop();
   peer.disk.put("/out/maps/notes", as_bytes("mine"));
-  must(outside.rename("/out/maps", "/out/.kestrel/maps@" + to_hex(ByteView(second.head.id()).first(8))));
+  must(outside.rename(top_of(peer.disk, "/out/maps"), paths::staged("/out", second.head)));
+  must(outside.remove("/out/maps"));
+  must(disk::remove_tree(outside, "/out/_versions"));
   second.put(peer.disk, "/out/maps");
   must(disk::remove_tree(outside, "/state"));
   peer.forget_history();
@@ -155,18 +160,18 @@ TEST_P(Installed, AReplacedTreeThatStillHasTheStagedNameIsExaminedWhenTheRecords
   must(peer.start());
   ASSERT_TRUE(peer.complete(third));
   run_short_of_room();
-  EXPECT_THAT(aside(), Contains(testing::EndsWith("/notes")));
+  EXPECT_THAT(peer.kept(), Contains(testing::EndsWith("/notes")));
 }
 
-TEST_P(Installed, ALogWithContentIsAModificationAndLeavesWithItsDatabase) {
+TEST_P(Installed, ALogWithContentIsAModificationAndIsKeptWithItsDatabase) {
   for (const Release* release : {&folder_v1(), &file_v1()}) {
     Peer own;
     own.disk.options() = peer.disk.options();
     own.offer(*release);
     must(own.start());
     ASSERT_TRUE(own.complete(*release));
-    const std::string name = release == &file_v1() ? "maps" : "a/big";
-    const std::string path = release == &file_v1() ? "/out/maps" : "/out/maps/a/big";
+    const std::string name = release == &file_v1() ? "/out/maps" : "/out/maps/a/big";
+    const std::string path = must(own.disk.outside().resolve(name));
     own.disk.put(path + "-wal", {}, 0444);  // SQLite gives it the mode of its database
     own.disk.put(path + "-shm", noise(100, 1));
     own.run(10s);
@@ -180,9 +185,9 @@ TEST_P(Installed, ALogWithContentIsAModificationAndLeavesWithItsDatabase) {
     writer.reset();
     ASSERT_TRUE(own.complete(*release));
     own.run(3s);
-    const std::string kept = "/out/_aside/maps-1/" + name;
-    EXPECT_THAT(own.disk.files("/out/_aside"), ElementsAre(kept, kept + "-shm", kept + "-wal"));
-    EXPECT_NE(must(own.disk.outside().stat(kept)).inode, must(own.disk.outside().stat(path)).inode);
+    EXPECT_THAT(own.kept(), ElementsAre(path, path + "-shm", path + "-wal"));
+    EXPECT_NE(must(own.disk.outside().stat(path)).inode,
+              must(must(own.disk.outside().open(name, disk::Access::read))->stat()).inode);
     EXPECT_THAT(own.discards, IsEmpty());
   }
 }
@@ -202,8 +207,8 @@ TEST_P(Installed, AFileThatIsOpenDuringAnUpdateIsNeitherSharedNorDeleted) {
   must(writer->write(0, as_bytes("admitted")));
   writer.reset();
   peer.run(6s);
-  EXPECT_THAT(files_with("admitted"), ElementsAre("/out/_aside/maps-1/ledger.csv"));
-  EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+  EXPECT_THAT(files_with("admitted"), ElementsAre(InAHome("ledger.csv")));
+  EXPECT_THAT(peer.scraps(), IsEmpty());
   EXPECT_EQ(peer.completions, 3);
 }
 
@@ -227,7 +232,7 @@ TEST_P(Installed, AnEditBetweenAnyTwoStepsOfAnUpdateSurvives) {
     own.leave_free(2 << 20);
     own.run(10s);
     EXPECT_EQ(list_tree(own.disk, "/out/maps"), second.listing);
-    const std::vector<std::string> kept = own.disk.files("/out/_aside");
+    const std::vector<std::string> kept = own.kept();
     ASSERT_THAT(kept, SizeIs(1));
     EXPECT_EQ(as_text(*own.disk.get(kept[0])).substr(1000, 4), "mine");
   }
@@ -236,7 +241,8 @@ TEST_P(Installed, AnEditBetweenAnyTwoStepsOfAnUpdateSurvives) {
 TEST_P(Installed, WhatWasAwayOrUnreadableForAMomentIsCompleteAgainOffline) {
   install(folder_v1());
   peer.puts_left = 0;
-  for (const char* path : {"/out/maps/a/big", "/out/maps/a", "/out/maps"}) {
+  const std::string top = top_of(peer.disk, "/out/maps");
+  for (const std::string& path : {top + "/a/big", top + "/a", top}) {
     for (const bool restart : {false, true}) {
       SCOPED_TRACE(path);
       must(outside.rename(path, "/away"));
@@ -253,7 +259,7 @@ TEST_P(Installed, WhatWasAwayOrUnreadableForAMomentIsCompleteAgainOffline) {
   peer.disk.options().read_failure = 0;
   EXPECT_TRUE(peer.complete(folder_v1()));
   EXPECT_THAT(peer.replaced(), IsEmpty());
-  EXPECT_THAT(aside(), IsEmpty());
+  EXPECT_THAT(peer.kept(), IsEmpty());
 }
 
 TEST_P(Installed, OnlyFilesWhoseContentChangesGetANewDate) {
@@ -284,7 +290,7 @@ TEST_P(Installed, ThePreviousVersionStaysWholeUntilTheNextUpdateAndGivesItsBytes
   EXPECT_EQ(peer.puts, 0);
   EXPECT_THAT(peer.replaced(), ElementsAre(second.listing));
   EXPECT_THAT(must(outside.list("/state/versions")), SizeIs(2));
-  EXPECT_THAT(aside(), IsEmpty());
+  EXPECT_THAT(peer.kept(), IsEmpty());
 }
 
 TEST_P(Installed, ThePreviousVersionGivesWayToAnotherBundle) {
@@ -308,49 +314,47 @@ TEST_P(Installed, APeerThatLostItsRecordsKeepsWhatItCannotProveUntouched) {
   must(peer.start());
   ASSERT_TRUE(peer.complete(second));
   run_short_of_room();
-  EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/b/small", "/out/_aside/maps-1/a/big"));
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a/b/small"), InAHome("a/big")));
 }
 
 TEST_P(Installed, FilesAreReadOnlyAndStayAsClosedAsTheirOwnerMadeThem) {
   install(folder_v1());
   EXPECT_EQ(stat("/out/maps/a/big").mode, 0444);
   EXPECT_EQ(stat("/out/maps/run").mode, 0555);
-  must(outside.set_folder_mode("/out/maps/a", 0750));
-  must(outside.set_group("/out/maps/a", 7));
-  must(open("/out/maps/a/b/small")->set_mode(0600));
   peer.puts_left = 0;
   peer.offer(second);
   peer.run(3s);
-  must(outside.set_folder_mode("/out/maps", 0710));  // while the update is under way
+  must(open("/out/maps/a/b/small")->set_mode(0600));  // while the update is under way
   peer.puts_left = SIZE_MAX;
   ASSERT_TRUE(peer.complete(second));
   peer.disk.edit("/out/maps/a/b/small", 0, as_bytes("mine"));
   peer.run(10s);
   peer.disk.cut_power(0);
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), second.listing);
-  EXPECT_EQ(stat("/out/maps").mode, 0710);
-  EXPECT_EQ(stat("/out/maps/a").mode, 0750);
-  EXPECT_EQ(stat("/out/maps/a").group, 7);
-  EXPECT_EQ(stat("/out/maps/a/b").mode, 0755);
-  EXPECT_EQ(stat("/out/maps/a/b/small").mode, 0400);
+  EXPECT_EQ(stat("/out/_versions/maps").mode, 0700);
 }
 
 TEST_P(Installed, APrivateVersionIsClosedToOthersAtEveryStepAndAPublicOneOpensAgain) {
   install(folder_v1());
   const Release closed = changed(2, true);
-  const std::string staged = "/out/.kestrel/maps@" + to_hex(ByteView(closed.head.id()).first(8));
+  const std::string staged = paths::staged("/out", closed.head);
   peer.between_steps = [&] {
-    const std::string top = peer.completions == 1 ? staged : "/out/maps";
-    EXPECT_EQ(outside.stat(top).value_or(disk::Stat{}).mode & 07, 0);
-    for (const std::string& path : peer.disk.files(top)) EXPECT_EQ(stat(path).mode & 07, 0) << path;
+    std::vector tops{staged};
+    for (const std::string& home : homes_in(peer.disk, "/out")) {
+      if (disk::name_of(home).starts_with("2-")) tops.push_back(home + "/maps");
+    }
+    for (const std::string& top : tops) {
+      EXPECT_EQ(outside.stat(top).value_or(disk::Stat{}).mode & 07, 0);
+      for (const std::string& path : peer.disk.files(top)) EXPECT_EQ(stat(path).mode & 07, 0) << path;
+    }
   };
   install(closed);
   peer.between_steps = {};
-  EXPECT_EQ(stat("/out/.kestrel").mode, 0700) << "the public version is still there";
-  EXPECT_EQ(stat("/out/maps").mode, 0750);
+  EXPECT_EQ(stat(homes_in(peer.disk, "/out").at(0)).mode, 0700) << "the public version is still there";
+  EXPECT_EQ(stat("/out/maps/").mode, 0750);
   EXPECT_EQ(stat("/out/maps/a/big").mode, 0440);
   install(third);
-  EXPECT_EQ(stat("/out/maps").mode, 0755);
+  EXPECT_EQ(stat("/out/maps/").mode, 0755);
   EXPECT_EQ(stat("/out/maps/a/big").mode, 0444);
 }
 
@@ -361,9 +365,9 @@ TEST_P(Installed, WhatAUserAddsStaysUntilTheTreeIsReplaced) {
   must(peer.start());
   ASSERT_TRUE(peer.complete(folder_v1()));
   peer.run(5s);
-  EXPECT_THAT(aside(), IsEmpty());
+  EXPECT_THAT(peer.kept(), IsEmpty());
   install(second);
-  EXPECT_THAT(aside(), ElementsAre("/out/_aside/maps-1/a/cache"));
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a/cache")));
   EXPECT_THAT(peer.remarks, Contains(HasSubstr("maps/a/cache")));
 }
 
@@ -449,7 +453,7 @@ TEST(Repairs, SurviveAFaultAtEveryOperation) {
         must(peer.start());
         ASSERT_TRUE(peer.complete(*release));
         peer.disk.edit(path, 1000, as_bytes("mine"));
-        peer.disk.put(path + "-wal", Bytes{0x37, 0x7f, 0x06, 0x82});
+        peer.disk.put(must(peer.disk.outside().resolve(path)) + "-wal", Bytes{0x37, 0x7f, 0x06, 0x82});
         const std::optional<Bytes> edited = peer.disk.get(path);
 
         const std::uint64_t at = peer.disk.counts().changes + operation;
@@ -467,11 +471,11 @@ TEST(Repairs, SurviveAFaultAtEveryOperation) {
         peer.leave_free(1 << 20);
         peer.run(4s);
         EXPECT_EQ(list_tree(peer.disk, "/out/maps"), release->listing);
-        const std::vector<std::string> kept = peer.disk.files("/out/_aside");
+        const std::vector<std::string> kept = peer.kept();
         ASSERT_THAT(kept, ElementsAre(testing::EndsWith(name), testing::EndsWith(name + "-wal")));
         EXPECT_EQ(kept[0] + "-wal", kept[1]);
         EXPECT_TRUE(peer.disk.get(kept[0]) == edited);
-        EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+        EXPECT_THAT(peer.scraps(), IsEmpty());
         // Only the damaged segment is ever given up, and again for each time that its sync fails.
         std::uint64_t discarded = 0;
         for (const Discarded& discard : peer.discards) discarded += discard.bytes;

@@ -38,7 +38,7 @@ TEST_F(Mapped, AnInstalledFileIsCopiedAndReadBackBeforeItCounts) {
     EXPECT_EQ(own.puts, puts);
     own.run(10s);
     EXPECT_THAT(own.discards, IsEmpty());
-    EXPECT_THAT(own.disk.files("/out/_aside"), IsEmpty());
+    EXPECT_THAT(own.kept(), IsEmpty());
     own.disk.cut_power();
     EXPECT_EQ(list_tree(own.disk, "/out/maps"), release->listing);
   }

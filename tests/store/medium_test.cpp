@@ -117,7 +117,7 @@ TEST_F(Medium, ASectorThatGoesBadInAnInstalledFileCostsOneSegment) {
   EXPECT_EQ(peer.completions, 2);
   EXPECT_LE(peer.puts, 1);
   EXPECT_THAT(peer.discards.at(0).reason, HasSubstr("a/big\" has a part that the disk cannot read"));
-  EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+  EXPECT_THAT(peer.kept(), IsEmpty());
   must(peer.start());
   ASSERT_TRUE(peer.complete(folder_v1()));
   EXPECT_EQ(peer.discards.size(), peer.discards_at_completion);

@@ -84,7 +84,7 @@ TEST(Places, AMissedWithdrawalIsOnRecordBeforeItsFilesGoWheneverThePowerIsCut) {
     must(peer.start());
     peer.run(10s);
     EXPECT_THAT(list_tree(peer.disk, "/out/maps"), testing::IsEmpty());
-    EXPECT_THAT(peer.disk.files("/out/_aside"), testing::ElementsAre(testing::EndsWith("/notes")));
+    EXPECT_THAT(peer.kept(), testing::ElementsAre(testing::EndsWith("/notes")));
   }
 }
 
@@ -142,7 +142,7 @@ TEST(Places, AMovedOutputFolderCostsNoProgress) {
   }
 }
 
-TEST(Places, AnUpdateOfAMovedOrCopiedOutputFolderSetsNothingAside) {
+TEST(Places, AnUpdateOfAMovedOrCopiedOutputFolderKeepsNothing) {
   for (const bool copied : {false, true}) {
     SCOPED_TRACE(copied);
     Peer peer;
@@ -163,7 +163,7 @@ TEST(Places, AnUpdateOfAMovedOrCopiedOutputFolderSetsNothingAside) {
     ASSERT_TRUE(peer.complete(folder_v2()));
     peer.leave_free(1 << 20);
     peer.run(10s);
-    EXPECT_THAT(peer.disk.files("/new/_aside"), testing::IsEmpty());
+    EXPECT_THAT(peer.kept(), testing::IsEmpty());
   }
 }
 
@@ -176,8 +176,9 @@ TEST(Places, TheRecordsOfPastVersionsDoNotPileUp) {
     ASSERT_TRUE(peer.complete(releases.back()));
     peer.run(3s);
   }
-  EXPECT_EQ(peer.disk.files("/state/past").size(), 2 * 64);
-  EXPECT_TRUE(peer.disk.outside().stat("/state/past/maps/versions/" + to_hex(releases.at(67).head.id())));
+  EXPECT_THAT(must(peer.disk.outside().list("/state/versions")), testing::SizeIs(2));
+  EXPECT_THAT(homes_in(peer.disk, "/out"), testing::SizeIs(2));
+  EXPECT_LT(peer.disk.files().size(), 25);
 }
 
 }  // namespace

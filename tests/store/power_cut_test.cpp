@@ -75,8 +75,8 @@ class EveryOperation : public testing::TestWithParam<Job> {
     }
     peer.leave_free(1 << 20);
     peer.run(3s);
-    EXPECT_THAT(peer.disk.files("/out/.kestrel"), testing::ElementsAre("/out/.kestrel/lock"));
-    const std::vector<std::string> kept = peer.disk.files("/out/_aside");
+    EXPECT_THAT(peer.scraps(), testing::IsEmpty());
+    const std::vector<std::string> kept = peer.kept();
     const auto notes = std::ranges::count_if(kept, [](const std::string& path) { return path.ends_with("/a/notes"); });
     EXPECT_EQ(notes, std::ssize(kept));
     EXPECT_EQ(notes, before.contains("a/notes") ? 1 : 0);

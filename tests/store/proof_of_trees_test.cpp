@@ -42,23 +42,23 @@ Bytes with_same_short_check(const Bytes& bytes) {
   }
 }
 
-TEST(ProofOfFiles, AnEditThatTheShortCheckMissesIsSetAsideWithOrWithoutTheRecordOfSlices) {
+TEST(ProofOfFiles, AnEditThatTheShortCheckMissesIsKeptWithOrWithoutTheRecordOfSlices) {
   const Release first = three_files(1), second = three_files(2);
   const Bytes edit = with_same_short_check(first.files.at("a"));
   for (const bool has_record : {true, false}) {
     Peer peer;
     install(peer, first);
+    const std::string old = top_of(peer.disk, "/out/maps");
     install(peer, second);
     peer.stop();
-    const std::string old = paths::staged("/out", second.head) + ".0.old";
     peer.disk.edit(old + "/a", 0, edit, true);
     peer.disk.edit(old + "/b", 0, as_bytes("mine"), true);
     if (!has_record)
       must(disk::remove_tree(peer.disk.outside(), paths::version("/state", first.head.id()) + "/slices"));
     must(peer.start());
     prune_all(peer);
-    EXPECT_THAT(files_with(peer, edit), ElementsAre("/out/_aside/maps-1/a"));
-    EXPECT_EQ(peer.disk.files("/out/_aside").size(), has_record ? 2 : 3) << "only the record can clear the neighbour";
+    EXPECT_THAT(files_with(peer, edit), ElementsAre(InAHome("a")));
+    EXPECT_EQ(peer.kept().size(), has_record ? 2 : 3) << "only the record can clear the neighbour";
   }
 }
 
@@ -66,15 +66,16 @@ TEST(ProofOfFiles, AnEditIsNotDeletedBecauseTheInstalledFileHasItToo) {
   const Release first = three_files(1), second = three_files(2);
   Peer peer;
   install(peer, first);
+  const std::string old = top_of(peer.disk, "/out/maps");
   install(peer, second);
   peer.run(6s);
   const Bytes edit = noise(90, 77);
   const auto writer = must(peer.disk.outside().open("/out/maps/a", disk::Access::write));
   must(writer->write(0, edit));
-  peer.disk.edit(paths::staged("/out", second.head) + ".0.old/a", 0, edit);
+  peer.disk.edit(old + "/a", 0, edit);
   prune_all(peer);
   must(writer->write(0, noise(90, 78)));
-  EXPECT_THAT(files_with(peer, edit), ElementsAre("/out/_aside/maps-1/a"));
+  EXPECT_THAT(files_with(peer, edit), ElementsAre(InAHome("a")));
 }
 
 TEST(ProofOfFiles, CopiesOfOneThatKeepsDecayingDoNotFillTheDisk) {
@@ -86,8 +87,8 @@ TEST(ProofOfFiles, CopiesOfOneThatKeepsDecayingDoNotFillTheDisk) {
     must(peer.start());
     EXPECT_EQ(peer.complete(folder_v1(), 20s), time < 10);
   }
-  EXPECT_EQ(peer.disk.files("/out/_aside").size(), 10);
-  must(disk::remove_tree(peer.disk.outside(), "/out/_aside"));
+  EXPECT_EQ(peer.kept().size(), 10);
+  for (const std::string& path : peer.kept()) must(peer.disk.outside().remove(path));
   EXPECT_TRUE(peer.complete(folder_v1(), 20s));
 }
 
@@ -115,7 +116,7 @@ void for_each_kill(const Release& next, const std::function<void(Peer&)>& before
     peer.disk.kill_after(operation);
     if (peer.complete(next) && peer.disk.running()) break;
     peer.stop();
-    if (!peer.disk.outside().stat(paths::switching("/out", next.head))) continue;
+    if (!is_amid_switch(peer, next)) continue;
     ++foretold;
     meddle(peer);
     judge(peer);
@@ -131,7 +132,7 @@ TEST(ProofOfASwitch, AnEditOfASharedFileNeitherFakesItNorCostsTheDownload) {
       [&](Peer& peer) {
         const bool switched = peer.disk.get("/out/maps/a/big") == next.files.at("a/big");
         const Ledger ledger = must(read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
-        EXPECT_EQ(ledger.place == Place::installed, switched);
+        EXPECT_EQ(ledger.in_out(), switched);
         peer.puts_left = 0;
         must(peer.start());
         EXPECT_TRUE(peer.complete(next));
@@ -175,10 +176,11 @@ TEST(ProofOfASwitch, WorkInTheOldTreeOutlastsTheMovingOfTheOutputFolder) {
           must(peer.start());
           ASSERT_TRUE(peer.complete(next));
           prune_all(peer);
-          EXPECT_THAT(files_with(peer, work), ElementsAre(testing::StartsWith("/new/_aside/")));
+          EXPECT_THAT(files_with(peer, work),
+                      ElementsAre(testing::AllOf(testing::StartsWith("/new/"), InAHome("a/big"))));
           if (seems_to_stay) return;
           EXPECT_THAT(peer.discards, IsEmpty());
-          EXPECT_EQ(peer.disk.files("/new/_aside").size(), 1);
+          EXPECT_EQ(peer.kept().size(), 1);
         });
   }
 }
@@ -195,11 +197,11 @@ TEST(ProofOfASwitch, AStagedTreeThatHasGoneOrLacksAFolderIsNoSignOfOne) {
         },
         [&](Peer& peer) {
           const Ledger ledger = must(read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
-          EXPECT_EQ(ledger.place == Place::installed, switched);
+          EXPECT_EQ(ledger.in_out(), switched);
           must(peer.start());
           ASSERT_TRUE(peer.complete(next));
           prune_all(peer);
-          EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+          EXPECT_THAT(peer.kept(), IsEmpty());
         });
   }
 }
@@ -216,7 +218,7 @@ TEST(ProofOfATree, OneUnderAStagedNameWithNeitherMarkNorRecordIsExamined) {
     must(file->set_modified(4'000'000'000));
     install(peer, *next);
     prune_all(peer);
-    EXPECT_THAT(files_with(peer, noise(90, 77)), ElementsAre("/out/_aside/maps-1/a"));
+    EXPECT_THAT(files_with(peer, noise(90, 77)), ElementsAre(InAHome("a")));
   }
 }
 
@@ -242,8 +244,8 @@ TEST(ProofOfATree, ALaterVersionsDownloadOutlastsRecordsThatWereSetBack) {
     install(restored, *then);
     EXPECT_LE(restored.puts, 3);
     prune_all(restored);
-    EXPECT_THAT(restored.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
-    EXPECT_THAT(restored.disk.files("/out/_aside"), IsEmpty());
+    EXPECT_THAT(restored.scraps(), IsEmpty());
+    EXPECT_THAT(restored.kept(), IsEmpty());
   }
 }
 

@@ -63,8 +63,9 @@ TEST(ReplacedTrees, NeverPassForStagedOnesWhateverBecomesOfTheRecords) {
         ASSERT_TRUE(peer.complete(*next));
         peer.leave_free(1 << 20);
         peer.run(6s);
-        EXPECT_THAT(files_with(peer, "my own"), ElementsAre(testing::StartsWith("/out/_aside/")));
-        EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+        EXPECT_THAT(files_with(peer, "my own"), ElementsAre(InAHome("a/big")));
+        EXPECT_THAT(peer.kept(), testing::IsSupersetOf(files_with(peer, "my own")));
+        EXPECT_THAT(peer.scraps(), IsEmpty());
       }
       EXPECT_GT(operation, 20);
     }
@@ -88,13 +89,14 @@ TEST(ReplacedTrees, WithoutLeasesKeepTheirOwnFilesUntilTheMachineHasBeenRestarte
 
   must(peer.start());
   peer.run(6s);
-  EXPECT_THAT(peer.replaced(), SizeIs(1)) << "a restart of the peer alone proves nothing";
+  EXPECT_THAT(peer.replaced(), Contains(Contains(*second.listing.find("a/big"))))
+      << "a restart of the peer alone proves nothing";
 
   peer.disk.cut_power(1);
   must(peer.start());
   peer.run(6s);
-  EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
-  EXPECT_THAT(peer.disk.files("/out/_aside"), ElementsAre("/out/_aside/maps-1/a/big"));
+  EXPECT_THAT(peer.scraps(), IsEmpty());
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a/big")));
 }
 
 TEST(ReplacedTrees, WithoutLeasesNeverLeaveAProgramsFileToAStagedTreeAlone) {
@@ -116,10 +118,10 @@ TEST(ReplacedTrees, WithoutLeasesNeverLeaveAProgramsFileToAStagedTreeAlone) {
   install(peer, fourth);
   peer.run(2min);
   must(writer->write(0, as_bytes("my own")));
-  EXPECT_THAT(files_with(peer, "my own"), ElementsAre("/out/_aside/maps-1/ledger.csv"));
+  EXPECT_THAT(files_with(peer, "my own"), ElementsAre(InAHome("ledger.csv")));
 }
 
-TEST(ReplacedTrees, ADatabaseThatNobodyHadOpenIsNotSetAsideWithALaterLogAfterARestart) {
+TEST(ReplacedTrees, ADatabaseThatNobodyHadOpenIsNotKeptWithALaterLogAfterARestart) {
   const auto database = [](std::string_view text, std::uint64_t number) {
     const ByteView bytes = as_bytes(text);
     return Release::make({{"notes.db", Bytes(bytes.begin(), bytes.end())}}, number);
@@ -133,11 +135,10 @@ TEST(ReplacedTrees, ADatabaseThatNobodyHadOpenIsNotSetAsideWithALaterLogAfterARe
   peer.disk.put("/out/maps/notes.db-wal", Bytes{0x37, 0x7f, 0x06, 0x82});
   must(peer.start());
   peer.run(10s);
-  EXPECT_THAT(peer.disk.files("/out/_aside"),
-              ElementsAre("/out/_aside/maps-1/notes.db", "/out/_aside/maps-1/notes.db-wal"));
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("notes.db"), InAHome("notes.db-wal")));
 }
 
-TEST(ReplacedTrees, AFileThatARepairCutBackIsNotSetAsideForItsNeighboursChange) {
+TEST(ReplacedTrees, AFileThatARepairCutBackIsNotKeptForItsNeighboursChange) {
   const auto three_files = [](std::uint64_t number) {
     return Release::make({{"a", noise(900, number)}, {"b", noise(900, 10 + number)}, {"c", noise(900, 20 + number)}},
                          number);
@@ -157,7 +158,7 @@ TEST(ReplacedTrees, AFileThatARepairCutBackIsNotSetAsideForItsNeighboursChange) 
   install(peer, second);
   writer.reset();
   peer.run(6s);
-  EXPECT_THAT(peer.disk.files("/out/_aside"), ElementsAre("/out/_aside/maps-1/a", "/out/_aside/maps-2/b"));
+  EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a"), InAHome("b")));
 }
 
 // The repair has fetched one segment of the missing file, and then the peer is cut off.
@@ -180,7 +181,7 @@ TEST(PutBack, AFileFinishesTheRepairThatHasBegunWithoutANeighbour) {
     EXPECT_TRUE(peer.complete(folder_v1(), 5s));
     peer.leave_free(1 << 20);
     peer.run(6s);
-    EXPECT_THAT(peer.disk.files("/out/_aside"), IsEmpty());
+    EXPECT_THAT(peer.kept(), IsEmpty());
   }
 }
 
@@ -204,7 +205,7 @@ TEST(PutBack, AFileNeedsNoRoomForASecondCopy) {
   peer.run(10s);
   must(peer.disk.outside().rename("/away", "/out/maps/a/big"));
   EXPECT_TRUE(peer.complete(folder_v1(), 10s));
-  EXPECT_THAT(peer.disk.files("/out/.kestrel"), ElementsAre("/out/.kestrel/lock"));
+  EXPECT_THAT(peer.scraps(), IsEmpty());
 
   peer.leave_free(10 << 20);
   peer.puts_left = SIZE_MAX;

@@ -1,5 +1,6 @@
 // Several versions of one bundle on one disk.
 #include "store/paths.hpp"
+#include "store/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -378,11 +379,15 @@ TEST(Withdrawal, FreesAFullDiskKeepsAUsersFileAndLetsTheNameReturn) {
   install(peer, folder_v2());
   peer.disk.put("/out/maps/notes", noise(100, 1));
   const std::uint64_t used = peer.disk.options().capacity_bytes = peer.disk.snapshot().used_bytes();
-  install(peer, end);
+  peer.offer(end);
   peer.run(20s);
   EXPECT_LT(peer.disk.snapshot().used_bytes(), used - folder_v2().bytes());
-  EXPECT_THAT(peer.disk.files("/out/.kestrel"), testing::Each(testing::Not(HasSubstr("maps@"))));
-  EXPECT_THAT(peer.disk.files("/out/_aside"), testing::Contains(testing::EndsWith("/notes")));
+  EXPECT_THAT(peer.scraps(), IsEmpty());
+  EXPECT_FALSE(status_of(peer).newest.complete);
+  EXPECT_THAT(must(read_report(peer.disk.outside(), "/state")).bundles.at(0).newest.problem, HasSubstr("/notes"));
+  ASSERT_THAT(peer.kept(), testing::ElementsAre(InAHome("notes")));
+  must(peer.disk.outside().remove(peer.kept()[0]));
+  ASSERT_TRUE(peer.complete(end));
   EXPECT_TRUE(status_of(peer).newest.complete);
 
   peer.disk.options().capacity_bytes = UINT64_MAX;
@@ -431,10 +436,11 @@ TEST(Withdrawal, IsFinishedAfterAPowerCutAtAnyCall) {
     if (peer.disk.running()) break;
     peer.forget_history();
     must(peer.start());
+    ASSERT_FALSE(peer.complete(end, 5s));
+    EXPECT_THAT(peer.scraps(), IsEmpty());
+    ASSERT_THAT(peer.kept(), testing::ElementsAre(InAHome("notes")));
+    must(peer.disk.outside().remove(peer.kept()[0]));
     ASSERT_TRUE(peer.complete(end));
-    peer.run(3s);
-    EXPECT_THAT(peer.disk.files("/out/.kestrel"), testing::Each(testing::Not(HasSubstr("maps@"))));
-    EXPECT_THAT(peer.disk.files("/out/_aside"), testing::ElementsAre(testing::EndsWith("/notes")));
   }
 }
 

@@ -6,12 +6,6 @@
 namespace kestrel::store {
 namespace {
 
-Bytes database(std::uint64_t seed) {
-  Bytes bytes = noise(8192, seed);
-  std::ranges::copy(as_bytes(std::string_view("SQLite format 3\0\x10\0\2\2", 20)), bytes.begin());
-  return bytes;
-}
-
 TEST(Withdrawing, NoVersionIsForgottenBeforeAFailingDiskHasRecordedIt) {
   const Release next = Release::make({{"big", noise(500'000, 7)}}, 2), end = Release::withdrawal(3);
   for (std::uint64_t seed = 0; seed < 15 && !HasFailure(); ++seed) {
@@ -33,7 +27,7 @@ TEST(Withdrawing, NoVersionIsForgottenBeforeAFailingDiskHasRecordedIt) {
   }
 }
 
-TEST(Withdrawing, LeavesNoStopperInTheVersionThatIsBeingFetched) {
+TEST(Withdrawing, WaitsForNoWriterAndSparesItsFileAndTheVersionThatIsBeingFetched) {
   const Release first = Release::make({{"a.db", database(1)}});
   const Release next = Release::make({{"a.db", database(2)}, {"big", noise(500'000, 7)}}, 3).with_floor(2);
   Peer peer;
@@ -46,14 +40,17 @@ TEST(Withdrawing, LeavesNoStopperInTheVersionThatIsBeingFetched) {
   peer.puts_left = 2;
   peer.offer(next);
   peer.run(10s);
-  ASSERT_TRUE(peer.disk.outside().stat("/out/maps"));
+  ASSERT_FALSE(peer.disk.outside().stat("/out/maps"));
 
+  must(writer->write(8192, as_bytes("mine")));
   writer.reset();
   peer.run(2min);
-  ASSERT_FALSE(peer.disk.outside().stat("/out/maps"));
   peer.puts_left = SIZE_MAX;
   ASSERT_TRUE(peer.complete(next));
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), next.listing);
+  peer.run(3s);
+  ASSERT_THAT(peer.kept(), testing::ElementsAre(InAHome("a.db")));
+  EXPECT_TRUE(as_text(*peer.disk.get(peer.kept()[0])).ends_with("mine"));
 }
 
 }  // namespace
