@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 
 from .evidence import TOTALS, Findings, History
 from .history import Record
@@ -97,6 +98,11 @@ def steady_views_are_exact(history: History) -> Findings:
             yield view, f"{view['verdict']}, while {holders} of {view['expected']} machines hold the newest versions"
 
 
+def _by_its_link(text: str, name: str, number: str = "[0-9]+") -> str:
+    """Puts OUT/NAME for the real place of a tree of that version. One that has been adopted has the number 0."""
+    return re.sub(rf"/_versions/{name}/(?:{number}|0)-[0-9a-f]{{24}}/{name}\b", f"/{name}", text)
+
+
 def _hooks(history: History, *edges: str) -> list[Record]:
     """The lines that siege.HOOK prints as it "begins", and as it "ends" well or "fails"."""
     hooks = []
@@ -105,7 +111,8 @@ def _hooks(history: History, *edges: str) -> list[Record]:
         if record["kind"] != "log":
             killed[record["machine"]] = record.get("signal") == "SIGKILL"
         elif (words := record["text"].split(" ", 5))[:2] in (["hook", edge] for edge in edges):
-            about = {"name": words[2], "version": int(words[3]), "content_hash": words[4], "path": words[5]}
+            about = {"name": words[2], "version": int(words[3]), "content_hash": words[4]}
+            about["path"] = _by_its_link(words[5], words[2], words[3])
             hooks.append({**record, **about, "after_kill": killed.get(record["machine"], False)})
     return hooks
 
@@ -244,14 +251,15 @@ def hooks_run_once(history: History) -> Findings:
 def _repair_must_wait(stick: Record, version: Record) -> bool:
     """That very version is installed, and the import names a changed file in it that a user's program has open."""
     tops = [known["path"] for known in stick["knew"] if _same(known, version, "version", "content_hash")]
-    named = [path for path in stick.get("open", []) if f'"{path}"' in stick["log"] and "still has" in stick["log"]]
+    log = _by_its_link(stick["log"], version["name"])
+    named = [path for path in stick.get("open", []) if f'"{path}"' in log and "still has" in log]
     return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
 
 
 def _switch_must_wait(stick: Record, version: Record) -> bool:
     """The import names a database of that bundle which a user's program has open."""
-    held = stick.get("open_databases", [])
-    named = [path for path in held if f'has the database "{path}" open for writing' in stick["log"]]
+    held, log = stick.get("open_databases", []), _by_its_link(stick["log"], version["name"])
+    named = [path for path in held if f'has the database "{path}" open' in log]
     return any(f"/out/{version['name']}/" in f"{path}/" for path in named)
 
 

@@ -53,6 +53,7 @@ def run(folder: Path, seed: int) -> None:
     fleet.wait_until(lambda: fleet.all_hold(version))
     desk.wait_for_go()
 
+    trees.remove(trees.shown(slow.out / "maps"))
     trees.remove(slow.out / "maps")
     fleet.note("damage", slow, place="installed", how="delete", top=str(slow.out / "maps"), entry=".")
     fleet.wait_until(lambda: not slow.complete)

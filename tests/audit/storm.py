@@ -173,7 +173,7 @@ class Storm:
             harm(path, random)
         except (OSError, ValueError, IndexError):  # none, gone, empty or leased
             return False
-        left = trees.describe(path) if place == "installed" and not machine.paused else None
+        left = trees.describe(trees.shown(path)) if place == "installed" and not machine.paused else None
         self._fleet.note(
             "damage", machine, place=place, how=harm.__name__, top=str(top), entry=str(path.relative_to(top)), left=left
         )
@@ -182,7 +182,7 @@ class Storm:
         return True
 
     def _harm_staged(self, machine: Machine, random: Random) -> None:
-        if staged := sorted(path for path in machine.out.glob(".kestrel/*@*") if path.suffix != ".old"):
+        if staged := sorted(machine.out.glob(".kestrel/*@*")):
             self._harm(machine, "staged", random.choice(staged), [*damage.OF_FILES, damage.add], random)
 
     def _harm_installed(self, machine: Machine, random: Random) -> None:

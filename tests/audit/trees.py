@@ -4,6 +4,7 @@ import hashlib
 import os
 import shutil
 import stat
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
@@ -21,8 +22,18 @@ def entries(top: Path) -> list[Path]:
     return [top, *(entry for child in children for entry in entries(child))]
 
 
+def shown(top: Path) -> Path:
+    """Where a link into `_versions` leads, if it leads anywhere. Any other path is itself."""
+    with suppress(OSError):
+        if (text := os.readlink(top)).startswith("_versions/") and os.path.lexists(top.parent / text):
+            return top.parent / text
+    return top
+
+
 def files(top: Path) -> list[Path]:
-    return [entry for entry in entries(top) if entry.is_file() and not entry.is_symlink()]
+    """By the paths that programs use, which lead through `top`."""
+    real = shown(top)
+    return [top / entry.relative_to(real) for entry in entries(real) if entry.is_file() and not entry.is_symlink()]
 
 
 def open_now(path: str, flags: int) -> int:
@@ -47,10 +58,10 @@ def describe(path: Path) -> str:
 def snapshot(top: Path) -> Snapshot:
     """Starts again if another tree takes the name meanwhile, since the walk would have seen some of each."""
     while True:
-        before = _inode(top)
-        found = {str(entry.relative_to(top)): describe(entry) for entry in entries(top)}
-        found |= {log: describe(Path(f"{top}{log}")) for log in LOGS if _has_content(Path(f"{top}{log}"))}
-        if _inode(top) == before:
+        before, real = _inode(top), shown(top)
+        found = {str(entry.relative_to(real)): describe(entry) for entry in entries(real)}
+        found |= {log: describe(Path(f"{real}{log}")) for log in LOGS if _has_content(Path(f"{real}{log}"))}
+        if (_inode(top), shown(top)) == (before, real):
             return found
 
 

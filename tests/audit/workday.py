@@ -182,7 +182,7 @@ class Workday(Siege):
         lasting.write()
 
         def copies(machine: Machine) -> int:
-            return len(list(machine.out.glob("_aside/maps-*/large.bin")))
+            return sum(path.name == "large.bin" for path in self._listed_as_kept(machine))
 
         def restored(times: int) -> bool:
             return min(map(copies, pestered)) >= times
@@ -224,11 +224,20 @@ class Workday(Siege):
             self._fleet.note("obstacle", machine, obstacle=obstacle, statuses=self._fleet.glance(machine))
         self._desk.look(steady=False)
 
+    def _listed_as_kept(self, machine: Machine) -> set[Path]:
+        listed = {path for status in self._fleet.glance(machine) for path in status.get("kept", [])}
+        return {file for path in listed for file in trees.files(Path(path))}
+
     def _take_stock(self, trees_max: int) -> bool:
-        """No program runs. Each bundle may keep `trees_max` earlier trees."""
+        """No program runs. Each bundle may keep `trees_max` earlier trees, besides those that hold only users' work."""
 
         def kept(machine: Machine) -> dict[str, list[str]]:
+            work = self._listed_as_kept(machine)
             found = {name: [*machine.out.glob(f".kestrel/{name}@*")] for name in self._versions}
+            for name, paths in found.items():
+                earlier = set(machine.out.glob(f"_versions/{name}/*")) - {trees.shown(machine.out / name).parent}
+                holds = {home: set(trees.files(home)) for home in sorted(earlier)}
+                paths += [home for home, files in holds.items() if not (files and files <= work)]
             if trees_max == 0:
                 found = {name: [*paths, *machine.out.glob(f"{name}*")] for name, paths in found.items()}
             return {name: [path.name for path in paths] for name, paths in found.items()}
@@ -237,7 +246,7 @@ class Workday(Siege):
         pruned = fleet.wait_until(lambda: all(len(t) <= trees_max for m in fleet.machines for t in kept(m).values()))
         for machine in fleet.machines:
             fleet.stop(machine, signal.SIGTERM)
-            marks, aside = users.find_marks(machine.out), trees.snapshot(machine.out / "_aside")
+            marks, aside = users.find_marks(machine.out), {str(p): trees.describe(p) for p in self._listed_as_kept(machine)}
             fleet.note("stock", machine, kept=kept(machine), trees_max=trees_max, marks=marks, aside=aside)
             fleet.start(machine)
         return pruned
