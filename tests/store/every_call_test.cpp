@@ -1,0 +1,336 @@
+// A mishap at every call of a switch, an adoption, a withdrawal and a pruning, one run for each.
+#include "disk/files.hpp"
+#include "tests/store/harness.hpp"
+#include "tests/store/user.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using testing::IsEmpty;
+using Way = User::Way;
+
+enum class Job {
+  first_install,
+  takeover,  // a first install, where a user's own copy has the name
+  update,
+  repair,
+  adoption,  // of a tree that the peer installed under the name itself, and then an update
+  pruning,   // of the two trees that a third version leaves behind
+  withdrawal,
+  withdrawal_of_work,  // a user has changed the tree
+  withdrawal_before_adoption,
+};
+enum class Disk { with_links, no_exchange, no_links };
+enum class Mishap { power_cut, kill, failure, commit, lingering_commit, append, save };
+
+struct Scene {
+  Job job;
+  bool lone;
+  Disk disk;
+};
+
+std::string name_of(const Scene& scene) {
+  constexpr std::array kJobs{"FirstInstall", "Takeover",         "Update",
+                             "Repair",       "Adoption",         "Pruning",
+                             "Withdrawal",   "WithdrawalOfWork", "WithdrawalBeforeAdoption"};
+  constexpr std::array kDisks{"WithLinks", "WithNoExchange", "WithNoLinks"};
+  return fmt::format("{}Of{}{}", kJobs.at(static_cast<int>(scene.job)), scene.lone ? "AFile" : "AFolder",
+                     kDisks.at(static_cast<int>(scene.disk)));
+}
+
+void PrintTo(const Scene& scene, std::ostream* out) {
+  *out << name_of(scene);
+}  // NOLINT(readability-identifier-naming)
+
+std::vector<Scene> all_scenes() {
+  std::vector<Scene> scenes;
+  for (int number = 0; number <= static_cast<int>(Job::withdrawal_before_adoption); ++number) {
+    const auto job = static_cast<Job>(number);
+    for (const Disk disk : {Disk::with_links, Disk::no_exchange, Disk::no_links}) {
+      if (disk == Disk::no_links && (job == Job::adoption || job == Job::withdrawal_before_adoption)) continue;
+      for (const bool lone : {false, true}) scenes.push_back({job, lone, disk});
+    }
+  }
+  return scenes;
+}
+
+// Each version has a database of its own. A folder also has a file that all versions share.
+const Release& version(bool lone, std::uint64_t number) {
+  static const auto releases = [] {
+    std::map<std::pair<bool, std::uint64_t>, Release> made;
+    for (std::uint64_t each = 1; each <= 3; ++each) {
+      made.emplace(std::pair(true, each), Release::make_bare({{"", database(each, 1024)}}, each));
+      made.emplace(std::pair(false, each),
+                   Release::make_bare({{"doses.db", database(each, 1024)}, {"tiles/shared", noise(90, 1)}}, each));
+    }
+    return made;
+  }();
+  return releases.at({lone, number});
+}
+
+const Release& last_head() {
+  static const Release release = Release::withdrawal(3);
+  return release;
+}
+
+// Whether a user's write changes nothing for a call on this path, so that it may as well come after that call.
+bool is_out_of_reach(const std::string& path) {
+  return path.starts_with("/state") || (path.starts_with("/out/.kestrel") && !path.ends_with("shared"));
+}
+
+// One machine, through one scene and one mishap.
+class Run {
+ public:
+  Run(const Scene& scene, std::uint64_t seed) : scene_(scene), seed_(seed), peer_(seed), user_(peer_.disk) {
+    prepare();
+  }
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+  ~Run() { disk().before_each_call({}); }
+
+  // Returns false if `place` lies past the end of the job.
+  bool survive(Mishap mishap, std::uint64_t place) {
+    const std::uint64_t first_change = disk().counts().changes;
+    std::uint64_t calls = 0;
+    bool struck = false;
+    disk().before_each_call([&](const std::string& path) {
+      if (struck) return keep_watch();
+      const bool of_user = mishap >= Mishap::commit;
+      if (of_user && is_out_of_reach(path)) return;
+      if ((of_user ? calls++ : disk().counts().changes - first_change) < place) return;
+      struck = true;
+      strike(mishap);
+    });
+    do_job();
+    if (struck) recover(mishap);
+    disk().before_each_call({});
+    if (struck && !testing::Test::HasFailure()) judge();
+    return struck;
+  }
+
+  // Whether a save was lost to the very next call, which the peer could make only after its last look at the name.
+  [[nodiscard]] bool overran_a_save() const { return overran_a_save_; }
+
+ private:
+  sim::MemoryDisk& disk() { return peer_.disk; }
+  [[nodiscard]] bool withdraws() const { return scene_.job >= Job::withdrawal; }
+  [[nodiscard]] std::string database_path() const { return scene_.lone ? "/out/maps" : "/out/maps/doses.db"; }
+  [[nodiscard]] std::string plain_path() const { return scene_.lone ? "/out/maps" : "/out/maps/tiles/shared"; }
+
+  void prepare() {
+    using enum Job;
+    const Job job = scene_.job;
+    sim::MemoryDisk::Options options;
+    options.exchanges = options.whole_syncs = scene_.disk == Disk::with_links;
+    if (scene_.disk == Disk::no_links) options.lack_links();
+    disk().options() = options;
+    if (job == adoption || job == withdrawal_before_adoption) disk().options().lack_links();
+
+    const std::uint64_t installed = job <= takeover ? 0 : job == pruning || job == Job::withdrawal ? 2 : 1;
+    peer_.config.publish_poll = 1min;
+    must(peer_.start());
+    for (std::uint64_t number = 1; number <= installed; ++number) {
+      peer_.offer(version(scene_.lone, number));
+      EXPECT_TRUE(peer_.complete(version(scene_.lone, number)));
+      peer_.run(1s);
+      if (job == pruning && number == 1) user_.begin(Way::commit, database_path());
+    }
+    if (job == takeover) version(scene_.lone, 2).put(disk(), "/out/maps");
+    if (job != first_install && job != pruning && job != Job::withdrawal) user_.begin(Way::commit, database_path());
+    if (!scene_.lone && job != first_install && job != Job::withdrawal) {
+      user_.begin(Way::save, "/out/maps/notes");
+      peer_.tolerated = {"notes"};
+    }
+    if (job == adoption || job == withdrawal_before_adoption) peer_.stop();
+    disk().options() = options;
+    goal_ = withdraws() ? &last_head() : &version(scene_.lone, job == repair ? 1 : installed + 1);
+    before_ = shown();
+    completions_ = peer_.completions;
+  }
+
+  void do_job() {
+    if (scene_.job != Job::repair) peer_.offer(*goal_);
+    if ((scene_.job == Job::adoption || scene_.job == Job::withdrawal_before_adoption) && !peer_.start()) return;
+    peer_.run(scene_.job == Job::repair ? 4s : 3s);
+    if (scene_.job != Job::pruning) return;
+    peer_.leave_free(1 << 20);
+    peer_.run(3s);
+  }
+
+  void strike(Mishap mishap) {
+    had_all_bytes_ = scene_.job != Job::repair && peer_.progress(*goal_).decoded_bytes == goal_->bytes();
+    note_homes();
+    if (mishap == Mishap::power_cut) disk().cut_power(seed_ % kDraws == 0 ? 0 : 0.5);
+    if (mishap == Mishap::kill) disk().kill();
+    if (mishap == Mishap::failure) disk().fail_after(0);
+    if (mishap < Mishap::commit) return keep_watch();
+
+    const Way way = mishap == Mishap::save ? Way::save : mishap == Mishap::append ? Way::append : Way::commit;
+    user_.begin(way, way == Way::commit ? database_path() : plain_path(), mishap == Mishap::lingering_commit);
+    after_users_write();
+    just_saved_ = way == Way::save;
+  }
+
+  void after_users_write() {
+    had_all_bytes_ = false;
+    peer_.meddled = user_wrote_ = true;
+    placed_.clear();
+    note_homes();
+  }
+
+  void recover(Mishap mishap) {
+    if (mishap == Mishap::failure) {
+      const std::size_t completions = peer_.completions;
+      disk().cut_power();
+      if (completions > completions_) expect_goal();
+    }
+    if (mishap == Mishap::power_cut && peer_.completions > completions_) expect_goal();
+    if (mishap == Mishap::kill) {  // and the power goes in the midst of the recovery
+      restart();
+      disk().cut_power_after(seed_ % 11);
+      peer_.run(1s);
+    }
+    if (mishap < Mishap::commit) restart();
+    user_.finish();
+    if (mishap == Mishap::lingering_commit) after_users_write();
+    peer_.leave_free(1 << 20);
+    peer_.run(8s);
+    if (!withdraws()) {
+      EXPECT_TRUE(peer_.complete(*goal_, 30s)) << "it had all bytes: " << had_all_bytes_;
+      peer_.run(3s);
+    }
+    if (mishap < Mishap::commit && scene_.job != Job::repair) {
+      EXPECT_THAT(peer_.discards, IsEmpty());
+    }
+  }
+
+  void restart() {
+    last_change_ = UINT64_MAX;
+    keep_watch();
+    if (had_all_bytes_) peer_.puts_left = 0;
+    must(peer_.start());
+  }
+
+  // ---- At every call from the mishap on ----
+
+  void keep_watch() {
+    if (std::exchange(just_saved_, false) && scene_.lone && scene_.disk != Disk::with_links)
+      overran_a_save_ = user_.is_last_mark_gone("/out");
+    if (user_.carry_on()) after_users_write();
+    if (std::exchange(last_change_, disk().counts().changes) == disk().counts().changes) return;
+    if (testing::Test::HasFailure()) return;
+    expect_one_version();
+    note_homes();
+  }
+
+  // The signed files that programs find through OUT/NAME, as they were before the user wrote to them.
+  Files shown() {
+    Files found;
+    for (const auto& [relative, bytes] : version(scene_.lone, 1).files) {
+      const Bytes there = User::without_marks(disk().get(disk::join("/out/maps", relative)).value_or(Bytes{}));
+      if (!there.empty()) found[relative] = there;
+    }
+    return found;
+  }
+
+  void expect_one_version() {
+    const Files found = shown();
+    if (found == before_ || found == goal_->files) return;
+    // Without an exchange it takes two renames to replace anything but a link.
+    const bool is_real = scene_.job == Job::takeover || scene_.job == Job::adoption;
+    const bool may_be_missing = scene_.disk == Disk::no_links || (scene_.disk == Disk::no_exchange && is_real) ||
+                                (scene_.disk == Disk::no_exchange && scene_.lone && user_wrote_);
+    // A program that finds the name free may have made a file of its own.
+    EXPECT_TRUE(found.empty() && may_be_missing) << "OUT/NAME is not one whole version";
+  }
+
+  void note_homes() {
+    for (const std::string& path : disk().files("/out/_versions")) {
+      const Bytes bytes = *disk().get(path);
+      const auto first = placed_.try_emplace(must(disk().outside().stat(path)).inode, bytes).first;
+      EXPECT_TRUE(first->second == bytes) << path << " has been written";
+    }
+  }
+
+  // ---- In the end ----
+
+  void expect_goal() {
+    EXPECT_TRUE(shown() == goal_->files) << "a power cut took a Completed back";
+    if (withdraws()) {
+      EXPECT_THAT(disk().files("/out/_versions"), IsEmpty()) << "a power cut brought withdrawn files back";
+    }
+  }
+
+  void judge() {
+    disk().cut_power(0);
+    if (!overran_a_save_) {
+      EXPECT_EQ(user_.find_loss("/out"), std::nullopt);
+    }
+    must(peer_.start());
+    peer_.run(4s);
+    EXPECT_THAT(peer_.scraps(), IsEmpty());
+    for (const std::string& path : peer_.kept()) {
+      const Bytes bytes = disk().get(path).value();
+      EXPECT_NE(User::without_marks(bytes), bytes) << path << " is kept, though nobody has changed it";
+      must(disk().outside().remove(path));
+    }
+    if (withdraws() && disk().get("/out/maps")) {
+      EXPECT_FALSE(peer_.complete(*goal_, 0s)) << "a user has saved a file under the name";
+      for (const char* path : {"/out/maps", "/out/maps-wal"}) std::ignore = disk().outside().remove(path);
+    }
+    EXPECT_TRUE(peer_.complete(*goal_, 30s));
+    must(peer_.start());  // which removes the folders that the user has emptied
+    peer_.run(3s);
+    EXPECT_TRUE(shown() == goal_->files);
+    EXPECT_THAT(peer_.scraps(), IsEmpty());
+    const bool has_home = !withdraws() && scene_.disk != Disk::no_links;
+    EXPECT_THAT(homes_in(disk(), "/out"), testing::SizeIs(has_home ? 1 : 0));
+  }
+
+ public:
+  static constexpr std::uint64_t kDraws = 4;  // of what a power cut keeps: nothing, and three random halves
+
+ private:
+  Scene scene_;
+  std::uint64_t seed_;
+  Peer peer_;
+  User user_;
+  const Release* goal_ = nullptr;
+  Files before_;
+  std::size_t completions_ = 0;
+  bool had_all_bytes_ = false, user_wrote_ = false, just_saved_ = false, overran_a_save_ = false;
+  std::uint64_t last_change_ = UINT64_MAX;
+  std::map<std::uint64_t, Bytes> placed_;  // by inode: the files that have been in _versions
+};
+
+class EveryCall : public testing::TestWithParam<Scene> {
+ protected:
+  // Returns at how many places a save was overrun.
+  static int sweep(Mishap mishap, std::uint64_t draws = 1) {
+    int overrun = 0;
+    std::uint64_t seed = 0;
+    for (; !HasFailure(); ++seed) {
+      SCOPED_TRACE(fmt::format("at place {}, with seed {}", seed / draws, seed));
+      store::Run run(GetParam(), seed);
+      if (!run.survive(mishap, seed / draws)) break;
+      overrun += run.overran_a_save() ? 1 : 0;
+    }
+    EXPECT_GT(seed / draws, 15);
+    return overrun;
+  }
+};
+
+TEST_P(EveryCall, PowerCut) { sweep(Mishap::power_cut, store::Run::kDraws); }
+TEST_P(EveryCall, Kill) { sweep(Mishap::kill); }
+TEST_P(EveryCall, Failure) { sweep(Mishap::failure); }
+TEST_P(EveryCall, Commit) { sweep(Mishap::commit); }
+TEST_P(EveryCall, CommitsOfAProgramThatStaysOpen) { sweep(Mishap::lingering_commit); }
+TEST_P(EveryCall, Append) { sweep(Mishap::append); }
+// Without an exchange, no call both replaces a name and tells what it had.
+TEST_P(EveryCall, Save) { EXPECT_LE(sweep(Mishap::save), 1); }
+
+INSTANTIATE_TEST_SUITE_P(Store, EveryCall, testing::ValuesIn(all_scenes()),
+                         [](const auto& test) { return name_of(test.param); });
+
+}  // namespace
+}  // namespace kestrel::store
