@@ -5,7 +5,7 @@
 #include "release/publish.hpp"
 #include "release/stick.hpp"
 #include "release/verify.hpp"
-#include "store/homes.hpp"
+#include "sim/top_of.hpp"
 #include "tests/bundle/samples.hpp"
 
 namespace kestrel::release {
@@ -47,7 +47,6 @@ class Office : public testing::Test {
     return outcome.carried;
   }
   [[nodiscard]] FleetKeys fleet() const { return {publisher, crypto::Secret{6}}; }
-  std::string installed(const std::string& name = "kit") { return store::shown_top(disk, "/out/" + name); }
   Verdict verdict(const std::string& state) {
     return must(verify(disk, {.state = state, .out = "/out", .publisher = publisher})).at(0);
   }
