@@ -289,9 +289,10 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
     if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
     if (!settled_ && (ledger.switching || ledger.in_out())) continue;  // an earlier release may have shown that tree
     if (newest.in_out() && ledger.saved_bytes > 0 && ledger.head.supersedes(newest.head)) continue;
-    if (ledger.in_out()) {
-      KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));  // a repair
-    } else if (version != versions_.front() || newest.head.supersedes(ledger.head)) {
+    // The record of a repair, or of a move from another output folder, also says where the version's files lie.
+    if (ledger.in_out() || (!ledger.left.empty() && kept == 0 && !spare_useful)) {
+      KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
+    } else if (ledger.left.empty() && (version != versions_.front() || newest.head.supersedes(ledger.head))) {
       unfinished.push_back(&ledger);
     }
   }

@@ -105,8 +105,9 @@ def test_trees_from_before_a_move_to_a_new_fleet_go_too(installed, make_fleet, t
     assert not list(laptop.out.rglob("form*"))
 
 
+@pytest.mark.parametrize("move", ["not begun", "begun", "finished"])
 @pytest.mark.parametrize("left", ["an edit", "a folder of the user's"])
-def test_what_is_left_in_a_former_output_folder_stays_and_prevents_a_go(installed, tmp_path, left):
+def test_what_is_left_in_a_former_output_folder_stays_and_prevents_a_go(installed, barrier, tmp_path, left, move):
     source, laptop = installed
     laptop.stop()
     former, laptop.out = laptop.out, laptop.folder / "new-out"
@@ -117,6 +118,14 @@ def test_what_is_left_in_a_former_output_folder_stays_and_prevents_a_go(installe
         (former / "maps").unlink()
         mine = shutil.copytree(tmp_path / "v1", former / "maps")
     files = snapshot(mine)
+    if move == "begun":
+        with barrier.before("mkdir", laptop.out / "_versions/maps/*") as placing:
+            laptop.start(peers=[source], env=barrier.env())
+            placing.wait()
+            laptop.kill()
+    elif move == "finished":
+        laptop.start(peers=[source]).wait_for("complete")
+        laptop.stop()
     withdraw(source)
     wait_for_no_go(laptop.start(peers=[source]), mine)
     assert snapshot(mine) == files
