@@ -180,6 +180,7 @@ Status close_door_to_match(const Context& context, const std::string& bundle_nam
   const std::string door = paths::door(context.config.out, bundle_name);
   const std::optional<Home> home = home_of(tree.top);
   const bool is_own_home = home && !home->adopted;
+  if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return {};
   Inspection inspection(disk, tree);
   KESTREL_TRY(inspection.visit(""));
   if (inspection.found.empty()) return {};
@@ -208,6 +209,7 @@ Status close_door_to_match(const Context& context, const std::string& bundle_nam
   KESTREL_TRY(make_door(context, bundle_name));
   if (const auto closed = first_closed(KESTREL_TRY(readers_of(disk, door))); closed != inspection.found.end()) {
     std::vector<Readers> all;
+    all.reserve(inspection.found.size() + 1);
     for (const auto& entry : inspection.found) all.push_back(entry.first.first);
     // The first releases gave a private version the output folder's group, which must not become the door's.
     if (is_private && heritage.is_set_group) all.push_back({.groups = {{heritage.group, false}}, .others = true});

@@ -41,6 +41,18 @@ bool lets_others_in(disk::FileSystem& disk, const std::string& out) {
   return is_open();
 }
 
+bool shows_modes_of_mount(disk::FileSystem& disk, const std::string& out) {
+  const std::string path = paths::lock(paths::workshop(out));
+  const auto mode = [&] { return disk.stat(path).value_or(disk::Stat{}).mode; };
+  if ((mode() & kRunByOwner) == 0 || !disk.may_lack_modes(out)) return false;
+  const auto lock = disk.open(path, disk::Access::read);
+  if (!lock) return false;
+  std::ignore = (*lock)->set_mode(0644);
+  const std::uint32_t opened = mode();
+  std::ignore = (*lock)->set_mode(0600);
+  return mode() == opened;
+}
+
 Status has_no_modes(const bundle::SignedHead& head, const std::string& path) {
   return failure(Error::Kind::bad_input,
                  "{} is private, and the file system of {} has no modes to keep other users out: use an output "

@@ -19,6 +19,8 @@ std::int64_t try_modes(disk::FileSystem& disk, const std::string& out, std::int6
 
 // Whether the file system of that output folder has no modes to keep others out. A tree may have been moved there.
 bool lets_others_in(disk::FileSystem& disk, const std::string& out);
+// Whether it shows the same modes whatever is set, so that nobody has closed anything there.
+bool shows_modes_of_mount(disk::FileSystem& disk, const std::string& out);
 Status has_no_modes(const bundle::SignedHead& head, const std::string& path);
 
 // Keeps other users away from staged trees, which lie behind no door.

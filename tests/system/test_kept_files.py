@@ -1,14 +1,15 @@
 """What a user has added stays where it is, and apart from the files in use."""
 
 import math
+import shutil
 
 import pytest
 from harness import snapshot, wait_until, write_random
-from work import wait_for_kept, wait_until_pruned
+from work import WORK, wait_for_kept, wait_until_pruned
 
 
 @pytest.mark.parametrize("new_name", ["maps/mine", "books/mine"])
-def test_a_renamed_folder_is_parted_from_the_installed_files(fleet, held, tmp_path, new_name):
+def test_a_renamed_folder_keeps_an_edit_and_the_installed_file_does_not(fleet, held, tmp_path, new_name):
     records = write_random(tmp_path / "tree/ward/records", 50_000)
     records.chmod(0o755)
     source = fleet.source(tmp_path / "tree")
@@ -28,7 +29,9 @@ def test_a_renamed_folder_is_parted_from_the_installed_files(fleet, held, tmp_pa
     mine = wait_for_kept(peer, "mine/records")
     assert mine.read_bytes() == records.read_bytes()
     assert mine.stat().st_mode & 0o100
-    assert not mine.samefile(peer.out / "maps/ward/records"), "an edit of either name would change both"
+    mine.write_bytes(WORK)  # it may be a hard link of the installed file
+    wait_until(lambda: (peer.out / "maps/ward/records").read_bytes() == records.read_bytes(), "the repair")
+    assert mine.read_bytes() == WORK
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "tree")
 
 
@@ -53,3 +56,33 @@ def test_what_an_earlier_release_set_aside_is_listed_and_never_touched(fleet, tm
     wait_until_pruned(peer, homes_left=2)
     assert snapshot(peer.out / "_aside") == before
     assert (peer.status()[0]["aside"], peer.status()[0]["aside_folders"]) == (str(peer.out / "_aside/maps-2"), 2)
+
+
+def test_a_download_with_no_mark_and_no_commit_is_not_taken_for_work(fleet, tmp_path):
+    source, peer = fleet.source(write_random(tmp_path / "v1/records", 100_000).parent), fleet.machine()
+    [version] = (source.state / "versions").iterdir()
+    staged = peer.out / f".kestrel/maps@{version.name[:16]}"
+    staged.mkdir(parents=True)
+    (staged / "records").write_bytes(bytes(100_000))
+    peer.start(peers=[source]).wait_for("complete")
+    wait_until_pruned(peer, homes_left=1)
+    assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
+
+
+def test_an_update_of_a_copy_without_dates_keeps_no_signed_file(fleet, held, tmp_path):
+    source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
+    link = held(source, math.inf)
+    laptop = fleet.machine().start(peers=[link])
+    laptop.wait_for("complete")
+    laptop.stop()
+    source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
+    # It must know of the update before it starts in the copy, or it might first install version 1 there afresh.
+    link.hold(after=100_000)
+    laptop.start(peers=[link]).wait_for("progress", lambda it: it["saved_bytes"] > 0, version=2)
+    laptop.stop()
+    laptop.out = shutil.copytree(laptop.out, laptop.folder / "copy", symlinks=True, copy_function=shutil.copy)
+    link.release()
+    laptop.start(peers=[link]).wait_for("complete", version=2)
+    source.publish(write_random(tmp_path / "v3/records", 300_000, 3).parent)
+    laptop.wait_for("complete", version=3)
+    wait_until_pruned(laptop, homes_left=2)

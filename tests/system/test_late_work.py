@@ -61,9 +61,10 @@ def test_an_unfinished_version_gives_its_room_to_a_small_correction(fleet, held,
     source, peer = fleet.source(tree), fleet.machine()
     with mounted("tmpfs", peer.out):
         run("mount", "-o", "remount,size=50m", peer.out)
-        peer.start(peers=[held(source, 18_000_000)])
+        peer.start(peers=[link := held(source, 18_000_000)])
         wait_until(lambda: any(bundle["decoded_bytes"] > 14_000_000 for bundle in peer.status()))
         peer.stop()
+        link.release()
         write_random(tree / "zones", 100)
         source.publish(tree)
         source.wait_for("complete", version=2)
@@ -82,5 +83,7 @@ def test_work_that_has_been_collected_is_no_longer_listed_and_its_home_goes(flee
         wait_for_kept(peer, f"day{version}")
     collected = wait_for_kept(peer, "day2")
     collected.rename(tmp_path / "collected")
-    wait_until(lambda: not collected.parents[1].exists(), "its home to go")
     assert [path.name for path in kept_files(peer)] == ["day3", "day4"]
+    peer.stop()
+    peer.start()
+    wait_until(lambda: not collected.parents[1].exists(), "its home to go")

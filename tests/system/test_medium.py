@@ -311,7 +311,7 @@ def test_a_power_cut_brings_back_no_tree_whose_record_has_gone(make_volume, flee
     laptop = laptop_on(volume, fleet)
     laptop.start(peers=[source], env=barrier.env()).wait_for("complete")
     (first_record,) = (laptop.state / "versions").iterdir()
-    with barrier.after("rename", first_record) as gone:
+    with barrier.after("unlink", first_record) as gone:
         for version in (2, 3):
             files = write_random(tmp_path / f"v{version}/other", 40_000, version).parent
             source.publish(files, "maps", "--allow-shrink")
@@ -355,7 +355,7 @@ def test_a_restarted_peer_does_not_take_a_mapped_file_from_the_cache(make_volume
         volume.decay(viewer[2_048_000:2_048_032])
         laptop.start().wait_for("complete")
         laptop.verify()
-    assert not kept(laptop)
+        assert not os.path.samestat(os.fstat(file.fileno()), (laptop.out / "maps").stat())
 
 
 def test_a_mapped_publication_is_named_and_counts_once_it_can_be_read(make_volume, fleet):

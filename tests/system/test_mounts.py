@@ -3,7 +3,8 @@
 import subprocess
 
 import pytest
-from harness import snapshot, wait_until, write_random
+from harness import snapshot, write_random
+from trees import homes
 from work import wait_for_kept
 
 
@@ -34,4 +35,4 @@ def test_a_folder_that_is_mounted_in_a_replaced_tree_is_named_and_left_as_it_is(
         peer.wait_for_log(f'note{version}" was added')
     assert snapshot(own) == before
     assert [wait_for_kept(peer, name).name for name in ("note2", "note3")] == ["note2", "note3"]
-    wait_until(lambda: "something is mounted on" in peer.log(), "the mount's name")
+    peer.wait_for_log(f"{homes(peer)[0]}/maps/{point}")

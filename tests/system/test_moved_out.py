@@ -78,7 +78,8 @@ def test_a_private_bundle_that_is_moved_to_a_drive_with_no_modes_is_refused(flee
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()
     else:
-        begin(laptop, laptop.command(peers=[held(source, 3_000_000)]))
+        begin(laptop, laptop.command(peers=[link := held(source, 3_000_000)]))
+        link.release()
     with mounted("exfat", tmp_path / "drive"):
         move_without_links(laptop.out, tmp_path / "drive/out")
         laptop.out = tmp_path / "drive/out"
@@ -134,6 +135,7 @@ def test_what_was_closed_while_the_peer_was_stopped_is_closed_in_a_new_output_fo
         laptop.start(peers=[link]).wait_for("progress", lambda e: e["saved_bytes"], version=2)
         laptop.stop()
     (laptop.out / "maps/patients").chmod(0o400)
+    link.release()
     laptop.out = tmp_path / "new"
     laptop.start(peers=[source]).wait_for("complete", version=version)
     assert mode_of_door(laptop) == 0o700
@@ -225,7 +227,8 @@ def test_a_private_bundle_that_is_moved_to_a_fuse_drive_with_modes_keeps_its_pro
         laptop.start(peers=[source]).wait_for("complete")
         laptop.stop()
     else:
-        begin(laptop, laptop.command(peers=[held(source, 3_000_000)]))
+        begin(laptop, laptop.command(peers=[link := held(source, 3_000_000)]))
+        link.release()
     source.stop()
     with mounted("bindfs", tmp_path / "drive"):
         subprocess.run(["mv", laptop.out, tmp_path / "drive/out"], check=True)
@@ -285,7 +288,8 @@ def test_a_switch_in_a_former_folder_that_cannot_be_read_takes_the_peer_to_no_ol
 def test_a_resumed_download_that_is_refused_keeps_no_room(fleet, held, tmp_path):
     source, laptop = fleet.source(write_random(tmp_path / "maps/a", 20_000_000).parent), fleet.machine()
     with SmallDisk(laptop.out, "60M") as disk:
-        begin(laptop, [*disk.enter, *laptop.command(peers=[held(source, 3_000_000)])])
+        begin(laptop, [*disk.enter, *laptop.command(peers=[link := held(source, 3_000_000)])])
+        link.release()
         shutil.copytree(tmp_path / "maps", disk.folder / "maps")
         laptop.launch([*disk.enter, *laptop.command("--seed-from", laptop.out / "maps", peers=[source])])
         wait_until(lambda: laptop.status()[0]["problem"])

@@ -1,7 +1,5 @@
 """Open bugs about the places that a version is served from or installed in. See the README's known issues."""
 
-import math
-import shutil
 import subprocess
 import time
 
@@ -9,7 +7,6 @@ from harness import expect, known_bug, wait_until, write_random, write_tree
 from mounted import mounted
 from small_disk import SmallDisk
 from test_room import begin_both
-from trees import homes, kept
 
 
 @known_bug("a seed that loses a file once it is complete is not made up for until the peer starts again")
@@ -21,27 +18,6 @@ def test_a_file_that_a_complete_seed_loses_is_fetched(fleet, tmp_path):
     peer.wait_for_log("north.bin")
     time.sleep(25)  # a seed that is missing as a whole is waited for 20 s
     expect(len(peer.events("complete")) == 2, "it waits though a holder is in reach")
-
-
-@known_bug("an output folder that was copied without its files' dates is taken for another one")
-def test_an_update_of_a_copy_without_dates_keeps_no_signed_file(fleet, held, tmp_path):
-    source = fleet.source(write_random(tmp_path / "v1/records", 300_000, 1).parent)
-    link = held(source, math.inf)
-    laptop = fleet.machine().start(peers=[link])
-    laptop.wait_for("complete")
-    laptop.stop()
-    source.publish(write_random(tmp_path / "v2/records", 300_000, 2).parent)
-    # It must know of the update before it starts in the copy, or it might first install version 1 there afresh.
-    link.hold(after=100_000)
-    laptop.start(peers=[link]).wait_for("progress", lambda it: it["saved_bytes"] > 0, version=2)
-    laptop.stop()
-    laptop.out = shutil.copytree(laptop.out, laptop.folder / "copy", symlinks=True, copy_function=shutil.copy)
-    link.release()
-    laptop.start(peers=[link]).wait_for("complete", version=2)
-    source.publish(write_random(tmp_path / "v3/records", 300_000, 3).parent)
-    laptop.wait_for("complete", version=3)
-    wait_until(lambda: len(homes(laptop)) < 3 or kept(laptop), "the first tree to go")
-    expect(not kept(laptop), "a file that nobody has changed is kept")
 
 
 @known_bug("the room that is kept over a restart leaves out the unused ends of small files' blocks")

@@ -108,8 +108,10 @@ def test_an_install_goes_ahead_once_the_published_files_in_its_way_have_been_mov
 
 def test_a_users_file_with_the_inode_of_a_removed_download_is_not_taken_for_its_install(fleet, held, tmp_path):
     source, peer = fleet.source(write_random(tmp_path / "file", 4_000_000)), fleet.machine()
-    peer.start(peers=[held(source, 2_000_000)]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    link = held(source, 2_000_000)
+    peer.start(peers=[link]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
     peer.stop()
+    link.release()
     # A new file often gets the number of one that was just removed. This makes sure of it.
     next(peer.out.glob(".kestrel/maps@*")).rename(peer.out / "maps")
     (peer.out / "maps").write_text("diary")

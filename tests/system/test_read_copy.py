@@ -36,7 +36,7 @@ def test_the_installed_version_is_watched_while_a_newer_one_cannot_be_had(fleet,
         source.stop()
     wait_until(lambda: verified_in_fleet(peer, "laptop") == [1])
 
-    notes = peer.out / "maps/notes.txt"
+    notes = (peer.out / "maps/notes.txt").resolve()
     signed = notes.read_bytes()
     overwrite(notes)
     wait_until(lambda: str(notes) in (peer.status()[0]["modified"] or ""), "status to name the file")

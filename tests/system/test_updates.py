@@ -69,9 +69,10 @@ def test_an_export_of_an_older_version_is_a_seed(fleet, tmp_path):
 def test_a_version_published_in_mid_transfer_keeps_what_was_decoded(fleet, held, tmp_path):
     tree = write_tree(tmp_path / "tree", SIZE)
     source = fleet.source(tree)
-    peer = fleet.machine().start(peers=[held(source, SIZE // 2)])
+    peer = fleet.machine().start(peers=[link := held(source, SIZE // 2)])
     decoded = peer.wait_for("progress", lambda e: e["decoded_bytes"] > SIZE // 4)["decoded_bytes"]
     peer.stop()
+    link.release()
     (tree / "news.txt").write_text("the bridge is down\n")
     source.publish(tree)
     source.wait_for("complete", version=2)

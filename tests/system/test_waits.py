@@ -118,11 +118,11 @@ def test_a_file_that_is_back_ends_a_repair_that_waits_for_a_database(fleet, tmp_
 
 
 def test_an_update_that_waits_gives_its_old_tree_up_for_another_bundle(fleet, tmp_path):
-    source, laptop = fleet.source(with_database(tmp_path / "v1", 40 << 20)), fleet.machine()
+    source, laptop = fleet.source(with_database(tmp_path / "v1", 42_000_001)), fleet.machine()
     with SmallDisk(laptop.out, "180M") as disk:
         laptop.launch([*disk.enter, *laptop.command(peers=[source])])
         laptop.wait_for("complete")
-        source.publish(with_database(tmp_path / "v2", 40 << 20, seed=2))
+        source.publish(with_database(tmp_path / "v2", 42_000_001, seed=2))
         laptop.wait_for("complete", version=2)
         with (disk.folder / "maps/a.db").open("r+b"):
             source.publish(write_random(tmp_path / "v2/note", 10).parent)

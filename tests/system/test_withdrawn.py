@@ -83,7 +83,7 @@ def test_a_withdrawal_that_is_imported_with_another_output_folder_finds_the_inst
     withdraw(source)
     source.wait_for("withdrawn")
     kestrel("export", tmp_path / "stick", *source.places[:-2], "--name", "maps")
-    kestrel("import", tmp_path / "stick", *laptop.places[:-2], "--out", tmp_path / "elsewhere", code=1)
+    kestrel("import", tmp_path / "stick", *laptop.places[:-2], "--out", tmp_path / "elsewhere", code=2)
     assert not (laptop.out / "maps").exists()
     assert not signed_files_in(laptop.out)
     assert [path.read_text() for path in old_files(laptop)] == ["field notes"]
@@ -116,7 +116,7 @@ def test_an_output_folder_that_a_publication_leaves_out_is_still_kept_up(fleet, 
 
 
 def test_a_withdrawal_that_a_seed_stands_in_the_way_of_is_not_called_done(source, laptop):
-    seed = write_random(laptop.out / "maps/mine/other", 1000).parent
+    seed = write_random(laptop.out / "maps/mine/other", 1000).parent.resolve()
     withdraw(source)
     source.wait_for("withdrawn")
     laptop.start("--seed-from", seed, peers=[source])
