@@ -9,7 +9,8 @@ using Keys = std::vector<Peer*>;  // of one name
 
 // A card that reached this watcher after that answer may be the later one.
 bool has_answered_since(const Peer& later, const Peer& earlier) {
-  if (earlier.answers()) return false;
+  // One that has answered this count may only be between two links.
+  if (earlier.answers() || (earlier.row.answered && !earlier.row.silent())) return false;
   return later.answers() || later.row.answer_number > earlier.row.news_number;
 }
 

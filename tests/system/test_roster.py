@@ -97,6 +97,8 @@ def test_a_spare_does_not_hide_an_unfinished_laptop_until_it_takes_its_name(flee
     spare.stop()
     spare.start("--name", "laptop", peers=[office])
     assert "only a head count" in ask(fleet, office, "--expect", "2", "--wait").stdout
+    spare.stop()
+    ask(fleet, office, "--expect", "2")
 
 
 def test_a_laptop_that_was_wiped_unwatched_is_not_credited_with_its_old_copy(fleet, office, roster):
@@ -141,6 +143,19 @@ def test_a_roster_names_a_laptop_that_went_off_with_all_who_knew_of_it(fleet, of
     assert ask_json(fleet, office.start("--name", "office"), *roster("office\nlaptop\n"), code=1)["missing"] == [
         "laptop"
     ]
+
+
+def test_a_camp_that_is_cut_off_gets_a_go_only_for_a_version_that_the_operator_names(fleet, office, roster):
+    camp = join(fleet, office, "camp")
+    camp.wait_for("complete")
+    office.stop()
+    kestrel("withdraw", "maps", "--key", fleet.key, *office.places[:6])
+    camp.stop()
+    camp.start("--name", "camp", peers=[office])
+    table = ask(fleet, camp, *roster("camp"), code=1).stdout
+    assert table.startswith("UNCONFIRMED")
+    assert "newest" not in table
+    assert ask_json(fleet, camp, *roster("camp"), "--min-version", "1")["in_touch"] is False
 
 
 def test_the_lowest_version_that_counts_invents_none(fleet, office, tmp_path):

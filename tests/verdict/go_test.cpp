@@ -139,6 +139,20 @@ TEST(Go, NoneFromAListThatHadNoRoomForSomePeers) {
   EXPECT_THAT(assess(view, {.expected = 1}).reasons, ElementsAre(Reason::list_full));
 }
 
+TEST(Go, NeedsAFreshWordOfASourceOrTheOperatorsWordForTheVersion) {
+  census::View camp = settled({peer("a", {verified(), verified(5, "aid")})});
+  camp.has_source = false;
+  const Assessment all = assess(camp, {.expected = 1});
+  EXPECT_EQ(all.verdict, Verdict::unconfirmed);
+  EXPECT_THAT(all.summary, AllOf(HasSubstr("out of touch"), Not(HasSubstr("newest"))));
+  EXPECT_FALSE(all.is_newest(all.versions.at(0)));
+
+  EXPECT_EQ(assess(camp, {.expected = 1, .bundle = "maps", .version = 2}).verdict, Verdict::go);
+  EXPECT_EQ(assess(camp, {.expected = 1, .version = 2}).verdict, Verdict::unconfirmed) << "it names one of two";
+  EXPECT_EQ(assess(camp, {.expected = 2}).verdict, Verdict::no_go);
+  EXPECT_EQ(assess(camp, {.expected = 1, .publications = {{.bundle = "maps", .number = 2}}}).verdict, Verdict::go);
+}
+
 TEST(Go, TheLowestVersionThatCountsIsNotTakenForOneThatExists) {
   const std::vector rows{peer("a", {verified(7), verified(1, "forms")})};
   const Assessment all = assess(settled(rows), {.expected = 1, .version = 7});

@@ -110,6 +110,14 @@ TEST(Machines, AKeyOfWhichNewsCameAfterTheLastAnswerIsNotReplaced) {
   EXPECT_EQ(verdict({off("pc", verified(), 1), wiped}, {.expected = 1}), Verdict::no_go);
 }
 
+TEST(Machines, ANamesakeThatFadesInACountIsNotReplacedUntilItIsSilent) {
+  census::Row fading = off("pc", fetching(0.1, 1e4), 1, 3s);
+  fading.answered = true;
+  EXPECT_EQ(verdict({peer("pc", {verified()}), fading}, {.expected = 1}), Verdict::no_go);
+  fading.unheard_for = census::kSilentAfter;
+  EXPECT_EQ(verdict({peer("pc", {verified()}), fading}, {.expected = 1}), Verdict::go);
+}
+
 TEST(Machines, AClonedKeyPreventsAGoUntilItIsReplaced) {
   for (const Duration age : std::array<Duration, 2>{0s, 1h}) {
     census::Row clone = off("pc", verified(), 1, age);

@@ -11,7 +11,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 
-constexpr std::uint32_t kWatcher = 1, kLaptop = 2, kMachines = 9;
+constexpr std::uint32_t kOffice = 0, kWatcher = 1, kLaptop = 2, kMachines = 9;
 
 class SimulatedFleet : public testing::TestWithParam<std::uint64_t> {
  protected:
@@ -86,6 +86,15 @@ TEST_P(SimulatedFleet, AWatcherThatWasSuspendedCountsAgain) {
   const Assessment next = look_until(everyone, [](const Assessment& all) { return all.verdict == Verdict::go; });
   EXPECT_EQ(next.verdict, Verdict::go);
   EXPECT_EQ(next.versions.at(0).number, 2);
+}
+
+TEST_P(SimulatedFleet, IsUnconfirmedWhileItIsCutOffFromThePublisher) {
+  ASSERT_TRUE(comes_to(Verdict::go, everyone));
+  switch_off(kOffice);
+  ASSERT_TRUE(comes_to(Verdict::unconfirmed, everyone));
+  EXPECT_EQ(look({.roster = everyone.roster, .version = 1}).verdict, Verdict::go);
+  fleet.host(kOffice).start_at(fleet.now());
+  EXPECT_TRUE(comes_to(Verdict::go, everyone));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulatedFleet, testing::Range<std::uint64_t>(1, 6));
