@@ -229,6 +229,14 @@ def test_the_example_of_a_configuration_file_is_accepted(tmp_path):
     assert str(tmp_path / "stop") in done.stderr
 
 
+def test_the_program_has_each_line_that_the_table_of_troubles_quotes():
+    table = (ROOT / "docs/operating.md").read_text().partition("| The log says")[2].partition("\n\n")[0]
+    quoted = [row.split("|")[1].strip().replace("(N ", "({} ") for row in table.splitlines()[2:]]
+    program = Path(KESTREL).read_bytes()
+    assert quoted
+    assert [line for line in quoted if line.encode() not in program] == []
+
+
 @pytest.mark.parametrize("shown", manual.commands("scripts/(?!demo).*"), ids=str)
 def test_a_script_is_there_and_names_the_arguments_shown(shown):
     """They install packages and build for minutes, so they are not run."""
