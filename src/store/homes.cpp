@@ -92,7 +92,6 @@ Result<Home> choose_home(const Context& context, const bundle::SignedHead& head)
 }
 
 Status make_home(const Context& context, const Home& home, bool is_private) {
-  KESTREL_TRY(make_door(context, disk::name_of(home.top)));
   const Status made = make_behind_door(context, home.folder, is_private);
   if (!made && made.error().kind != Error::Kind::exists) return made;
   Status synced = context.disk.sync_folder(disk::parent_of(home.folder));
