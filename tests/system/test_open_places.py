@@ -1,4 +1,4 @@
-"""Open bugs about the places that a version is served from or installed in. See the README's known issues."""
+"""Open bugs about the places that a version is served from or installed in. See docs/known-issues.md."""
 
 import subprocess
 import time
