@@ -93,7 +93,7 @@ def test_status_in_a_new_fleet_leaves_out_the_old_fleets_bundles(fleet, make_fle
     receive(laptop, fleet.source(write_random(tmp_path / "v1/file", 1000).parent))
     laptop.fleet = make_fleet()
     laptop.start()
-    shutil.rmtree(laptop.out / "maps")
+    shutil.rmtree((laptop.out / "maps").resolve())
     assert laptop.status() == []
     laptop.stop()
     assert "No bundles yet" in status(laptop)
