@@ -100,6 +100,7 @@ Result<bool> Eviction::clear_own_folder(const Ledger& target) {
     KESTREL_TRY(Status(gone));
   }
   history_.forget_name(target);
+  history_.restart_pruning();
   return true;
 }
 
@@ -117,8 +118,9 @@ Result<bool> Eviction::take_away_link(const Context& context, const Ledger& targ
 
 Status Eviction::take_away(const Context& context, const Earlier& shown, const Ledger& target) {
   KESTREL_TRY(disk::make_folders(context.disk, paths::workshop(context.config.out)));
-  KESTREL_TRY(Switch(context, target.head).take_away(shown));
-  history_.restart_pruning();
+  Status taken = Switch(context, target.head).take_away(shown);
+  history_.restart_pruning();  // the name may have gone even after a failure
+  KESTREL_TRY(std::move(taken));
   const std::string version = shown.head ? fmt::format("version {} of ", (*shown.head)->number) : "";
   context_.outputs.notify(Remark{fmt::format("{}{} has been withdrawn, so {} is removed", version, target.head->name,
                                              bundle::shown(paths::installed(context.config.out, target.head)))});

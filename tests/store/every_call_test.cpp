@@ -21,7 +21,7 @@ enum class Job {
   withdrawal_before_adoption,
 };
 enum class Disk { with_links, no_exchange, no_links };
-enum class Mishap { power_cut, kill, failure, commit, lingering_commit, append, save };
+enum class Mishap { power_cut, kill, failure, failure_then_cut, commit, lingering_commit, append, save };
 
 struct Scene {
   Job job;
@@ -150,7 +150,10 @@ class Run {
 
   void do_job() {
     if (scene_.job != Job::repair) peer_.offer(*goal_);
-    if ((scene_.job == Job::adoption || scene_.job == Job::withdrawal_before_adoption) && !peer_.start()) return;
+    if ((scene_.job == Job::adoption || scene_.job == Job::withdrawal_before_adoption) && !peer_.start()) {
+      if (!disk().running()) return;
+      must(peer_.start());
+    }
     peer_.run(scene_.job == Job::repair ? 4s : 3s);
     if (scene_.job != Job::pruning) return;
     peer_.leave_free(1 << 20);
@@ -162,7 +165,7 @@ class Run {
     note_homes();
     if (mishap == Mishap::power_cut) disk().cut_power(seed_ % kDraws == 0 ? 0 : 0.5);
     if (mishap == Mishap::kill) disk().kill();
-    if (mishap == Mishap::failure) disk().fail_after(0);
+    if (mishap == Mishap::failure || mishap == Mishap::failure_then_cut) disk().fail_after(0);
     if (mishap < Mishap::commit) return keep_watch();
 
     const Way way = mishap == Mishap::save ? Way::save : mishap == Mishap::append ? Way::append : Way::commit;
@@ -179,26 +182,23 @@ class Run {
   }
 
   void recover(Mishap mishap) {
-    if (mishap == Mishap::failure) {
-      const std::size_t completions = peer_.completions;
-      disk().cut_power();
-      if (completions > completions_) expect_goal();
-    }
-    if (mishap == Mishap::power_cut && peer_.completions > completions_) expect_goal();
+    if (mishap == Mishap::failure_then_cut) disk().cut_power();
+    if (mishap != Mishap::kill && !disk().running() && peer_.completions > completions_) expect_goal();
     if (mishap == Mishap::kill) {  // and the power goes in the midst of the recovery
       restart();
       disk().cut_power_after(seed_ % 11);
       peer_.run(1s);
     }
-    if (mishap < Mishap::commit) restart();
+    if (mishap < Mishap::commit && mishap != Mishap::failure) restart();
     user_.finish();
     if (mishap == Mishap::lingering_commit) after_users_write();
     peer_.leave_free(1 << 20);
     peer_.run(8s);
-    if (!withdraws()) {
-      EXPECT_TRUE(peer_.complete(*goal_, 30s)) << "it had all bytes: " << had_all_bytes_;
-      peer_.run(3s);
+    if (!withdraws() || (scene_.job == Job::withdrawal && !user_wrote_)) {
+      EXPECT_TRUE(peer_.complete(*goal_, 30s)) << peer_.blocked.value_or(Error{}).message;
     }
+    peer_.run(mishap == Mishap::failure ? 12s : 3s);
+    EXPECT_THAT(peer_.scraps(), IsEmpty()) << "before a restart";
     if (mishap < Mishap::commit && scene_.job != Job::repair) {
       EXPECT_THAT(peer_.discards, IsEmpty());
     }
@@ -323,6 +323,7 @@ class EveryCall : public testing::TestWithParam<Scene> {
 TEST_P(EveryCall, PowerCut) { sweep(Mishap::power_cut, store::Run::kDraws); }
 TEST_P(EveryCall, Kill) { sweep(Mishap::kill); }
 TEST_P(EveryCall, Failure) { sweep(Mishap::failure); }
+TEST_P(EveryCall, FailureAndThenAPowerCut) { sweep(Mishap::failure_then_cut); }
 TEST_P(EveryCall, Commit) { sweep(Mishap::commit); }
 TEST_P(EveryCall, CommitsOfAProgramThatStaysOpen) { sweep(Mishap::lingering_commit); }
 TEST_P(EveryCall, Append) { sweep(Mishap::append); }
