@@ -7,6 +7,7 @@
 namespace kestrel::store {
 
 // For a ledger of such a release that foretells a switch: whether OUT/NAME has that version. Changes nothing.
+// It is the likelier answer, and programs may have written to either tree, so the version's tree must be checked.
 Result<bool> earlier_switch_was_made(disk::FileSystem& disk, const std::string& state, const Ledger& ledger);
 
 // Gives a home to each tree in the workshop that has been OUT/NAME, or may have been, and takes away what those

@@ -22,25 +22,37 @@ WARNING = "# TEST DATA: a throwaway, published with the source code. Never use i
 
 
 @contextlib.contextmanager
+def fleet_in(home):
+    """A new Fleet in a folder with a fixed path, for which tests take turns."""
+    home.parent.mkdir(exist_ok=True)
+    with home.with_name(home.name + ".lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        shutil.rmtree(home, ignore_errors=True)
+        fleet = Fleet(home)
+        try:
+            yield fleet
+        finally:
+            fleet.close()
+            shutil.rmtree(home)
+
+
+@contextlib.contextmanager
 def fleet_at_home():
     """A Fleet in HOME, with two machines and the files that one of them published."""
-    lock = os.open(HOME.parent, os.O_RDONLY)
-    fcntl.flock(lock, fcntl.LOCK_EX)
-    shutil.rmtree(HOME, ignore_errors=True)
-    fleet = Fleet(HOME)
-    try:
+    with fleet_in(HOME) as fleet:
         write_tree(HOME / "files/finished", size=10_000)
         write_random(HOME / "files/unfinished", UNFINISHED_BYTES, seed=3)
         yield fleet, fleet.machine("publisher"), fleet.machine("peer")
-    finally:
-        fleet.close()
-        shutil.rmtree(HOME)
-        os.close(lock)
 
 
 def restore(archive):
     with tarfile.open(archive) as stored:
         stored.extractall(HOME)
+
+
+def mark_as_test_data(fleet):
+    for file in (fleet.file, fleet.key):
+        file.write_text(WARNING + file.read_text())
 
 
 def wait_for_both(publisher):
@@ -52,15 +64,14 @@ def wait_for_both(publisher):
 def worth_storing(member):
     member.uid = member.gid = 0
     member.uname = member.gname = ""
-    # Saved addresses would send a test's traffic to ports that it does not own.
-    return None if Path(member.name).name in ("contacts", "address") else member
+    # Saved addresses would send a test's traffic to ports that it does not own. Spare files only keep room.
+    return None if Path(member.name).name in ("contacts", "address") or member.name.endswith(".spare") else member
 
 
 def store(name=None):
     archive = STATES / f"{name or kestrel('--version').stdout.split()[-1]}.tar.gz"
     with fleet_at_home() as (fleet, publisher, peer):
-        for file in (fleet.file, fleet.key):
-            file.write_text(WARNING + file.read_text())
+        mark_as_test_data(fleet)
         publisher.publish(HOME / "files/finished", "finished")
         publisher.start("--name", "office").wait_for("complete")
         options = ["--name", "laptop", "--on-complete", "true", "--link-rate", "100kbit"]
@@ -79,8 +90,7 @@ def store(name=None):
 def store_takeovers(name):
     """Two machines that have fetched the office's first version. One has signed a second, and one has repeated it."""
     with fleet_at_home() as (fleet, office, _):
-        for file in (fleet.file, fleet.key):
-            file.write_text(WARNING + file.read_text())
+        mark_as_test_data(fleet)
         office.publish(HOME / "files/finished")
         office.start()
         for role, options in (("signer", ["--number", "2"]), ("repeater", [])):

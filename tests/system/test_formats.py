@@ -3,11 +3,12 @@
 import pytest
 from harness import kestrel, snapshot, write_random
 from stored_state import HOME, STATES, UNFINISHED_BYTES, fleet_at_home, restore, wait_for_both
+from trees import kept
 
 SYMBOL_BYTES_MIN = 1100
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.1.0+087e4df", "0.2.0+38c7834"])
 def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
     with fleet_at_home() as (fleet, publisher, peer):
         restore(STATES / f"{release}.tar.gz")
@@ -23,7 +24,7 @@ def test_a_stored_state_folder_is_opened_whole_and_finished(release, tmp_path):
         assert peer.start("--on-complete", hook, "--exit-when-complete", peers=[publisher]).wait_for_exit() == 0
 
         assert not peer.events("discarded") + publisher.events("discarded")
-        assert not (peer.out / "_aside").exists()
+        assert not kept(peer)
         assert not any(event["packets_received"] for event in peer.events("progress") if event["name"] == "finished")
         assert snapshot(peer.out / "finished") == snapshot(HOME / "files/finished")
         assert snapshot(peer.out / "unfinished") == snapshot(HOME / "files/unfinished")
@@ -54,7 +55,7 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
     kestrel("export", tmp_path / "stick", *machine.places[:6])
     machine.stop()
     path = next(machine.state.glob(record))
-    path.write_bytes(path.read_bytes().replace(b"KSR\x02", b"KSR\x03"))
+    path.write_bytes(path.read_bytes().replace(b"KSR\x03", b"KSR\x04"))
     before = snapshot(machine.folder)
 
     for command in [
@@ -65,7 +66,7 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
         ["publish", file, "--name", "maps", *machine.places[:6]],
         ["status", "--config", "/dev/null", "--state", machine.state],
     ]:
-        assert "has format 3, and this program reads 2: upgrade it" in kestrel(*command, code=2).stderr
+        assert "has format 4, and this program reads 3: upgrade it" in kestrel(*command, code=2).stderr
         assert snapshot(machine.folder) == before
 
 
