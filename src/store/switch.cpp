@@ -96,8 +96,9 @@ Status Switch::show(const Earlier& shown, const Home& home, Location& location) 
     {
       Leases leases = KESTREL_TRY(wait(home.top));
       if (KESTREL_TRY(exists(disk_, path_))) KESTREL_TRY(replace(shown, home, leases));
-      if (shown_top(disk_, path_) != home.top) KESTREL_TRY(take_free_name(home, location));
     }
+    // The leases have ended, or a look at a log that has been left there would wait for the peer itself.
+    if (shown_top(disk_, path_) != home.top) KESTREL_TRY(take_free_name(home, location));
     return disk_.sync_folder(context_.config.out);
   });
 }
@@ -139,7 +140,7 @@ Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
 
 // The name is missing from here on, and never a mix of both trees.
 Status Switch::move_out(const Home& way_out, Leases& leases) {
-  if (const Status moved = disk_.rename(path_, way_out.top); !moved) {
+  if (Status moved = disk_.rename(path_, way_out.top); !moved) {
     if (!is_unsupported(moved)) return moved;
     return failure(Error::Kind::bad_input,
                    "{} cannot be renamed, as when it lies in the lower layer of an overlay: remove it, or use another "
