@@ -1,8 +1,8 @@
-"""SQLite databases in a bundle, programs that write to them, and where their rows end up."""
+"""SQLite databases in a bundle, programs that use them, and where their rows end up."""
 
-import os
+import json
+import re
 import shutil
-import signal
 import sqlite3
 import subprocess
 import sys
@@ -10,7 +10,11 @@ import tempfile
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from harness import wait_until
+from harness import kestrel, wait_until, write_random
+
+HELD = "a program has the database"
+NO_WAIT = ["--no-database-wait"]
+COMMITTED = "committed".ljust(999)
 
 
 def make_database(path, version=1, journal="wal"):
@@ -25,80 +29,97 @@ def make_database(path, version=1, journal="wal"):
     return path
 
 
-@contextmanager
-def program(path):
-    """Another process, with one connection that has read nothing yet. Gives a function that commits a row."""
-    code = """import sqlite3, sys
-database = sqlite3.connect(sys.argv[1], isolation_level=None, timeout=100)
-print(flush=True)
-for line in sys.stdin:
-    database.execute("insert into note values(?)", [line.strip()])
-    print(flush=True)
-database.close()"""
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen([sys.executable, "-c", code, path], **pipes) as process:
-
-        def commit(text):
-            print(text, file=process.stdin, flush=True)
-            assert process.stdout.readline()
-
-        commit.process = process
-        assert process.stdout.readline()
-        yield commit
+def version_of(database):
+    """From the file alone. None if there is none."""
+    with suppress(FileNotFoundError), database.open("rb") as file:
+        return int.from_bytes(file.read(64)[60:], "big")
+    return None
 
 
-@contextmanager
-def unfinished_work(path):
-    """A program that has committed rows, and has half overwritten them. Gives a function that kills it."""
-    code = """import sqlite3, sys
-database = sqlite3.connect(sys.argv[1])
-database.execute("pragma cache_size=1")
-database.executemany("insert into note values(?)", [["committed".ljust(999)]] * 200)
-database.commit()
-database.execute("update note set text = upper(text)")
-print(flush=True)
-input()"""
-    with subprocess.Popen([sys.executable, "-c", code, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        assert process.stdout.readline()
-        yield process.kill
-
-
-STAYER = """import os, sqlite3, sys
-database = sqlite3.connect(sys.argv[1], isolation_level=None)
+CONNECTION = """import json, sqlite3, sys
+database = sqlite3.connect(f"file:{sys.argv[1]}?mode={sys.argv[2]}", uri=True, isolation_level=None, timeout=100)
 print(flush=True)
 for line in sys.stdin:
     try:
-        database.execute("insert into note values(?)", [line.strip()])
-        print(line.strip(), flush=True)
-    except sqlite3.Error:
-        print(flush=True)
+        print(json.dumps(database.execute(line).fetchall()), flush=True)
+    except sqlite3.OperationalError:
+        print("null", flush=True)
 database.close()"""
 
 
-class Stayer:
-    """A program that may have to wait for its database, keeps it open, and notes the rows that it has committed."""
+class Program:
+    """Another process with one connection, which may still be waiting in its call to open. See `program`."""
 
-    def __init__(self, path, rows, folder=None):
+    def __init__(self, path, mode="rwc", folder=None):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        self.process, self.rows = subprocess.Popen([sys.executable, "-c", STAYER, path], cwd=folder, **pipes), rows
+        self.process = subprocess.Popen([sys.executable, "-c", CONNECTION, path, mode], cwd=folder, **pipes)
+        self._is_open = False
 
-    def wait_until_open(self):
-        assert self.process.stdout.readline()
+    def opened(self):
+        self._is_open = self._is_open or bool(self.process.stdout.readline())
+        assert self._is_open
+        return self
 
-    def commit(self, text):
-        print(text, file=self.process.stdin, flush=True)
-        self.rows.update(self.process.stdout.readline().split())
+    def at_a_lease(self):
+        waiting = re.compile(rf"-> LEASE +BREAKER +\w+ +{self.process.pid} ")
+        wait_until(lambda: waiting.search(Path("/proc/locks").read_text()), "the program to wait at a lease")
+        return self
+
+    def run(self, statement):
+        """Returns the first column, or None if SQLite refuses. A malformed database fails the test."""
+        print(statement, file=self.opened().process.stdin, flush=True)
+        rows = json.loads(self.process.stdout.readline())
+        return rows and [row[0] for row in rows]
+
+    def __call__(self, text):
+        """Commits a row."""
+        assert self.run(f"insert into note values('{text}')") is not None
+
+    def sees(self):
+        """The version and the rows."""
+        rows = self.run("select text from note")
+        return None if rows is None else (*self.run("pragma user_version"), set(rows))
+
+    def overwrite_half(self):
+        """Commits rows, and leaves a transaction that changes them half written on the disk."""
+        self.run("pragma cache_size=1")
+        self.run(
+            f"with n(i) as (select 1 union select i + 1 from n limit 200) insert into note select '{COMMITTED}' from n"
+        )
+        self.run("begin")
+        assert self.run("update note set text = upper(text)") is not None
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
 
     def close(self):
-        if self.process.returncode is None:
-            self.process.communicate()
+        self.process.stdin.close()
+        self.process.wait()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, failure, *_):
+        self.kill() if failure else self.close()
+
+
+def program(path, mode="rwc", folder=None):
+    """One that has its file open, and has read nothing yet."""
+    return Program(path, mode, folder).opened()
+
+
+def commit_and_die(database, text):
+    with program(database) as writer:
+        writer(text)
+        writer.kill()
 
 
 def rows_under(folder):
     """Of every sound database, each read from a copy with the logs that lie beside it. The peer must have stopped."""
     rows = set()
     for path in folder.rglob("*"):
-        if not path.is_file() or not path.read_bytes().startswith(b"SQLite format 3"):
+        if path.is_symlink() or not path.is_file() or not path.read_bytes().startswith(b"SQLite format 3"):
             continue
         with tempfile.TemporaryDirectory() as probe:
             for suffix in ("", "-wal", "-journal"):
@@ -110,11 +131,86 @@ def rows_under(folder):
     return rows
 
 
-def kill_children(peer):
-    """Among them is the heir, which would otherwise finish what a kill of the peer cuts short."""
-    for children in Path(f"/proc/{peer.process.pid}/task").glob("*/children"):
-        for child in children.read_text().split():
-            os.kill(int(child), signal.SIGKILL)
+def content(top):
+    """Without modes, which exFAT lacks. None if it is missing."""
+    if top.is_dir():
+        return {child.name: content(child) for child in top.iterdir()}
+    return top.read_bytes() if top.exists() else None
+
+
+class Site:
+    """A publisher, and a peer that has the first version of a bundle with a database."""
+
+    def __init__(self, fleet, lone=False, journal="wal", under=(), peer=None, options=()):
+        self.fleet, self.journal, self.under, self.options, self.version = fleet, journal, under, options, 1
+        self.signed = make_database(fleet.folder / "tree/notes", journal=journal)
+        write_random(fleet.folder / "tree/readme", 100)
+        self.top = self.signed if lone else self.signed.parent
+        self.source, self.peer = fleet.source(self.top), peer or fleet.machine()
+        self.name = self.peer.out / "maps"
+        self.database = self.name if lone else self.name / "notes"
+        self.start().wait_for("complete")
+
+    def start(self):
+        self.peer.launch([*self.under, *self.peer.command(*self.options, peers=[self.source])])
+        return self.peer
+
+    def make_real(self):
+        """Leaves OUT/NAME as earlier releases did."""
+        top = self.name.resolve()
+        self.name.unlink()
+        top.rename(self.name)
+        top.parent.rmdir()
+
+    def publish(self):
+        """A version with the database as it is."""
+        self.version += 1
+        write_random(self.signed.with_name("readme"), 100, seed=self.version)
+        self.source.publish(self.top, "maps", "--allow-shrink")
+        self.source.wait_for("complete", version=self.version)
+
+    def install(self):
+        self.publish()
+        self.peer.wait_for("complete", version=self.version)
+
+    def update(self, companions=()):
+        """Publishes another database, and empty files with these endings."""
+        make_database(self.signed, self.version + 1, self.journal)
+        for suffix in companions:
+            self.signed.with_name(self.signed.name + suffix).touch()
+        self.publish()
+
+    def withdraw(self):
+        self.version += 1
+        kestrel("withdraw", "maps", "--key", self.fleet.key, *self.source.places[:6])
+
+    def wait_until_held(self, path=None, why=HELD):
+        """`path` is the database that `status` must name."""
+        status = wait_until(lambda: why in str(now := self.peer.status()[0]) and now, f"`status` to say {why!r}")
+        assert not status["complete"]
+        assert str((path or self.database).resolve()) in str(status)
+
+    @contextmanager
+    def change_held_by_a_writer(self, change):
+        """Gives a program that has committed "old", and holds what `change` has begun."""
+        with program(self.database) as writer:
+            writer("old")
+            change()
+            self.wait_until_held()
+            yield writer
+
+    def settled_rows(self):
+        """Once the latest version is installed as it was signed."""
+        self.peer.wait_for("complete", version=self.version)
+        self.peer.stop()
+        assert content(self.name) == content(self.top)
+        return rows_under(self.peer.out)
+
+    def withdrawn_rows(self):
+        """Once the peer has named what it leaves."""
+        wait_until(lambda: "Delete them" in str(self.peer.status()), "the withdrawal to name what it leaves")
+        self.peer.stop()
+        return rows_under(self.peer.out)
 
 
 @contextmanager

@@ -45,11 +45,13 @@ def test_an_interrupt_is_no_success_and_cleans_up(tmp_path):
     assert snapshot(tmp_path) == {}
 
 
-def test_an_interrupt_is_no_failure_of_a_peer_that_has_only_just_been_started(tmp_path):
-    slowed = ["strace", "-fDo", "/dev/null", "-e", "trace=prlimit64", "-e", "inject=prlimit64:delay_enter=500ms"]
-    command = [*slowed, KESTREL, "demo", "--size", "5MB", "--peers", "2", "--rate", "100kbit", "--json"]
-    with subprocess.Popen(command, env={**os.environ, "TMPDIR": str(tmp_path)}, stdout=subprocess.PIPE) as demo:
+def test_an_interrupt_is_no_failure_of_a_peer_that_has_only_just_been_started(barrier, tmp_path):
+    command = [KESTREL, "demo", "--size", "5MB", "--peers", "2", "--rate", "100kbit", "--json"]
+    starting = barrier.before("setrlimit", skip=2)  # past the demo itself and the publisher
+    env = barrier.env({**os.environ, "TMPDIR": str(tmp_path)})
+    with subprocess.Popen(command, env=env, stdout=subprocess.PIPE) as demo:
         try:
+            starting.wait()
             wait_until(lambda: list(tmp_path.glob("*/peer2/log")))
         finally:
             demo.send_signal(signal.SIGINT)
