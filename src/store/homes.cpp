@@ -114,8 +114,8 @@ Result<bool> remove_if_vacant(disk::FileSystem& disk, const Home& home) {
   KESTREL_TRY(disk.sync_folder(home.folder));  // or a power cut could bring back what has just left it
   if (has_link) KESTREL_TRY(disk.remove(home.top));
   KESTREL_TRY(disk.remove(home.folder));
-  for (const std::string_view suffix :
-       {paths::kBootMemoSuffix, paths::kKeptMemoSuffix, paths::kJoinedMemoSuffix, paths::kGivenMemoSuffix})
+  for (const std::string_view suffix : {paths::kBootMemoSuffix, paths::kDrainMemoSuffix, paths::kKeptMemoSuffix,
+                                        paths::kJoinedMemoSuffix, paths::kGivenMemoSuffix})
     std::ignore = disk.remove(home.memo(suffix));
   return true;
 }

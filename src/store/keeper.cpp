@@ -300,7 +300,10 @@ std::string Keeper::serve_origin() {
 Result<bool> Keeper::find_own_tree() {
   const Ledger& ledger = version_->ledger();
   const bool is_here = ledger.path == paths::installed(context_.config.out, head());
-  if (ledger.place != Place::installed || !is_here) KESTREL_TRY(history_.settle(ledger));
+  // A peer whose disk is full can still serve.
+  const Status settled = history_.settle(ledger);
+  if (!settled && (ledger.place != Place::installed || !is_here || settled.error().kind == Error::Kind::busy))
+    return tl::unexpected(settled.error());
   if (!is_here) return false;
   KESTREL_TRY(account_->learn_switch());
   if (ledger.unshown && ledger.home.empty()) account_->start_afresh("it had been withdrawn");

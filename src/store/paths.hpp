@@ -11,6 +11,7 @@ constexpr std::string_view kVersionsFolder = "_versions";
 constexpr std::string_view kCopySuffix = ".copy", kProbeSuffix = ".probe", kSpareSuffix = ".spare";  // of staged names
 constexpr std::string_view kGivenMemoSuffix = ".given";
 constexpr std::string_view kBootMemoSuffix = ".boot", kKeptMemoSuffix = ".kept", kJoinedMemoSuffix = ".joined";
+constexpr std::string_view kDrainMemoSuffix = ".drain";
 constexpr std::string_view kGoingMark = ".going.";
 
 // Held by the peer, to keep out a second one.

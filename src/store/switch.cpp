@@ -75,7 +75,7 @@ Status Switch::adopt(const Earlier& shown) {
     adopted = disk_.sync_folder(context_.config.out);
     if (!adopted) std::ignore = disk_.exchange(home.top, path_);  // only doing it again can make it durable now
   }
-  if (adopted) has_outlasted_programs(disk_, home.memo(paths::kBootMemoSuffix));  // which notes this boot
+  if (adopted) wait_.begin_drain(home);
   if (!adopted) std::ignore = remove_if_vacant(disk_, home);
   can_adopt_ = !is_unsupported(adopted);
   return can_adopt_ ? adopted : Status{};

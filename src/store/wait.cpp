@@ -10,6 +10,7 @@
 namespace kestrel::store {
 namespace {
 
+constexpr std::string_view kDrained = "drained";  // in place of a boot's ID
 constexpr Duration kLookEvery = 2ms;
 constexpr int kLooksMax = 40;  // for a moment at which programs that come and go have nothing open
 
@@ -37,8 +38,23 @@ Status Leases::outlast_openers() {
 }
 
 bool Wait::is_draining(const Home& home) const {
-  return home.adopted && !has_outlasted_programs(context_.disk, home.memo(paths::kBootMemoSuffix));
+  return home.adopted && !has_outlasted_programs(context_.disk, home.memo(paths::kDrainMemoSuffix));
 }
+
+void Wait::begin_drain(const Home& home) {
+  const std::string memo = home.memo(paths::kDrainMemoSuffix);
+  if (has_outlasted_programs(context_.disk, memo)) return;  // this notes the boot
+  const auto databases = databases_in(home.top, true);
+  const auto is_closed = [&](const Database& it) {
+    return !hides_writers(context_.disk, it.path) && !has_handle(context_.disk, it.path);
+  };
+  if (!databases || !std::ranges::all_of(*databases, is_closed)) return;
+  auto leases = lease(std::span(*databases).first(std::min(databases->size(), leases_max())), disk::Bars::everyone);
+  holder_.reset();
+  if (leases && leases->outlast_openers()) std::ignore = disk::replace_file(context_.disk, memo, as_bytes(kDrained));
+}
+
+std::size_t Wait::leases_max() const { return std::max<std::size_t>(context_.config.open_files_max / 4, 1); }
 
 // SQLite deletes any log that it finds by the path of an empty file.
 Result<std::vector<Database>> Wait::databases_in(const std::string& top, bool known_by_name) {
@@ -131,7 +147,7 @@ Result<Leases> Wait::pass(const std::string& arriving, bool moves_files) {
                     KESTREL_TRY(turns_to_write_ahead(shown, top, arriving));
   const disk::Bars bars = wary ? disk::Bars::everyone : disk::Bars::writers;
   // Those for which there are no descriptors to spare get one look, and the shown tree's come last.
-  const std::size_t most = std::max<std::size_t>(context_.config.open_files_max / 4, 1);
+  const std::size_t most = leases_max();
   std::span<const Database> rest = all;
   for (; rest.size() > most; rest = rest.subspan(std::min(most, rest.size() - most)))
     KESTREL_TRY(lease(rest.first(std::min(most, rest.size() - most)), bars));

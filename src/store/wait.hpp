@@ -33,6 +33,8 @@ class Wait {
   Result<Leases> pass(const std::string& arriving, bool moves_files);
   // Fails as that did, if the same file still holds the switch. This is quick.
   Status recheck();
+  // Comes just after an adoption. If no program has a database of that tree open, none knows it by its old path.
+  void begin_drain(const Home& home);
 
  private:
   struct Holder {
@@ -46,6 +48,7 @@ class Wait {
                                     const std::string& arriving);
   Result<Leases> lease(std::span<const Database> databases, disk::Bars bars);
   Status check_all_give_leases(std::span<const Database> databases);
+  [[nodiscard]] std::size_t leases_max() const;
   [[nodiscard]] bool is_draining(const Home& home) const;
 
   const Context& context_;
