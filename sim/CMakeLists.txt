@@ -9,7 +9,7 @@ target_link_libraries(kestrel_null_cipher PUBLIC kestrel_link)
 find_package(LibLZMA REQUIRED)
 file(GLOB engine_sources CONFIGURE_DEPENDS engine/*.cpp)
 add_library(kestrel_sim STATIC ${engine_sources})
-target_link_libraries(kestrel_sim PUBLIC kestrel_memory_disk kestrel_netem kestrel_node kestrel_release kestrel_store
+target_link_libraries(kestrel_sim PUBLIC kestrel_memory_disk kestrel_netem kestrel_node kestrel_publish kestrel_sticks kestrel_store
                                          kestrel_verdict kestrel_hooks kestrel_null_cipher LibLZMA::LibLZMA Threads::Threads)
 add_executable(kestrel-sim program/main.cpp program/timeline.cpp)
 target_link_libraries(kestrel-sim PRIVATE kestrel_sim)

@@ -3,9 +3,9 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "release/publish.hpp"
+#include "publish/publish.hpp"
+#include "records/state_folder.hpp"
 #include "sim/must.hpp"
-#include "store/state_folder.hpp"
 
 namespace kestrel::sim {
 
@@ -40,7 +40,7 @@ Release RealContent::publish(Time now, Storage& on) {
 
 Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::string& name, FileTree tree,
                                                 std::optional<std::uint64_t> number) {
-  const release::PublishRequest request{.path = fmt::format("/source/{}", publications_++),
+  const publish::PublishRequest request{.path = fmt::format("/source/{}", publications_++),
                                         .name = name,
                                         .state = on.config.state,
                                         .key = publisher_key(),
@@ -48,11 +48,11 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
                                         .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
                                         .allow_shrink = true};
   write_tree(on.disk, request.path, tree);
-  bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? release::withdraw(on.disk.outside(), request)
-                                                      : release::publish(on.disk.outside(), request))
+  bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? publish::withdraw(on.disk.outside(), request)
+                                                      : publish::publish(on.disk.outside(), request))
                                  .signed_head;
   Truth truth{head, std::move(tree), request.path,
-              KESTREL_TRY(store::read_index(on.disk.outside(), request.state, head))};
+              KESTREL_TRY(records::read_index(on.disk.outside(), request.state, head))};
   for (std::uint32_t i = 0; i < head->segment_count; ++i) {
     const SharedBytes plain = must(bundle::read_segment(on.disk.outside(), request.path, truth.index, i));
     truth.blobs.push_back(bundle::pack(truth.index.segments[i], plain));

@@ -1,10 +1,10 @@
 #include "sim/faults/checker.hpp"
 
 #include "base/overloaded.hpp"
+#include "records/paths.hpp"
+#include "records/stuck_list.hpp"
 #include "sim/faults/aftermath.hpp"
 #include "sim/faults/commands.hpp"
-#include "store/paths.hpp"
-#include "store/stuck_list.hpp"
 
 namespace kestrel::sim {
 
@@ -157,8 +157,8 @@ void Checker::inspect(Time now, const store::Notice& notice) {
 void Checker::note_full_disk(const store::Blocked& blocked) {
   if (!blocked.reason || blocked.reason->kind != Error::Kind::no_space) return;
   was_full_ = true;
-  const auto list = storage_.disk.outside().stat(store::paths::stuck(storage_.config.state));
-  if (storage_.disk.counts().failed_changes > 0 || !list || list->size < store::StuckList::kFileBytes) return;
+  const auto list = storage_.disk.outside().stat(records::paths::stuck(storage_.config.state));
+  if (storage_.disk.counts().failed_changes > 0 || !list || list->size < records::StuckList::kFileBytes) return;
   stuck_.insert_or_assign(truth(blocked.version).head->name, truth(blocked.version).head);
 }
 

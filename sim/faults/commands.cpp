@@ -1,15 +1,15 @@
 #include "sim/faults/commands.hpp"
 
-#include "release/verify.hpp"
+#include "records/report.hpp"
 #include "sim/faults/history.hpp"
-#include "store/report.hpp"
+#include "verify/verify.hpp"
 
 namespace kestrel::sim {
 
 namespace {
 
-using store::BundleStatus;
-using store::Report;
+using records::BundleStatus;
+using records::Report;
 
 const BundleStatus* find(const Report& report, const std::string& name) {
   const auto found = std::ranges::find(report.bundles, name, [](auto& it) { return it.newest.head->name; });
@@ -31,7 +31,7 @@ std::string check_knowledge(const Report& report, const Expected& expected) {
 
 std::string check_lasts(const Report& before, const Report& after) {
   for (const BundleStatus& bundle : before.bundles) {
-    const store::VersionStatus& shown = bundle.newest;
+    const records::VersionStatus& shown = bundle.newest;
     const BundleStatus* later = find(after, shown.head->name);
     const bool same = later != nullptr && later->newest.head.id() == shown.head.id();
     if (same && later->newest.saved_bytes >= shown.saved_bytes && later->newest.decoded_bytes >= shown.decoded_bytes &&
@@ -52,11 +52,11 @@ bool has_log(MemoryDisk& medium, const std::string& path) {
 }
 
 // `medium` holds all that has been written, and nothing that only a cache has.
-std::string check_verdict(const release::Verdict& verdict, const Report& report, MemoryDisk& medium,
+std::string check_verdict(const verify::Verdict& verdict, const Report& report, MemoryDisk& medium,
                           const RealContent& content, const Expected& expected) {
   const BundleStatus* status = verdict.head ? find(report, verdict.head->name) : nullptr;
   if (status == nullptr) return verdict.ok() ? "verify passes damaged records" : "";
-  const store::VersionStatus& newest = status->newest;
+  const records::VersionStatus& newest = status->newest;
   const bool of_newest = verdict.head->number == newest.head->number && verdict.head->root == newest.head->root;
   if (verdict.ok() && !of_newest) return "verify passes an older version than " + version_name(newest.head);
   if (verdict.path.empty()) return verdict.ok() && !newest.head->withdrawn ? "verify passes no files" : "";
@@ -69,7 +69,7 @@ std::string check_verdict(const release::Verdict& verdict, const Report& report,
     if (!verdict.ok() || item.kind != disk::Kind::file || !has_log(medium, verdict.path + relative)) continue;
     return "verify passes " + verdict.path + relative + ", which has a log";
   }
-  for (const release::Difference& difference : verdict.differences) {
+  for (const verify::Difference& difference : verdict.differences) {
     if (has_log(medium, difference.path)) continue;
     const std::string relative = difference.path.substr(verdict.path.size());
     if (!wanted.contains(relative) || !found.contains(relative) || wanted.at(relative) != found.at(relative)) continue;
@@ -90,18 +90,18 @@ std::string check_commands(MemoryDisk& disk, const store::Config& config, const 
   medium.restore(disk.snapshot());
   medium.cut_power(1);
 
-  const Result<Report> report = store::read_report(copy, config.state, config.publisher);
+  const Result<Report> report = records::read_report(copy, config.state, config.publisher);
   if (!report) return expected.known.empty() ? "" : "status fails: " + report.error().message;
   std::string problem = check_knowledge(*report, expected);
-  const auto verdicts = release::verify(copy, {.state = config.state, .publisher = config.publisher});
-  for (const release::Verdict& verdict : verdicts.value_or(std::vector<release::Verdict>{})) {
+  const auto verdicts = verify::verify(copy, {.state = config.state, .publisher = config.publisher});
+  for (const verify::Verdict& verdict : verdicts.value_or(std::vector<verify::Verdict>{})) {
     if (problem.empty()) problem = check_verdict(verdict, *report, medium, content, expected);
   }
   if (!problem.empty() || expected.harmed) return problem;
 
   copy.cut_power();
   copy.restart();
-  return check_lasts(*report, store::read_report(copy, config.state, config.publisher).value_or(Report{}));
+  return check_lasts(*report, records::read_report(copy, config.state, config.publisher).value_or(Report{}));
 }
 
 }  // namespace kestrel::sim

@@ -2,9 +2,9 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
+#include "disk/in_use.hpp"
+#include "records/report.hpp"
 #include "sim/must.hpp"
-#include "store/in_use.hpp"
-#include "store/report.hpp"
 
 namespace kestrel::sim {
 
@@ -34,7 +34,7 @@ std::vector<std::string> installed_files(MemoryDisk& disk) {
     std::ranges::copy(disk.files(name), std::back_inserter(paths));
     if (disk.outside().open(name, disk::Access::read)) paths.push_back(name);
   }
-  std::erase_if(paths, [](const std::string& path) { return store::principal_of(path) != path; });
+  std::erase_if(paths, [](const std::string& path) { return disk::principal_of(path) != path; });
   std::ranges::sort(paths);
   return paths;
 }
@@ -110,8 +110,8 @@ void Programs::follow_advice() {
     std::string advice, left;
     MemoryDisk copy;  // since `status` syncs
     copy.restore(disk(host).snapshot());
-    const store::Report report = store::read_report(copy, "/state").value_or(store::Report{});
-    for (const store::BundleStatus& bundle : report.bundles) {
+    const records::Report report = records::read_report(copy, "/state").value_or(records::Report{});
+    for (const records::BundleStatus& bundle : report.bundles) {
       if (bundle.newest.modified.find("no longer restored") != std::string::npos) advice += bundle.newest.modified;
       if (bundle.newest.problem.find("or move them away") != std::string::npos) left += bundle.newest.problem;
     }

@@ -32,8 +32,8 @@ void sleep_for(Duration pause) { std::this_thread::sleep_for(pause); }
 
 // A share that hangs must not hold up the commands of other bundles. The look is then left behind, with its copy.
 template <class Value>
-Result<Value> examine(const std::shared_ptr<release::SteadyCopy>& copy,
-                      Result<Value> (release::SteadyCopy::*look)(disk::FileSystem&)) {
+Result<Value> examine(const std::shared_ptr<verify::SteadyCopy>& copy,
+                      Result<Value> (verify::SteadyCopy::*look)(disk::FileSystem&)) {
   const auto found = std::make_shared<Result<Value>>();
   if (host::while_it_answers(copy->path(), [=](disk::FileSystem& disk) { *found = (*copy.*look)(disk); }))
     return *found;
@@ -102,9 +102,9 @@ void CompletionHook::send_errand(Work work, Answer answer) {
 }
 
 void CompletionHook::prove(const bundle::SignedHead& head, const std::string& path) {
-  copy_ = std::make_shared<release::SteadyCopy>(state_, head, path, sleep_for,
-                                                std::bind_front(tell_peer_of_flaws, state_, head.id()));
-  send_errand([this] { return examine(copy_, &release::SteadyCopy::prove); }, &hooks::Runner::on_proven);
+  copy_ = std::make_shared<verify::SteadyCopy>(state_, head, path, sleep_for,
+                                               std::bind_front(tell_peer_of_flaws, state_, head.id()));
+  send_errand([this] { return examine(copy_, &verify::SteadyCopy::prove); }, &hooks::Runner::on_proven);
 }
 
 // The details go in the environment, so no name is ever read as part of a command.
@@ -126,7 +126,7 @@ void CompletionHook::let_go() {
 }
 
 void CompletionHook::check_unchanged() {
-  send_errand([this] { return examine(copy_, &release::SteadyCopy::check_unchanged); }, &hooks::Runner::on_checked);
+  send_errand([this] { return examine(copy_, &verify::SteadyCopy::check_unchanged); }, &hooks::Runner::on_checked);
 }
 
 std::unique_ptr<hooks::Sync> CompletionHook::watch_disks(const std::string& tree, bool resumes) {

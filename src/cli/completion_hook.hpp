@@ -10,7 +10,7 @@
 #include "host/mailbox.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/worker.hpp"
-#include "release/steady_copy.hpp"
+#include "verify/steady_copy.hpp"
 
 namespace kestrel::cli {
 
@@ -60,7 +60,7 @@ class CompletionHook final : private hooks::Ports {
   std::function<void()> on_stopped_;
   bool closing_ = false;
   // The driver's too, but for the time of an errand.
-  std::shared_ptr<release::SteadyCopy> copy_;
+  std::shared_ptr<verify::SteadyCopy> copy_;
   std::optional<host::Child> child_;
 
   host::Worker errands_, driver_;  // last: their threads use the rest

@@ -11,7 +11,7 @@
 #include "host/parallel.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/system.hpp"
-#include "release/publish.hpp"
+#include "publish/publish.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -88,18 +88,18 @@ class Demo final : public Command {
       KESTREL_TRY(check_room(folder, sample_bytes_, job_.peers + 1));
       KESTREL_TRY(write_sample(disk_, original_, sample_bytes_, screen_->progress_bar("Making a sample")));
     }
-    release::PublishRequest request{
+    publish::PublishRequest request{
         .path = original_, .name = "demo", .state = folder / "source1/state", .key = host::random_secret()};
     request.build.parallel = host::parallel_for;
     request.build.skip_outside_links = true;
     request.build.progress = screen_->progress_bar("Publishing");
-    release::Input input = KESTREL_TRY(release::inspect_input(disk_, original_, request.build.scan_options()));
+    publish::Input input = KESTREL_TRY(publish::inspect_input(disk_, original_, request.build.scan_options()));
     for (const bundle::Scan::Excluded& one : input.scan.excluded) left_out_.insert(disk::join(original_, one.path));
     for (const std::string& link : input.scan.left_out) {
       left_out_.insert(disk::join(original_, link));
       screen_->say(fmt::format("Leaving out {}, a link that could lead outside.", bundle::shown(link)));
     }
-    const release::Published published = KESTREL_TRY(release::publish(disk_, request, std::move(input)));
+    const publish::Published published = KESTREL_TRY(publish::publish(disk_, request, std::move(input)));
     job_.total_bytes = published.head.total_bytes;
     job_.wire_bytes = published.wire_bytes;
     KESTREL_TRY(check_room(folder, job_.total_bytes, job_.peers));

@@ -36,8 +36,8 @@ class Export final : public Command {
     request_.entropy = host::random_secret();
     request_.writing = screen.progress_bar("Writing");
     request_.checking = screen.progress_bar("Reading back");
-    const release::Outcome outcome = KESTREL_TRY(release::export_bundles(disk, request_));
-    for (const release::Carried& one : outcome.carried) {
+    const sticks::Outcome outcome = KESTREL_TRY(sticks::export_bundles(disk, request_));
+    for (const sticks::Carried& one : outcome.carried) {
       screen.result(
           version_event("exported", *one.head, {{"content_hash", content_hash(*one.head)}, {"path", one.path}}),
           fmt::format("Exported {} to {}", version_text(*one.head), one.path));
@@ -49,7 +49,7 @@ class Export final : public Command {
   }
 
  private:
-  release::ExportRequest request_;
+  sticks::ExportRequest request_;
   std::string fleet_path_;
   bool json_ = false;
 };

@@ -14,7 +14,7 @@
 #include "console/roster_file.hpp"
 #include "host/clock.hpp"
 #include "host/posix_file_system.hpp"
-#include "store/report.hpp"
+#include "records/report.hpp"
 #include "verdict/inquiry.hpp"
 
 namespace kestrel::cli {
@@ -61,17 +61,17 @@ struct Watch {
 
 struct OwnRecords {
   std::vector<bundle::SignedHead> heads;
-  std::vector<store::Publication> publications;
+  std::vector<records::Publication> publications;
 };
 
 Result<OwnRecords> read_own_records(const std::string& state, const crypto::PublicKey& publisher) {
   host::PosixFileSystem disk;
   KESTREL_TRY(check_state_is_mounted(disk, state));  // a bare mount point would pass for one that published nothing
-  const auto report = store::read_report(disk, state, publisher);
+  const auto report = records::read_report(disk, state, publisher);
   if (!report && report.error().kind == Error::Kind::not_found) return OwnRecords{};  // a machine that only watches
   if (!report) return tl::unexpected(report.error());  // a go might be for an older version than is published here
-  OwnRecords records{.publications = store::read_publications(disk, state, publisher)};
-  for (const store::BundleStatus& status : report->bundles) records.heads.push_back(status.newest.head);
+  OwnRecords records{.publications = records::read_publications(disk, state, publisher)};
+  for (const records::BundleStatus& status : report->bundles) records.heads.push_back(status.newest.head);
   return records;
 }
 

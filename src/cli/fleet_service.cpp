@@ -7,7 +7,7 @@
 #include "disk/files.hpp"
 #include "host/address_files.hpp"
 #include "host/clock.hpp"
-#include "store/state_folder.hpp"
+#include "records/state_folder.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -50,7 +50,7 @@ Result<host::HostPort> parse_http(std::string_view text) {
 std::optional<host::HostPort> running_peer(const std::string& state) {
   host::PosixFileSystem disk;
   const auto own = host::read_addresses(disk, state, host::AddressFile::own);
-  if (own.empty() || !store::peer_is_running(disk, state)) return std::nullopt;
+  if (own.empty() || !records::peer_is_running(disk, state)) return std::nullopt;
   return place_of(as_dialled(own[0]));
 }
 

@@ -10,7 +10,7 @@
 #include "host/lock_holder.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/system.hpp"
-#include "store/state_folder.hpp"
+#include "records/state_folder.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -42,7 +42,7 @@ class Import final : public Command {
       KESTREL_TRY(enter_state(disk, request_.state, true));
       hold->take_over(HookRecords(disk, request_.state));
       // Before the store makes the file by whose date the records are judged.
-      if (!store::peer_is_running(disk, request_.state)) HookRecords(disk, request_.state).upgrade();
+      if (!records::peer_is_running(disk, request_.state)) HookRecords(disk, request_.state).upgrade();
       current_mark = host::mark_as_current(request_.state);
       return check_writable(disk, request_.out, "--out");
     };
@@ -55,8 +55,8 @@ class Import final : public Command {
       screen.warn(fmt::format("{}: discarded {}: {}", version_text(head), size_text(bytes), reason));
     };
     request_.remark = [&](const std::string& message) { screen.warn(message); };
-    const release::Outcome outcome = KESTREL_TRY(release::import_bundles(disk, request_));
-    for (const release::Carried& one : outcome.carried) {
+    const sticks::Outcome outcome = KESTREL_TRY(sticks::import_bundles(disk, request_));
+    for (const sticks::Carried& one : outcome.carried) {
       if (one.head->withdrawn) {
         screen.result(version_event("withdrawn", *one.head, {}), fmt::format("{} is withdrawn.", one.head->name));
       } else {
@@ -69,7 +69,7 @@ class Import final : public Command {
   }
 
  private:
-  release::ImportRequest request_;
+  sticks::ImportRequest request_;
   std::string fleet_path_;
   bool json_ = false;
 };

@@ -6,9 +6,9 @@
 #include "host/lock_holder.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/waiter.hpp"
-#include "store/ledger.hpp"
-#include "store/paths.hpp"
-#include "store/state_folder.hpp"
+#include "records/ledger.hpp"
+#include "records/paths.hpp"
+#include "records/state_folder.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -64,8 +64,8 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
   if (answers_) KESTREL_TRY(control::ask(state_, control::ServeFrom{to_bytes(head.bytes()), top}, kAnswerPatience));
   host::PosixFileSystem disk;
   const auto recorded = [&] {
-    const auto ledger = store::read_ledger(disk, state_, to_hex(head.id()));
-    return ledger && (ledger->place == store::Place::published ? ledger->path : ledger->origin) == top;
+    const auto ledger = records::read_ledger(disk, state_, to_hex(head.id()));
+    return ledger && (ledger->place == records::Place::published ? ledger->path : ledger->origin) == top;
   };
   if (answers_ && soon(recorded)) return {};
   return failure(Error::Kind::busy, "the peer has not taken up {}", bundle::shown(top));
@@ -75,7 +75,7 @@ Status LocalPeer::serve_from(const bundle::SignedHead& head, const std::string& 
 Status LocalPeer::check_is_current() {
   host::PosixFileSystem disk;
   if (answers_ && control::ask(state_, control::ExchangeRepeats{name_}, kAnswerPatience)) return {};
-  if (soon([&] { return host::has_current_mark(state_) || !store::peer_is_running(disk, state_); })) return {};
+  if (soon([&] { return host::has_current_mark(state_) || !records::peer_is_running(disk, state_); })) return {};
   return failure(Error::Kind::busy,
                  "the peer on this machine seems to be of an earlier release, which cannot read what this one records. "
                  "Restart the peer, and then run this command again. If that does not help, give this command the same "
@@ -86,9 +86,9 @@ Status LocalPeer::check_is_current() {
 Status LocalPeer::check_answers_or_sees_the_same(const std::string& top) {
   host::PosixFileSystem disk;
   const auto settled = [&] {
-    if (answers_ || host::lock_holder_sees_the_same(store::paths::running(state_))) return true;
+    if (answers_ || host::lock_holder_sees_the_same(records::paths::running(state_))) return true;
     answers_ = control::ask(state_, control::CheckReadable{top}, kAnswerPatience).has_value();
-    return answers_ || !store::peer_is_running(disk, state_);
+    return answers_ || !records::peer_is_running(disk, state_);
   };
   if (soon(settled)) return {};
   return failure(Error::Kind::busy,
@@ -97,7 +97,7 @@ Status LocalPeer::check_answers_or_sees_the_same(const std::string& top) {
                  bundle::shown(top));
 }
 
-Status LocalPeer::check_can_read(const release::Input& input) {
+Status LocalPeer::check_can_read(const publish::Input& input) {
   KESTREL_TRY(check_answers_or_sees_the_same(input.top));
   const std::vector<disk::Stat>& stats = input.scan.stats;
   for (std::uint32_t next = 0; answers_ && next < stats.size();) {

@@ -2,11 +2,11 @@
 #pragma once
 
 #include "host/control_protocol.hpp"
-#include "release/publish.hpp"
+#include "publish/publish.hpp"
 
 namespace kestrel::cli {
 
-class LocalPeer final : public release::RunningPeer {
+class LocalPeer final : public publish::RunningPeer {
  public:
   // Finds out whether it answers. One that is frozen, or has no control socket, is not asked again.
   LocalPeer(std::string state, const crypto::PublicKey& publisher, const std::string& name);
@@ -19,7 +19,7 @@ class LocalPeer final : public release::RunningPeer {
   Status check_is_current();
 
   // The peer may be another user, or have other mounts, than this command. Fails too if that leaves it in doubt.
-  Status check_can_read(const release::Input& input);
+  Status check_can_read(const publish::Input& input);
 
   struct Confirmation {
     bool serving = false;

@@ -17,11 +17,11 @@ std::string fault_in(node::Phase phase) {
 
 }  // namespace
 
-std::vector<store::PeerWord> ask_peer(const std::string& state) {
+std::vector<records::PeerWord> ask_peer(const std::string& state) {
   const auto answer = host::control::ask(state, host::control::AskStatus{}, kPatience);
   const auto* status = answer ? std::get_if<host::control::PeerStatus>(&*answer) : nullptr;
   if (status == nullptr) return {};
-  std::vector<store::PeerWord> words;
+  std::vector<records::PeerWord> words;
   words.reserve(status->versions.size());
   for (const auto& version : status->versions) {
     words.push_back({version.head, version.phase == node::Phase::complete, fault_in(version.phase)});

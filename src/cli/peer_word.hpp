@@ -1,12 +1,12 @@
 // Asks the peer on a state folder what it knows, since its disk may be unable to record bad news.
 #pragma once
 
-#include "store/report.hpp"
+#include "records/report.hpp"
 
 namespace kestrel::cli {
 
 // Empty if no peer runs there, or it does not answer.
-std::vector<store::PeerWord> ask_peer(const std::string& state);
+std::vector<records::PeerWord> ask_peer(const std::string& state);
 
 // Has that peer read these segments of a version again, since nothing else may show it that they are wrong.
 void tell_peer_of_flaws(const std::string& state, const bundle::VersionId& version,

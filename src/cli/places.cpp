@@ -4,7 +4,7 @@
 #include "disk/files.hpp"
 #include "host/access.hpp"
 #include "host/system.hpp"
-#include "store/paths.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -77,7 +77,7 @@ Status enter_state(disk::FileSystem& disk, const std::string& state, bool for_pe
   if (host::is_administrator() && inherited) {
     KESTREL_TRY(host::become_owner_of(nearest_existing(disk, state)));
     // sudo keeps its caller's umask, and the peer would take the modes that this gives for the owner's wish.
-    const auto running = disk.stat(store::paths::running(state));
+    const auto running = disk.stat(records::paths::running(state));
     if (!host::is_administrator() || (running && for_peer)) {
       const std::uint32_t closed = running ? ~running->mode & 0044 : 0;
       host::set_creation_mask(0022 | closed | closed >> 2);

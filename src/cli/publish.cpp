@@ -13,7 +13,7 @@
 #include "host/mounts.hpp"
 #include "host/system.hpp"
 #include "host/writers.hpp"
-#include "store/paths.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -43,7 +43,7 @@ class Publish final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(signing_.read_keys());
     KESTREL_TRY(take_patterns());
-    release::Input input = KESTREL_TRY(inspect_and_enter_state());
+    publish::Input input = KESTREL_TRY(inspect_and_enter_state());
     if (signing_.peer) KESTREL_TRY(signing_.peer->check_can_read(input));
 
     Screen screen(signing_.json);
@@ -53,7 +53,7 @@ class Publish final : public Command {
     request_.snapshot = true;
     request_.build.compress = !no_compress_;
     request_.build.progress = screen.progress_bar("Reading");
-    const release::Published published = KESTREL_TRY(release::publish(signing_.disk, request_, std::move(input)));
+    const publish::Published published = KESTREL_TRY(publish::publish(signing_.disk, request_, std::move(input)));
 
     const bundle::Head& head = published.head;
     sentences.insert(sentences.begin(), {headline(published), fmt::format("Content hash: {}", content_hash(head))});
@@ -88,23 +88,23 @@ class Publish final : public Command {
     return {};
   }
 
-  Result<release::Input> inspect() {
-    release::Input input =
-        KESTREL_TRY(release::inspect_input(signing_.disk, request_.path, request_.build.scan_options()));
+  Result<publish::Input> inspect() {
+    publish::Input input =
+        KESTREL_TRY(publish::inspect_input(signing_.disk, request_.path, request_.build.scan_options()));
     const auto excluded = [&](const host::Mount& mount) {
       return std::ranges::any_of(input.scan.excluded, [&](const bundle::Scan::Excluded& one) {
-        return store::paths::within(mount.point, disk::join(input.top, one.path));
+        return records::paths::within(mount.point, disk::join(input.top, one.path));
       });
     };
     std::vector<host::Mount> mounts = host::parse_mounts(host::read_mount_table());
     std::erase_if(mounts, excluded);
     for (const std::string& other : host::other_paths_of(mounts, input.top)) {
-      KESTREL_TRY(release::check_outside_output(signing_.disk, input.top, other));
+      KESTREL_TRY(publish::check_outside_output(signing_.disk, input.top, other));
     }
-    KESTREL_TRY(release::check_unproven_are_quiet(input, host::calendar_seconds()));
+    KESTREL_TRY(publish::check_unproven_are_quiet(input, host::calendar_seconds()));
     if (!assume_whole_) {
       const auto now_s = static_cast<std::int64_t>(host::calendar_seconds());
-      KESTREL_TRY(release::check_unproven_are_settled(input, now_s, host::boot_date_s(), host::has_only_local_writers));
+      KESTREL_TRY(publish::check_unproven_are_settled(input, now_s, host::boot_date_s(), host::has_only_local_writers));
     }
     // The build fails on any change since the scan. That finds a writer whose clock is wrong, given a little time.
     if (!input.unproven.empty()) std::this_thread::sleep_for(kWatchUnprovenFor);
@@ -112,23 +112,23 @@ class Publish final : public Command {
   }
 
   // Root sees the writers of every file, but on a network share it may be refused what the state's owner can read.
-  Result<release::Input> inspect_and_enter_state() {
+  Result<publish::Input> inspect_and_enter_state() {
     const bool was_administrator = host::is_administrator();
-    Result<release::Input> input = inspect();
+    Result<publish::Input> input = inspect();
     if (!input && input.error().kind != Error::Kind::denied) return input;
     KESTREL_TRY(signing_.enter_state());
     if (input || was_administrator == host::is_administrator()) return input;
     return inspect();
   }
 
-  void warn_about(Screen& screen, const release::Input& input) const {
+  void warn_about(Screen& screen, const publish::Input& input) const {
     for (const std::string& pattern : patterns_) {
       if (std::ranges::count(input.scan.excluded, pattern, &bundle::Scan::Excluded::pattern) > 0) continue;
       screen.warn(fmt::format("--exclude {} leaves nothing out", bundle::shown(pattern)));
     }
   }
 
-  static std::vector<std::string> remarks_on(const release::Input& input) {
+  static std::vector<std::string> remarks_on(const publish::Input& input) {
     std::vector<std::string> remarks;
     if (!input.first_private.empty()) {
       remarks.push_back(fmt::format(
@@ -148,7 +148,7 @@ class Publish final : public Command {
     return remarks;
   }
 
-  [[nodiscard]] std::string remark_on_snapshot(const release::Published& published) const {
+  [[nodiscard]] std::string remark_on_snapshot(const publish::Published& published) const {
     const std::string path = bundle::shown(request_.path), state = bundle::shown(request_.state);
     if (published.has_snapshot)
       return fmt::format("A snapshot in {} keeps this version whole if you edit {}.", state, path);
@@ -158,7 +158,7 @@ class Publish final : public Command {
                                                                   size_text(published.snapshot_room), state));
   }
 
-  [[nodiscard]] std::string headline(const release::Published& published) const {
+  [[nodiscard]] std::string headline(const publish::Published& published) const {
     const bundle::Head& head = published.head;
     if (published.unchanged) return fmt::format("Nothing has changed: {} has these very files.", version_text(head));
     return fmt::format("{} {}: {}, {} ({} to send).", request_.dry_run ? "Would publish" : "Published",
@@ -167,7 +167,7 @@ class Publish final : public Command {
   }
 
   Signing signing_;
-  release::PublishRequest& request_ = signing_.request;
+  publish::PublishRequest& request_ = signing_.request;
   std::vector<std::string> patterns_;
   bool no_compress_ = false, assume_whole_ = false;
 };

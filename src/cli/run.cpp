@@ -15,11 +15,11 @@
 #include "host/share_guard.hpp"
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
-#include "release/sealed_seeds.hpp"
-#include "release/spare_room.hpp"
+#include "publish/spare_room.hpp"
+#include "records/state_folder.hpp"
+#include "sticks/sealed_seeds.hpp"
 #include "store/claim.hpp"
-#include "store/originals.hpp"
-#include "store/state_folder.hpp"
+#include "store/shared/originals.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -145,12 +145,12 @@ class Run final : public Command, private host::Observer {
     host::PosixFileSystem disk;
     const store::Config& folders = config_.store;
     KESTREL_TRY(enter_state(disk, folders.state));
-    if (store::peer_is_running(disk, folders.state)) {
+    if (records::peer_is_running(disk, folders.state)) {
       return failure(Error::Kind::busy,
                      "another kestrel is already running on {}. Stop it, or give this one its own --state",
                      folders.state);
     }
-    release::set_room_aside_for_all(disk, disk::join(folders.state, "publisher"));
+    publish::set_room_aside_for_all(disk, disk::join(folders.state, "publisher"));
     const auto checked = host::within(store::kDiskPatience, [folders]() -> Status {
       host::PosixFileSystem own;
       store::probe(own, folders.out);
@@ -163,7 +163,7 @@ class Run final : public Command, private host::Observer {
 
   [[nodiscard]] std::size_t count_stored_bundles() const {
     host::PosixFileSystem disk;
-    const auto bundles = store::read_bundles(disk, config_.store.state, config_.store.publisher);
+    const auto bundles = records::read_bundles(disk, config_.store.state, config_.store.publisher);
     return bundles ? bundles->size() : 0;
   }
 
@@ -198,10 +198,10 @@ class Run final : public Command, private host::Observer {
   }
 
   // False if the seed stops answering.
-  bool unseal(const std::string& seed, const release::FleetKeys& keys) {
+  bool unseal(const std::string& seed, const sticks::FleetKeys& keys) {
     static auto* const disk = new host::PosixFileSystem;  // never destroyed, since a read may hang for good
     const auto one = std::make_shared<store::Config>(store::Config{.seed_from = {seed}});
-    if (!host::while_it_answers(seed, [one, keys](disk::FileSystem&) { release::unseal_seeds(*disk, keys, *one); })) {
+    if (!host::while_it_answers(seed, [one, keys](disk::FileSystem&) { sticks::unseal_seeds(*disk, keys, *one); })) {
       return false;
     }
     std::ranges::move(one->sealed_seeds, std::back_inserter(config_.store.sealed_seeds));
@@ -210,7 +210,7 @@ class Run final : public Command, private host::Observer {
 
   // At the first start a missing seed is most likely a typing mistake. Later it is a stick that has been unplugged,
   // which must not keep the service from running.
-  Status drop_missing_seeds(const release::FleetKeys& keys) {
+  Status drop_missing_seeds(const sticks::FleetKeys& keys) {
     host::PosixFileSystem disk;
     std::vector<std::string> present;
     for (const std::string& seed : config_.store.seed_from) {
@@ -227,7 +227,7 @@ class Run final : public Command, private host::Observer {
       const Result<std::string>& found = *answer;
       if (found) {
         present.push_back(seed);
-      } else if (store::peer_has_run(disk, config_.store.state)) {
+      } else if (records::peer_has_run(disk, config_.store.state)) {
         screen_->warn(fmt::format("--seed-from: {}. Carrying on without it", found.error().message));
       } else {
         return failure(Error::Kind::not_found, "--seed-from: {}", found.error().message);

@@ -10,16 +10,16 @@
 #include "host/clock.hpp"
 #include "host/parallel.hpp"
 #include "host/system.hpp"
-#include "store/state_folder.hpp"
+#include "records/state_folder.hpp"
 
 namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kPathsShownMax = 10;  // of each kind, unless it is a dry run
 
-void say_changes(Screen& screen, const release::Published& published, bool all) {
+void say_changes(Screen& screen, const publish::Published& published, bool all) {
   if (published.unchanged || (!published.compared_number && published.head.withdrawn)) return;
-  const release::Changes& changes = published.changes;
+  const publish::Changes& changes = published.changes;
   if (published.previous_number != published.compared_number) {
     screen.say(fmt::format("This machine has no list of the files of v{}.", *published.previous_number));
   }
@@ -73,13 +73,13 @@ Status Signing::enter_state() {
 }
 
 LocalPeer* Signing::find_peer() {
-  if (!peer && store::peer_is_running(disk, request.state)) {
+  if (!peer && records::peer_is_running(disk, request.state)) {
     peer.emplace(request.state, crypto::public_key(request.key), request.name);
   }
   return peer ? &*peer : nullptr;
 }
 
-Exit Signing::report(Screen& screen, const std::string& event, const release::Published& published,
+Exit Signing::report(Screen& screen, const std::string& event, const publish::Published& published,
                      const JsonFields& more, const std::vector<std::string>& sentences) {
   for (const std::string& sentence : sentences) screen.say(sentence);
   say_changes(screen, published, request.dry_run);

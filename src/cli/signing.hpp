@@ -18,11 +18,11 @@ class Signing {
 
   // Prints the event with `more` fields, or for people the sentences and the changes. Then says what the peer makes of
   // the version, and gives the exit code.
-  Exit report(Screen& screen, const std::string& event, const release::Published& published, const JsonFields& more,
+  Exit report(Screen& screen, const std::string& event, const publish::Published& published, const JsonFields& more,
               const std::vector<std::string>& sentences);
 
   host::PosixFileSystem disk;
-  release::PublishRequest request;
+  publish::PublishRequest request;
   std::optional<LocalPeer> peer;  // if one is running
   bool json = false;
 

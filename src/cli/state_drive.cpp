@@ -5,7 +5,7 @@
 #include "disk/files.hpp"
 #include "host/mounts.hpp"
 #include "host/system.hpp"
-#include "store/paths.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -65,7 +65,7 @@ std::optional<std::string> find_note(disk::FileSystem& disk, const std::string& 
   }
   // A service sees its own home as a mount point, but a note that lies on a missing drive could not be read.
   for (const std::string& cache : caches) {
-    if (!store::paths::within(cache, folder) && disk.stat(note_of(cache, folder))) return note_of(cache, folder);
+    if (!records::paths::within(cache, folder) && disk.stat(note_of(cache, folder))) return note_of(cache, folder);
   }
   return std::nullopt;
 }
@@ -76,7 +76,7 @@ Status check_state_drive(disk::FileSystem& disk, const std::string& state, const
   const std::string path = resolved(disk, state);
   const auto content = disk.list(disk::join(path, "."));  // the dot wakes an automounter
   // A peer whose drive went from under it may have left its hints in the bare mount point, but no records.
-  const auto is_records = [](const disk::Entry& entry) { return entry.name == store::paths::versions(""); };
+  const auto is_records = [](const disk::Entry& entry) { return entry.name == records::paths::versions(""); };
   const bool exists =
       content ? std::ranges::any_of(*content, is_records) : disk.stat(disk::join(path, ".")).has_value();
   const std::optional<host::Mount> holder = drive_of(path);

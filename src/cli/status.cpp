@@ -11,15 +11,15 @@
 #include "host/control_socket.hpp"
 #include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
-#include "store/leftovers.hpp"
-#include "store/publications.hpp"
-#include "store/report.hpp"
-#include "store/stuck_list.hpp"
+#include "records/leftovers.hpp"
+#include "records/publications.hpp"
+#include "records/report.hpp"
+#include "records/stuck_list.hpp"
 
 namespace kestrel::cli {
 namespace {
 
-std::string place_text(store::VersionStatus::Place place) {
+std::string place_text(records::VersionStatus::Place place) {
   constexpr std::array kTexts{"staged", "installed", "published", "seed"};
   return kTexts.at(static_cast<std::size_t>(place));
 }
@@ -58,29 +58,29 @@ host::control::Causes ask_causes(const std::string& state) {
 }
 
 // The records go first, since they name the path and the error. Empty if nothing holds it up.
-std::string problem_text(const store::BundleStatus& bundle, const Peer& peer) {
-  const store::VersionStatus& newest = bundle.newest;
+std::string problem_text(const records::BundleStatus& bundle, const Peer& peer) {
+  const records::VersionStatus& newest = bundle.newest;
   if (!newest.problem.empty()) return newest.problem;
   if (bundle.fetching && !bundle.fetching->problem.empty()) return bundle.fetching->problem;
   const auto cause = std::ranges::find(peer.causes, newest.head->name, &node::Cause::bundle);
   return newest.complete || cause == peer.causes.end() ? "" : cause->message;
 }
 
-bool has_version(const store::Report& report, const std::string& name) {
+bool has_version(const records::Report& report, const std::string& name) {
   return std::ranges::any_of(report.bundles, [&](const auto& it) { return it.newest.head->name == name; });
 }
 
 // Why a copy does not count for a go, even once it is complete. Empty if nothing is known against it.
-std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const store::VersionStatus& version,
-                          const store::Report& report, std::span<const store::Publication> publications) {
+std::string obstacle_text(disk::FileSystem& disk, const std::string& state, const records::VersionStatus& version,
+                          const records::Report& report, std::span<const records::Publication> publications) {
   const bundle::SignedHead& head = version.head;
-  for (const store::Publication& own : publications) {
+  for (const records::Publication& own : publications) {
     // A bundle of which no version is left keeps every other from counting.
     if (own.lost && (own.bundle == head->name ? own.ignored_for(head) : !has_version(report, own.bundle)))
       return own.complaint() + ". Publish again";
   }
   if (!version.complete) return "";
-  const auto published = store::read_publication(disk, state, head->name);
+  const auto published = records::read_publication(disk, state, head->name);
   if (published && (published->damaged || bundle::SignedHead::parse(head.bytes(), published->publisher)) &&
       published->ignored_for(head)) {
     return published->complaint() + ". Publish again";
@@ -89,12 +89,12 @@ std::string obstacle_text(disk::FileSystem& disk, const std::string& state, cons
 }
 
 // A lost publication of which no version is left stands by itself.
-std::vector<store::DamagedRecord> damaged_or_lost(const store::Report& report,
-                                                  std::span<const store::Publication> publications) {
-  std::vector<store::DamagedRecord> records = report.damaged;
-  for (const store::Publication& own : publications) {
+std::vector<records::DamagedRecord> damaged_or_lost(const records::Report& report,
+                                                    std::span<const records::Publication> publications) {
+  std::vector<records::DamagedRecord> records = report.damaged;
+  for (const records::Publication& own : publications) {
     if (own.lost && !has_version(report, own.bundle) &&
-        std::ranges::count(records, own.bundle, &store::DamagedRecord::name) == 0)
+        std::ranges::count(records, own.bundle, &records::DamagedRecord::name) == 0)
       records.push_back({own.bundle, own.number, own.complaint() + ". Publish again"});
   }
   return records;
@@ -105,20 +105,20 @@ struct Leftovers {
 };
 
 // Nothing if the output folder lies on a share that has stopped answering.
-std::optional<Leftovers> find_leftovers(const store::BundleStatus& bundle) {
+std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
   constexpr Duration kPatience = 5s;
   if (bundle.out.empty()) return Leftovers{};
   return host::within(kPatience, [out = bundle.out, name = bundle.newest.head->name] {
     host::PosixFileSystem disk;
-    return Leftovers{store::list_kept(disk, out, name), store::list_aside(disk, out, name)};
+    return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name)};
   });
 }
 
-JsonValue number_or_null(const std::optional<store::VersionStatus>& version) {
+JsonValue number_or_null(const std::optional<records::VersionStatus>& version) {
   return version ? JsonValue{version->head->number} : JsonValue{};
 }
 
-std::string state_text(const store::VersionStatus& version) {
+std::string state_text(const records::VersionStatus& version) {
   const bundle::Head& head = *version.head;
   if (head.withdrawn) return version.complete ? "withdrawn" : "withdrawn, and its files are still to be removed";
   if (version.complete) return "complete, " + size_text(head.total_bytes);
@@ -126,10 +126,10 @@ std::string state_text(const store::VersionStatus& version) {
   return "incomplete " + progress_text(version.saved_bytes, head.total_bytes, 0, 20);
 }
 
-void show(Screen& screen, const store::BundleStatus& bundle, const std::string& obstacle, const Leftovers& leftovers,
+void show(Screen& screen, const records::BundleStatus& bundle, const std::string& obstacle, const Leftovers& leftovers,
           const Peer& peer) {
   const auto& [kept, aside] = leftovers;
-  const store::VersionStatus& newest = bundle.newest;
+  const records::VersionStatus& newest = bundle.newest;
   const bundle::Head& head = *newest.head;
   const std::string path = head.withdrawn ? "" : newest.path;
   const std::string problem = problem_text(bundle, peer);
@@ -166,7 +166,7 @@ void show(Screen& screen, const store::BundleStatus& bundle, const std::string& 
   for (const std::string& folder : aside) screen.say(fmt::format("  set aside: {}", folder));
 }
 
-void show(Screen& screen, const store::DamagedRecord& record, const Peer& peer) {
+void show(Screen& screen, const records::DamagedRecord& record, const Peer& peer) {
   const bundle::Head head{.name = record.name, .number = record.number};
   JsonFields fields{
       {"complete", false}, {"problem", record.problem}, {"withdrawn", false}, {"kept", std::vector<std::string>{}}};
@@ -198,13 +198,13 @@ class ShowStatus final : public Command {
                      found.error().message);
     }
     const auto publisher = KESTREL_TRY(choose_publisher(disk));
-    const std::vector<store::Publication> publications =
-        store::read_publications(disk, state_, publisher ? publisher : publisher_of_peer(disk));
-    const store::Report report = KESTREL_TRY(store::read_report(disk, state_, publisher, ask_peer(state_)));
-    const Peer peer{store::peer_is_running(disk, state_), LastContact::read(disk, state_), ask_causes(state_)};
+    const std::vector<records::Publication> publications =
+        records::read_publications(disk, state_, publisher ? publisher : publisher_of_peer(disk));
+    const records::Report report = KESTREL_TRY(records::read_report(disk, state_, publisher, ask_peer(state_)));
+    const Peer peer{records::peer_is_running(disk, state_), LastContact::read(disk, state_), ask_causes(state_)};
     Screen screen(json_);
     std::set<std::string> hung;
-    for (store::BundleStatus bundle : report.bundles) {
+    for (records::BundleStatus bundle : report.bundles) {
       // A version that is served in place is complete only once the output folder has no older one.
       if (bundle.newest.complete) bundle.installed.reset();
       const auto leftovers = hung.contains(bundle.out) ? std::nullopt : find_leftovers(bundle);
@@ -216,8 +216,8 @@ class ShowStatus final : public Command {
       show(screen, bundle, obstacle_text(disk, state_, bundle.newest, report, publications),
            leftovers.value_or(Leftovers{}), peer);
     }
-    const std::vector<store::DamagedRecord> damaged = damaged_or_lost(report, publications);
-    for (const store::DamagedRecord& record : damaged) show(screen, record, peer);
+    const std::vector<records::DamagedRecord> damaged = damaged_or_lost(report, publications);
+    for (const records::DamagedRecord& record : damaged) show(screen, record, peer);
     const bool none = report.bundles.empty() && damaged.empty();
     if (none) screen.say("No bundles yet.");
     for (const node::Cause& cause : peer.causes) {
@@ -231,17 +231,17 @@ class ShowStatus final : public Command {
  private:
   // Nothing if no peer has run.
   std::optional<crypto::PublicKey> publisher_of_peer(disk::FileSystem& disk) const {
-    const crypto::PublicKey key = store::StuckList::read(disk, state_).publisher;
+    const crypto::PublicKey key = records::StuckList::read(disk, state_).publisher;
     return key == crypto::PublicKey{} ? std::nullopt : std::optional(key);
   }
 
   // Only a machine that has been in several fleets needs the fleet file, to tell which records still count. One that
   // has just moved has only the old fleet's, but its peer has left the new key in the list of what is stuck.
   Result<std::optional<crypto::PublicKey>> choose_publisher(disk::FileSystem& disk) const {
-    const bool several = KESTREL_TRY(store::has_several_publishers(disk, state_));
+    const bool several = KESTREL_TRY(records::has_several_publishers(disk, state_));
     const auto of_peer = publisher_of_peer(disk);
     if (!several && !of_peer) return std::nullopt;
-    if (!several && store::peer_is_running(disk, state_)) return of_peer;
+    if (!several && records::peer_is_running(disk, state_)) return of_peer;
     const Result<Fleet> fleet = Fleet::read(fleet_path_);
     if (!several && (!fleet || fleet->publisher != of_peer)) return std::nullopt;
     if (fleet) return fleet->publisher;

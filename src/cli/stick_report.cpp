@@ -2,7 +2,7 @@
 
 namespace kestrel::cli {
 
-Exit report_failures(Screen& screen, const release::Outcome& outcome) {
+Exit report_failures(Screen& screen, const sticks::Outcome& outcome) {
   for (const Error& error : outcome.outdated) screen.inform(error.message);
   for (const Error& error : outcome.failed) screen.warn(error.message);
   if (!outcome.carried.empty()) return outcome.failed.empty() ? Exit::done : Exit::incomplete;

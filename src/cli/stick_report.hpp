@@ -3,12 +3,12 @@
 
 #include "cli/command.hpp"
 #include "cli/screen.hpp"
-#include "release/stick.hpp"
+#include "sticks/stick.hpp"
 
 namespace kestrel::cli {
 
 // Names each bundle or export that was not carried, and gives the exit code. An outdated export is no failure, unless
 // there was nothing else.
-Exit report_failures(Screen& screen, const release::Outcome& outcome);
+Exit report_failures(Screen& screen, const sticks::Outcome& outcome);
 
 }  // namespace kestrel::cli

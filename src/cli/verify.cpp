@@ -1,4 +1,4 @@
-#include "release/verify.hpp"
+#include "verify/verify.hpp"
 
 #include <thread>
 
@@ -14,9 +14,9 @@
 namespace kestrel::cli {
 namespace {
 
-void show(Screen& screen, const release::Verdict& verdict) {
+void show(Screen& screen, const verify::Verdict& verdict) {
   const bundle::Head head = verdict.head.value_or(bundle::Head{});
-  for (const release::Difference& difference : verdict.differences) {
+  for (const verify::Difference& difference : verdict.differences) {
     const std::string kind(to_string(difference.kind));
     screen.result(
         version_event("mismatch", head, {{"kind", kind}, {"path", difference.path}, {"detail", difference.detail}}),
@@ -67,18 +67,18 @@ class Verify final : public Command {
     request_.pause = [](Duration pause) { std::this_thread::sleep_for(pause); };
     request_.on_flaws = std::bind_front(tell_peer_of_flaws, request_.state);
     host::PosixFileSystem disk;
-    const auto verdicts = release::verify(disk, request_);
+    const auto verdicts = verify::verify(disk, request_);
     if (!verdicts && verdicts.error().kind == Error::Kind::not_found && disk.stat(request_.state)) {
       screen.warn(verdicts.error().message);  // a machine that has received nothing is incomplete, and not misused
       return Exit::incomplete;
     }
     if (!verdicts) return tl::unexpected(verdicts.error());
-    for (const release::Verdict& verdict : *verdicts) show(screen, verdict);
-    return std::ranges::all_of(*verdicts, &release::Verdict::ok) ? Exit::done : Exit::incomplete;
+    for (const verify::Verdict& verdict : *verdicts) show(screen, verdict);
+    return std::ranges::all_of(*verdicts, &verify::Verdict::ok) ? Exit::done : Exit::incomplete;
   }
 
  private:
-  release::VerifyRequest request_;
+  verify::VerifyRequest request_;
   std::string fleet_path_;
   bool json_ = false;
 };

@@ -18,7 +18,7 @@ class Withdraw final : public Command {
   Result<Exit> run() override {
     KESTREL_TRY(signing_.read_keys());
     KESTREL_TRY(signing_.enter_state());
-    const release::Published done = KESTREL_TRY(release::withdraw(signing_.disk, signing_.request));
+    const publish::Published done = KESTREL_TRY(publish::withdraw(signing_.disk, signing_.request));
     std::string_view verb = signing_.request.dry_run ? "Would withdraw" : "Withdrew";
     if (done.unchanged) verb = "Already withdrew";
     Screen screen(signing_.json);

@@ -34,8 +34,7 @@ std::string name_of(std::string_view path) { return std::string(path.substr(path
 
 Result<bool> exists(FileSystem& disk, const std::string& path) {
   const auto found = disk.stat(path);
-  if (found || found.error().kind == Error::Kind::not_found || found.error().kind == Error::Kind::bad_input)
-    return found.has_value();
+  if (found || means_absent(found.error())) return found.has_value();
   return tl::unexpected(found.error());
 }
 

@@ -14,6 +14,10 @@ std::string parent_of(std::string_view path);
 // All after the last '/'.
 std::string name_of(std::string_view path);
 
+// Whether an error from opening or finding something means that it is not there as it should be.
+inline bool means_absent(const Error& error) {
+  return error.kind == Error::Kind::not_found || error.kind == Error::Kind::bad_input;
+}
 // Whether anything has that name. Fails only if the disk cannot tell.
 Result<bool> exists(FileSystem& disk, const std::string& path);
 

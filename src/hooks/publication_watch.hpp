@@ -10,20 +10,20 @@ namespace kestrel::hooks {
 class PublicationWatch {
  public:
   struct Findings {
-    store::PublicationRecords records;  // for node::Node::set_publications
-    bool any_ignored = false;           // for FinishLine::on_publications
+    records::PublicationRecords records;  // for node::Node::set_publications
+    bool any_ignored = false;             // for FinishLine::on_publications
     std::vector<std::string> warnings;
   };
 
   PublicationWatch(disk::FileSystem& disk, std::string state, const crypto::PublicKey& publisher);
 
   // What the peer must know before it starts.
-  store::PublicationRecords read_all();
+  records::PublicationRecords read_all();
   // Call about once a second. Nothing if there was no reason to read the records again.
   std::optional<Findings> review(Time now, const node::NodeStatus& peer);
 
  private:
-  std::vector<store::Publication> with_inferred(std::vector<store::Publication> recorded);
+  std::vector<records::Publication> with_inferred(std::vector<records::Publication> recorded);
   bool has_folder_changed(Time now);
   void note_heard(const std::vector<bundle::Repeat>& repeats);
   Findings reread(const std::vector<bundle::SignedHead>& overriding, const std::vector<bundle::SignedHead>& successors);
@@ -34,7 +34,7 @@ class PublicationWatch {
   std::vector<bundle::VersionId> heads_;  // at the last review, sorted
   std::vector<bundle::Repeat> repeats_;   // at the last review
   std::vector<bundle::VersionId> warned_of_;
-  std::vector<store::Publication> inferred_;
+  std::vector<records::Publication> inferred_;
   disk::Stat folder_;
   Time read_until_ = kLongAgo;
 };

@@ -1,9 +1,9 @@
 #include "hooks/records.hpp"
 
 #include "bundle/target.hpp"
-#include "store/ledger.hpp"
-#include "store/paths.hpp"
-#include "store/records.hpp"
+#include "records/ledger.hpp"
+#include "records/paths.hpp"
+#include "records/records.hpp"
 
 namespace kestrel::hooks {
 namespace {
@@ -67,12 +67,12 @@ bool Records::owed(const bundle::SignedHead& head) const {
 }
 
 bool Records::is_withdrawn(const bundle::SignedHead& head) const {
-  const auto own = store::read_ledger(disk_, state_, to_hex(head.id()));
+  const auto own = records::read_ledger(disk_, state_, to_hex(head.id()));
   const auto withdraws_it = [&](const disk::Entry& folder) {
-    const auto it = store::read_ledger(disk_, state_, folder.name);
+    const auto it = records::read_ledger(disk_, state_, folder.name);
     return it && it->publisher == own->publisher && it->head->name == head->name && bundle::withdraws(it->head, head);
   };
-  const auto versions = disk_.list(store::paths::versions(state_));
+  const auto versions = disk_.list(records::paths::versions(state_));
   return own && versions && std::ranges::any_of(*versions, withdraws_it);
 }
 
@@ -87,11 +87,11 @@ std::map<std::string, Attempts> Records::all_attempts() const {
 // Release 0.1.0 wrote format 1 after a failure too. So a record counts only if it is younger than a file which that
 // release cannot have written. A copy of the folder has new dates of birth, but may keep the others.
 void Records::upgrade(const std::function<std::optional<std::int64_t>(const std::string&)>& birth_ns) {
-  std::int64_t upgraded_ns = birth_ns(store::paths::stuck(state_)).value_or(INT64_MAX);
-  const bool upgraded = disk_.stat(store::paths::stuck(state_)).has_value();
-  for (const std::string& path : {store::paths::stuck(state_), store::paths::identity(state_)}) {
+  std::int64_t upgraded_ns = birth_ns(records::paths::stuck(state_)).value_or(INT64_MAX);
+  const bool upgraded = disk_.stat(records::paths::stuck(state_)).has_value();
+  for (const std::string& path : {records::paths::stuck(state_), records::paths::identity(state_)}) {
     const Result<disk::Stat> file = disk_.stat(path);
-    if (upgraded && file && store::is_past_first_format(disk_, path))
+    if (upgraded && file && records::is_past_first_format(disk_, path))
       upgraded_ns = std::min(upgraded_ns, file->modified_ns);
   }
   for (const std::string& bundle : bundles_with(".done")) {

@@ -5,12 +5,12 @@
 #include <sstream>
 
 #include "host/system.hpp"
-#include "store/paths.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::host {
 namespace {
 
-using store::paths::within;
+using records::paths::within;
 
 constexpr std::size_t kTableBytesMax = 64 << 20;
 

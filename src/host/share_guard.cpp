@@ -6,7 +6,7 @@
 #include "host/patience.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/threads.hpp"
-#include "store/originals.hpp"
+#include "store/shared/originals.hpp"
 
 namespace kestrel::host {
 namespace {

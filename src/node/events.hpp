@@ -5,7 +5,7 @@
 
 #include "bundle/head.hpp"
 #include "census/status.hpp"
-#include "store/publications.hpp"
+#include "records/publications.hpp"
 
 namespace kestrel::node {
 

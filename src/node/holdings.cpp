@@ -23,9 +23,9 @@ census::Holding holding_of(const census::ListedHead& head, const BundleStatus& s
 
 }  // namespace
 
-void Holdings::set_publications(const std::vector<store::Publication>& publications) {
+void Holdings::set_publications(const std::vector<records::Publication>& publications) {
   publications_.clear();
-  for (const store::Publication& publication : publications) publications_[publication.bundle] = publication;
+  for (const records::Publication& publication : publications) publications_[publication.bundle] = publication;
 }
 
 census::Obstacle Holdings::obstacle(const bundle::SignedHead& head) const {

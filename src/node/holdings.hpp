@@ -13,7 +13,7 @@ class Holdings {
   explicit Holdings(bool has_hook) : has_hook_(has_hook) {}
 
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome) { hooks_[head->name] = {head.id(), outcome}; }
-  void set_publications(const std::vector<store::Publication>& publications);
+  void set_publications(const std::vector<records::Publication>& publications);
 
   [[nodiscard]] census::Obstacle obstacle(const bundle::SignedHead& head) const;
   // Without a name or a site. It has the newest version of each bundle and, while that is on its way, the one that is
@@ -28,7 +28,7 @@ class Holdings {
 
   bool has_hook_;
   std::map<std::string, Hook> hooks_;
-  std::map<std::string, store::Publication> publications_;
+  std::map<std::string, records::Publication> publications_;
   std::vector<census::ListedHead> heads_;  // as they were last given, to tell when the list is out of date
   census::SharedList list_;
   std::shared_ptr<std::map<std::string, Bytes>> signed_heads_;

@@ -254,10 +254,10 @@ void Node::set_hook(const bundle::SignedHead& head, census::Obstacle outcome) {
 
 void Node::add_repeat(const bundle::Repeat& repeat) { parts_->relay_.add(repeat); }
 
-void Node::set_publications(const store::PublicationRecords& records) {
+void Node::set_publications(const records::PublicationRecords& records) {
   parts_->holdings_.set_publications(records.own);
   for (const bundle::Repeat& repeat : records.heard) add_repeat(repeat);
-  for (const store::Publication& own : records.own) {
+  for (const records::Publication& own : records.own) {
     if (const auto repeat = own.repeat()) add_repeat(*repeat);
   }
   parts_->census_.status_changed();

@@ -52,7 +52,7 @@ class Node {
   // The outcome of the latest run of the --on-complete command for this version.
   void set_hook(const bundle::SignedHead& head, census::Obstacle outcome);
   // All that were made on this machine.
-  void set_publications(const store::PublicationRecords& records);
+  void set_publications(const records::PublicationRecords& records);
 
   // May decrypt in place.
   void receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at = {});

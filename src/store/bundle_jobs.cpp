@@ -116,7 +116,8 @@ bool BundleJobs::take_found(Time now) {
       head_ = std::ranges::min(unlocated_, &bundle::SignedHead::supersedes, &Ledger::head).head;
     }
     const bool patient = now - kUnreadablePatience < unlocated_since_;
-    const Status located = locate(context_, unlocated_, patient ? Unreadable::fail : Unreadable::skip);
+    const Status located =
+        locate(context_, unlocated_, patient ? records::Unreadable::fail : records::Unreadable::skip);
     unlocated_since_ = located ? kNever : std::min(unlocated_since_, now);
     set_unlocated(located ? std::nullopt
                           : std::optional(fmt::format("{} is stuck: {}", name_, located.error().message)));
@@ -147,7 +148,7 @@ void BundleJobs::note_target() {
 
 Time BundleJobs::record_hang() {
   std::unique_lock lock(mutex_);
-  const auto entry = hang_ && head_ ? std::optional(StuckList::Entry{*head_, *hang_}) : std::nullopt;
+  const auto entry = hang_ && head_ ? std::optional(records::StuckList::Entry{*head_, *hang_}) : std::nullopt;
   lock.unlock();
   context_.stuck.set_hung(name_, entry);
   return kNever;

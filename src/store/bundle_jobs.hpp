@@ -1,8 +1,8 @@
 // One bundle's job in each lane: its requests wait here, and nothing that it does can hold up another bundle.
 #pragma once
 
-#include "store/inbox.hpp"
-#include "store/schedule.hpp"
+#include "base/inbox.hpp"
+#include "base/schedule.hpp"
 #include "store/succession.hpp"
 
 namespace kestrel::store {

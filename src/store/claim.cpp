@@ -1,10 +1,10 @@
 #include "store/claim.hpp"
 
 #include "bundle/names.hpp"
-#include "store/ledger.hpp"
-#include "store/paths.hpp"
-#include "store/records.hpp"
-#include "store/state_folder.hpp"
+#include "records/ledger.hpp"
+#include "records/paths.hpp"
+#include "records/records.hpp"
+#include "records/state_folder.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -12,9 +12,9 @@ namespace {
 // Whoever can read a file can lock it, so nobody else may.
 Result<std::unique_ptr<disk::File>> lock(disk::FileSystem& disk, const std::string& folder, disk::Access access,
                                          std::string_view role) {
-  auto opened = disk.open_beneath(folder, paths::lock(""), disk::Access::write);
+  auto opened = disk.open_beneath(folder, records::paths::lock(""), disk::Access::write);
   if (!opened && opened.error().kind == Error::Kind::not_found && access == disk::Access::create) {
-    opened = disk.open_beneath(folder, paths::lock(""), disk::Access::create_private);
+    opened = disk.open_beneath(folder, records::paths::lock(""), disk::Access::create_private);
     if (!opened && opened.error().kind == Error::Kind::exists) return lock(disk, folder, disk::Access::write, role);
   }
   auto file = KESTREL_TRY(std::move(opened));
@@ -26,14 +26,14 @@ Result<std::unique_ptr<disk::File>> lock(disk::FileSystem& disk, const std::stri
   if (locked.error().kind != Error::Kind::busy) return tl::unexpected(locked.error());
   return failure(Error::Kind::busy,
                  "another peer is running with the same {} folder, and has locked {}: stop it, or use another", role,
-                 bundle::shown(paths::lock(folder)));
+                 bundle::shown(records::paths::lock(folder)));
 }
 
 // Anybody may read this one, and so hold its lock. The caller has the state folder, so that is no peer.
 Result<std::unique_ptr<disk::File>> open_sign_of_life(disk::FileSystem& disk, const std::string& state) {
-  auto file = KESTREL_TRY(disk.open(paths::running(state), disk::Access::create));
-  if (file->lock() || !disk.remove(paths::running(state))) return file;
-  return disk.open(paths::running(state), disk::Access::create);
+  auto file = KESTREL_TRY(disk.open(records::paths::running(state), disk::Access::create));
+  if (file->lock() || !disk.remove(records::paths::running(state))) return file;
+  return disk.open(records::paths::running(state), disk::Access::create);
 }
 
 // Resolves a path whose last parts may not exist yet.
@@ -59,7 +59,7 @@ Status resolve_paths(disk::FileSystem& disk, Config& config, const std::optional
   for (std::string& seed : config.seed_from) seed = KESTREL_TRY(disk.resolve(seed));
   std::ranges::copy(config.hung_seeds, std::back_inserter(config.seed_from));
   for (const std::string& seed : config.seed_from) {
-    if (paths::within(config.state, seed) || paths::within(config.out, seed)) {
+    if (records::paths::within(config.state, seed) || records::paths::within(config.out, seed)) {
       return failure(Error::Kind::bad_input,
                      "the state and output folders must lie outside the seed {}, which is never changed",
                      bundle::shown(seed));
@@ -87,14 +87,14 @@ Result<std::unique_ptr<disk::File>> take_out(disk::FileSystem& disk, const std::
   // If the workshop were closed only later, and by a user outside that group, it would stop passing the group on.
   constexpr std::uint32_t kSetGroupId = 02000;
   const bool passes_group_on = (disk.stat(out).value_or(disk::Stat{}).mode & kSetGroupId) != 0;
-  KESTREL_TRY(make_own_folder(disk, out, paths::workshop(out), passes_group_on));
-  return lock(disk, paths::workshop(out), disk::Access::create, "output");
+  KESTREL_TRY(make_own_folder(disk, out, records::paths::workshop(out), passes_group_on));
+  return lock(disk, records::paths::workshop(out), disk::Access::create, "output");
 }
 
 // Whether a peer of this user's has run on both folders. It then waits for an output folder that has become read-only.
 bool has_used(disk::FileSystem& disk, const Config& config) {
-  const auto found = disk.stat(paths::lock(paths::workshop(config.out)));
-  return found && found->owner == disk.user().id && peer_has_run(disk, config.state);
+  const auto found = disk.stat(records::paths::lock(records::paths::workshop(config.out)));
+  return found && found->owner == disk.user().id && records::peer_has_run(disk, config.state);
 }
 
 // Every call in the folder fails with this error, which must not pass for the fault of one file.
@@ -115,14 +115,14 @@ Result<std::unique_ptr<disk::File>> take_unseen_out(disk::FileSystem& disk, cons
 // way, but not for a day. One that has its label stays, to tell of the damage.
 void remove_abandoned_folders(disk::FileSystem& disk, const std::string& state, std::int64_t now_ns) {
   constexpr std::int64_t kAbandonedAfterNs = std::chrono::nanoseconds(24h).count();
-  for (const disk::Entry& entry : disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
-    const std::string folder = disk::join(paths::versions(state), entry.name);
+  for (const disk::Entry& entry : disk.list(records::paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
+    const std::string folder = disk::join(records::paths::versions(state), entry.name);
     const auto found = disk.stat(folder);
     if (!found || entry.name.size() != 2 * sizeof(VersionId) || found->modified_ns > now_ns - kAbandonedAfterNs)
       continue;
     const auto names = disk.list(folder);
     const auto counts = [](const disk::Entry& it) {
-      return it.name == paths::ledger("") || it.name.find(paths::kLabelMark) != std::string::npos;
+      return it.name == records::paths::ledger("") || it.name.find(records::paths::kLabelMark) != std::string::npos;
     };
     if (names && std::ranges::none_of(*names, counts)) std::ignore = disk::remove_tree(disk, folder);
   }
@@ -135,23 +135,24 @@ void forget_past(disk::FileSystem& disk, const Config& config) {
   const auto entries_of = [&](const std::string& it) { return disk.list(it).value_or(std::vector<disk::Entry>{}); };
   for (const disk::Entry& bundle : entries_of(past)) {
     const std::string records = disk::join(past, bundle.name);
-    for (const disk::Entry& version : entries_of(paths::versions(records))) {
-      const auto ledger = read_saved_ledger(disk, records, version.name, Unreadable::skip);
-      if (!ledger || !ledger->in_out() || ledger->path == paths::installed(config.out, ledger->head)) continue;
-      std::ignore = disk.rename_to_free(paths::version(records, ledger->head.id()),
-                                        paths::version(config.state, ledger->head.id()));
+    for (const disk::Entry& version : entries_of(records::paths::versions(records))) {
+      const auto ledger = records::read_saved_ledger(disk, records, version.name, records::Unreadable::skip);
+      if (!ledger || !ledger->in_out() || ledger->path == records::paths::installed(config.out, ledger->head)) continue;
+      std::ignore = disk.rename_to_free(records::paths::version(records, ledger->head.id()),
+                                        records::paths::version(config.state, ledger->head.id()));
     }
   }
-  if (disk.stat(past) && disk.sync_folder(paths::versions(config.state))) std::ignore = disk::remove_tree(disk, past);
+  if (disk.stat(past) && disk.sync_folder(records::paths::versions(config.state)))
+    std::ignore = disk::remove_tree(disk, past);
 }
 
 Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& config) {
-  const Records records(Records::Kind::identity);
-  const std::string path = paths::identity(config.state);
+  const records::Records records(records::Records::Kind::identity);
+  const std::string path = records::paths::identity(config.state);
   std::optional<crypto::Secret> identity;
   bool sound = false;
   if (const auto file = disk.open(path, disk::Access::read)) {
-    const auto scanned = records.scan(**file, Unreadable::fail, [&](std::uint64_t, ByteView body) {
+    const auto scanned = records.scan(**file, records::Unreadable::fail, [&](std::uint64_t, ByteView body) {
       if (body.size() == sizeof(crypto::Secret)) identity = Reader(body).array<sizeof(crypto::Secret)>();
     });
     if (!scanned)
@@ -163,7 +164,7 @@ Result<crypto::Secret> load_identity(disk::FileSystem& disk, const Config& confi
   }
   if (identity && sound) return *identity;
   Bytes framed;
-  records.append(framed, identity.value_or(config.fresh_identity), kSturdyCopies);
+  records.append(framed, identity.value_or(config.fresh_identity), records::kSturdyCopies);
   const Status saved = disk::replace_file(disk, path, framed, disk::Access::create_private);
   // A peer that joined under an identity which it then lost would be two machines to the fleet.
   if (!saved && !identity) return tl::unexpected(saved.error());
@@ -176,7 +177,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   const std::string given_out = config.out;
   const auto hung = recall_hung_drive(disk, config);
   KESTREL_TRY(resolve_paths(disk, config, hung));
-  KESTREL_TRY(check_state_format(disk, config.state));
+  KESTREL_TRY(records::check_state_format(disk, config.state));
   Claim claim;
   auto existing = lock(disk, config.state, disk::Access::write, "state");
   if (existing || existing.error().kind != Error::Kind::not_found) claim.state_lock_ = KESTREL_TRY(std::move(existing));
@@ -192,7 +193,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
     const bool waits = attached.error().kind == Error::Kind::io && config.only_name.empty() && has_used(disk, config);
     if (!waits) return tl::unexpected(attached.error());
   }
-  KESTREL_TRY(make_own_folder(disk, config.state, paths::versions(config.state)));
+  KESTREL_TRY(make_own_folder(disk, config.state, records::paths::versions(config.state)));
   if (!claim.state_lock_) claim.state_lock_ = KESTREL_TRY(lock(disk, config.state, disk::Access::create, "state"));
   claim.running_ = KESTREL_TRY(open_sign_of_life(disk, config.state));
   std::ignore = claim.running_->set_mode(0644 & ~disk.creation_mask());  // which tells root's commands the peer's umask
@@ -205,7 +206,7 @@ Result<Claim> Claim::take(disk::FileSystem& disk, Config& config) {
   // An import may have another output folder than the peer, whose drive must not be forgotten.
   if (!config.only_name.empty() && DriveRecord::read(disk, config.state)) return claim;
   // A drive that has the state folder too takes this record with it. A full disk must not keep a peer from serving.
-  const bool apart = drive && !drive->mount_point.empty() && !paths::within(config.state, drive->mount_point);
+  const bool apart = drive && !drive->mount_point.empty() && !records::paths::within(config.state, drive->mount_point);
   std::ignore = DriveRecord::save(disk, config.state, apart ? drive : std::nullopt);
   return claim;
 }

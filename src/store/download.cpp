@@ -3,9 +3,9 @@
 #include <cassert>
 
 #include "bundle/names.hpp"
-#include "store/dates.hpp"
-#include "store/in_use.hpp"
-#include "store/paths.hpp"
+#include "disk/in_use.hpp"
+#include "inspect/dates.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -311,17 +311,18 @@ Download::Damage Download::assess() const {
   for (const auto& [segment, entries] : stager_.blamed()) damage.entries.insert(entries.begin(), entries.end());
   std::vector<std::string> open, given_up, decayed;
   const std::string& out = context_.config.out;
-  const std::vector<Home> homes = list_homes(context_.disk, out, ledger_.head->name).value_or(std::vector<Home>{});
+  const std::vector<Home> homes =
+      records::list_homes(context_.disk, out, ledger_.head->name).value_or(std::vector<Home>{});
   // Messages give the path that users know, and something else may have taken that.
   const std::string& top = installer_.is_pending() ? location_->top : ledger_.path;
-  const bool usurped = top == ledger_.path && shown_top(context_.disk, top) == top;
+  const bool usurped = top == ledger_.path && records::shown_top(context_.disk, top) == top;
   for (const std::uint32_t entry : damage.entries) {
     const std::string relative = location_->index->tree.path(entry), named = disk::join(top, relative);
     const std::string path = entry == 0 && usurped ? top : disk::join(location_->top, relative);
     const auto found = context_.disk.stat(path);
     if (!found) continue;
-    if (in_use(context_.disk, path)) open.push_back(named);
-    if (untouched(*found, ledger_.stamps, ledger_.proven_ns) && !watcher_.faults().contains(entry)) {
+    if (disk::in_use(context_.disk, path)) open.push_back(named);
+    if (inspect::untouched(*found, ledger_.stamps, ledger_.proven_ns) && !watcher_.faults().contains(entry)) {
       const auto has_copy = [&](const Home& home) { return context_.disk.stat(disk::join(home.top, relative)); };
       if (std::ranges::count_if(homes, [&](const Home& it) { return it.top != location_->top && has_copy(it); }) >=
           kDecayedCopiesMax)

@@ -7,11 +7,11 @@
 
 #include <deque>
 
-#include "store/installer.hpp"
-#include "store/linker.hpp"
-#include "store/put_back.hpp"
-#include "store/stager.hpp"
-#include "store/watcher.hpp"
+#include "store/installing/installer.hpp"
+#include "store/serving/watcher.hpp"
+#include "store/staging/linker.hpp"
+#include "store/staging/put_back.hpp"
+#include "store/staging/stager.hpp"
 
 namespace kestrel::store {
 

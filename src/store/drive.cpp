@@ -2,8 +2,8 @@
 
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
-#include "store/paths.hpp"
-#include "store/records.hpp"
+#include "records/paths.hpp"
+#include "records/records.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -23,7 +23,8 @@ std::optional<std::uint64_t> mounted_at(disk::FileSystem& disk, const std::strin
 }  // namespace
 
 std::optional<DriveRecord> DriveRecord::read(disk::FileSystem& disk, const std::string& state) {
-  const auto body = Records(Records::Kind::drive).read_last(disk, paths::drive(state), Unreadable::skip);
+  const auto body = records::Records(records::Records::Kind::drive)
+                        .read_last(disk, records::paths::drive(state), records::Unreadable::skip);
   return body ? DriveRecord::parse(*body) : std::nullopt;
 }
 
@@ -49,21 +50,21 @@ std::optional<DriveRecord> DriveRecord::find_missing(disk::FileSystem& disk, con
   if (!record || mounted_at(disk, record->mount_point)) return std::nullopt;
   const bool dangling = given_out == record->given_out && !disk.resolve(given_out);
   if (out == record->out || dangling) return record;
-  if (!paths::within(out, record->mount_point)) return std::nullopt;
+  if (!records::paths::within(out, record->mount_point)) return std::nullopt;
   const std::optional<DriveRecord> other = find(disk, given_out, out);
-  if (other && paths::within(other->mount_point, record->mount_point)) return std::nullopt;
+  if (other && records::paths::within(other->mount_point, record->mount_point)) return std::nullopt;
   return DriveRecord{given_out, out, record->mount_point};
 }
 
 Status DriveRecord::save(disk::FileSystem& disk, const std::string& state, const std::optional<DriveRecord>& record) {
   if (record == read(disk, state)) return {};
-  if (!record) return disk.remove(paths::drive(state));
+  if (!record) return disk.remove(records::paths::drive(state));
   Bytes body, framed;
   for (const std::string& path : {record->given_out, record->out, record->mount_point}) {
     Writer(body).sized(as_bytes(path));
   }
-  Records(Records::Kind::drive).append(framed, body, kSturdyCopies);
-  return disk::replace_file(disk, paths::drive(state), framed, disk::Access::create_private);
+  records::Records(records::Records::Kind::drive).append(framed, body, records::kSturdyCopies);
+  return disk::replace_file(disk, records::paths::drive(state), framed, disk::Access::create_private);
 }
 
 Drive::Drive(disk::FileSystem& disk, std::string state, DriveRecord record, Take take)
@@ -108,7 +109,7 @@ Status Drive::check_not_left_behind() {
 
 void Drive::review() {
   const bool leads_here = check_given_path() && check_not_left_behind();
-  const auto named = disk_.stat(paths::lock(paths::workshop(record_.out)));
+  const auto named = disk_.stat(records::paths::lock(records::paths::workshop(record_.out)));
   const std::scoped_lock taking(taking_);
   if (!lock_) return;
   const auto held = lock_->stat();
@@ -117,7 +118,7 @@ void Drive::review() {
 
 // The old lock went with the old folder.
 Status Drive::hold_if_workshop(const std::string& path, Status made) {
-  if (!made || path != paths::workshop(record_.out)) return made;
+  if (!made || path != records::paths::workshop(record_.out)) return made;
   exchange_device(std::nullopt);
   return attach();
 }
@@ -137,7 +138,8 @@ Status Drive::attach() {
     return failure(Error::Kind::io,
                    "the drive that holds {} is not mounted at {}. Mount it, and the peer carries on by itself. If it "
                    "is gone for good, remove {} and start the peer again",
-                   bundle::shown(record_.out), bundle::shown(record_.mount_point), bundle::shown(paths::drive(state_)));
+                   bundle::shown(record_.out), bundle::shown(record_.mount_point),
+                   bundle::shown(records::paths::drive(state_)));
   }
   KESTREL_TRY(check_given_path());
   KESTREL_TRY(check_not_left_behind());
@@ -147,7 +149,7 @@ Status Drive::attach() {
 }
 
 Bytes Drive::read_identity() {
-  return disk::read_file(disk_, paths::identity(state_), kIdentityFileBytesMax).value_or(Bytes{});
+  return disk::read_file(disk_, records::paths::identity(state_), kIdentityFileBytesMax).value_or(Bytes{});
 }
 
 // The peer's open lock keeps the first device's number from going to another. A drive that comes back gets a new one.
@@ -168,8 +170,9 @@ Status Drive::check_state_is_mounted() {
 
 template <class Call>
 auto Drive::guarded(const std::string& path, Call call) -> decltype(call()) {
-  if (paths::within(path, state_) && state_mount_point_ != record_.mount_point) KESTREL_TRY(check_state_is_mounted());
-  if (!paths::within(path, record_.mount_point.empty() ? record_.out : record_.mount_point)) return call();
+  if (records::paths::within(path, state_) && state_mount_point_ != record_.mount_point)
+    KESTREL_TRY(check_state_is_mounted());
+  if (!records::paths::within(path, record_.mount_point.empty() ? record_.out : record_.mount_point)) return call();
   KESTREL_TRY(attach());
   auto result = call();
   if (!result) KESTREL_TRY(attach());  // it may have gone in between

@@ -2,11 +2,11 @@
 
 #include "bundle/build.hpp"
 #include "bundle/names.hpp"
-#include "store/door.hpp"
-#include "store/guarded.hpp"
-#include "store/installer.hpp"
-#include "store/paths.hpp"
-#include "store/snapshot.hpp"
+#include "records/paths.hpp"
+#include "records/snapshot.hpp"
+#include "store/homes/door.hpp"
+#include "store/installing/installer.hpp"
+#include "store/shared/guarded.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -323,7 +323,8 @@ Status Keeper::download() {
   const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
   std::vector<bundle::LocalCopy> copies;
   if (!installed) copies = history_.copies(ledger, seeds_);
-  if (!origin.empty()) copies.push_back(as_published(context_.disk, context_.config.state, head(), {origin, index_}));
+  if (!origin.empty())
+    copies.push_back(records::as_published(context_.disk, context_.config.state, head(), {origin, index_}));
   if (ledger.place == Place::published && !origin.empty()) {
     account_->start_copy();
   } else if (own && !ledger.path.empty() && ledger.path != target) {
@@ -331,7 +332,7 @@ Status Keeper::download() {
   } else if (!own) {
     account_->start_afresh(fmt::format("{} no longer serves as this version", bundle::shown(ledger.path)));
   }
-  for (const Former& former : ledger.formers) {
+  for (const records::Former& former : ledger.formers) {
     std::erase_if(copies, [&](const bundle::LocalCopy& copy) { return copy.top == former.top && !copy.index; });
     copies.insert(copies.begin(), {former.top, index_, former.held});
   }
@@ -384,8 +385,9 @@ void Keeper::return_to_place() {
 
 Status Keeper::leave_place_if_out_exists() {
   const std::string target = paths::installed(context_.config.out, head());
-  const Result<bool> needed =
-      copy_owed_ || location_->top == shown_top(context_.disk, target) ? copy_owed_ : exists(context_.disk, target);
+  const Result<bool> needed = copy_owed_ || location_->top == records::shown_top(context_.disk, target)
+                                  ? copy_owed_
+                                  : exists(context_.disk, target);
   copy_owed_ = needed.value_or(false);
   const Status way = !needed ? tl::unexpected(needed.error()) : copy_owed_ ? check_way(false) : Status{};
   source_->set_obstacle(way ? "" : way.error().message);

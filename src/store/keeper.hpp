@@ -2,11 +2,11 @@
 #pragma once
 
 #include "store/download.hpp"
-#include "store/history.hpp"
-#include "store/index_fetch.hpp"
+#include "store/installing/history.hpp"
+#include "store/installing/removal.hpp"
 #include "store/origin_feed.hpp"
-#include "store/removal.hpp"
-#include "store/source.hpp"
+#include "store/serving/source.hpp"
+#include "store/staging/index_fetch.hpp"
 
 namespace kestrel::store {
 

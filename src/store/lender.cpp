@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "store/snapshot.hpp"
+#include "records/snapshot.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -37,7 +37,7 @@ void Lender::inherit(const SavedVersion& version, std::shared_ptr<Location> loca
 }
 
 void Lender::use_snapshot(const bundle::SignedHead& head, Location& location) const {
-  std::string snapshot = find_snapshot(context_.disk, context_.config.state, head);
+  std::string snapshot = records::find_snapshot(context_.disk, context_.config.state, head);
   if (snapshot.empty()) return;
   std::unique_lock gate(location.gate);
   location.snapshot = std::move(snapshot);

@@ -2,8 +2,8 @@
 // it is served, but nothing of it is fetched or repaired.
 #pragma once
 
-#include "store/history.hpp"
-#include "store/server.hpp"
+#include "store/installing/history.hpp"
+#include "store/serving/server.hpp"
 
 namespace kestrel::store {
 

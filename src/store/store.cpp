@@ -3,9 +3,9 @@
 #include <set>
 
 #include "base/overloaded.hpp"
+#include "records/paths.hpp"
 #include "store/bundle_jobs.hpp"
 #include "store/claim.hpp"
-#include "store/paths.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -83,7 +83,7 @@ class Store::Parts {
     claim_.show_running();
     std::ranges::move(heads_.take_all(), std::back_inserter(heard_));
     const bool patient = now - kUnreadablePatience < unreadable_since_;
-    const bool all_read = read_new_ledgers(patient ? Unreadable::fail : Unreadable::skip);
+    const bool all_read = read_new_ledgers(patient ? records::Unreadable::fail : records::Unreadable::skip);
     unreadable_since_ = all_read ? kNever : std::min(unreadable_since_, now);
     if (all_read) {
       for (auto& [name, ledgers] : std::exchange(found_, {})) {
@@ -106,7 +106,7 @@ class Store::Parts {
   }
 
   // Returns whether every version on the disk has been read.
-  bool read_new_ledgers(Unreadable unreadable) {
+  bool read_new_ledgers(records::Unreadable unreadable) {
     const auto folders = shared_.disk.list(paths::versions(config_.state));
     const bool unlisted = !folders && folders.error().kind != Error::Kind::not_found;
     if (!std::exchange(was_unlisted_, unlisted) && unlisted)
@@ -115,11 +115,11 @@ class Store::Parts {
     bool all = true;
     for (const disk::Entry& folder : *folders) {
       if (known_.contains(folder.name)) continue;
-      auto ledger = read_saved_ledger(shared_.disk, config_.state, folder.name, unreadable);
+      auto ledger = records::read_saved_ledger(shared_.disk, config_.state, folder.name, unreadable);
       if (ledger) {
         known_.insert(folder.name);
         if (ledger->publisher == config_.publisher) add(std::move(*ledger));
-      } else if (ledger.error().kind == Error::Kind::io && unreadable == Unreadable::fail) {
+      } else if (ledger.error().kind == Error::Kind::io && unreadable == records::Unreadable::fail) {
         all = false;
       } else if (ledger.error().kind != Error::Kind::not_found) {  // which may be a publication that is under way
         if (!reported_.insert(folder.name).second) continue;
@@ -165,10 +165,10 @@ class Store::Parts {
   Claim claim_;
   Outputs& outputs_;
   Lanes lanes_;
-  WholeSync whole_sync_;
+  disk::WholeSync whole_sync_;
   Originals originals_;
   Room room_;
-  StuckList stuck_;
+  records::StuckList stuck_;
   Shared shared_;
   Schedule::JobId look_job_;
   Inbox<Head> heads_;

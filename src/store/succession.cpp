@@ -1,8 +1,8 @@
 #include "store/succession.hpp"
 
 #include "bundle/target.hpp"
-#include "store/packet_log.hpp"
-#include "store/paths.hpp"
+#include "records/packet_log.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -168,7 +168,7 @@ Status Succession::record_others() {
       return saved;
     }
     version->close();
-    if (!in_play) KESTREL_TRY(PacketLog::remove(context_.disk, version->folder()));
+    if (!in_play) KESTREL_TRY(records::PacketLog::remove(context_.disk, version->folder()));
     unsaved_.erase(ledger.head.id());
   }
   return keeper_.drop_unfinished();

@@ -3,7 +3,7 @@
 
 #include "store/keeper.hpp"
 #include "store/lender.hpp"
-#include "store/sentry.hpp"
+#include "store/serving/sentry.hpp"
 
 namespace kestrel::store {
 

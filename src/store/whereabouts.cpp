@@ -1,7 +1,7 @@
 #include "store/whereabouts.hpp"
 
-#include "store/dates.hpp"
-#include "store/paths.hpp"
+#include "inspect/dates.hpp"
+#include "records/paths.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -19,8 +19,8 @@ bool lies_in(const Context& context, const std::string& out, const Ledger& ledge
     if (const auto home = Home::named(out, ledger.head->name, name); home && disk.stat(home->top)) return true;
   }
   if ((!ledger.in_out() && !ledger.switching) || !disk.stat(top)) return false;
-  const auto index = read_index(disk, context.config.state, ledger.head);
-  return index && bears_stamps(disk, shown_top(disk, top), index->tree, ledger.stamps);
+  const auto index = records::read_index(disk, context.config.state, ledger.head);
+  return index && inspect::bears_stamps(disk, records::shown_top(disk, top), index->tree, ledger.stamps);
 }
 
 // By way of a link or a bind mount.
@@ -47,7 +47,7 @@ void follow_moves(const Context& context, std::vector<Ledger>& ledgers) {
 
 }  // namespace
 
-Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable unreadable) {
+Status locate(const Context& context, std::vector<Ledger>& ledgers, records::Unreadable unreadable) {
   const auto in_doubt = [&](const Ledger& it) {
     return it.switching || it.is_pending() || is_about_another_folder(context, it);
   };
@@ -63,12 +63,12 @@ Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable u
   }
   follow_moves(context, ledgers);
   for (auto ledger = ledgers.begin(); ledger != ledgers.end();) {
-    const Status known = learn_switch(context.disk, context.config.state, *ledger);
+    const Status known = records::learn_switch(context.disk, context.config.state, *ledger);
     if (known) {
       ++ledger;
       continue;
     }
-    KESTREL_TRY(unreadable == Unreadable::fail ? Status(known) : check_out());
+    KESTREL_TRY(unreadable == records::Unreadable::fail ? Status(known) : check_out());
     if (is_about_another_folder(context, *ledger)) {  // nothing there is written, so either answer is safe
       ledger->arriving.clear();
       ledger++->switching = false;

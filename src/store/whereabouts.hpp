@@ -5,14 +5,14 @@
 // they have moved.
 #pragma once
 
-#include "store/context.hpp"
-#include "store/ledger.hpp"
+#include "records/ledger.hpp"
+#include "store/shared/context.hpp"
 
 namespace kestrel::store {
 
 // Takes ledgers as they were saved, and brings their paths and switches up to date. Call it again after a failure. With
 // `skip`, a version whose switch cannot be examined is left out, or counts as staged if it lies in another folder. An
 // output folder that is away is still a failure.
-Status locate(const Context& context, std::vector<Ledger>& ledgers, Unreadable unreadable);
+Status locate(const Context& context, std::vector<Ledger>& ledgers, records::Unreadable unreadable);
 
 }  // namespace kestrel::store

@@ -90,7 +90,7 @@ void add_up(Assessment& all) {
 // A publisher's own state folder speaks for it, whether or not its peer runs.
 bool has_fresh_word(const census::View& view, const Goal& goal) {
   return view.has_source ||
-         std::ranges::any_of(goal.publications, [](const store::Publication& own) { return !own.replaced; });
+         std::ranges::any_of(goal.publications, [](const records::Publication& own) { return !own.replaced; });
 }
 
 }  // namespace

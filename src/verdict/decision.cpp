@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kNamesMax = 8;  // in one sentence
 
 bool ignores_a_publication(const Targets& targets, const Goal& goal) {
-  return std::ranges::any_of(goal.publications, [&](const store::Publication& publication) {
+  return std::ranges::any_of(goal.publications, [&](const records::Publication& publication) {
     const Version* target = targets.find(publication.bundle);
     if (target == nullptr) return false;
     if (publication.damaged) return true;

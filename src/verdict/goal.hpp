@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "store/publications.hpp"
+#include "records/publications.hpp"
 #include "verdict/roster.hpp"
 
 namespace kestrel::verdict {
@@ -29,7 +29,7 @@ struct Goal {
 
   // What this machine has recorded, or has been shown.
   std::vector<Version> known;                         // versions that exist, even if no peer has heard of them yet
-  std::vector<store::Publication> publications;       // made on this machine
+  std::vector<records::Publication> publications;     // made on this machine
   std::map<std::uint64_t, bundle::SignedHead> heads;  // by short id: only a head shows what it has replaced
 
   // Without that there is no go, since nobody can list a machine that was never heard of.

@@ -11,18 +11,18 @@ Inquiry::Inquiry(Time now, Goal goal, Patience patience, const crypto::PublicKey
     : goal_(std::move(goal)), patience_(patience), publisher_(publisher), began_at_(now) {}
 
 void Inquiry::set_own_records(const std::vector<bundle::SignedHead>& heads,
-                              std::vector<store::Publication> publications) {
+                              std::vector<records::Publication> publications) {
   goal_.publications = std::move(publications);
   goal_.known.clear();
   for (const bundle::SignedHead& head : heads) {
     goal_.known.push_back({head->name, head->number, census::short_id(head.id()), head->total_bytes, head->withdrawn});
     hear(head);
   }
-  for (const store::Publication& own : goal_.publications) {  // its ledger may be damaged or lost
+  for (const records::Publication& own : goal_.publications) {  // its ledger may be damaged or lost
     const auto known = std::ranges::find(goal_.known, own.bundle, &Version::bundle);
     if (own.damaged || (known != goal_.known.end() && known->number >= own.number)) continue;
     goal_.known.push_back({own.bundle, own.number, census::short_id(own.id), own.total_bytes,
-                           own.kind == store::Publication::Kind::withdrawal});
+                           own.kind == records::Publication::Kind::withdrawal});
   }
 }
 
@@ -44,12 +44,12 @@ Assessment Inquiry::look(Time now, census::Census& census) {
 }
 
 bool Inquiry::has_overtaken_own(const Version& version) const {
-  const auto own = std::ranges::find(goal_.publications, version.bundle, &store::Publication::bundle);
+  const auto own = std::ranges::find(goal_.publications, version.bundle, &records::Publication::bundle);
   return version.latest && own != goal_.publications.end() && census::short_id(own->id) != version.id;
 }
 
 bool Inquiry::rests_on_own_records(const Assessment& fleet) const {
-  return fleet.verdict == Verdict::go || std::ranges::any_of(goal_.publications, &store::Publication::lost) ||
+  return fleet.verdict == Verdict::go || std::ranges::any_of(goal_.publications, &records::Publication::lost) ||
          std::ranges::any_of(fleet.versions, [&](const Version& version) { return has_overtaken_own(version); });
 }
 

@@ -24,7 +24,7 @@ class Inquiry {
   Inquiry(Time now, Goal goal, Patience patience, const crypto::PublicKey& publisher);
 
   // What this machine's state folder has. A version counts from then on, and not only once a peer has passed it on.
-  void set_own_records(const std::vector<bundle::SignedHead>& heads, std::vector<store::Publication> publications);
+  void set_own_records(const std::vector<bundle::SignedHead>& heads, std::vector<records::Publication> publications);
   // Also asks the census's neighbours for the heads that the next look needs.
   Assessment look(Time now, census::Census& census);
   // Whether that look holds only if the records have not changed meanwhile. If so, set them afresh and look again.

@@ -2,18 +2,18 @@
 // run.
 #include <cstdlib>
 
-#include "release/label.hpp"
+#include "sticks/label.hpp"
 
 using namespace kestrel;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   static const crypto::Secret key{1};
   static const crypto::PublicKey publisher = crypto::public_key(key);
-  std::ignore = release::Label::parse({data, size}, {publisher, key});
+  std::ignore = sticks::Label::parse({data, size}, {publisher, key});
 
   Bytes summed(data, data + size);
   Writer(summed).raw(crypto::sha256({data, size}));
-  std::ignore = release::Label::parse(summed, {publisher, key});
+  std::ignore = sticks::Label::parse(summed, {publisher, key});
 
   Bytes bytes(data, data + size);
   Writer(bytes).raw(crypto::sign(key, {data, size}));

@@ -4,7 +4,7 @@
 #include "cli/last_contact.hpp"
 #include "hooks/records.hpp"
 #include "host/sync_log.hpp"
-#include "store/publications.hpp"
+#include "records/publications.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace kestrel;
@@ -19,7 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (whole > syncs.size() || (!entries.empty() && entries.back().at >= whole)) std::abort();
   if (cli::LastContact::parse(after("kestrel last contact 1\n")).since_text().empty()) std::abort();
   for (const std::string_view first_line : {"kestrel publication 1\n", "kestrel publication 2\n"}) {
-    const auto publication = store::Publication::parse(after(first_line));
+    const auto publication = records::Publication::parse(after(first_line));
     if (publication && publication->bundle.find('/') != std::string::npos) std::abort();  // it becomes a file's name
   }
   for (const bundle::Repeat& repeat : bundle::parse_repeats({data, size})) {

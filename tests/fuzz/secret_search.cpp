@@ -1,6 +1,6 @@
 // A file that is to be published, which the search for secrets unpacks in the process that holds the signing key.
-#include "release/secret_finder.hpp"
-#include "release/unpack.hpp"
+#include "publish/secret_finder.hpp"
+#include "publish/unpack.hpp"
 #include "sim/memory_disk.hpp"
 
 // A header may ask for a window of gigabytes, which takes memory only as it fills. The sanitizer would touch it all, so
@@ -11,18 +11,18 @@ extern "C" const char* __asan_default_options() { return "max_allocation_size_mb
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace kestrel;
   constexpr std::size_t kShownBytesMax = 4 << 20;  // a small input may unpack to a gigabyte
-  static const release::SecretFinder finder = [] {
-    release::SecretFinder made;
+  static const publish::SecretFinder finder = [] {
+    publish::SecretFinder made;
     made.add(Bytes(32, 0x5a));
     return made;
   }();
   sim::MemoryDisk disk;
   disk.put("/file", ByteView(data, size));
   std::size_t shown = 0;
-  const release::Search search{
+  const publish::Search search{
       [&](ByteView bytes) { return finder.is_in(bytes) || (shown += bytes.size()) > kShownBytesMax; },
-      release::SecretFinder::kCopyBytesMax};
+      publish::SecretFinder::kCopyBytesMax};
   std::ignore = finder.is_in(ByteView(data, size));
-  if (!release::search_unpacked(*disk.open("/file", disk::Access::read).value(), 0, size, search)) std::abort();
+  if (!publish::search_unpacked(*disk.open("/file", disk::Access::read).value(), 0, size, search)) std::abort();
   return 0;
 }

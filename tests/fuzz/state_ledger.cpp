@@ -1,7 +1,7 @@
 // A ledger's body, alone and after a signed head, so that the fields behind the signature are reached.
 #include <cstdlib>
 
-#include "store/ledger.hpp"
+#include "records/ledger.hpp"
 
 using namespace kestrel;
 
@@ -21,13 +21,13 @@ Bytes signed_start() {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   static const Bytes start = signed_start();
-  std::ignore = store::Ledger::parse({data, size});
+  std::ignore = records::Ledger::parse({data, size});
 
   Bytes body = start;
   Writer(body).raw({data, size});
-  const auto ledger = store::Ledger::parse(body);
+  const auto ledger = records::Ledger::parse(body);
   if (!ledger) return 0;
-  const auto again = store::Ledger::parse(ledger->encode());
+  const auto again = records::Ledger::parse(ledger->encode());
   if (!again || again->held != ledger->held || again->encode() != ledger->encode()) std::abort();
   return 0;
 }

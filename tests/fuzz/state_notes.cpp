@@ -1,30 +1,30 @@
 // The bodies of the state folder's `stuck`, `drive`, `slices` and `access` records, and of what a tree was given.
 #include <cstdlib>
 
+#include "records/slice_hashes.hpp"
+#include "records/stuck_list.hpp"
 #include "store/drive.hpp"
-#include "store/old_wishes.hpp"
-#include "store/slice_hashes.hpp"
-#include "store/stuck_list.hpp"
+#include "store/homes/old_wishes.hpp"
 
 using namespace kestrel;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const ByteView input(data, size);
   std::ignore = store::DriveRecord::parse(input);
-  std::ignore = store::StuckList::Content::parse(input);
+  std::ignore = records::StuckList::Content::parse(input);
   store::OldWishes{}.parse(input);
-  std::ignore = store::Given::parse(input);
+  std::ignore = disk::Given::parse(input);
   bundle::SliceHashes hashes;
-  store::parse_slice_hashes(input, {.segments = {{}, {.slice_checks = {1, 2}}}}, hashes);
+  records::parse_slice_hashes(input, {.segments = {{}, {.slice_checks = {1, 2}}}}, hashes);
   if (hashes.contains(0) || (hashes.contains(1) && hashes[1].size() != 2)) std::abort();
 
   // After a signed head, so that what lies behind the signature is reached.
   static const crypto::Secret key{1};
   static const auto head = bundle::SignedHead::sign({.name = "a", .number = 1, .root = {.bytes = 1}}, key).value();
-  Bytes body = store::StuckList::Content{crypto::public_key(key), {{head, ""}}}.encode();
+  Bytes body = records::StuckList::Content{crypto::public_key(key), {{head, ""}}}.encode();
   body.pop_back();
   Writer(body).raw(input);
-  const auto content = store::StuckList::Content::parse(body);
-  if (store::StuckList::Content::parse(content.encode()).entries.size() != content.entries.size()) std::abort();
+  const auto content = records::StuckList::Content::parse(body);
+  if (records::StuckList::Content::parse(content.encode()).entries.size() != content.entries.size()) std::abort();
   return 0;
 }

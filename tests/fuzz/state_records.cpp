@@ -1,7 +1,7 @@
 // The framing of the state folder's files. A sound record must be found whatever bytes lie around it.
 #include <cstdlib>
 
-#include "store/records.hpp"
+#include "records/records.hpp"
 
 using namespace kestrel;
 
@@ -35,7 +35,7 @@ class FixedFile final : public disk::File {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const ByteView input(data, size);
-  const store::Records records(store::Records::Kind::page);
+  const records::Records records(records::Records::Kind::page);
   std::ignore = records.parse(input);
 
   Bytes content = to_bytes(input);
@@ -43,7 +43,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Writer(content).raw(input);
   FixedFile file(content);
   bool found = false;
-  const auto scanned = records.scan(file, store::Unreadable::fail, [&](std::uint64_t offset, ByteView body) {
+  const auto scanned = records.scan(file, records::Unreadable::fail, [&](std::uint64_t offset, ByteView body) {
     found = found || (offset == size && std::ranges::equal(body, input));
   });
   if (!scanned || !found) std::abort();

@@ -1,6 +1,6 @@
 // Whose word gives --exit-when-complete its 0, and how long it waits for that.
 #include "disk/files.hpp"
-#include "release/publish.hpp"
+#include "publish/publish.hpp"
 #include "tests/hooks/programs.hpp"
 
 namespace kestrel::hooks {
@@ -159,7 +159,7 @@ TEST_F(ExitCode, AWithdrawnBundleNeedsTheWordOfTheLastMachineThatWithdrewIt) {
   laptop.start({.exits = true, .remembered = {&office}});
   EXPECT_EQ(fleet.exit_of(laptop), 1);
   // As when the camp has left for good. That signs nothing new.
-  ASSERT_TRUE(release::withdraw(office.storage.disk.outside(),
+  ASSERT_TRUE(publish::withdraw(office.storage.disk.outside(),
                                 {.name = "notes", .state = "/state", .key = sim::Content::publisher_key()}));
   laptop.start({.exits = true, .remembered = {&office}});
   EXPECT_EQ(fleet.exit_of(laptop), 0);
@@ -186,7 +186,7 @@ TEST_F(ExitCode, APublicationThatTheFleetIgnoredGives1UntilItsRecordIsDeleted) {
   camp.start({.exits = true, .contacts = {&office}});
   EXPECT_EQ(fleet.exit_of(camp), 1);
   EXPECT_THAT(camp.log, HasSubstr("Nothing shows that its maps v2 came later"));
-  ASSERT_TRUE(camp.storage.disk.outside().remove(store::publication_path("/state", "maps")));
+  ASSERT_TRUE(camp.storage.disk.outside().remove(records::publication_path("/state", "maps")));
   camp.start({.exits = true, .contacts = {&office}});
   EXPECT_EQ(fleet.exit_of(camp), 0);
 }

@@ -4,11 +4,11 @@
 
 #include "hooks/finish_line.hpp"
 #include "hooks/publication_watch.hpp"
-#include "release/steady_copy.hpp"
+#include "records/state_folder.hpp"
 #include "sim/engine/fleets.hpp"
 #include "sim/faults/trial.hpp"
-#include "store/state_folder.hpp"
 #include "tests/hooks/scripted_machine.hpp"
+#include "verify/steady_copy.hpp"
 
 namespace kestrel::hooks {
 
@@ -34,7 +34,7 @@ class Program final : private sim::Tap {
     options_ = std::move(options);
     exit_code.reset();
     machine.now = now();
-    const auto stored = store::read_bundles(storage.disk, storage.config.state, storage.config.publisher);
+    const auto stored = records::read_bundles(storage.disk, storage.config.state, storage.config.publisher);
     const bool has_contacts = !options_.contacts.empty() || options_.unresolved;
     host.config.witness_role = {options_.exits, has_contacts, stored ? stored->size() : 0};
     host.config.has_hook = options_.has_hook;
@@ -125,7 +125,7 @@ class Program final : private sim::Tap {
   Options options_;
   std::optional<FinishLine> finish_;
   std::optional<PublicationWatch> publications_;
-  std::optional<release::SteadyCopy> copy_;
+  std::optional<verify::SteadyCopy> copy_;
   std::vector<node::CompleteEvent> completions_;
   Time tick_at_ = kLongAgo;
 };

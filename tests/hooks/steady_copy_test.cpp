@@ -1,13 +1,13 @@
 // Which changes beneath a command keep its run from counting.
-#include "release/steady_copy.hpp"
+#include "verify/steady_copy.hpp"
 
 #include <gtest/gtest.h>
 
-#include "release/publish.hpp"
+#include "publish/publish.hpp"
 #include "sim/memory_disk.hpp"
 #include "sim/must.hpp"
 
-namespace kestrel::release {
+namespace kestrel {
 namespace {
 
 using sim::must;
@@ -18,13 +18,14 @@ class SteadyCopyTest : public testing::Test {
     disk.put("/first/dosage", as_bytes("two a day"));
     disk.put("/second/dosage", as_bytes("one a day"));
     must(disk.make_link("/maps", "first"));
-    copy.emplace("/state", *must(publish(disk, {.path = "/first", .name = "maps", .state = "/state"})).signed_head,
+    copy.emplace("/state",
+                 *must(publish::publish(disk, {.path = "/first", .name = "maps", .state = "/state"})).signed_head,
                  "/maps");
     EXPECT_EQ(copy->prove(disk), "/first");
   }
 
   sim::MemoryDisk disk;
-  std::optional<SteadyCopy> copy;
+  std::optional<verify::SteadyCopy> copy;
 };
 
 TEST_F(SteadyCopyTest, LinksAndNewFilesAreNoChangeAndNorIsASwitchOfTheName) {
@@ -60,4 +61,4 @@ TEST_F(SteadyCopyTest, AnUntouchedCopyIsNotReadASecondTime) {
 }
 
 }  // namespace
-}  // namespace kestrel::release
+}  // namespace kestrel

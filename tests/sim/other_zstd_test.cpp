@@ -3,8 +3,8 @@
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
 #include "bundle/stream.hpp"
+#include "records/state_folder.hpp"
 #include "sim/must.hpp"
-#include "store/state_folder.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -39,7 +39,7 @@ void publish_packed_elsewhere(DiskStorage& on, const FileTree& tree, std::uint64
   built.head.number = number;
   built.head.root = must(bundle::make_pages(built.index));
   const auto head = must(bundle::SignedHead::sign(built.head, Content::publisher_key()));
-  must(store::record_publication(on.disk.outside(), on.config.state, on.config.publisher, head, built.index, top));
+  must(records::record_publication(on.disk.outside(), on.config.state, on.config.publisher, head, built.index, top));
 }
 
 TEST(AnotherZstd, AVersionAndItsUpdateSpreadAsPlainBytesAndNobodyIsBlamed) {

@@ -1,5 +1,5 @@
 // Versions that come faster than a link fetches them, and heads that nobody holds.
-#include "store/state_folder.hpp"
+#include "records/state_folder.hpp"
 #include "tests/sim/fleets.hpp"
 
 namespace kestrel::sim {
@@ -113,7 +113,7 @@ TEST(IndexPages, ArriveAlthoughNoLifeOfThePeerIsLongEnoughForOne) {
   const RealContent::Truth& truth = trial.content.newest(RealContent::kName);
   ASSERT_TRUE(
       std::ranges::any_of(truth.index.pages, [](const auto& page) { return page.first.bytes > 16'000 / 8 * 7; }));
-  const auto indexed = [&] { return store::read_index(trial.storage(1).disk.outside(), "/state", truth.head); };
+  const auto indexed = [&] { return records::read_index(trial.storage(1).disk.outside(), "/state", truth.head); };
   for (int life = 0; life < 20 && !indexed(); ++life) {
     trial.fleet.host(1).kill(trial.fleet.now(), true);
     trial.fleet.host(1).start_at(trial.fleet.now() + 20s);

@@ -407,7 +407,7 @@ TEST(Sources, ADamagedFileIsNamedNotOfferedAndLeftAlone) {
     EXPECT_THAT(peer.remarks, Contains(HasSubstr("/work/a/b/small")));
     EXPECT_EQ(peer.given_up, 1);
     EXPECT_EQ(peer.completions, 1);
-    EXPECT_FALSE(must(read_bundles(peer.disk, "/state"))[0].newest.complete);
+    EXPECT_FALSE(must(records::read_bundles(peer.disk, "/state"))[0].newest.complete);
     EXPECT_EQ(list_tree(peer.disk, "/work"), damaged);
 
     peer.disk.put("/work/a/b/small", folder_v1().files.at("a/b/small"));
@@ -461,7 +461,7 @@ TEST(Sources, ASeedIsServedInPlaceAndGivesItsBytesToTheNextVersion) {
   EXPECT_EQ(peer.completions, 1);
   must(peer.start());
   EXPECT_TRUE(peer.complete(folder_v1()));
-  EXPECT_EQ(must(read_bundles(peer.disk, "/state"))[0].newest.path, "/stick");
+  EXPECT_EQ(must(records::read_bundles(peer.disk, "/state"))[0].newest.path, "/stick");
   peer.offer(folder_v2());
   EXPECT_TRUE(peer.complete(folder_v2()));
   EXPECT_LT(peer.puts, folder_v2().blobs.size() / 2 + 1);

@@ -1,6 +1,6 @@
 // No power cut or failed call leaves a door or a home more open, or more closed, than it should be.
 #include "disk/files.hpp"
-#include "store/homes.hpp"
+#include "store/homes/homes.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -15,7 +15,7 @@ std::string install_and_close(Peer& peer, const Release& release) {
   peer.offer(release);
   must(peer.start());
   EXPECT_TRUE(peer.complete(release));
-  std::string top = shown_top(peer.disk.outside(), "/out/maps");
+  std::string top = records::shown_top(peer.disk.outside(), "/out/maps");
   must(peer.disk.outside().set_folder_mode(top + "/a", 0750));
   must(peer.disk.outside().sync_folder(top + "/a"));
   return top;
@@ -38,7 +38,7 @@ TEST_P(Door, IsClosedBeforeAnotherTreeLiesBehindItOrTheClosedOneLosesItsName) {
     peer.disk.cut_power(calls);
     const bool has_new_file =
         std::ranges::any_of(peer.disk.files(kDoor), [&](auto& it) { return !it.starts_with(top); });
-    if (has_new_file || shown_top(peer.disk.outside(), "/out/maps") != top) {
+    if (has_new_file || records::shown_top(peer.disk.outside(), "/out/maps") != top) {
       ASSERT_EQ(mode_of(peer, kDoor), 0750) << calls;
     }
     if (uncut) break;
@@ -71,13 +71,13 @@ TEST(PrivateHome, IsNeverOpenToOthersAndEndsOpenToItsGroup) {
     peer.offer(release);
     if (peer.complete(release, 5s)) break;
     peer.disk.cut_power(calls);
-    for (const Home& home : must(list_homes(peer.disk.outside(), "/out", "maps"))) {
+    for (const Home& home : must(records::list_homes(peer.disk.outside(), "/out", "maps"))) {
       ASSERT_EQ(mode_of(peer, home.folder) & 07, 0) << calls;
     }
     must(peer.start());
     ASSERT_TRUE(peer.complete(release)) << calls;
     peer.disk.cut_power(0);
-    ASSERT_EQ(mode_of(peer, disk::parent_of(shown_top(peer.disk.outside(), "/out/maps"))), 0750) << calls;
+    ASSERT_EQ(mode_of(peer, disk::parent_of(records::shown_top(peer.disk.outside(), "/out/maps"))), 0750) << calls;
     ASSERT_EQ(mode_of(peer, kDoor), 0755) << calls;
   }
 }

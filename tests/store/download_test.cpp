@@ -58,7 +58,7 @@ TEST_F(Downloads, SeveralBundlesArriveAtOnce) {
   peer.offer(tools);
   install(folder_v1());
   ASSERT_TRUE(peer.complete(tools));
-  const auto bundles = must(read_bundles(peer.disk, "/state"));
+  const auto bundles = must(records::read_bundles(peer.disk, "/state"));
   ASSERT_EQ(bundles.size(), 2);
   EXPECT_EQ(bundles[0].newest.path, "/out/maps");
   EXPECT_EQ(bundles[1].newest.head->number, 5);
@@ -70,7 +70,7 @@ TEST_F(Downloads, ARestartKeepsSegmentsAndPacketsAndPlansBeforeReadingThem) {
   peer.disk.cut_power(0);
   const Progress before = peer.progress(file_v1());
   EXPECT_GT(before.saved_bytes, before.decoded_bytes);
-  EXPECT_EQ(must(read_bundles(peer.disk.outside(), "/state"))[0].newest.saved_bytes, before.saved_bytes);
+  EXPECT_EQ(must(records::read_bundles(peer.disk.outside(), "/state"))[0].newest.saved_bytes, before.saved_bytes);
 
   const std::uint64_t read = peer.disk.counts().bytes_read;
   std::optional<std::uint64_t> read_when_planned;
@@ -176,7 +176,7 @@ TEST_F(Downloads, AnOldHeadIsNeverAdopted) {
   peer.offer(folder_v1());
   peer.run(5s);
   EXPECT_EQ(list_tree(peer.disk, "/out/maps"), folder_v2().listing);
-  EXPECT_EQ(must(read_bundles(peer.disk, "/state"))[0].newest.head->number, 2);
+  EXPECT_EQ(must(records::read_bundles(peer.disk, "/state"))[0].newest.head->number, 2);
 }
 
 TEST_F(Downloads, PacketsSavedForAnotherVersionAreNeverRecalled) {
@@ -219,9 +219,9 @@ TEST_F(Downloads, ASecondPeerOnTheFolderStopsAndChangesNothing) {
   second.config = {.state = "/other", .out = "/out"};
   EXPECT_THAT(second.start(), FailsWith("the same output folder"));
 
-  EXPECT_TRUE(peer_is_running(peer.disk, "/state"));
+  EXPECT_TRUE(records::peer_is_running(peer.disk, "/state"));
   peer.disk.kill();
-  EXPECT_FALSE(peer_is_running(peer.disk.outside(), "/state"));
+  EXPECT_FALSE(records::peer_is_running(peer.disk.outside(), "/state"));
   EXPECT_TRUE(peer.start());
 }
 
@@ -242,7 +242,7 @@ TEST_F(Downloads, ADiskThatIsTooSmallSaysWhatIsNeededAndResumes) {
   peer.run(3s);
   ASSERT_TRUE(peer.blocked);
   EXPECT_THAT(peer.blocked->message, HasSubstr("needs 400000 more bytes"));
-  EXPECT_THAT(must(read_bundles(peer.disk, "/state"))[0].newest.problem, HasSubstr("needs 400000 more bytes"));
+  EXPECT_THAT(must(records::read_bundles(peer.disk, "/state"))[0].newest.problem, HasSubstr("needs 400000 more bytes"));
   peer.disk.options().capacity_bytes = 700'000;
   EXPECT_TRUE(peer.complete(file_v1()));
   EXPECT_FALSE(peer.blocked);

@@ -1,6 +1,6 @@
 // An output folder whose drive is away is waited for.
 #include "disk/files.hpp"
-#include "store/report.hpp"
+#include "records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -26,7 +26,7 @@ class Drives : public testing::Test {
     peer.run(20s);
     ASSERT_TRUE(peer.blocked);
     EXPECT_THAT(must(other.list("/media")), IsEmpty());
-    const VersionStatus shown = must(read_report(other, "/state")).bundles.at(0).newest;
+    const records::VersionStatus shown = must(records::read_report(other, "/state")).bundles.at(0).newest;
     EXPECT_FALSE(shown.complete);
     EXPECT_THAT(shown.problem, HasSubstr("is not mounted at \"/media\""));
   }
@@ -36,7 +36,7 @@ class Drives : public testing::Test {
     peer.run(1s);
     EXPECT_EQ(peer.puts, folder_v1().blobs.size());
     EXPECT_THAT(peer.discards, IsEmpty());
-    EXPECT_EQ(must(read_report(other, "/state")).bundles.at(0).newest.problem, "");
+    EXPECT_EQ(must(records::read_report(other, "/state")).bundles.at(0).newest.problem, "");
     EXPECT_FALSE(must(other.open("/media/bundles/.kestrel/lock", disk::Access::write))->lock());
   }
 
@@ -107,13 +107,13 @@ TEST(Drive, ThatIsMinutesLateAfterAKillAtTheSwitchCostsNothing) {
     peer.puts_left = 0;
     must(peer.start());
     peer.run(3min);
-    const VersionStatus shown = must(read_report(other, "/state")).bundles.at(0).newest;
+    const records::VersionStatus shown = must(records::read_report(other, "/state")).bundles.at(0).newest;
     EXPECT_EQ(shown.decoded_bytes, file_v2().bytes());
     EXPECT_THAT(shown.problem, HasSubstr("is not mounted"));
     must(other.rename("/drawer", "/out"));
     ASSERT_TRUE(peer.complete(file_v2()));
     peer.run(3s);
-    EXPECT_EQ(must(read_report(other, "/state")).bundles.at(0).newest.problem, "");
+    EXPECT_EQ(must(records::read_report(other, "/state")).bundles.at(0).newest.problem, "");
     EXPECT_THAT(peer.discards, IsEmpty());
     EXPECT_THAT(peer.kept(), IsEmpty());
   }

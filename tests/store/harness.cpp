@@ -4,8 +4,8 @@
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "disk/files.hpp"
-#include "store/ledger.hpp"
-#include "store/leftovers.hpp"
+#include "records/ledger.hpp"
+#include "records/leftovers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -159,7 +159,7 @@ void Peer::send(const Release& release, Request request) {
 void Peer::publish(const Release& release, const std::string& top) {
   releases_[release.head.id()] = &release;
   release.put(disk, top);
-  must(record_publication(disk.outside(), config.state, publisher(), release.head, release.index, top));
+  must(records::record_publication(disk.outside(), config.state, publisher(), release.head, release.index, top));
 }
 
 void Peer::settle() {
@@ -235,7 +235,7 @@ bool Peer::holds(const Release& release, std::uint32_t segment) const {
 
 std::vector<std::string> Peer::kept() {
   std::vector<std::string> paths;
-  for (const std::string& path : list_kept(disk.outside(), config.out, "maps")) {
+  for (const std::string& path : records::list_kept(disk.outside(), config.out, "maps")) {
     if (must(disk.outside().stat(path)).kind != disk::Kind::folder) {
       paths.push_back(path);
     } else {
@@ -276,7 +276,7 @@ std::vector<Listing> Peer::replaced() {
 }
 
 bool is_amid_switch(Peer& peer, const Release& release) {
-  const auto ledger = read_saved_ledger(peer.disk.outside(), peer.config.state, to_hex(release.head.id()));
+  const auto ledger = records::read_saved_ledger(peer.disk.outside(), peer.config.state, to_hex(release.head.id()));
   return ledger && (ledger->switching || ledger->is_pending());
 }
 

@@ -4,7 +4,8 @@
 #include <deque>
 #include <set>
 
-#include "store/state_folder.hpp"
+#include "records/state_folder.hpp"
+#include "store/shared/context.hpp"
 #include "store/store.hpp"
 #include "tests/bundle/samples.hpp"
 #include "tests/store/layout.hpp"

@@ -1,6 +1,6 @@
 // Programs that use the installed files, and what updates and repairs do to those files.
 #include "disk/files.hpp"
-#include "store/paths.hpp"
+#include "records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -31,7 +31,7 @@ class Installed : public testing::TestWithParam<bool> {
   }
   disk::Stat stat(const std::string& path) { return must(outside.stat(path)); }
   std::unique_ptr<disk::File> open(const std::string& path) { return must(outside.open(path, disk::Access::write)); }
-  VersionStatus status() { return must(read_bundles(outside, "/state"))[0].newest; }
+  records::VersionStatus status() { return must(records::read_bundles(outside, "/state"))[0].newest; }
   std::vector<std::string> files_with(std::string_view text) {
     std::vector<std::string> paths = peer.disk.files("/out");
     std::erase_if(paths,

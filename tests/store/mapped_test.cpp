@@ -1,5 +1,5 @@
 // Where only the cache answers for a mapped file, that keeps up a proof but never begins one.
-#include "store/report.hpp"
+#include "records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -16,7 +16,9 @@ class Mapped : public testing::Test {
     ASSERT_TRUE(peer.complete(release));
     peer.run(1s);
   }
-  VersionStatus shown() { return must(read_report(peer.disk.outside(), "/state")).bundles.at(0).newest; }
+  records::VersionStatus shown() {
+    return must(records::read_report(peer.disk.outside(), "/state")).bundles.at(0).newest;
+  }
   std::uint64_t inode(const std::string& path) { return must(peer.disk.outside().stat(path)).inode; }
 
   Peer peer;

@@ -1,5 +1,5 @@
 // Nothing is complete that the medium has not given back, and a bad place on it costs only itself.
-#include "store/report.hpp"
+#include "records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -149,7 +149,7 @@ TEST_F(Medium, ADiskThatNeverKeepsASegmentIsNamedAndTriedEverMoreRarely) {
   peer.run(40s);
   ASSERT_TRUE(peer.blocked);
   EXPECT_EQ(peer.puts, folder_v1().blobs.size() + 3);
-  EXPECT_THAT(must(read_report(peer.disk, "/state")).bundles.at(0).newest.problem,
+  EXPECT_THAT(must(records::read_report(peer.disk, "/state")).bundles.at(0).newest.problem,
               HasSubstr("a/big\" has a part that the disk cannot read"));
   peer.between_steps = {};
   peer.run(5min);  // which has room for rests of one and of two minutes, and not for the next

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/random.hpp"
-#include "store/readers.hpp"
+#include "disk/readers.hpp"
 
 namespace kestrel::store {
 namespace {
@@ -21,7 +21,7 @@ using People = std::set<std::uint32_t>;
 bool is_in(std::uint32_t person, std::uint32_t group) { return (person / kUsers >> (group - kGroups[0]) & 1) != 0; }
 
 // As posix_acl_permission and acl_permission_check in Linux.
-bool lets_in(const Permit& inode, std::uint32_t needed, std::uint32_t person) {
+bool lets_in(const disk::Permit& inode, std::uint32_t needed, std::uint32_t person) {
   const auto enough = [&](std::uint32_t bits) { return (bits & needed) == needed; };
   const std::uint32_t mask = inode.mode >> 3 & 07;
   if (inode.list.empty() || mask == 0) return enough(is_in(person, inode.group) ? mask : inode.mode);
@@ -35,7 +35,7 @@ bool lets_in(const Permit& inode, std::uint32_t needed, std::uint32_t person) {
   return !named && enough(inode.mode);
 }
 
-People people_of(const Permit& inode, bool is_folder = true) {
+People people_of(const disk::Permit& inode, bool is_folder = true) {
   People people;
   for (std::uint32_t person = 0; person < kPeople; ++person) {
     if (lets_in(inode, is_folder ? 05 : 04, person)) people.insert(person);
@@ -62,13 +62,13 @@ disk::AccessList any_rules(Random& random) {
   return rules;
 }
 
-Permit any_permit(Random& random) {
-  Permit permit{0700 | any_bits(random) << 3 | any_bits(random), any_group(random), any_rules(random)};
+disk::Permit any_permit(Random& random) {
+  disk::Permit permit{0700 | any_bits(random) << 3 | any_bits(random), any_group(random), any_rules(random)};
   if (!permit.list.empty()) permit.list.push_back({Kind::own_group, UINT32_MAX, any_bits(random)});
   return permit;
 }
 
-Heritage any_heritage(Random& random) {
+disk::Heritage any_heritage(Random& random) {
   return {any_group(random), true, std::array{0U, 05U, 055U}.at(random.below(3)), any_rules(random)};
 }
 
@@ -76,9 +76,10 @@ TEST(Permit, AClosingShowsJustIfSomebodyHasLostAccess) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
     Random random(seed);
     const bool is_folder = random.chance(0.5);
-    const Permit entry = any_permit(random), given = any_permit(random), door = any_permit(random);
+    const disk::Permit entry = any_permit(random), given = any_permit(random), door = any_permit(random);
     const People were_in = both(people_of(given, is_folder), people_of(door));
-    ASSERT_EQ(Readers::of(entry, is_folder).shuts_out_any_of(Readers::of(given, is_folder), Readers::of(door, true)),
+    ASSERT_EQ(disk::Readers::of(entry, is_folder)
+                  .shuts_out_any_of(disk::Readers::of(given, is_folder), disk::Readers::of(door, true)),
               !std::ranges::includes(people_of(entry, is_folder), were_in))
         << seed;
   }
@@ -87,17 +88,17 @@ TEST(Permit, AClosingShowsJustIfSomebodyHasLostAccess) {
 TEST(Permit, ADoorThatMatchesLetsInNobodyWhomItOrAnyEntryKeptOutWhicheverGroupItGets) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
     Random random(seed);
-    const Permit door = any_permit(random);
-    std::vector all{Readers::of(door, true)};
+    const disk::Permit door = any_permit(random);
+    std::vector all{disk::Readers::of(door, true)};
     People allowed = people_of(door);
     for (auto entries = 1 + random.below(3); entries > 0; --entries) {
       const bool is_folder = random.chance(0.5);
-      const Permit entry = any_permit(random);
-      all.push_back(Readers::of(entry, is_folder));
+      const disk::Permit entry = any_permit(random);
+      all.push_back(disk::Readers::of(entry, is_folder));
       allowed = both(allowed, people_of(entry, is_folder));
     }
     for (const std::uint32_t group : kGroups) {
-      ASSERT_TRUE(std::ranges::includes(allowed, people_of(Readers::common_to(all).permit(group)))) << seed;
+      ASSERT_TRUE(std::ranges::includes(allowed, people_of(disk::Readers::common_to(all).permit(group)))) << seed;
     }
   }
 }
@@ -105,9 +106,9 @@ TEST(Permit, ADoorThatMatchesLetsInNobodyWhomItOrAnyEntryKeptOutWhicheverGroupIt
 TEST(Permit, AnOpenDoorThatMatchesOneEntryHasJustItsReaders) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
     Random random(seed);
-    const Permit entry = any_permit(random);
-    const Readers common =
-        Readers::common_to(std::array{Readers::of({0755, kGroups[0]}, true), Readers::of(entry, true)});
+    const disk::Permit entry = any_permit(random);
+    const disk::Readers common = disk::Readers::common_to(
+        std::array{disk::Readers::of({0755, kGroups[0]}, true), disk::Readers::of(entry, true)});
     const auto outside_peers_group = [](People people) {
       std::erase_if(people, [](std::uint32_t person) { return is_in(person, kGroups[0]); });
       return people;
@@ -120,7 +121,8 @@ TEST(Permit, AnOpenDoorThatMatchesOneEntryHasJustItsReaders) {
 TEST(Permit, APrivateVersionTakesNoReadersFromTheOutputFolder) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
     Random random(seed);
-    for (const std::uint32_t person : people_of(Permit::given(any_heritage(random), kGroups[0]), random.chance(0.5))) {
+    for (const std::uint32_t person :
+         people_of(disk::Permit::given(any_heritage(random), kGroups[0]), random.chance(0.5))) {
       ASSERT_TRUE(is_in(person, kGroups[0])) << seed;
     }
   }
@@ -129,9 +131,9 @@ TEST(Permit, APrivateVersionTakesNoReadersFromTheOutputFolder) {
 TEST(Permit, AGroupThatCannotBeGivenLendsItsAccessToNoOther) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
     Random random(seed);
-    const Permit wanted =
-        Permit::given(any_heritage(random), random.chance(0.5) ? std::optional(kGroups[1]) : std::nullopt);
-    Permit got = wanted;
+    const disk::Permit wanted =
+        disk::Permit::given(any_heritage(random), random.chance(0.5) ? std::optional(kGroups[1]) : std::nullopt);
+    disk::Permit got = wanted;
     got.level();
     got.group = any_group(random);
     ASSERT_TRUE(std::ranges::includes(people_of(wanted), people_of(got))) << seed;

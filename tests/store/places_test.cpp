@@ -60,7 +60,7 @@ TEST(Places, PublishedFilesThatComeBackAreServedInPlaceThoughNoCopyWouldFit) {
   peer.run(2min);
   must(peer.disk.outside().rename("/away", "/top"));
   ASSERT_TRUE(peer.complete(folder_v1()));
-  EXPECT_EQ(must(read_bundles(peer.disk.outside(), "/state")).at(0).newest.path, "/top");
+  EXPECT_EQ(must(records::read_bundles(peer.disk.outside(), "/state")).at(0).newest.path, "/top");
 }
 
 TEST(Places, AMissedWithdrawalIsOnRecordBeforeItsFilesGoWheneverThePowerIsCut) {
@@ -78,7 +78,7 @@ TEST(Places, AMissedWithdrawalIsOnRecordBeforeItsFilesGoWheneverThePowerIsCut) {
     peer.offer(next);
     peer.run(1s);
     if (peer.disk.running()) break;
-    const bool known = must(read_bundles(peer.disk.outside(), "/state")).at(0).newest.head->number == 3;
+    const bool known = must(records::read_bundles(peer.disk.outside(), "/state")).at(0).newest.head->number == 3;
     EXPECT_TRUE(known || peer.disk.outside().stat("/out/maps"));
 
     must(peer.start());

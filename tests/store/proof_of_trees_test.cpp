@@ -1,7 +1,7 @@
 // A file is deleted, and a tree is called installed or written to, only on proof of what it holds.
 #include "disk/files.hpp"
-#include "store/ledger.hpp"
-#include "store/paths.hpp"
+#include "records/ledger.hpp"
+#include "records/paths.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -131,7 +131,7 @@ TEST(ProofOfASwitch, AnEditOfASharedFileNeitherFakesItNorCostsTheDownload) {
       [&](Peer& peer) { peer.disk.edit("/out/maps/ledger.csv", next.files.at("ledger.csv").size(), as_bytes("mine")); },
       [&](Peer& peer) {
         const bool switched = peer.disk.get("/out/maps/a/big") == next.files.at("a/big");
-        const Ledger ledger = must(read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
+        const Ledger ledger = must(records::read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
         EXPECT_EQ(ledger.in_out(), switched);
         peer.puts_left = 0;
         must(peer.start());
@@ -196,7 +196,7 @@ TEST(ProofOfASwitch, AStagedTreeThatHasGoneOrLacksAFolderIsNoSignOfOne) {
           if (!switched) must(disk::remove_tree(peer.disk.outside(), paths::staged("/out", next.head) + gone));
         },
         [&](Peer& peer) {
-          const Ledger ledger = must(read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
+          const Ledger ledger = must(records::read_ledger(peer.disk.outside(), "/state", to_hex(next.head.id())));
           EXPECT_EQ(ledger.in_out(), switched);
           must(peer.start());
           ASSERT_TRUE(peer.complete(next));

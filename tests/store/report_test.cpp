@@ -1,8 +1,8 @@
 // What `status` says is true, on a full disk and beside damaged records too.
-#include "store/report.hpp"
+#include "records/report.hpp"
 
-#include "store/paths.hpp"
-#include "store/stuck_list.hpp"
+#include "records/paths.hpp"
+#include "records/stuck_list.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -13,8 +13,8 @@ using testing::IsEmpty;
 
 class Reports : public testing::Test {
  protected:
-  Report report() { return must(read_report(peer.disk.outside(), "/state")); }
-  VersionStatus newest() { return report().bundles.at(0).newest; }
+  records::Report report() { return must(records::read_report(peer.disk.outside(), "/state")); }
+  records::VersionStatus newest() { return report().bundles.at(0).newest; }
   void install(const Release& release) {
     peer.offer(release);
     must(peer.start());
@@ -48,13 +48,13 @@ TEST_F(Reports, AFullDiskDoesNotHideANewerVersionEvenAcrossAPowerCut) {
   ASSERT_TRUE(peer.complete(file_v2()));
   EXPECT_TRUE(newest().complete);
   EXPECT_EQ(newest().problem, "");
-  EXPECT_THAT(StuckList::read(peer.disk, "/state").entries, IsEmpty());
+  EXPECT_THAT(records::StuckList::read(peer.disk, "/state").entries, IsEmpty());
 }
 
 TEST_F(Reports, ARestartDoesNotMakeACopyCompleteWhoseDiskHadFailed) {
   install(file_v1());
   peer.stop();
-  StuckList(peer.disk, "/state", publisher()).set(file_v1().head, "the disk has failed");
+  records::StuckList(peer.disk, "/state", publisher()).set(file_v1().head, "the disk has failed");
   const std::size_t before = peer.completions;
   peer.between_steps = [&] { EXPECT_TRUE(!newest().complete || peer.completions > before); };
   must(peer.start());
@@ -71,7 +71,7 @@ TEST_F(Reports, NoProgressIsShownThatAPowerCutTakesBack) {
       fail ? stopped.disk.fail_after(changes, 1000, Error::Kind::no_space) : stopped.disk.kill_after(changes);
       stopped.run(4s);
       const auto shown = [&] {
-        const Report found = must(read_report(stopped.disk.outside(), "/state"));
+        const records::Report found = must(records::read_report(stopped.disk.outside(), "/state"));
         return found.bundles.empty() ? 0 : found.bundles[0].newest.saved_bytes;
       };
       const std::uint64_t before = shown();
@@ -115,19 +115,20 @@ TEST_F(Reports, RecordsThatHaveLostEvenTheirNameAreReported) {
 TEST_F(Reports, ThePeersWordCountsWhileItsVersionHasAFolderAndNoLedger) {
   install(file_v1());
   must(peer.disk.make_folder(paths::version("/state", file_v2().head.id())));
-  const std::vector<PeerWord> words{{to_bytes(file_v2().head.bytes())}};
-  const VersionStatus told = must(read_report(peer.disk.outside(), "/state", publisher(), words)).bundles.at(0).newest;
+  const std::vector<records::PeerWord> words{{to_bytes(file_v2().head.bytes())}};
+  const records::VersionStatus told =
+      must(records::read_report(peer.disk.outside(), "/state", publisher(), words)).bundles.at(0).newest;
   EXPECT_EQ(told.head->number, 2);
   EXPECT_FALSE(told.complete);
 }
 
 TEST_F(Reports, ManyStuckVersionsLoseTheirReasonsBeforeTheirHeads) {
-  StuckList::Content content{publisher()};
+  records::StuckList::Content content{publisher()};
   content.entries.assign(100, {file_v1().head, std::string(1000, 'x')});
-  EXPECT_EQ(StuckList::Content::parse(content.encode()).entries.size(), 100);
+  EXPECT_EQ(records::StuckList::Content::parse(content.encode()).entries.size(), 100);
   content.entries.resize(1000, content.entries.front());
-  EXPECT_LT(content.encode().size(), StuckList::kFileBytes / 2);
-  EXPECT_GT(StuckList::Content::parse(content.encode()).entries.size(), 100);
+  EXPECT_LT(content.encode().size(), records::StuckList::kFileBytes / 2);
+  EXPECT_GT(records::StuckList::Content::parse(content.encode()).entries.size(), 100);
 }
 
 TEST_F(Reports, APeerDoesNotStartUnderAnIdentityThatItCannotSave) {

@@ -1,7 +1,7 @@
 // Room is reserved across bundles, in blocks and inodes.
 #include <regex>
 
-#include "store/room.hpp"
+#include "store/shared/room.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {

@@ -1,6 +1,6 @@
 // Several versions of one bundle on one disk.
-#include "store/paths.hpp"
-#include "store/report.hpp"
+#include "records/paths.hpp"
+#include "records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -36,7 +36,7 @@ void begin(Peer& peer, const Release& release, std::size_t segments) {
 
 Release unrelated(std::uint64_t number) { return Release::make({{"big", noise(500'000, 100 + number)}}, number); }
 
-BundleStatus status_of(Peer& peer) { return must(read_bundles(peer.disk.outside(), "/state")).at(0); }
+records::BundleStatus status_of(Peer& peer) { return must(records::read_bundles(peer.disk.outside(), "/state")).at(0); }
 
 TEST(Succession, TheInstalledVersionIsServedWhileTheNextIsFetchedAndAfterARestart) {
   const Release next = unrelated(2);
@@ -354,7 +354,7 @@ TEST(Succession, TheInstalledVersionDoesNotCountWhileAFileThatWasWrittenIsReadAg
     peer.offer(file_v2());
     peer.run(30s);
     const auto counts = [&] {
-      return must(read_bundles(peer.disk.outside(), "/state")).at(0).installed.value().complete;
+      return must(records::read_bundles(peer.disk.outside(), "/state")).at(0).installed.value().complete;
     };
     ASSERT_TRUE(counts());
 
@@ -384,7 +384,8 @@ TEST(Withdrawal, FreesAFullDiskKeepsAUsersFileAndLetsTheNameReturn) {
   EXPECT_LT(peer.disk.snapshot().used_bytes(), used - folder_v2().bytes());
   EXPECT_THAT(peer.scraps(), IsEmpty());
   EXPECT_FALSE(status_of(peer).newest.complete);
-  EXPECT_THAT(must(read_report(peer.disk.outside(), "/state")).bundles.at(0).newest.problem, HasSubstr("/notes"));
+  EXPECT_THAT(must(records::read_report(peer.disk.outside(), "/state")).bundles.at(0).newest.problem,
+              HasSubstr("/notes"));
   ASSERT_THAT(peer.kept(), testing::ElementsAre(InAHome("notes")));
   must(peer.disk.outside().remove(peer.kept()[0]));
   ASSERT_TRUE(peer.complete(end));

@@ -1,5 +1,5 @@
 // Totals that have been reported fall only for a reason, and that is announced.
-#include "store/report.hpp"
+#include "records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -32,9 +32,10 @@ class HalfDone : public testing::Test {
 TEST_F(HalfDone, BothKeepWhatTheyHaveAndSayWhyTheyWait) {
   peer.leave_free(rest(ahead) - 200'000);
   peer.run(120s);
-  const Report report = must(read_report(peer.disk.outside(), "/state"));
+  const records::Report report = must(records::read_report(peer.disk.outside(), "/state"));
   ASSERT_EQ(report.bundles.size(), 2);
-  for (const BundleStatus& bundle : report.bundles) EXPECT_THAT(bundle.newest.problem, HasSubstr("Free at least"));
+  for (const records::BundleStatus& bundle : report.bundles)
+    EXPECT_THAT(bundle.newest.problem, HasSubstr("Free at least"));
   peer.leave_free(3'000'000);
   EXPECT_TRUE(peer.complete(ahead));
   EXPECT_TRUE(peer.complete(behind));
@@ -53,7 +54,7 @@ TEST(Publisher, ItsTotalsDoNotFallForACopyToTheOutputFolder) {
     }
     peer.disk.put("/out/maps/notes", as_bytes("mine"));
     peer.between_steps = [&] {
-      const Report report = must(read_report(peer.disk.outside(), "/state"));
+      const records::Report report = must(records::read_report(peer.disk.outside(), "/state"));
       EXPECT_EQ(report.bundles.at(0).newest.decoded_bytes, folder_v1().bytes());
     };
     peer.leave_free(200'000);

@@ -1,6 +1,6 @@
 // A withdrawal beside the other versions that a peer has.
-#include "store/paths.hpp"
-#include "store/report.hpp"
+#include "records/paths.hpp"
+#include "records/report.hpp"
 #include "tests/store/harness.hpp"
 
 namespace kestrel::store {
@@ -18,7 +18,8 @@ TEST(Withdrawing, NoVersionIsForgottenBeforeAFailingDiskHasRecordedIt) {
     peer.offer(next);
     peer.run(10s);
     peer.between_steps = [&] {
-      EXPECT_GE(must(read_report(peer.disk.outside(), "/state", publisher())).bundles.at(0).newest.head->number, 2);
+      EXPECT_GE(
+          must(records::read_report(peer.disk.outside(), "/state", publisher())).bundles.at(0).newest.head->number, 2);
     };
     must(peer.disk.outside().remove(paths::stuck("/state")));  // a failed write to it would mostly leave a whole copy
     peer.disk.fail_after(seed % 3, 1 + seed % 5);

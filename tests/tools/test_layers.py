@@ -28,3 +28,12 @@ def test_the_protocol_and_the_store_do_no_io_of_their_own():
     for part in PARTS[: PARTS.index("host")]:
         for name, text in sources(part).items():
             assert not SYSTEM.search(text), f"{part}/{name}"
+
+
+def test_the_stores_folders_depend_one_way():
+    folders = re.findall(r"^\| `(\w+)/` \|", (ROOT / "docs/architecture.md").read_text(), re.MULTILINE)
+    assert sorted(folders) == sorted(path.name for path in (ROOT / "src/store").iterdir() if path.is_dir())
+    for place, folder in enumerate(folders):
+        for name, text in sources(f"store/{folder}").items():
+            used = set(re.findall(r'#include "store/(\w+)', text))
+            assert used <= {*folders[: place + 1], "store", "messages"}, f"{folder}/{name}"

@@ -1,0 +1,59 @@
+// The jobs of one lane, in the order in which they fall due. Several threads may step it at once, and no job is ever
+// stepped by two, so a job that blocks in the kernel holds up only itself. Thread-safe.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "base/time.hpp"
+
+namespace kestrel {
+
+class Schedule {
+ public:
+  using JobId = std::size_t;
+  struct Job {
+    // Does one short piece of work, and returns when to come back.
+    std::function<Time(Time now)> step;
+    // Told true once a step has outlasted the lane's patience, and false when it ends. Must not call the Schedule.
+    std::function<void(bool hung)> on_hang = [](bool) {};
+  };
+
+  // `wake_lane` is called whenever a job is woken.
+  Schedule(Duration patience, std::function<void()> wake_lane)
+      : patience_(patience), wake_lane_(std::move(wake_lane)) {}
+
+  // It rests until it is woken.
+  JobId add(Job job);
+  // The job is stepped again soon, even if it is being stepped right now.
+  void wake(JobId job);
+  void wake_all();
+
+  // Steps the job that has been due for longest, if any is, and returns when the next one is due.
+  Time step(Time now);
+  // Tells the jobs that have hung since the last call, and returns when the next one may have.
+  Time find_hung(Time now);
+  // Whether no job has work to do or to finish, but for steps that began before `given_up_before`.
+  [[nodiscard]] bool idle(Time given_up_before) const;
+
+ private:
+  struct Entry {
+    Job job;
+    std::multimap<Time, JobId>::iterator place;  // in due_, or its end
+    bool woken = false, hung = false;            // during a step
+  };
+
+  void make_due(JobId job, Time at);
+
+  const Duration patience_;
+  const std::function<void()> wake_lane_;
+  mutable std::mutex mutex_;
+  std::deque<Entry> entries_;
+  std::multimap<Time, JobId> due_;
+  std::map<JobId, Time> running_;  // since when
+  Time now_ = kLongAgo;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_library(inspect kestrel_bundle kestrel_disk)

@@ -1,0 +1,8 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(archive REQUIRED libarchive)
+if(KESTREL_STATIC)
+  set(archive_LDFLAGS ${archive_STATIC_LDFLAGS})
+  list(REMOVE_ITEM archive_LDFLAGS -lxml2) # only for a format that is not used
+endif()
+kestrel_library(publish kestrel_records OpenSSL::Crypto ${archive_LDFLAGS} lzma z)
+target_compile_definitions(kestrel_publish PUBLIC ZLIB_CONST)

@@ -1,0 +1,213 @@
+#include "publish/lineage.hpp"
+
+#include <cctype>
+
+#include "disk/files.hpp"
+#include "records/publications.hpp"
+#include "records/report.hpp"
+#include "records/versions.hpp"
+
+namespace kestrel::publish {
+namespace {
+
+using Mark = bundle::Ancestry::Mark;
+constexpr auto mark_of = bundle::Ancestry::mark_of;
+
+// What stands for a machine among the handovers, given its last record. A repeat that went unheard has taken no place.
+Mark last_handover(const std::optional<records::Publication>& last, const bundle::Head& newest) {
+  if (!last || last->damaged) return {};
+  const std::optional<bundle::Repeat> repeat = last->repeat();
+  if (!repeat) return last->repeated ? Mark{} : mark_of(last->id);
+  return newest.ancestry.has(repeat->id()) ? mark_of(repeat->id()) : repeat->earlier();
+}
+
+}  // namespace
+
+Result<Lineage> Lineage::open(disk::FileSystem& disk, const PublishRequest& request) {
+  KESTREL_TRY(bundle::check_bundle_name(request.name));
+  Lineage lineage(disk, request);
+  if (!request.dry_run) KESTREL_TRY(lineage.lock());
+  KESTREL_TRY(lineage.refresh());
+  return lineage;
+}
+
+std::string Lineage::own_file(std::string_view name) const {
+  return disk::join(disk::join(request_.state, "publisher"), name);
+}
+
+Status Lineage::lock() {
+  // It will hold the bundles' names and hashes of their chunks.
+  KESTREL_TRY(disk::make_private_folder(disk_, own_file("")));
+  lock_ = KESTREL_TRY(disk_.open(own_file(request_.name + ".lock"), disk::Access::create));
+  Status locked = lock_->lock();
+  if (locked || locked.error().kind != Error::Kind::busy) return locked;
+  return failure(Error::Kind::busy, "{} is being published by another command: wait for it to end", request_.name);
+}
+
+RunningPeer* Lineage::peer() const {
+  return request_.peer != nullptr || !request_.find_peer ? request_.peer : request_.find_peer();
+}
+
+std::optional<bundle::VersionId> Lineage::last_signed_here() const {
+  auto last = records::read_publication(disk_, request_.state, request_.name);
+  if (!last && recorded_) last = records::Publication::infer(crypto::public_key(request_.key), recorded_->newest);
+  return last && !last->damaged && !last->signed_elsewhere ? std::optional(last->id) : std::nullopt;
+}
+
+bundle::Ancestry Lineage::next_ancestry() const {
+  std::vector<Mark> repeats, passed;
+  if (const auto id = last_signed_here()) passed.push_back(mark_of(*id));
+  const auto last = records::read_publication(disk_, request_.state, request_.name);
+  const std::optional<bundle::Repeat> latest = last ? last->repeat() : std::nullopt;
+  for (const bundle::Repeat& repeat : repeats_.of(request_.name)) {
+    if (repeat.version != mark_of(newest_->id())) continue;
+    repeats.push_back(repeat.mark());
+    if (repeat.earlier() != repeat.mark()) passed.push_back(repeat.earlier());
+    if (latest && repeat.series == latest->series && repeat.serial < latest->serial) passed.push_back(repeat.mark());
+  }
+  if (latest) {
+    passed.push_back(latest->earlier());
+    for (const Mark& own : own_repeats(*latest)) {
+      if (latest->version == mark_of(newest_->id())) repeats.push_back(own);
+      passed.push_back(own);
+    }
+  }
+  return (*newest_)->ancestry.after(newest_->id(), repeats, passed);
+}
+
+std::vector<Mark> Lineage::own_repeats(const bundle::Repeat& last) const {
+  std::vector<Mark> marks = records::read_earlier_repeats(disk_, request_.state, last);
+  marks.push_back(mark_of(last.id()));
+  if (marks.size() > bundle::kOutdatedMax) marks.erase(marks.begin());
+  return marks;
+}
+
+// A version whose ledger is damaged or gone has left its number in a label, or in the note of its publication.
+std::uint64_t Lineage::highest_lost() const {
+  const crypto::PublicKey publisher = crypto::public_key(request_.key);
+  const auto last = records::read_publication(disk_, request_.state, request_.name);
+  std::uint64_t highest = last && last->publisher == publisher ? last->number : 0;
+  const auto versions = records::read_versions(disk_, request_.state, publisher);
+  if (!versions || versions->without_ledger.empty()) return highest;
+  const records::Report report = records::read_report(disk_, request_.state, publisher).value_or(records::Report{});
+  for (const records::DamagedRecord& record : report.damaged) {
+    if (record.name == request_.name) highest = std::max(highest, record.number);
+  }
+  return highest;
+}
+
+Status Lineage::refresh() {
+  std::vector<records::BundleStatus> bundles;
+  if (!request_.dry_run || disk_.stat(request_.state)) {
+    bundles = KESTREL_TRY(records::read_bundles(disk_, request_.state, crypto::public_key(request_.key)));
+  }
+  const auto name_of = [](const records::BundleStatus& bundle) { return bundle.newest.head->name; };
+  if (const auto known = std::ranges::find(bundles, request_.name, name_of); known != bundles.end()) recorded_ = *known;
+
+  std::vector<bundle::SignedHead> heads;
+  repeats_ = records::read_heard(disk_, request_.state, request_.name);
+  if (RunningPeer* running = peer()) {
+    heads = running->heads(request_.name);
+    for (const bundle::Repeat& repeat : running->exchange(request_.name, {})) repeats_.add(repeat);
+  }
+  if (recorded_) heads.push_back(recorded_->newest.head);
+  for (const bundle::SignedHead& head : heads) {
+    if (!newest_ || head.supersedes(*newest_)) newest_ = head;
+  }
+  highest_ = std::max(newest_ ? (*newest_)->number : 0, highest_lost());
+  twin_.reset();
+  if (newest_ && !(*newest_)->withdrawn) return {};
+  const auto folded = [](unsigned char letter) { return std::tolower(letter); };
+  for (const records::BundleStatus& known : bundles) {
+    if (known.newest.head->withdrawn || name_of(known) == request_.name) continue;
+    if (std::ranges::equal(name_of(known), request_.name, {}, folded, folded)) twin_ = name_of(known);
+  }
+  return {};
+}
+
+const records::VersionStatus* Lineage::record() const {
+  return recorded_ && recorded_->newest.head.id() == newest_->id() && recorded_->newest.head->number == highest_
+             ? &recorded_->newest
+             : nullptr;
+}
+
+std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
+  if (newest_ && (*newest_)->withdrawn) return {{*newest_, bundle::build_empty().value().index}};
+  if (!recorded_) return std::nullopt;
+  for (const auto& version : {std::optional(recorded_->newest), recorded_->installed}) {
+    if (!version) continue;
+    if (auto index = records::read_index(disk_, request_.state, version->head))
+      return {{version->head, std::move(*index)}};
+  }
+  return std::nullopt;
+}
+
+Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
+  const std::uint64_t next = highest_ + 1;
+  head.name = request_.name;
+  head.number = request_.number.value_or(next);
+  if (head.number < next) {
+    return failure(Error::Kind::bad_input, "the next version of {} must have the number {} or a higher one",
+                   request_.name, next);
+  }
+  if (twin_ && (!newest_ || !head.withdrawn)) {  // a slip here would give every machine a second bundle
+    return failure(Error::Kind::bad_input,
+                   "{0} differs from the bundle {1} only in letter case: use the name {1}, or a wholly new one",
+                   request_.name, *twin_);
+  }
+  head.salt = request_.salt;
+  if (newest_) {
+    head.floor = (*newest_)->floor;
+    head.ancestry = next_ancestry();
+  }
+  const bool hands_unknown = newest_ ? (*newest_)->may_omit_handovers() : head.number > 1;
+  if (hands_unknown && head.ancestry.handovers.size() < bundle::kHandoversMax)
+    head.ancestry.handovers.push_back(bundle::Ancestry::kUnknownHands);
+  head.unseen_up_to = newest_ && (*newest_)->number + 1 == head.number ? (*newest_)->unseen_up_to : head.number - 1;
+  if (head.withdrawn) head.floor = head.number;
+  return head;
+}
+
+// While a peer runs, a version's record is its alone. One that starts meanwhile may have read the record before.
+Result<bool> Lineage::move(const Indexed& newest, const std::string& top) {
+  if (peer() == nullptr) {
+    KESTREL_TRY(record()->place == records::VersionStatus::Place::installed
+                    ? records::record_origin(disk_, request_.state, newest.head, top)
+                    : records::record_publication(disk_, request_.state, crypto::public_key(request_.key), newest.head,
+                                                  newest.index, top));
+  }
+  RunningPeer* running = peer();
+  return running == nullptr || running->serve_from(newest.head, top).has_value();
+}
+
+Status Lineage::reaffirm() {
+  if (request_.dry_run) return {};
+  auto publication = records::Publication::of(crypto::public_key(request_.key), *newest_);
+  publication.repeated = true;
+  publication.signed_elsewhere = last_signed_here() != newest_->id();
+  const auto last = records::read_publication(disk_, request_.state, request_.name);
+  const std::optional<bundle::Repeat> before = last && last->id == publication.id ? last->repeat() : std::nullopt;
+  publication.series =
+      before ? before->series : bundle::Repeat::series_after(last_handover(last, **newest_), request_.salt);
+  // With the date, it rises after a restore from a backup too.
+  publication.serial = std::max(request_.date_ms, (before ? before->serial : 0) + 1);
+  publication.salt = request_.salt;
+  KESTREL_TRY(records::note_publication(disk_, request_.state, publication));
+  // To lack them can only prevent a go, after a restore from a backup.
+  if (before) std::ignore = records::note_earlier_repeats(disk_, request_.state, *before, own_repeats(*before));
+  if (RunningPeer* running = peer()) running->exchange(request_.name, std::array{publication.repeat().value()});
+  return {};
+}
+
+Status Lineage::record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top) {
+  const crypto::PublicKey publisher = crypto::public_key(request_.key);
+  return records::note_publication(disk_, request_.state, records::Publication::of(publisher, head), [&] {
+    const Status recorded = records::record_publication(disk_, request_.state, publisher, head, index, top);
+    // A peer that has heard of a winner meanwhile drops the record as soon as it sees it.
+    const bool dropped = !recorded && recorded.error().kind == Error::Kind::not_found && refresh() && newest_ &&
+                         newest_->supersedes(head);
+    return dropped ? Status{} : recorded;
+  });
+}
+
+}  // namespace kestrel::publish

@@ -1,0 +1,62 @@
+// What the publisher's machine knows of one bundle's versions, and the right to add the next.
+#pragma once
+
+#include "publish/publish.hpp"
+#include "records/state_folder.hpp"
+
+namespace kestrel::publish {
+
+class Lineage {
+ public:
+  // Keeps other commands from signing under this name until it ends, or two could take the same number. A dry run
+  // takes no lock and makes no folder. `disk` and `request` must outlive it.
+  static Result<Lineage> open(disk::FileSystem& disk, const PublishRequest& request);
+
+  // A running peer may have heard of a newer version since.
+  Status refresh();
+
+  [[nodiscard]] const std::optional<bundle::SignedHead>& newest() const { return newest_; }
+  // The state folder's record of the newest version, if it has one.
+  [[nodiscard]] const records::VersionStatus* record() const;
+  // The newest version whose index is on this machine.
+  struct Indexed {
+    bundle::SignedHead head;
+    bundle::Index index;
+  };
+  [[nodiscard]] std::optional<Indexed> newest_indexed() const;
+
+  // Gives a head its name, number, floor and ancestry.
+  [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
+  // Durably records that a version's files are at `top`.
+  Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);
+  // Has the newest version served from `top`. False if a running peer does not confirm that. Requires a record().
+  Result<bool> move(const Indexed& newest, const std::string& top);
+  // For files or a withdrawal that the newest version already has. If the fleet turns out to have passed that version,
+  // this publication then counts as ignored, as a new version would.
+  Status reaffirm();
+
+  // Null if none is running.
+  [[nodiscard]] RunningPeer* peer() const;
+  // A file of the publisher's own, such as "maps.chunks".
+  [[nodiscard]] std::string own_file(std::string_view name) const;
+
+ private:
+  Lineage(disk::FileSystem& disk, const PublishRequest& request) : disk_(disk), request_(request) {}
+  Status lock();
+  [[nodiscard]] std::optional<bundle::VersionId> last_signed_here() const;
+  [[nodiscard]] bundle::Ancestry next_ancestry() const;
+  // The latest of this machine's series, up to and including `last`.
+  [[nodiscard]] std::vector<bundle::Ancestry::Mark> own_repeats(const bundle::Repeat& last) const;
+  [[nodiscard]] std::uint64_t highest_lost() const;
+
+  disk::FileSystem& disk_;
+  const PublishRequest& request_;
+  std::unique_ptr<disk::File> lock_;
+  std::optional<records::BundleStatus> recorded_;
+  std::optional<bundle::SignedHead> newest_;
+  bundle::Repeats repeats_;
+  std::uint64_t highest_ = 0;        // number that is known to be taken
+  std::optional<std::string> twin_;  // a live bundle whose name differs only in letter case
+};
+
+}  // namespace kestrel::publish

@@ -1,0 +1,60 @@
+#include "publish/novelty.hpp"
+
+#include "bundle/chunk_list.hpp"
+
+namespace kestrel::publish {
+namespace {
+
+constexpr std::uint8_t kFormat = 1;
+constexpr std::size_t kWriteBytes = 64 << 10;
+
+// Marks one more of the copies of `item`, if one is left.
+template <class T>
+bool meet(const std::vector<T>& sorted, std::vector<bool>& met, const T& item) {
+  met.resize(sorted.size());
+  const auto [first, last] = std::ranges::equal_range(sorted, item);
+  const auto end = met.begin() + (last - sorted.begin());
+  const auto next = std::partition_point(met.begin() + (first - sorted.begin()), end, [](bool is) { return is; });
+  if (next == end) return false;
+  *next = true;
+  return true;
+}
+
+}  // namespace
+
+Novelty::Novelty(const bundle::Index& previous, const bundle::VersionId& previous_id, ByteView memo) {
+  for (const bundle::Segment& segment : previous.segments) old_segments_.push_back(segment.plain);
+  std::ranges::sort(old_segments_);
+  Reader in(memo);
+  if (in.u8() != kFormat || in.array<sizeof previous_id>() != previous_id) return;
+  while (in.left() >= sizeof(std::uint64_t)) old_chunks_.push_back(in.fixed<std::uint64_t>());
+  std::ranges::sort(old_chunks_);
+}
+
+void Novelty::add(const bundle::Segment& segment, ByteView chunk_list) {
+  const bool old_segment = std::ranges::binary_search(old_segments_, segment.plain);
+  const bool kept_segment = meet(old_segments_, segments_met_, segment.plain);
+  const std::vector<bundle::Chunk> chunks = bundle::parse_chunk_list(segment, chunk_list).value();
+  for (const bundle::Chunk& chunk : chunks) {
+    if (chunks_.size() < kChunksMax) chunks_.push_back(chunk.hash);
+    if (meet(old_chunks_, chunks_met_, chunk.hash) || kept_segment) kept_bytes_ += chunk.plain_bytes;
+    if (!old_segment && !std::ranges::binary_search(old_chunks_, chunk.hash)) new_bytes_ += chunk.plain_bytes;
+  }
+}
+
+Status Novelty::write_memo(disk::File& file, const bundle::VersionId& id) const {
+  Bytes bytes{kFormat};
+  Writer out(bytes);
+  out.raw(id);
+  std::uint64_t offset = 0;
+  for (const std::uint64_t key : chunks_) {
+    out.fixed(key);
+    if (bytes.size() < kWriteBytes) continue;
+    KESTREL_TRY(file.write(offset, bytes));
+    offset += bytes.size();
+    bytes.clear();
+  }
+  return file.write(offset, bytes);
+}
+
+}  // namespace kestrel::publish

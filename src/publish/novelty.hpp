@@ -1,0 +1,38 @@
+// Counts the bytes of a version that the one before it lacks.
+//
+// Files are often edited in place, so the earlier bytes are gone by then. The publisher keeps a short hash of each of
+// their chunks in a memo instead. Only these counts depend on the memo, so it may be lost or damaged.
+#pragma once
+
+#include "bundle/index.hpp"
+#include "disk/file_system.hpp"
+
+namespace kestrel::publish {
+
+class Novelty {
+ public:
+  // A first version: everything is new.
+  Novelty() = default;
+  // Ignores a memo that is not that of `previous_id`.
+  Novelty(const bundle::Index& previous, const bundle::VersionId& previous_id, ByteView memo);
+
+  void add(const bundle::Segment& segment, ByteView chunk_list);
+
+  [[nodiscard]] std::uint64_t new_bytes() const { return new_bytes_; }
+  // Of the previous version, wherever they lie now. What is repeated counts only as often as it was there.
+  [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
+  // For the next version, into an empty file.
+  Status write_memo(disk::File& file, const bundle::VersionId& id) const;
+
+  static constexpr std::size_t kChunksMax = 1 << 24;  // about 60 GB. Past that, whole segments are counted
+  static constexpr std::size_t kMemoBytesMax = 1 + sizeof(bundle::VersionId) + kChunksMax * sizeof(std::uint64_t);
+
+ private:
+  std::vector<bundle::BlobRef> old_segments_;  // sorted
+  std::vector<std::uint64_t> old_chunks_;      // sorted
+  std::vector<std::uint64_t> chunks_;
+  std::vector<bool> segments_met_, chunks_met_;  // for each of the old ones
+  std::uint64_t new_bytes_ = 0, kept_bytes_ = 0;
+};
+
+}  // namespace kestrel::publish

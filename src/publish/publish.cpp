@@ -1,0 +1,223 @@
+#include "publish/publish.hpp"
+
+#include "bundle/names.hpp"
+#include "disk/files.hpp"
+#include "publish/lineage.hpp"
+#include "publish/novelty.hpp"
+#include "publish/secrets.hpp"
+#include "publish/snapshot_draft.hpp"
+#include "publish/spare_room.hpp"
+#include "records/paths.hpp"
+#include "records/snapshot.hpp"
+
+namespace kestrel::publish {
+namespace {
+
+std::string memo_path(const Lineage& lineage, const std::string& name) { return lineage.own_file(name + ".chunks"); }
+
+// The state folder holds this peer's own key.
+Status check_secrets(disk::FileSystem& disk, const PublishRequest& request, const Input& input) {
+  KESTREL_TRY(check_nothing_secret(disk, input, request.secrets));
+  return check_nothing_secret(disk, input, std::span(&request.state, 1));
+}
+
+// The free room that a snapshot asks for.
+std::uint64_t room_for_snapshot(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
+                                std::uint64_t bytes) {
+  const std::optional<bundle::SignedHead>& newest = lineage.newest();
+  const bool replaces_one = newest && !records::find_snapshot(disk, request.state, *newest).empty();
+  return SnapshotDraft::room_needed(bytes, replaces_one ? (*newest)->total_bytes : 0);
+}
+
+// Hashes the input, copies it to the draft if there is one, and searches those same bytes for secrets.
+Result<bundle::Built> read_input(disk::FileSystem& disk, const PublishRequest& request, Input input,
+                                 bundle::BuildOptions options, std::optional<SnapshotDraft>& draft) {
+  SecretFinder finder;
+  finder.add(request.key);
+  if (request.fleet_secret) finder.add(*request.fleet_secret);
+  options.exclusions = input.options.exclusions;
+  options.inspect = std::bind_front(check_no_copy_of_a_secret, std::cref(finder), input.top);
+  if (draft) options.copy = std::bind_front(&SnapshotDraft::write, &*draft);
+  options.after_reading = [&](const bundle::Tree& tree) {
+    return check_no_packed_secret(disk, finder, input.top, tree, draft ? draft->whole() : nullptr, options.parallel);
+  };
+  bundle::Built built = KESTREL_TRY(bundle::build_version(disk, input.top, std::move(input.scan), options));
+  built.head.is_private = !input.first_private.empty();
+  if (draft) draft->sync();
+  return built;
+}
+
+// Returns whether that version has a snapshot now.
+bool keep_snapshot(disk::FileSystem& disk, const PublishRequest& request, const bundle::SignedHead& head,
+                   std::optional<SnapshotDraft>& draft) {
+  if (draft && draft->keep_as(records::snapshot_path(request.state, head.id()))) return true;
+  return !records::find_snapshot(disk, request.state, head).empty();
+}
+
+Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request, const std::string& top,
+                           const bundle::Index& index, const std::optional<Lineage::Indexed>& old) {
+  Published published;
+  published.files = std::ranges::count(index.tree.entries(), bundle::Entry::Kind::file, &bundle::Entry::kind);
+  for (const bundle::Segment& segment : index.segments) published.wire_bytes += segment.blob.bytes;
+  for (const auto& [page, bytes] : index.pages) published.wire_bytes += page.bytes;
+  const bundle::Index none;
+  published.changes = KESTREL_TRY(find_changes(disk, top, index, old ? old->index : none, request.build.parallel));
+  if (old) published.compared_number = old->head->number;
+  return published;
+}
+
+// An unmounted drive or a wrong folder would empty every laptop. Content that has only moved is not dropped.
+Status check_not_shrunk(const Published& next, const Novelty& novelty, const bundle::Head& newest,
+                        const std::optional<Lineage::Indexed>& old) {
+  const auto refuse = [&](const std::string& what) {
+    return failure(Error::Kind::bad_input,
+                   "this would drop most of {}: {}. Check that it is the right folder, and that its drive is mounted. "
+                   "If you mean it, add --allow-shrink. To end the bundle, use kestrel withdraw",
+                   newest.name, what);
+  };
+  const Changes& changes = next.changes;
+  const std::uint64_t old_bytes = old ? old->head->total_bytes : 0;
+  const std::uint64_t kept_bytes = std::max(changes.kept_bytes, novelty.kept_bytes());
+  const bool few_files = 2 * changes.removed.size() > changes.old_items + 2 * changes.added.size();
+  if (few_files || 2 * kept_bytes < old_bytes) {
+    return refuse(fmt::format("it removes {} of the {} files of version {}{}, and keeps {} of its {} bytes",
+                              changes.removed.size(), changes.old_items, old->head->number,
+                              changes.removed.empty() ? "" : ", such as " + bundle::shown(changes.removed.front()),
+                              std::min(kept_bytes, old_bytes), old_bytes));
+  }
+  if (next.compared_number == newest.number || 2 * next.head.total_bytes >= newest.total_bytes) return {};
+  return refuse(
+      fmt::format("it has {} bytes, and version {} has {}", next.head.total_bytes, newest.number, newest.total_bytes));
+}
+
+// Sees to it that this machine can serve the newest version, whose files are at `top`. False if it cannot.
+Result<bool> hold_again(Lineage& lineage, const PublishRequest& request, const Lineage::Indexed& newest,
+                        const std::string& top) {
+  using Place = records::VersionStatus::Place;
+  const records::VersionStatus* record = lineage.record();
+  if (record == nullptr) return false;
+  // A copy in the output folder is made and mended from where it was published.
+  if ((record->place == Place::published ? record->path : record->origin) == top) return true;
+  if (record->place == Place::installed && (!record->complete || records::paths::overlap(top, record->path)))
+    return record->complete;
+  if (request.dry_run) return true;
+  return lineage.move(newest, top);
+}
+
+Published as_unchanged(Published published, const bundle::SignedHead& newest) {
+  published.head = *newest;
+  published.signed_head = newest;
+  published.unchanged = true;
+  published.new_bytes = 0;
+  return published;
+}
+
+Status sign_and_record(Lineage& lineage, const PublishRequest& request, const bundle::Index& index,
+                       const std::string& top, Published& published) {
+  published.signed_head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  return lineage.record(*published.signed_head, index, top);
+}
+
+}  // namespace
+
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request) {
+  Input input = KESTREL_TRY(inspect_input(disk, request.path, request.build.scan_options()));
+  return publish(disk, request, std::move(input));
+}
+
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input) {
+  const std::string top = input.top;
+  KESTREL_TRY(check_secrets(disk, request, input));
+  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  KESTREL_TRY(check_secrets(disk, request, input));  // again, since the state folder may be new
+  KESTREL_TRY(lineage.as_next({}));                  // before the long read
+  if (!request.dry_run) KESTREL_TRY(sync_input(disk, input));
+
+  if (!request.dry_run) SnapshotDraft::sweep(disk, lineage.own_file(""));
+  const std::uint64_t room = room_for_snapshot(disk, request, lineage, input.scan.tree.total_bytes());
+  const bool fits = disk.free_bytes(request.state).value_or(0) >= room;
+  std::optional<SnapshotDraft> draft;
+  if (request.snapshot && fits && !request.dry_run) draft.emplace(disk, lineage.own_file(""), request.name);
+
+  const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
+  const std::string memo = memo_path(lineage, request.name);
+  bundle::BuildOptions options = request.build;
+  Novelty novelty;
+  if (old) {
+    options.previous_target = old->index.segment_target;
+    novelty =
+        Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
+  }
+  options.on_segment = [&](const bundle::Segment& segment, ByteView chunk_list) { novelty.add(segment, chunk_list); };
+  const bundle::Built built = KESTREL_TRY(read_input(disk, request, std::move(input), options, draft));
+
+  Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
+  published.new_bytes = novelty.new_bytes();
+  published.snapshot_room = fits ? 0 : room;
+  KESTREL_TRY(lineage.refresh());
+  published.head = KESTREL_TRY(lineage.as_next(built.head));
+  if (const std::optional<bundle::SignedHead>& newest = lineage.newest()) {
+    published.previous_number = (*newest)->number;
+    const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
+                      old->head->is_private == built.head.is_private;
+    if (same && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
+      KESTREL_TRY(lineage.reaffirm());
+      if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
+      published.has_snapshot = keep_snapshot(disk, request, *newest, draft);
+      return as_unchanged(std::move(published), *newest);
+    }
+    if (!request.allow_shrink) KESTREL_TRY(check_not_shrunk(published, novelty, **newest, old));
+  } else if (published.files == 0 && published.head.number > 1 && !request.allow_shrink) {
+    return failure(Error::Kind::bad_input,
+                   "{} holds no files, and would replace whatever the fleet has of {}. Check that it is the right "
+                   "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
+                   bundle::shown(top), request.name);
+  }
+  if (request.dry_run) return published;
+
+  KESTREL_TRY(sign_and_record(lineage, request, built.index, top, published));
+  // A running peer removes each with its version, once nobody fetches that.
+  if (lineage.peer() == nullptr) records::drop_snapshots(disk, request.state, request.name);
+  published.has_snapshot = keep_snapshot(disk, request, *published.signed_head, draft);
+  const bundle::VersionId id = published.signed_head->id();
+  std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
+  set_room_aside(disk, lineage.own_file(""), request.name);
+  return published;
+}
+
+Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request) {
+  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  const std::optional<bundle::SignedHead>& newest = lineage.newest();
+  KESTREL_TRY(lineage.as_next({.withdrawn = true}));
+  if (!newest && !request.number) {
+    return failure(Error::Kind::not_found,
+                   "this machine knows no bundle named {}: check the name with kestrel status. If the state folder "
+                   "was lost, let its peer hear from the fleet first",
+                   request.name);
+  }
+  bundle::Built empty = KESTREL_TRY(bundle::build_empty());
+  empty.head.withdrawn = true;
+  const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
+  Published published = KESTREL_TRY(describe(disk, request, top, empty.index, lineage.newest_indexed()));
+  if (newest) published.previous_number = (*newest)->number;
+  const bool unchanged = newest && (*newest)->withdrawn && !request.number;
+  if (!unchanged) published.head = KESTREL_TRY(lineage.as_next(empty.head));
+  if (request.dry_run) return unchanged ? as_unchanged(std::move(published), *newest) : published;
+
+  SnapshotDraft::sweep(disk, lineage.own_file(""));
+  records::drop_snapshots(disk, request.state, request.name);  // first, since that makes room for the record
+  const auto record = [&] {
+    return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
+  };
+  Status recorded = record();
+  while (!recorded && recorded.error().kind == Error::Kind::no_space &&
+         give_room_up(disk, lineage.own_file(""), request.name)) {
+    recorded = record();
+  }
+  KESTREL_TRY(recorded);
+  std::ignore = disk.remove(memo_path(lineage, request.name));
+  give_own_room_up(disk, lineage.own_file(""), request.name);
+  return unchanged ? as_unchanged(std::move(published), *newest) : published;
+}
+
+}  // namespace kestrel::publish

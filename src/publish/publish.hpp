@@ -1,0 +1,71 @@
+// Signs a file or folder as the next version of a bundle, or signs the bundle's end.
+#pragma once
+
+#include "bundle/repeats.hpp"
+#include "publish/changes.hpp"
+#include "publish/input.hpp"
+
+namespace kestrel::publish {
+
+// The peer that is running on the state folder.
+class RunningPeer {
+ public:
+  virtual ~RunningPeer() = default;
+  // The heads of a name that it knows, which a full disk may have kept out of its records.
+  virtual std::vector<bundle::SignedHead> heads(const std::string& name) = 0;
+  // Has it pass these on to the fleet, and gives all that it knows of that name.
+  virtual std::vector<bundle::Repeat> exchange(const std::string& /*name*/, std::span<const bundle::Repeat> /*own*/) {
+    return {};
+  }
+  // Has it serve a version that it knows from these files. While it runs, that version's record is its alone.
+  virtual Status serve_from(const bundle::SignedHead& head, const std::string& top) = 0;
+};
+
+struct PublishRequest {
+  std::string path;
+  std::string name;
+  std::string state;
+  crypto::Secret key{};
+  // The version's number, if not the one after the newest that the state folder knows. A publisher whose state was
+  // lost or is old must pass the fleet's number: this way, or by letting a peer on that state hear of it first.
+  std::optional<std::uint64_t> number;
+  // Files that must not be published by mistake, such as the key and the fleet file.
+  std::vector<std::string> secrets;
+  // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
+  std::optional<crypto::Secret> fleet_secret;
+  bundle::BuildOptions build;  // `previous_target` and the calls after `progress` are set by publish()
+  bool allow_shrink = false;   // signs even a version that drops most of the one before
+  bool snapshot = false;       // keeps one if it fits. See records/snapshot.hpp
+  bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
+  RunningPeer* peer = nullptr;
+  std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
+  std::uint64_t salt = 0, date_ms = 0;      // for the head, or the repeat
+};
+
+struct Published {
+  bundle::Head head;
+  // Empty after a dry run. If `unchanged`, it is the head that was there.
+  std::optional<bundle::SignedHead> signed_head;
+  bool unchanged = false;  // the newest version is just this already, so there is no new one
+  std::uint64_t files = 0;
+  std::uint64_t wire_bytes = 0;  // what a peer with nothing must fetch: after compression, with the index
+  std::optional<std::uint64_t> previous_number;
+  // Since the newest version whose index is on this machine, or else since nothing.
+  Changes changes;
+  std::optional<std::uint64_t> compared_number;
+  // Bytes of the files, in chunks that that version lacks. If it was published on another machine, whole segments are
+  // counted, which gives more.
+  std::uint64_t new_bytes = 0;
+  bool has_snapshot = false;        // so the files may be edited while the fleet fetches this version
+  std::uint64_t snapshot_room = 0;  // what a snapshot would have needed free, if there was less
+};
+
+// All three are safe while a peer runs on the same state folder. A failure records nothing. On success, the files and
+// the record outlive a power cut.
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request);
+// For a caller that has inspected `request.path` itself, with rights that it has since dropped.
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input);
+// Signs a version that has every peer remove the bundle, and install none of its earlier versions.
+Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request);
+
+}  // namespace kestrel::publish

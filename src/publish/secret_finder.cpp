@@ -1,0 +1,96 @@
+#include "publish/secret_finder.hpp"
+
+#include <openssl/evp.h>
+
+#include <cstring>
+
+namespace kestrel::publish {
+namespace {
+
+constexpr char kForeign = 0;  // no form has this byte
+constexpr char kFiller = 1;   // it may come between two letters of a form
+
+// What each byte counts as: one of the above, or a letter in lower case.
+constexpr std::array<char, 256> kMeanings = [] {
+  std::array<char, 256> meanings{};
+  for (const char letter : std::string_view("0123456789+/")) meanings[letter] = letter;
+  for (char letter = 'a'; letter <= 'z'; ++letter) meanings[letter] = meanings[letter - 'a' + 'A'] = letter;
+  meanings[0] = meanings['\r'] = meanings['\n'] = meanings[' '] = meanings['\t'] = meanings['\\'] = kFiller;
+  meanings['#'] = meanings['>'] = kFiller;  // they begin the lines of a comment or a quotation
+  return meanings;
+}();
+
+std::string letters_of(ByteView bytes) {
+  std::string letters(bytes.size(), kForeign);
+  char* end = letters.data();
+  bool escaped = false;  // a quoted string spells its line breaks and tabs with letters
+  for (const std::uint8_t byte : bytes) {
+    if (byte == 0) continue;
+    const bool spelt = escaped && (byte == 'n' || byte == 'r' || byte == 't');
+    if (kMeanings[byte] > kFiller && !spelt) *end++ = kMeanings[byte];
+    escaped = byte == '\\';
+  }
+  letters.resize(end - letters.data());
+  return letters;
+}
+
+// Only whole groups of three bytes, since the letters of a partial one depend on what follows.
+std::string base64_letters(ByteView bytes) {
+  Bytes text(bytes.size() / 3 * 4 + 1);
+  EVP_EncodeBlock(text.data(), bytes.data(), static_cast<int>(bytes.size() / 3 * 3));
+  return letters_of(text);
+}
+
+constexpr std::size_t kPieceLetters = sizeof(std::uint64_t);
+
+std::uint64_t piece_at(std::string_view letters, std::size_t at) {
+  std::uint64_t piece = 0;
+  std::memcpy(&piece, &letters[at], kPieceLetters);
+  return piece;
+}
+
+}  // namespace
+
+void SecretFinder::add(ByteView secret) {
+  const std::string hex = to_hex(secret);
+  const auto widened = [&](std::size_t nuls) {
+    std::string wide;
+    for (const char digit : hex) wide += std::string(nuls, '\0') + digit;
+    return wide.substr(nuls);  // what is left is common to both byte orders
+  };
+  forms_.push_back(hex);
+  for (const std::string& text : {hex, widened(1), widened(3)}) {
+    for (std::size_t skip = 0; skip < 3; ++skip) forms_.push_back(base64_letters(as_bytes(text).subspan(skip)));
+  }
+  shortest_ = std::min(shortest_, hex.size());
+  for (const std::string& form : forms_) {
+    for (std::size_t at = 0; at + kPieceLetters <= form.size(); ++at) pieces_.insert(piece_at(form, at));
+  }
+}
+
+// A copy covers one of these pieces. That spares memmem, which is slow on a run of one letter.
+bool SecretFinder::may_be_in(std::string_view letters) const {
+  for (std::size_t at = 0; at + kPieceLetters <= letters.size(); at += shortest_ - kPieceLetters) {
+    if (pieces_.contains(piece_at(letters, at))) return true;
+  }
+  return false;
+}
+
+bool SecretFinder::is_in(ByteView bytes) const {
+  const auto foreign = [&](std::size_t at) { return kMeanings[bytes[at]] == kForeign; };
+  // A copy covers one of these places, and in most data the run of letters around each is far too short.
+  for (std::size_t place = shortest_ - 1; place < bytes.size(); place += shortest_) {
+    std::size_t start = place + 1;
+    while (start > 0 && !foreign(start - 1)) --start;
+    while (place < bytes.size() && !foreign(place)) ++place;
+    if (place < start + shortest_) continue;
+    const std::string letters = letters_of(bytes.subspan(start, place - start));
+    const auto found = [&](const std::string& form) {
+      return ::memmem(letters.data(), letters.size(), form.data(), form.size()) != nullptr;
+    };
+    if (may_be_in(letters) && std::ranges::any_of(forms_, found)) return true;
+  }
+  return false;
+}
+
+}  // namespace kestrel::publish

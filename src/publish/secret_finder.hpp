@@ -1,0 +1,27 @@
+// Recognises a secret's hex digits in the forms that editors, shells and mail programs give them.
+#pragma once
+
+#include <unordered_set>
+
+#include "base/bytes.hpp"
+
+namespace kestrel::publish {
+
+// The forms are UTF-8, UTF-16 and UTF-32 of either byte order and letter case, and base64. Each may be broken into
+// lines, which may be indented or quoted in a string.
+class SecretFinder {
+ public:
+  static constexpr std::size_t kCopyBytesMax = 1024;  // ranges must overlap by this much
+
+  void add(ByteView secret);
+  [[nodiscard]] bool is_in(ByteView bytes) const;
+
+ private:
+  [[nodiscard]] bool may_be_in(std::string_view letters) const;
+
+  std::vector<std::string> forms_;            // each with no line breaks, NULs or capitals
+  std::unordered_set<std::uint64_t> pieces_;  // every eight letters in a row of those
+  std::size_t shortest_ = SIZE_MAX;
+};
+
+}  // namespace kestrel::publish

@@ -1,0 +1,1 @@
+kestrel_library(records kestrel_inspect)

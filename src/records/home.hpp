@@ -1,0 +1,46 @@
+// The permanent folders of one bundle's trees, and the link that names one of them. See docs/formats/state.md.
+//
+//   OUT/NAME -> _versions/NAME/NUMBER-DIGITS/NAME
+//               `--- door ---'
+//               `--------- home -----------'
+//               `------------ top --------------'
+//
+// What lies in a home is never written or moved, and the home's name is never used again.
+#pragma once
+
+#include <optional>
+
+#include "bundle/head.hpp"
+#include "disk/file_system.hpp"
+
+namespace kestrel::records {
+
+struct Home {
+  std::string folder, top;
+  std::uint64_t number = 0;  // of its version, or 0 if it is adopted
+  std::uint32_t serial = 0;  // rises with each home of the bundle
+  bool adopted = false;      // its tree has had the name OUT/NAME itself, so programs may know it by that path alone
+  std::string id_digits;     // the first of its version's identity, as far as that was known
+
+  // Nothing unless `name` is of the form that homes have.
+  static std::optional<Home> named(const std::string& out, const std::string& bundle_name, const std::string& name);
+  [[nodiscard]] std::string name() const;
+  [[nodiscard]] bool is_of(const bundle::VersionId& version) const;
+  // The text of a link to its top, from the output folder.
+  [[nodiscard]] std::string link() const;
+  // A note about it in the workshop.
+  [[nodiscard]] std::string memo(std::string_view suffix) const;
+};
+
+// Oldest first.
+Result<std::vector<Home>> list_homes(disk::FileSystem& disk, const std::string& out, const std::string& bundle_name);
+// The home that the link at `path`, in an output folder, leads to. Nothing if that is no such link.
+Result<std::optional<Home>> linked_home(disk::FileSystem& disk, const std::string& path,
+                                        const std::string& bundle_name);
+// Where the files are that programs find at `path`, which is OUT/NAME. It follows only the peer's own link.
+std::string shown_top(disk::FileSystem& disk, const std::string& path);
+
+// The name of a home for that version. `number` is 0 for an adoptive one.
+std::string name_home(std::uint64_t number, std::uint32_t serial, const bundle::VersionId& id, ByteView seed);
+
+}  // namespace kestrel::records

@@ -1,0 +1,87 @@
+// The saved packets of one version's unfinished segments. Only their places are kept in memory.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/bitmap.hpp"
+#include "bundle/index.hpp"
+#include "code/packet.hpp"
+#include "records/records.hpp"
+
+namespace kestrel::records {
+
+// With no packets, it cancels the segment's earlier records.
+struct PacketRecord {
+  std::uint32_t segment = 0;
+  std::vector<code::Packet> packets;
+  bool plain = false;  // they are mixes of a packed segment's plain bytes
+
+  static std::optional<PacketRecord> parse(ByteView body);
+  static Bytes encode(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
+};
+
+// The most packets in one record, and so the most that one flipped byte can cost.
+constexpr std::size_t kRecordPacketsMax = 16;
+void write_packets(Writer& out, std::span<const code::Packet> packets);
+std::vector<code::Packet> read_packets(Reader& in);
+
+class PacketLog {
+ public:
+  PacketLog(disk::FileSystem& disk, const std::string& folder, const bundle::VersionId& version,
+            const bundle::Index& index);
+
+  // For a version that is not being fetched.
+  static Status remove(disk::FileSystem& disk, const std::string& folder);
+
+  // Reads what an earlier process left, but for the packets of `finished` segments.
+  Status load(const Bitmap& finished);
+
+  // Packets of the segment's other blob stop counting.
+  Status append(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
+  // Stops counting a segment's packets, and returns the bytes that they counted for. They stay in the file until
+  // bury().
+  std::uint64_t discard(std::uint32_t segment);
+  // Marks a segment's packets in the file as dead, if they no longer count.
+  Status bury(std::uint32_t segment);
+  // Leaves out any that have been damaged since.
+  Result<PacketRecord> read(std::uint32_t segment);
+
+  [[nodiscard]] Bitmap segments() const;
+  // What the packets of all but `finished` segments count for. No segment's count passes its length.
+  [[nodiscard]] std::uint64_t saved_bytes(const Bitmap& finished) const;
+
+  // Makes all changes so far durable.
+  Status sync();
+  // Forgets the packets of segments that are durably recorded as finished, and frees their space when that pays.
+  Status compact(const Bitmap& finished);
+
+ private:
+  struct Extent {
+    std::uint64_t offset;
+    std::uint32_t bytes;
+    std::uint32_t payload_bytes;
+    bool plain;
+  };
+  using Extents = std::map<std::uint32_t, std::vector<Extent>>;
+
+  Result<Extent> write(std::uint32_t segment, std::span<const code::Packet> packets, bool plain);
+  void add(std::uint32_t segment, const Extent& extent);
+  // Empty if it is damaged.
+  Result<Bytes> read_record(const Extent& extent);
+  [[nodiscard]] std::uint64_t counted(std::uint32_t segment, const std::vector<Extent>& extents) const;
+  Status rewrite();
+
+  disk::FileSystem& disk_;
+  const bundle::Index& index_;
+  std::string path_;
+  Records records_;
+  std::unique_ptr<disk::File> file_;
+  std::uint64_t file_bytes_ = 0;
+  Extents extents_;
+  std::set<std::uint32_t> forgotten_;  // finished or discarded segments whose records are still in the file
+  bool unsynced_ = false;
+  bool needs_rewrite_ = false;  // no sync of this file can be trusted to keep it as it reads now
+};
+
+}  // namespace kestrel::records

@@ -1,0 +1,140 @@
+#include "records/report.hpp"
+
+#include <charconv>
+
+#include "bundle/names.hpp"
+#include "records/paths.hpp"
+#include "records/stuck_list.hpp"
+#include "records/versions.hpp"
+
+namespace kestrel::records {
+namespace {
+
+bool sync_ledger(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
+  const std::string folder = paths::version(state, ledger.head.id());
+  const auto file = disk.open(paths::ledger(folder), disk::Access::read);
+  const bool synced = file && (*file)->sync();
+  return disk.sync_folder(folder) && synced;
+}
+
+// The peer may be between a write and its sync, or may have been stopped there by a full disk or a kill. A failure here
+// changes nothing, since the ledgers were read from the medium.
+void make_durable(disk::FileSystem& disk, const std::string& state, const std::vector<Ledger>& ledgers) {
+  for (const Ledger& ledger : ledgers) sync_ledger(disk, state, ledger);
+  std::ignore = disk.sync_folder(paths::versions(state));
+  if (const auto file = disk.open(paths::stuck(state), disk::Access::read)) std::ignore = (*file)->sync();
+}
+
+// The ledger that is to bear a version's fault. Null if it has one that cannot be read: an empty one in its place would
+// say that nothing is saved. The fault is then told with that damage.
+Ledger* ledger_for(Versions& versions, const crypto::PublicKey& publisher, const bundle::SignedHead& head,
+                   const std::string& fault) {
+  const auto lost = versions.without_ledger.find(to_hex(head.id()));
+  if (lost != versions.without_ledger.end() && (fault.empty() || lost->second.kind != Error::Kind::not_found)) {
+    std::string& message = lost->second.message;
+    if (message.find(fault) == std::string::npos) message += "; " + fault;
+    return nullptr;
+  }
+  std::vector<Ledger>& ledgers = versions.ledgers;
+  const auto found = std::ranges::find(ledgers, head.id(), [](const Ledger& it) { return it.head.id(); });
+  return found != ledgers.end() ? &*found : &ledgers.emplace_back(Ledger::empty(publisher, head));
+}
+
+void add_stuck(Versions& versions, const StuckList::Content& stuck) {
+  for (const auto& [head, problem] : stuck.entries) {
+    Ledger* ledger = ledger_for(versions, stuck.publisher, head, problem);
+    if (ledger == nullptr) continue;
+    ledger->complete = false;
+    ledger->problem = problem;
+  }
+}
+
+void add_word(Versions& versions, const crypto::PublicKey& publisher, const PeerWord& word) {
+  const auto head = bundle::SignedHead::parse(word.head, publisher);
+  Ledger* ledger = head ? ledger_for(versions, publisher, *head, word.fault) : nullptr;
+  if (ledger == nullptr || word.fault.empty()) return;
+  ledger->complete = false;
+  if (ledger->problem.empty() && ledger->modified.empty()) ledger->problem = word.fault;
+}
+
+// A peer copies a version that is served in place to the output folder, if that has an older one. Until it has, the
+// version is as good as staged.
+void mark_if_uncopied(disk::FileSystem& disk, BundleStatus& bundle, bool running) {
+  VersionStatus& newest = bundle.newest;
+  const std::optional<VersionStatus>& older = bundle.installed ? bundle.installed : bundle.withdrawn;
+  if (!older || newest.place == Place::staged || newest.path == shown_top(disk, older->path) || !disk.stat(older->path))
+    return;
+  newest.place = Place::staged;
+  newest.origin = std::exchange(newest.path, "");
+  newest.complete = false;
+  if (!running) newest.problem = "the output folder has an older version until the peer runs";
+  if (newest.problem.empty()) newest.problem = "the output folder still has an older version";
+}
+
+// Nothing for a folder that has never had a ledger, as while a publication is under way.
+std::optional<DamagedRecord> damage_in(disk::FileSystem& disk, const std::string& folder, const Error& error) {
+  DamagedRecord record;
+  for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
+    const std::size_t mark = entry.name.find(paths::kLabelMark);
+    if (mark == std::string::npos) continue;
+    record.name = entry.name.substr(0, mark);
+    std::from_chars(&entry.name[mark + 1], std::to_address(entry.name.end()), record.number);
+  }
+  if (error.kind == Error::Kind::not_found) {
+    const bool just_saved = disk.stat(paths::ledger(folder)).has_value();
+    if (record.name.empty() || just_saved) return std::nullopt;
+  }
+  record.problem = fmt::format(
+      "its records are damaged, so its files cannot be checked ({}). Run the peer where it can reach the fleet, or "
+      "publish again. If this lasts, remove {}",
+      error.message, bundle::shown(folder));
+  return record;
+}
+
+}  // namespace
+
+bool totals_are_durable(disk::FileSystem& disk, const std::string& state, const Ledger& ledger) {
+  const auto found = read_ledger(disk, state, to_hex(ledger.head.id()));
+  return found && found->saved_bytes == ledger.saved_bytes && found->decoded_bytes == ledger.decoded_bytes &&
+         sync_ledger(disk, state, ledger) && disk.sync_folder(paths::versions(state));
+}
+
+Result<Report> read_report(disk::FileSystem& disk, const std::string& state,
+                           const std::optional<crypto::PublicKey>& publisher, std::span<const PeerWord> words) {
+  // In this order, since a version leaves the list only once it has a ledger.
+  const StuckList::Content stuck = StuckList::read(disk, state);
+  Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
+  make_durable(disk, state, versions.ledgers);
+  std::erase_if(versions.without_ledger, [&](const auto& lost) {
+    return !damage_in(disk, disk::join(paths::versions(state), lost.first), lost.second);
+  });
+  if (!publisher || stuck.publisher == *publisher) add_stuck(versions, stuck);
+  const crypto::PublicKey signer =
+      publisher.value_or(versions.ledgers.empty() ? stuck.publisher : versions.ledgers.front().publisher);
+  for (const PeerWord& word : words) add_word(versions, signer, word);
+
+  Report report{group_by_name(std::move(versions.ledgers))};
+  const bool running = peer_is_running(disk, state);
+  for (BundleStatus& bundle : report.bundles) {
+    const auto settles = [&](const PeerWord& word) {  // a fault may be that the output folder hangs
+      return (word.complete || !word.fault.empty()) && std::ranges::equal(word.head, bundle.newest.head.bytes());
+    };
+    if (std::ranges::none_of(words, settles)) mark_if_uncopied(disk, bundle, running);
+  }
+  const auto name_of = [](const BundleStatus& status) { return status.newest.head->name; };
+  for (const auto& [folder, error] : versions.without_ledger) {
+    const std::optional<DamagedRecord> record = damage_in(disk, disk::join(paths::versions(state), folder), error);
+    if (!record) continue;
+    const auto sound = std::ranges::find(report.bundles, record->name, name_of);
+    if (sound != report.bundles.end() && sound->newest.head->number >= record->number) continue;
+    if (sound != report.bundles.end()) report.bundles.erase(sound);
+    report.damaged.push_back(*record);
+  }
+  std::ranges::sort(report.damaged, {}, [](const DamagedRecord& it) { return std::pair(it.name, ~it.number); });
+  const auto older = std::ranges::unique(
+      report.damaged, [](const auto& a, const auto& b) { return !a.name.empty() && a.name == b.name; });
+  report.damaged.erase(older.begin(), older.end());
+  return report;
+}
+
+}  // namespace kestrel::records

@@ -1,8 +1,0 @@
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(archive REQUIRED libarchive)
-if(KESTREL_STATIC)
-  set(archive_LDFLAGS ${archive_STATIC_LDFLAGS})
-  list(REMOVE_ITEM archive_LDFLAGS -lxml2) # only for a format that is not used
-endif()
-kestrel_library(release kestrel_store OpenSSL::Crypto ${archive_LDFLAGS} lzma z)
-target_compile_definitions(kestrel_release PUBLIC ZLIB_CONST)

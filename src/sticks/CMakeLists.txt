@@ -1,0 +1,1 @@
+kestrel_library(sticks kestrel_verify kestrel_store)

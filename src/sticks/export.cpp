@@ -1,0 +1,227 @@
+#include "bundle/build.hpp"
+#include "bundle/names.hpp"
+#include "bundle/pages.hpp"
+#include "bundle/stream.hpp"
+#include "bundle/target.hpp"
+#include "disk/files.hpp"
+#include "records/home.hpp"
+#include "sticks/berth.hpp"
+#include "sticks/parcel.hpp"
+#include "sticks/stick.hpp"
+#include "verify/select.hpp"
+
+namespace kestrel::sticks {
+namespace {
+
+using bundle::shown;
+
+constexpr std::uint32_t kSegmentsPerBatch = 32;
+constexpr int kTriesMax = 3;
+constexpr std::uint64_t kSyncBytes = 128 << 20;   // so that a slow stick neither fills memory nor fakes the progress
+constexpr std::uint64_t kSpareBytes = 512 << 10;  // for folders and part-filled clusters
+
+// Writes the stream into its parts, in order: on FAT a write past the end would first fill the gap with zeros.
+class PartWriter {
+ public:
+  PartWriter(disk::FileSystem& disk, std::string folder, std::uint64_t total_bytes)
+      : disk_(disk), folder_(std::move(folder)), parts_(parts_of(0, total_bytes)) {}
+
+  // What an earlier try has not taken up already.
+  std::uint64_t bytes_needed() {
+    std::uint64_t needed = 0;
+    for (const bundle::Slice& part : parts_) {
+      const auto there = disk_.stat(disk::join(folder_, part_name(part.entry)));
+      needed += part.size - std::min(part.size, there.value_or(disk::Stat{}).size);
+    }
+    return needed;
+  }
+
+  Status append(ByteView bytes) {
+    for (const bundle::Slice& slice : parts_of(std::exchange(written_, written_ + bytes.size()), bytes.size())) {
+      if (slice.file_offset == 0) {
+        file_ = KESTREL_TRY(disk_.open_beneath(folder_, part_name(slice.entry), disk::Access::create));
+      }
+      KESTREL_TRY(file_->write(slice.file_offset, bytes.subspan(slice.range_offset, slice.size)));
+      file_->start_writeback(slice.file_offset, slice.size);
+      const std::uint64_t end = slice.file_offset + slice.size;
+      const bool last = end == parts_[slice.entry].size;
+      // Only when it must: some FAT drivers cannot resize.
+      if (last && KESTREL_TRY(file_->stat()).size != end) KESTREL_TRY(file_->resize(end));
+      if (last || end / kSyncBytes != slice.file_offset / kSyncBytes) {
+        KESTREL_TRY(file_->sync());
+        file_->drop_cache(0, end);
+      }
+    }
+    return {};
+  }
+
+ private:
+  disk::FileSystem& disk_;
+  std::string folder_;
+  std::vector<bundle::Slice> parts_;
+  std::unique_ptr<disk::File> file_;
+  std::uint64_t written_ = 0;
+};
+
+Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const records::VersionStatus& version,
+                   const bundle::Index& index, const crypto::Secret& key, PartWriter& writer) {
+  for (std::uint32_t first = 0; first < index.segments.size(); first += kSegmentsPerBatch) {
+    std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
+    const auto read = [&](std::size_t i) -> Status {
+      const auto segment = static_cast<std::uint32_t>(first + i);
+      Result<SharedBytes> plain = bundle::read_segment(disk, version.path, index, segment);
+      if (!plain && request.on_flaws) request.on_flaws(version.head.id(), {segment});
+      batch[i] = seal(key, segment, *KESTREL_TRY(std::move(plain)));
+      return {};
+    };
+    KESTREL_TRY(bundle::for_each(request.parallel, batch.size(), read));
+    for (const Bytes& sealed : batch) KESTREL_TRY(writer.append(sealed));
+    if (request.writing) request.writing(index.segments[first + batch.size() - 1].end(), index.tree.total_bytes());
+  }
+  return {};
+}
+
+// The newest version that is whole on this machine, with the place of its files.
+Result<records::VersionStatus> choose_version(disk::FileSystem& disk, const records::BundleStatus& status) {
+  records::VersionStatus newest = status.newest;
+  const auto in_its_tree = [&](records::VersionStatus version) {
+    version.path = records::shown_top(disk, version.path);
+    return version;
+  };
+  if (newest.place != records::VersionStatus::Place::staged || newest.head->withdrawn) return in_its_tree(newest);
+  if (!newest.origin.empty() && disk.stat(newest.origin)) {  // from where it is being copied to the output folder
+    newest.path = newest.origin;
+    return newest;
+  }
+  if (status.installed && bundle::may_precede(status.installed->head, newest.head))
+    return in_its_tree(*status.installed);
+  return failure(Error::Kind::not_found, "no version of {} is complete on this machine: let it finish first",
+                 newest.head->name);
+}
+
+// All but the label.
+Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const ExportRequest& request,
+                                             const records::VersionStatus& version) {
+  const bundle::SignedHead& head = version.head;
+  const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
+                                              : KESTREL_TRY(records::read_index(disk, request.state, head));
+  std::unique_ptr<Berth> berth = KESTREL_TRY(Berth::take(disk, request, head));
+  const std::string& folder = berth->folder();
+  const Label& label = berth->label();
+  const Bytes pages = seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
+
+  PartWriter writer(disk, folder, stored_bytes(label));
+  const std::uint64_t needed = writer.bytes_needed() + pages.size() + kSpareBytes;
+  if (const std::uint64_t free = KESTREL_TRY(disk.free_bytes(request.to)); free < needed) {
+    return failure(Error::Kind::no_space, "{} needs {} bytes, and {} has {} free: free {} more, or use a larger disk",
+                   head->name, needed, shown(request.to), free, needed - free);
+  }
+  KESTREL_TRY(disk::make_folders(disk, folder));
+  KESTREL_TRY(copy_stream(disk, request, version, index, label.key.value(), writer));
+  KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
+  return berth;
+}
+
+// An update may replace the files while they are read. It then begins again, and `status` is that of the last try.
+Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const ExportRequest& request,
+                                            records::BundleStatus& status) {
+  const std::string name = status.newest.head->name;
+  for (int tries = 0; tries < kTriesMax; ++tries) {
+    const records::VersionStatus version = KESTREL_TRY(choose_version(disk, status));
+    auto written = write_version(disk, request, version);
+    if (written) return written;
+    const auto now = verify::select(disk, request.state, request.fleet.publisher, name, request.words);
+    if (!now || now->bundles.empty()) return written;
+    const auto next = choose_version(disk, now->bundles.front());
+    if (!next || (next->head.id() == version.head.id() && next->path == version.path)) return written;
+    status = now->bundles.front();
+    if (const auto berth = Berth::take(disk, request, version.head)) KESTREL_TRY((*berth)->clear_unless_labelled());
+  }
+  return failure(Error::Kind::busy, "{} was updated each time while it was being exported: export it again", name);
+}
+
+// Reads it as an import would, but from the medium, and then writes the label that vouches for it.
+Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Berth& berth) {
+  Parcel parcel(disk, berth.folder(), berth.label(), Parcel::Reading::from_medium);
+  const bundle::Index index = KESTREL_TRY(parcel.read_index());
+  for (std::uint32_t segment = 0; segment < index.segments.size(); ++segment) {
+    KESTREL_TRY(parcel.read_segment(index, segment));
+    if (request.checking) request.checking(index.segments[segment].end(), index.tree.total_bytes());
+  }
+  const std::string path = disk::join(berth.folder(), kLabelFile);
+  const Bytes label = berth.label().encode(request.fleet.secret);
+  KESTREL_TRY(disk::replace_file(disk, path, label));
+  const auto file = KESTREL_TRY(disk.open(path, disk::Access::read));
+  Bytes again(label.size());
+  KESTREL_TRY(disk::read_back(disk, *file, 0, again));
+  if (again == label) return {};
+  return failure(Error::Kind::damaged, "{} is damaged", shown(path));
+}
+
+// Removing or writing over a file erases nothing on flash, so no change that export could make would help.
+Error readable_by_anyone(const std::string& folder) {
+  return {
+      Error::Kind::damaged,
+      fmt::format("anyone can read {}, since release 0.1.0 did not encrypt it, and deleting it does not erase it. "
+                  "Import it if it is your only copy, then wipe the stick by overwriting all of it, and export again",
+                  shown(folder))};
+}
+
+void report_old_exports(disk::FileSystem& disk, const ExportRequest& request, Outcome& outcome) {
+  for (const disk::Entry& entry : disk.list(request.to).value_or(std::vector<disk::Entry>{})) {
+    const std::string folder = disk::join(request.to, entry.name);
+    if (is_in_the_clear(disk, folder)) {
+      outcome.failed.push_back(readable_by_anyone(folder));
+    } else if (entry.name.ends_with(kParcelSuffix) && !disk.stat(disk::join(folder, kLabelFile))) {
+      outcome.outdated.push_back(
+          {Error::Kind::damaged, fmt::format("{} is an unfinished export. If release 0.1.0 wrote it, anyone can read "
+                                             "it, so wipe the stick",
+                                             shown(folder))});
+    }
+  }
+}
+
+}  // namespace
+
+Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& request) {
+  if (is_in_the_clear(disk, request.to)) return Outcome{.failed = {readable_by_anyone(request.to)}};
+  Outcome outcome;
+  const records::Report report =
+      KESTREL_TRY(verify::select(disk, request.state, request.fleet.publisher, request.name, request.words));
+  for (const records::DamagedRecord& record : report.damaged) {
+    outcome.failed.push_back(
+        {Error::Kind::damaged,
+         fmt::format("{} is not exported: {}", record.name.empty() ? "A bundle" : record.name, record.problem)});
+  }
+  std::vector<std::unique_ptr<Berth>> all;
+  for (records::BundleStatus status : report.bundles) {
+    auto written = write_newest(disk, request, status);
+    if (!written) {
+      outcome.failed.push_back(written.error());
+      continue;
+    }
+    const bundle::SignedHead &newest = status.newest.head, &head = all.emplace_back(std::move(*written))->label().head;
+    if (head.id() == newest.id()) continue;
+    outcome.failed.push_back(
+        {Error::Kind::not_found,
+         fmt::format("{} v{} is the newest, but is not complete on this machine, so only v{} can be exported",
+                     head->name, newest->number, head->number)});
+  }
+  // Only now, since a stick that claims more room than it has writes the last bytes over the first.
+  for (const std::unique_ptr<Berth>& berth : all) {
+    const Status checked = read_back_and_label(disk, request, *berth);
+    if (checked) {
+      outcome.carried.push_back({berth->label().head, berth->folder()});
+    } else if (checked.error().kind == Error::Kind::damaged) {
+      outcome.failed.push_back(
+          {Error::Kind::damaged,
+           "that disk does not keep what is written to it, so use another: " + checked.error().message});
+    } else {
+      outcome.failed.push_back(checked.error());
+    }
+  }
+  report_old_exports(disk, request, outcome);
+  return outcome;
+}
+
+}  // namespace kestrel::sticks

@@ -1,0 +1,332 @@
+#include <deque>
+
+#include "base/overloaded.hpp"
+#include "base/time.hpp"
+#include "bundle/names.hpp"
+#include "bundle/target.hpp"
+#include "disk/files.hpp"
+#include "records/paths.hpp"
+#include "records/report.hpp"
+#include "records/versions.hpp"
+#include "sticks/parcel.hpp"
+#include "sticks/stick.hpp"
+#include "store/store.hpp"
+
+namespace kestrel::sticks {
+namespace {
+
+using bundle::shown;
+
+constexpr Duration kTimePerSegment = 2ms;  // the store's clock is made up, and only paces its commits
+constexpr Duration kPatience = 10min;      // of that clock, with no segment put
+constexpr Duration kRoomPatience = 20s;    // likewise, with the disk full
+constexpr int kPutsMax = 3;                // of one segment
+
+// The newest version of a bundle that the machine knows.
+using Known = std::optional<records::VersionStatus>;
+
+Result<std::vector<std::string>> find_folders(disk::FileSystem& disk, const ImportRequest& request) {
+  const std::string from = KESTREL_TRY(disk.resolve(request.from));
+  std::vector<std::string> folders;
+  for (const disk::Entry& entry : KESTREL_TRY(disk.list(from))) {
+    if (entry.kind == disk::Kind::file || !entry.name.ends_with(kParcelSuffix)) continue;
+    const std::string path = disk::join(from, entry.name);
+    folders.push_back(disk.resolve(path).value_or(path));  // a link that leads nowhere is then named as unreadable
+  }
+  // Beside exports, a file with the label's name is somebody's own.
+  const bool named = from.ends_with(kParcelSuffix), labelled = disk.stat(disk::join(from, kLabelFile)).has_value();
+  if (folders.empty() ? named || labelled : named && labelled) folders = {from};
+  if (folders.empty()) {
+    return failure(Error::Kind::not_found, "{} holds no export: give the folder NAME-vNUMBER{}, or the one above it",
+                   shown(from), kParcelSuffix);
+  }
+  std::ranges::sort(folders);
+  return folders;
+}
+
+Result<Known> find_known(disk::FileSystem& disk, const ImportRequest& request, const std::string& name) {
+  KESTREL_TRY(records::check_state_format(disk, request.state));
+  const auto bundles = records::read_bundles(disk, request.state, request.fleet.publisher);
+  for (const records::BundleStatus& here : bundles.value_or(std::vector<records::BundleStatus>{})) {
+    if (here.newest.head->name == name) return Known(here.newest);
+  }
+  return Known();
+}
+
+Error outdated(const Parcel& parcel, const bundle::Head& newer) {
+  return {Error::Kind::bad_input,
+          fmt::format("this machine already knows version {} of {}, which replaces {}. To reuse what they share, give "
+                      "that folder to the peer with --seed-from",
+                      newer.number, newer.name, shown(parcel.folder()))};
+}
+
+// Where the peer was serving this very version from, by --seed-from. A store that is not told of it takes that copy for
+// withdrawn. One that is told leaves it to serve, or falls back on a download if it has changed.
+std::vector<std::string> seeds_in_use(disk::FileSystem& disk, const Parcel& parcel, const Known& known) {
+  if (!known || known->head.id() != parcel.head().id() || !known->complete) return {};
+  if (known->place != records::VersionStatus::Place::seed || !disk.stat(known->path)) return {};
+  return {known->path};
+}
+
+// The peer's seeds that the install would touch: those of its settings, and those that it has served from.
+std::vector<std::string> seeds_in_the_way(disk::FileSystem& disk, const ImportRequest& request, const Parcel& parcel) {
+  std::vector<std::string> seeds = request.seeds, found;
+  const auto versions = records::read_versions(disk, request.state, request.fleet.publisher);
+  for (const records::Ledger& ledger : versions.value_or(records::Versions{}).ledgers) {
+    if (ledger.place == records::Place::seed) seeds.push_back(ledger.path);
+  }
+  const std::string target = records::paths::installed(disk.resolve(request.out).value_or(request.out), parcel.head());
+  for (const std::string& seed : seeds) {
+    const Result<std::string> path = disk.resolve(seed);
+    if (path && (records::paths::within(*path, target) || records::paths::within(target, *path)))
+      found.push_back(*path);
+  }
+  return found;
+}
+
+// Plays the swarm's part for a store, for one version.
+class Importer {
+ public:
+  Importer(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const bundle::Index& contents,
+           Known known)
+      : disk_(disk),
+        request_(request),
+        parcel_(parcel),
+        contents_(contents),
+        known_(std::move(known)),
+        inbox_(request),
+        puts_(contents_.segments.size()) {}
+
+  Result<Carried> run() {
+    store::Config config{.state = request_.state,
+                         .out = request_.out,
+                         .publisher = request_.fleet.publisher,
+                         .seed_from = seeds_in_use(disk_, parcel_, known_),
+                         .fresh_identity = request_.fresh_identity,
+                         .only_name = parcel_.head()->name};
+    config.open_files_max = request_.open_files_max;
+    config.switch_lock = request_.switch_lock;
+    std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_), std::back_inserter(config.seed_from));
+    store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
+    if (known_ && known_->head.supersedes(parcel_.head())) {
+      store_->submit(store::FallBack{parcel_.head()});
+    } else {
+      store_->submit(store::Adopt{parcel_.head()});
+    }
+    const Status fed = feed();
+    store_->flush(now_);
+    KESTREL_TRY(fed);
+    return Carried{parcel_.head(), *installed_at_};
+  }
+
+ private:
+  struct Inbox : store::Outputs {
+    explicit Inbox(const ImportRequest& import) : request(import) {}
+    // A loss is passed on at once, since the store saves the lower totals as soon as this returns.
+    void notify(store::Notice notice) override {
+      if (const auto* opened = std::get_if<store::Opened>(&notice)) heads.emplace(opened->head.id(), opened->head);
+      if (const auto* loss = std::get_if<store::Discarded>(&notice); loss != nullptr && request.discarded) {
+        request.discarded(*heads.at(loss->version), loss->bytes, loss->reason);
+      }
+      if (const auto* remark = std::get_if<store::Remark>(&notice); remark != nullptr && request.remark) {
+        request.remark(remark->message);
+      }
+      notices.push_back(std::move(notice));
+    }
+    void wake(store::Lane /*lane*/) override { woken = true; }
+    const ImportRequest& request;
+    std::map<bundle::VersionId, bundle::SignedHead> heads;
+    std::deque<store::Notice> notices;
+    bool woken = false;
+  };
+
+  Status feed() {
+    for (Time last_put = now_; !installed_at_;) {
+      inbox_.woken = false;
+      Time next = kNever;
+      for (const store::Lane lane : store::kLanes) next = std::min(next, store_->step(lane, now_));
+      for (; !inbox_.notices.empty(); inbox_.notices.pop_front()) hear(inbox_.notices.front());
+      // When it tries again, the store gives up what it no longer needs.
+      if (blocked_ && (blocked_->kind != Error::Kind::no_space || next > blocked_at_ + kRoomPatience)) {
+        return tl::unexpected(*blocked_);
+      }
+      if (!blocked_ && !storing_ && !wanted_.empty()) {
+        KESTREL_TRY(put_next());
+        last_put = now_ += kTimePerSegment;
+      } else if (next > now_ && !inbox_.woken && !installed_at_) {
+        if (damage_ && !blocked_) return explain_damage();
+        if (next > last_put + kPatience) return failure(Error::Kind::io, "the import cannot finish. {}", remark_);
+        now_ = next;
+      }
+    }
+    return {};
+  }
+
+  void hear(const store::Notice& notice) {
+    std::visit(Overloaded{[&](const store::Remark& remark) { remark_ = remark.message; }, [](const store::Opened&) {},
+                          [](const store::Hung&) {},
+                          [&](const auto& about) {
+                            if (about.version == parcel_.head().id()) take(about);
+                          }},
+               notice);
+  }
+  // Lists of chunks are not answered: the parcel has every segment whole.
+  void take(const store::PagesWanted& notice) {
+    for (const store::WantedPage& wanted : notice.pages) {
+      const auto page = contents_.pages.find(wanted.blob);
+      if (page != contents_.pages.end()) store_->submit(store::PutPage{notice.version, page->first, page->second});
+    }
+  }
+  void take(const store::Planned& notice) {
+    wanted_.clear();
+    for (std::uint32_t i = 0; i < contents_.segments.size(); ++i) {
+      if (!notice.held.test(i) && !notice.local.test(i)) wanted_.push_back(i);
+    }
+  }
+  void take(const store::Lost& notice) {
+    if (notice.fetch) {
+      wanted_.insert(wanted_.end(), notice.segments.begin(), notice.segments.end());
+    } else if (known_ && known_->place == records::VersionStatus::Place::published && disk_.stat(known_->path)) {
+      blocked_ = {Error::Kind::exists, "this machine serves that version in place, from files that have changed"};
+    } else {
+      std::erase_if(wanted_,
+                    [&](std::uint32_t segment) { return std::ranges::binary_search(notice.segments, segment); });
+    }
+  }
+  void take(const store::Stored& /*notice*/) { storing_ = false; }
+  void take(const store::Blocked& notice) {
+    blocked_ = notice.reason;
+    blocked_at_ = now_;
+  }
+  void take(const store::Completed& notice) { installed_at_ = notice.path; }
+  void take(const store::Progress& notice) {
+    if (request_.progress) request_.progress(notice.decoded_bytes, parcel_.head()->total_bytes);
+  }
+  void take(const auto& /*notice*/) {}
+
+  Status put_next() {
+    const std::uint32_t segment = wanted_.front();
+    wanted_.pop_front();
+    if (++puts_[segment] > kPutsMax) {
+      return failure(Error::Kind::io, "this machine's disk does not keep what is written to it. {}", remark_);
+    }
+    const Result<SharedBytes> plain = parcel_.read_segment(contents_, segment);
+    if (plain) {
+      store_->submit(store::PutSegment{parcel_.head().id(), segment, *plain});
+      storing_ = true;
+    } else {
+      if (!damage_) damage_ = plain.error().message;
+      damaged_bytes_ += contents_.segments[segment].plain.bytes;
+    }
+    return {};
+  }
+
+  [[nodiscard]] Status explain_damage() const {
+    return failure(Error::Kind::damaged,
+                   "version {} of {} is not installed: {}. All but {} bytes are kept: import "
+                   "a sound copy, or run the peer to fetch them",
+                   parcel_.head()->number, parcel_.head()->name, *damage_, damaged_bytes_);
+  }
+
+  disk::FileSystem& disk_;
+  const ImportRequest& request_;
+  Parcel& parcel_;
+  const bundle::Index& contents_;
+  Known known_;
+  Inbox inbox_;
+  std::unique_ptr<store::Store> store_;
+  Time now_{}, blocked_at_{};
+
+  std::deque<std::uint32_t> wanted_;
+  std::vector<std::uint8_t> puts_;  // how often each segment has been put
+  bool storing_ = false;
+  std::optional<std::string> installed_at_, damage_;
+  std::uint64_t damaged_bytes_ = 0;
+  std::optional<Error> blocked_;
+  std::string remark_;  // the store's last
+};
+
+Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const Known& known) {
+  const bundle::Index contents = KESTREL_TRY(parcel.read_index());
+  return Importer(disk, request, parcel, contents, known).run();
+}
+
+// `parcels` are of one bundle, newest first. A damaged one leaves its head on record, which must not outdate the next.
+Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request, std::span<Parcel> parcels,
+                           Outcome& outcome) {
+  const std::string& name = parcels.front().head()->name;
+  Known known = KESTREL_TRY(find_known(disk, request, name));
+  std::optional<bundle::SignedHead> newest = known ? std::optional(known->head) : std::nullopt;
+  const records::Report report =
+      records::read_report(disk, request.state, request.fleet.publisher).value_or(records::Report{});
+  const auto damaged = std::ranges::find(report.damaged, name, &records::DamagedRecord::name);
+  bool installed = false;
+  for (Parcel& parcel : parcels) {
+    if (damaged != report.damaged.end() && damaged->number > parcel.head()->number) {
+      outcome.outdated.push_back(outdated(parcel, {.name = name, .number = damaged->number}));
+      continue;
+    }
+    // A head is signed, so its floor holds even if the rest of its export is damaged.
+    const auto bar =
+        std::ranges::find_if(parcels, [&](Parcel& it) { return bundle::withdraws(it.head(), parcel.head()); });
+    if (bar != parcels.end() && (!newest || bar->head().supersedes(*newest))) newest = bar->head();
+    if (known && known->head.supersedes(parcel.head()) && !bundle::may_precede(parcel.head(), known->head))
+      newest = known->head;
+    if (newest && newest->supersedes(parcel.head())) {
+      outcome.outdated.push_back(outdated(parcel, **newest));
+      continue;
+    }
+    if (installed) continue;  // a second copy
+    Result<Carried> carried = install(disk, request, parcel, known);
+    installed = carried.has_value();
+    if (installed) {
+      newest = parcel.head();
+      outcome.carried.push_back(std::move(*carried));
+    } else {
+      outcome.failed.push_back(carried.error());
+      known = KESTREL_TRY(find_known(disk, request, name));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& request) {
+  Outcome outcome;
+  std::vector<Parcel> parcels;
+  std::map<std::string, Error> unlabelled;  // by folder
+  for (const std::string& folder : KESTREL_TRY(find_folders(disk, request))) {
+    Result<Label> label = read_label(disk, folder, request.fleet);
+    if (label) parcels.emplace_back(disk, folder, std::move(*label));
+    if (!label) unlabelled.emplace(folder, label.error());
+  }
+  for (const auto& [folder, error] : unlabelled) {
+    const std::string name = disk::name_of(folder);
+    const auto later =
+        std::ranges::find_if(parcels, [&](Parcel& it) { return names_earlier_parcel(name, *it.head()); });
+    if (error.kind == Error::Kind::damaged && later != parcels.end()) {
+      outcome.outdated.push_back({error.kind, fmt::format("{} is damaged or cut short, and {} replaces it",
+                                                          shown(folder), shown(later->folder()))});
+    } else {
+      outcome.failed.push_back(error);
+    }
+  }
+  if (request.opened) KESTREL_TRY(request.opened());
+  if (records::peer_is_running(disk, request.state)) {
+    return failure(Error::Kind::busy, "a peer is running on {}: stop it, import, and start it again",
+                   shown(request.state));
+  }
+
+  std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
+    return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
+  });
+  for (auto next = parcels.begin(); next != parcels.end();) {
+    const auto end =
+        std::ranges::find_if(next, parcels.end(), [&](auto& it) { return it.head()->name != next->head()->name; });
+    KESTREL_TRY(import_newest_sound(disk, request, {std::exchange(next, end), end}, outcome));
+  }
+  return outcome;
+}
+
+}  // namespace kestrel::sticks

@@ -1,0 +1,224 @@
+#include "store/homes/door.hpp"
+
+#include "bundle/names.hpp"
+#include "inspect/proof.hpp"
+#include "records/paths.hpp"
+#include "store/homes/homes.hpp"
+#include "store/homes/modes.hpp"
+#include "store/homes/old_wishes.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::uint32_t kOpen = 0755, kPrivate = 0750, kClosed = 0700, kAllButOwner = 0077, kWritable = 0222;
+
+Result<disk::Permit> permit_of(disk::FileSystem& disk, const std::string& path) {
+  const disk::Stat stat = KESTREL_TRY(disk.stat(path));
+  return disk::Permit{stat.mode, stat.group, KESTREL_TRY(disk.access_list(path))};
+}
+
+Result<disk::Readers> readers_of(disk::FileSystem& disk, const std::string& folder) {
+  return disk::Readers::of(KESTREL_TRY(permit_of(disk, folder)), true);
+}
+
+// Where there are no modes, a refusal is no failure.
+Status set_mode(disk::FileSystem& disk, const std::string& folder, std::uint32_t mode) {
+  Status set = disk.set_folder_mode(folder, mode);
+  return set || is_fault(set) || !disk.may_lack_modes(folder) ? set : Status{};
+}
+
+// It gets its name only once it has its mode and group, since nothing would mend those after a crash.
+Status make_with(const Context& context, const std::string& bundle_name, const std::string& folder,
+                 disk::Permit permit) {
+  disk::FileSystem& disk = context.disk;
+  if (disk.stat(folder)) return failure(Error::Kind::exists, "{} exists", bundle::shown(folder));
+  const disk::Heritage passed_on = KESTREL_TRY(disk::Heritage::of(disk, disk::parent_of(folder)));
+  if (permit.mode == kOpen && passed_on.is_open() && passed_on.group == permit.group) return disk.make_folder(folder);
+  const std::string born = clear_birthplace(context, bundle_name);
+  KESTREL_TRY(disk.make_private_folder(born));
+  const auto finish = [&]() -> Status {
+    if (Status set = disk.set_group(born, permit.group); is_fault(set)) return set;
+    const disk::Permit found = KESTREL_TRY(permit_of(disk, born));
+    if (found.group != permit.group) permit.level();
+    if (!found.list.empty()) KESTREL_TRY(disk.set_access_list(born, {}));
+    KESTREL_TRY(set_mode(disk, born, permit.mode));
+    KESTREL_TRY(disk.sync_folder(born));
+    return disk.rename_to_free(born, folder);
+  };
+  Status made = finish();
+  if (!made) std::ignore = disk.remove(born);
+  return made;
+}
+
+// Returns whether it let in somebody whom it now keeps out.
+Result<bool> close_to(disk::FileSystem& disk, const std::string& door, std::vector<disk::Readers> all) {
+  const disk::Permit before = KESTREL_TRY(permit_of(disk, door));
+  const disk::Readers were_in = disk::Readers::of(before, true);
+  all.insert(all.begin(), were_in);
+  const disk::Readers common = disk::Readers::common_to(all);
+  if (!common.shuts_out_any_of(were_in, were_in)) return false;
+  const std::uint32_t shut = before.mode & ~kAllButOwner;
+  disk::Permit permit = common.permit(common.own_group);
+  if (permit.group != before.group || permit.list != before.list) {  // which takes several calls
+    KESTREL_TRY(set_mode(disk, door, shut));
+    if (!disk.set_group(door, permit.group)) permit = common.permit(before.group);
+    if (!disk.set_access_list(door, permit.list)) permit.mode = kClosed;
+  }
+  KESTREL_TRY(set_mode(disk, door, shut | (permit.mode & kAllButOwner)));
+  return KESTREL_TRY(readers_of(disk, door)) != were_in;
+}
+
+// An earlier try may have changed its mode, and failed to sync that.
+Status sync_mode(disk::FileSystem& disk, const std::string& folder) {
+  Status set = disk.set_folder_mode(folder, KESTREL_TRY(disk.stat(folder)).mode);
+  return is_fault(set) ? set : disk.sync_folder(folder);
+}
+
+std::optional<Home> home_of(const std::string& top) {
+  const std::string folder = disk::parent_of(top), out = disk::parent_of(disk::parent_of(disk::parent_of(folder)));
+  std::optional<Home> home = Home::named(out, disk::name_of(top), disk::name_of(folder));
+  return home && home->top == top ? home : std::nullopt;
+}
+
+// Without its note a tree counts as having been open to all, or to its group, so the loss of one lets nobody in.
+Result<disk::Given> given_to(const Context& context, const Earlier& tree, const std::optional<Home>& home) {
+  if (!home || home->adopted)
+    return disk::Given{KESTREL_TRY(disk::Heritage::of(context.disk, context.config.out)), tree.is_private};
+  const auto body = records::Records(records::Records::Kind::heritage)
+                        .read_last(context.disk, home->memo(paths::kGivenMemoSuffix), records::Unreadable::skip);
+  return disk::Given::parse(body.value_or(Bytes{})).value_or(disk::Given{.is_private = tree.is_private});
+}
+
+// Finds whom the entries that the peer installed let in.
+class Inspection {
+ public:
+  Inspection(disk::FileSystem& disk, const Earlier& tree) : disk_(disk), tree_(tree) {}
+
+  // One path for each different pair of readers and kind: whether it is a folder.
+  std::map<std::pair<disk::Readers, bool>, std::string> found;
+
+  // Returns whether it is one of those. Without an index, a folder is if it holds one.
+  Result<bool> visit(const std::string& relative) {  // NOLINT(misc-no-recursion): bounded by the length of a path
+    const std::string path = disk::join(tree_.top, relative);
+    const auto stat = disk_.stat(path);
+    if (!stat) return is_fault(tl::unexpected(stat.error())) ? Result<bool>(tl::unexpected(stat.error())) : false;
+    const bool is_folder = stat->kind == disk::Kind::folder;
+    if (tree_.index && !relative.empty() && !tree_.index->tree.find(relative)) return false;
+    bool installed = is_folder ? tree_.index != nullptr : is_installed_file(*stat);
+    if (is_folder && !disk_.is_mount_point(path)) {
+      const auto entries = disk_.list(path);
+      if (!entries && entries.error().kind == Error::Kind::io) return tl::unexpected(entries.error());
+      if (!entries && entries.error().kind == Error::Kind::denied && (installed || home_of(tree_.top)))
+        found.try_emplace({disk::Readers{}, true}, path);  // anything in it may be closed
+      for (const disk::Entry& entry : entries.value_or(std::vector<disk::Entry>{}))
+        installed = KESTREL_TRY(visit(disk::join(relative, entry.name))) || installed;
+    }
+    if (!installed) return false;
+    const auto list = disk_.access_list(path);
+    if (!list) return disk::means_absent(list.error()) ? Result<bool>(false) : tl::unexpected(list.error());
+    found.try_emplace({disk::Readers::of({stat->mode, stat->group, *list}, is_folder), is_folder}, path);
+    return true;
+  }
+
+ private:
+  // One that a program has saved in its place has neither the peer's date nor its read-only mode. The first release
+  // gave its files neither.
+  [[nodiscard]] bool is_installed_file(const disk::Stat& stat) const {
+    const bool read_only = (stat.mode & kWritable) == 0;
+    return stat.kind == disk::Kind::file &&
+           (inspect::is_stamped(stat) || (tree_.index && (read_only || tree_.stamp_ns == 0)));
+  }
+
+  disk::FileSystem& disk_;
+  const Earlier& tree_;
+};
+
+void tell(const Context& context, const std::string& bundle_name, const std::string& reason) {
+  context.outputs.notify(Remark{fmt::format(
+      "{}, so {} is now closed to match. That holds for all of {}, in every version, until you open that folder again",
+      reason, bundle::shown(paths::door(context.config.out, bundle_name)), bundle_name)});
+}
+
+}  // namespace
+
+Status make_door(const Context& context, const std::string& bundle_name) {
+  disk::FileSystem& disk = context.disk;
+  const std::string door = paths::door(context.config.out, bundle_name);
+  // Until it holds something, it may have been made by a process that did not get to sync it.
+  if (disk.list(door).value_or(std::vector<disk::Entry>{}).empty()) {
+    for (const std::string& folder : {disk::parent_of(door), door}) {
+      Status made = make_with(context, bundle_name, folder, {kOpen, disk.user().group});
+      if (!made && made.error().kind != Error::Kind::exists) return made;
+      Status synced = disk.sync_folder(disk::parent_of(folder));
+      if (!synced && made) std::ignore = disk.remove(folder);  // only making it again can make it durable now
+      KESTREL_TRY(std::move(synced));
+    }
+  }
+  if (const std::vector<disk::Readers> wished = KESTREL_TRY(read_old_wishes(context, bundle_name)); !wished.empty()) {
+    const bool closed = KESTREL_TRY(close_to(disk, door, wished));
+    KESTREL_TRY(sync_mode(disk, door));
+    if (closed) tell(context, bundle_name, "an earlier release recorded that you had changed who may read some files");
+  }
+  return remove_old_wishes(context, bundle_name);
+}
+
+Status make_behind_door(const Context& context, const std::string& folder, bool is_private) {
+  disk::FileSystem& disk = context.disk;
+  const std::string door = disk::parent_of(folder), bundle_name = disk::name_of(door);
+  const disk::Heritage heritage = KESTREL_TRY(disk::Heritage::of(disk, context.config.out));
+  const std::uint32_t group = is_private ? KESTREL_TRY(disk.stat(door)).group : disk.user().group;
+  KESTREL_TRY(make_with(context, bundle_name, folder, {is_private ? kPrivate : kOpen, group}));
+  if (const auto home = home_of(disk::join(folder, bundle_name));
+      home && !home->adopted && (is_private || !heritage.is_open())) {
+    Bytes record;
+    records::Records(records::Records::Kind::heritage).append(record, disk::Given{heritage, is_private}.encode());
+    std::ignore = disk::replace_file(disk, home->memo(paths::kGivenMemoSuffix), record);
+  }
+  return {};
+}
+
+Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree) {
+  disk::FileSystem& disk = context.disk;
+  const std::string door = paths::door(context.config.out, bundle_name);
+  const std::optional<Home> home = home_of(tree.top);
+  const bool is_own_home = home && !home->adopted;
+  if (!home && shows_modes_of_mount(disk, disk::parent_of(tree.top))) return {};
+  Inspection inspection(disk, tree);
+  KESTREL_TRY(inspection.visit(""));
+  if (inspection.found.empty()) return {};
+
+  const auto [heritage, is_private] = KESTREL_TRY(given_to(context, tree, home));
+  std::optional<std::uint32_t> private_group;
+  if (is_private) {
+    private_group =
+        is_own_home ? KESTREL_TRY(disk.stat(home->folder)).group : KESTREL_TRY(group_of_private(context, bundle_name));
+  }
+  const disk::Permit permit = disk::Permit::given(heritage, private_group);
+  if (home) {
+    for (const std::string& folder : {home->folder, disk::parent_of(home->folder)}) {
+      const disk::Readers readers = KESTREL_TRY(readers_of(disk, folder)), given = disk::Readers::of(permit, true);
+      if (folder != door && readers.shuts_out_any_of(given, given))
+        inspection.found.try_emplace({readers, true}, folder);
+    }
+  }
+  const auto first_closed = [&](const std::optional<disk::Readers>& past_door) {
+    return std::ranges::find_if(inspection.found, [&](const auto& entry) {
+      const disk::Readers given = disk::Readers::of(permit, entry.first.second);
+      return entry.first.first.shuts_out_any_of(given, past_door.value_or(given));
+    });
+  };
+  if (first_closed(std::nullopt) == inspection.found.end()) return {};
+  KESTREL_TRY(make_door(context, bundle_name));
+  if (const auto closed = first_closed(KESTREL_TRY(readers_of(disk, door))); closed != inspection.found.end()) {
+    std::vector<disk::Readers> all;
+    all.reserve(inspection.found.size() + 1);
+    for (const auto& entry : inspection.found) all.push_back(entry.first.first);
+    // The first releases gave a private version the output folder's group, which must not become the door's.
+    if (is_private && heritage.is_set_group) all.push_back({.groups = {{heritage.group, false}}, .others = true});
+    if (KESTREL_TRY(close_to(disk, door, std::move(all))))
+      tell(context, bundle_name, bundle::shown(closed->second) + " has been closed to some users");
+  }
+  return sync_mode(disk, door);
+}
+
+}  // namespace kestrel::store

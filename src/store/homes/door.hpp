@@ -1,0 +1,18 @@
+// A bundle's door is the one folder that all its trees lie behind. Its owner closes that, and the peer never opens it.
+// It is made open to all, as are `_versions` and the homes, since each tree has what the output folder passes on.
+#pragma once
+
+#include "store/shared/context.hpp"
+#include "store/shared/earlier.hpp"
+
+namespace kestrel::store {
+
+// Durably, unless it is there. It also takes over what an earlier release recorded of the bundle's access.
+Status make_door(const Context& context, const std::string& bundle_name);
+// Makes a home's folder. Fails with `exists` if that is there. The caller syncs.
+Status make_behind_door(const Context& context, const std::string& folder, bool is_private);
+// Comes before `tree`, which OUT/NAME shows, is replaced or withdrawn. Durably shuts out whoever has been shut out of
+// it. A tree in a former output folder brings its own door along. This examines every file, and takes no room.
+Status close_door_to_match(const Context& context, const std::string& bundle_name, const Earlier& tree);
+
+}  // namespace kestrel::store

@@ -1,0 +1,149 @@
+#include "store/installing/eviction.hpp"
+
+#include "bundle/build.hpp"
+#include "bundle/names.hpp"
+#include "inspect/proof.hpp"
+#include "records/leftovers.hpp"
+#include "records/paths.hpp"
+#include "store/upgrade/upgrade.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kLookEvery = 2s;
+constexpr Duration kVisitEvery = 1min;
+
+Config with_out(Config config, const std::string& out) {
+  config.out = out;
+  return config;
+}
+
+// Null if it is no output folder any more. Fails with `busy` if it is another peer's.
+Result<std::unique_ptr<disk::File>> lock_former(disk::FileSystem& disk, const std::string& place) {
+  auto lock = disk.open(paths::lock(paths::workshop(disk::parent_of(place))), disk::Access::write);
+  if (!lock) return disk::means_absent(lock.error()) ? decltype(lock)(nullptr) : tl::unexpected(lock.error());
+  KESTREL_TRY((*lock)->lock());
+  return lock;
+}
+
+}  // namespace
+
+Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_ptr<disk::File> out_lock,
+                       History& history, const Ledger& target)
+    : lock(std::move(out_lock)),
+      config(with_out(home.config, out)),
+      context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck}, home.outputs, home.server},
+      judgement(home, history, out),
+      retention(context, out, target.head->name, judgement) {
+  judgement.set_target(target);
+}
+
+Eviction::Eviction(const Context& context, History& history) : context_(context), history_(history) {}
+
+std::vector<std::string> Eviction::places(const Ledger& target) const {
+  std::vector<std::string> found{paths::installed(context_.config.out, target.head)};
+  for (std::string& place : history_.former_places(target)) {
+    const auto lock = lock_former(context_.disk, place);
+    if (lock || lock.error().kind != Error::Kind::busy) found.push_back(std::move(place));
+  }
+  return found;
+}
+
+Result<Time> Eviction::step(Time now, const Ledger& target) {
+  if (now < look_at_) return look_at_;
+  if (!target.head->withdrawn && !history_.has_withdrawn(target)) {
+    visit_.reset();
+    return kNever;
+  }
+  if (!empty_) empty_ = std::make_shared<const bundle::Index>(KESTREL_TRY(bundle::build_empty()).index);
+  if (prune_step(now, target)) return now;
+  pruning_ = KESTREL_TRY(clear_own_folder(target));
+  if (pruning_) return now;
+  for (const std::string& place : history_.former_places(target)) {
+    Time& visit_at = visit_at_.try_emplace(place, kLongAgo).first->second;
+    if (now < visit_at) continue;
+    KESTREL_TRY(visit(place, target));
+    visit_at = now + kVisitEvery;
+    return now;
+  }
+  return look_at_ = now + kLookEvery;
+}
+
+// The target may need their room before its index is here.
+bool Eviction::prune_step(Time now, const Ledger& target) {
+  if (in_place_ && in_place_->step().value_or(true)) in_place_.reset();
+  if (in_place_ || (visit_ && visit_->retention.step(now, empty_).value_or(kNever) <= now)) return true;
+  visit_.reset();
+  return pruning_ = pruning_ && history_.prune_step(now, target, empty_, false).value_or(kNever) <= now;
+}
+
+Result<bool> Eviction::clear_own_folder(const Ledger& target) {
+  const std::string path = paths::installed(context_.config.out, target.head);
+  KESTREL_TRY(history_.settle_unless_full(target));
+  bool taken = KESTREL_TRY(take_away_link(context_, target));
+  const Ledger* recorded = history_.recorded_at_name(target);
+  if (recorded == nullptr || !history_.withdrawn(*recorded, target)) return taken;
+
+  const bool carried_out = target.head->withdrawn && target.is_carried_out();  // perhaps by an earlier release
+  const auto found = context_.disk.stat(path);
+  if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
+  if (found && found->kind != disk::Kind::link && recorded->home.empty() && !carried_out &&
+      KESTREL_TRY(records::is_listed(context_.disk, path))) {
+    if (!context_.originals.check_way(recorded->head, path, false)) return false;
+    const Earlier shown = history_.shown(target);
+    const Status gone = take_away(context_, shown, target);
+    if (!gone && gone.error().kind == Error::Kind::no_space && shown.index) {
+      const std::string memo =
+          paths::memos(context_.config.out, target.head->name) + std::string(paths::kBootMemoSuffix);
+      in_place_.emplace(context_.disk, shown, Pruner::Others{{""}, empty_}, Pruner::Goal::withdraw, memo);
+    }
+    KESTREL_TRY(Status(gone));
+  }
+  history_.forget_name(target);
+  history_.restart_pruning();
+  return true;
+}
+
+Result<bool> Eviction::take_away_link(const Context& context, const Ledger& target) {
+  const std::string path = paths::installed(context.config.out, target.head);
+  const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context.disk, path, target.head->name));
+  if (!linked) return false;
+  const Ledger* record = history_.record_of(*linked, target);
+  // A state folder that has been set back knows nothing of later versions, and a former folder may have a new owner.
+  const bool is_earlier = target.head->withdrawn && &context == &context_ && linked->number < target.head->number;
+  if (record != nullptr ? !history_.withdrawn(*record, target) : !is_earlier) return false;
+  KESTREL_TRY(take_away(context, history_.describe(linked->top, record), target));
+  return true;
+}
+
+Status Eviction::take_away(const Context& context, const Earlier& shown, const Ledger& target) {
+  KESTREL_TRY(disk::make_folders(context.disk, paths::workshop(context.config.out)));
+  Status taken = Switch(context, target.head).take_away(shown);
+  history_.restart_pruning();  // the name may have gone even after a failure
+  KESTREL_TRY(std::move(taken));
+  const std::string version = shown.head ? fmt::format("version {} of ", (*shown.head)->number) : "";
+  context_.outputs.notify(Remark{fmt::format("{}{} has been withdrawn, so {} is removed", version, target.head->name,
+                                             bundle::shown(paths::installed(context.config.out, target.head)))});
+  return {};
+}
+
+Status Eviction::visit(const std::string& place, const Ledger& target) {
+  auto lock = lock_former(context_.disk, place);
+  if (!lock && lock.error().kind != Error::Kind::busy) return tl::unexpected(lock.error());
+  if (!lock || !*lock) return {};
+  const Context& former = visit_.emplace(context_, disk::parent_of(place), std::move(*lock), history_, target).context;
+  const auto clear = [&]() -> Status {
+    KESTREL_TRY(upgrade_workshop(former, target.head->name, history_.all_ledgers(target)));
+    KESTREL_TRY(take_away_link(former, target));
+    for (const MarkedTree& tree : list_never_installed(former, target.head->name)) {
+      if (tree.number < target.head->number && target.head->withdrawn)
+        KESTREL_TRY(disk::remove_tree(former.disk, tree.top));
+    }
+    return {};
+  };
+  Status cleared = clear();
+  if (!cleared) visit_.reset();
+  return cleared;
+}
+
+}  // namespace kestrel::store

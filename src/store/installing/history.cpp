@@ -1,0 +1,403 @@
+#include "store/installing/history.hpp"
+
+#include "bundle/target.hpp"
+#include "records/paths.hpp"
+#include "store/shared/account.hpp"
+#include "store/shared/guarded.hpp"
+#include "store/upgrade/upgrade.hpp"
+
+namespace kestrel::store {
+namespace {
+
+// Leaves only what can prove a version's files, and none of their bytes.
+Status strip(disk::FileSystem& disk, const SavedVersion& version) {
+  const std::string& folder = version.folder();
+  const std::set stay{paths::ledger(folder), paths::pages(folder), disk::join(folder, "slices"),
+                      paths::label(folder, *version.head())};
+  for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
+    if (const std::string path = disk::join(folder, entry.name); !stay.contains(path))
+      KESTREL_TRY(disk::remove_tree(disk, path));
+  }
+  return {};
+}
+
+}  // namespace
+
+void History::add(std::unique_ptr<SavedVersion> version) {
+  version->close();
+  const auto older = std::ranges::find_if(versions_, [&](auto& it) { return version->head().supersedes(it->head()); });
+  versions_.insert(older, std::move(version));
+}
+
+std::unique_ptr<SavedVersion> History::take(const VersionId& id) {
+  const auto found = std::ranges::find(versions_, id, [](const auto& it) { return it->head().id(); });
+  std::unique_ptr<SavedVersion> version = std::move(*found);
+  versions_.erase(found);
+  return version;
+}
+
+SavedVersion* History::find(const VersionId& id) const {
+  const auto found = std::ranges::find(versions_, id, [](const auto& it) { return it->head().id(); });
+  return found == versions_.end() ? nullptr : found->get();
+}
+
+std::vector<VersionId> History::ids() const {
+  std::vector<VersionId> ids;
+  ids.reserve(versions_.size());
+  for (const auto& version : versions_) ids.push_back(version->head().id());
+  return ids;
+}
+
+const Ledger* History::installed_before(const bundle::SignedHead& head) const {
+  const auto found = std::ranges::find_if(
+      versions_, [&](const auto& version) { return version->ledger().in_out() && head.supersedes(version->head()); });
+  return found == versions_.end() ? nullptr : &(*found)->ledger();
+}
+
+const Ledger* History::forbidder_of(const Ledger& ledger, const Ledger& newest) const {
+  if (bundle::withdraws(newest.head, ledger.head)) return &newest;
+  const auto oldest = std::find_if(versions_.rbegin(), versions_.rend(),
+                                   [&](const auto& it) { return bundle::withdraws(it->head(), ledger.head); });
+  return oldest == versions_.rend() ? nullptr : &(*oldest)->ledger();
+}
+
+bool History::withdrawn(const Ledger& ledger, const Ledger& newest) const {
+  return ledger.publisher == newest.publisher ? forbidder_of(ledger, newest) != nullptr : newest.head->withdrawn;
+}
+
+bool History::has_withdrawn(const Ledger& newest) const {
+  return std::ranges::any_of(versions_, [&](const auto& it) { return withdrawn(it->ledger(), newest); });
+}
+
+std::vector<std::unique_ptr<SavedVersion>>& History::foreign(const Ledger& newest) {
+  if (foreign_) return *foreign_;
+  auto& found = foreign_.emplace();
+  const std::string& state = context_.config.state;
+  for (const disk::Entry& folder : context_.disk.list(paths::versions(state)).value_or(std::vector<disk::Entry>{})) {
+    auto other = records::read_saved_ledger(context_.disk, state, folder.name);
+    if (!other || other->publisher == newest.publisher || other->head->name != newest.head->name) continue;
+    std::ignore = records::learn_switch(context_.disk, state, *other);
+    found.push_back(std::make_unique<SavedVersion>(context_.disk, state, std::move(*other)));
+  }
+  std::ranges::sort(found, std::greater{},
+                    [](const auto& it) { return std::pair(it->ledger().stamp_ns, it->head()->number); });
+  return found;
+}
+
+std::vector<const Ledger*> History::all_ledgers(const Ledger& newest) {
+  std::vector<const Ledger*> all{&newest};
+  for (const auto& version : versions_) all.push_back(&version->ledger());
+  std::ranges::sort(all, [](const Ledger* a, const Ledger* b) { return a->head.supersedes(b->head); });
+  if (!foreign_ && !newest.head->withdrawn) return all;
+  for (const auto& version : foreign(newest)) all.push_back(&version->ledger());
+  return all;
+}
+
+const Ledger* History::record_of(const Home& home, const Ledger& newest) {
+  const auto find_in = [](const std::vector<const Ledger*>& all, const auto& test) {
+    const auto found = std::ranges::find_if(all, test);
+    return found == all.end() ? nullptr : *found;
+  };
+  const auto names_it = [&](const Ledger* it) { return home.is_of(it->head.id()); };
+  if (const Ledger* own = find_in(all_ledgers(newest), names_it)) return own;
+  if (!home.is_of({})) foreign(newest);
+  const std::vector<const Ledger*> all = all_ledgers(newest);
+  const Ledger* named = find_in(all, names_it);
+  return named != nullptr ? named : find_in(all, [&](const Ledger* it) { return it->home == home.name(); });
+}
+
+const Ledger* History::recorded_at_name(const Ledger& newest) {
+  const std::string path = paths::installed(context_.config.out, newest.head);
+  const auto has_name = [&](const Ledger* it) { return it->in_out() && it->path == path; };
+  if (std::ranges::none_of(all_ledgers(newest), has_name) && context_.disk.stat(path)) foreign(newest);
+  const std::vector<const Ledger*> all = all_ledgers(newest);
+  const auto found = std::ranges::find_if(all, has_name);
+  return found == all.end() ? nullptr : *found;
+}
+
+void History::forget_name(const Ledger& newest) {
+  const std::string path = paths::installed(context_.config.out, newest.head);
+  for (const auto* versions : {&versions_, &foreign(newest)}) {
+    for (const auto& version : *versions) {
+      const Ledger& ledger = version->ledger();
+      if (!ledger.in_out() || ledger.path != path || !withdrawn(ledger, newest)) continue;
+      Account(context_, *version).set_evicted();
+      std::ignore = version->save();
+      version->close();
+    }
+  }
+}
+
+bool History::lies_elsewhere(const Ledger& ledger) const {
+  return (ledger.in_out() || ledger.unshown) && ledger.path != paths::installed(context_.config.out, ledger.head);
+}
+
+std::vector<std::string> History::former_places(const Ledger& newest) {
+  std::set<std::string> places;
+  for (const Ledger* ledger : all_ledgers(newest)) {
+    if (!withdrawn(*ledger, newest)) continue;
+    places.insert(ledger->left.begin(), ledger->left.end());
+    if (lies_elsewhere(*ledger)) places.insert(ledger->path);
+  }
+  places.erase(paths::installed(context_.config.out, newest.head));
+  return {places.begin(), places.end()};
+}
+
+std::shared_ptr<const bundle::Index> History::index_of(const Ledger& ledger) const {
+  auto index = records::read_index(context_.disk, context_.config.state, ledger.head);
+  return index ? std::make_shared<const bundle::Index>(std::move(*index)) : nullptr;
+}
+
+Earlier History::describe(const std::string& top, const Ledger* ledger) const {
+  if (ledger == nullptr) return {.top = top};
+  Earlier tree = Earlier::of(context_.disk, top, *ledger, index_of(*ledger));
+  if (top != ledger->top()) tree.proven_ns = 0;  // the ledger's times are about another copy
+  return tree;
+}
+
+Earlier History::shown(const Ledger& newest) {
+  const std::string path = paths::installed(context_.config.out, newest.head);
+  if (const auto linked = records::linked_home(context_.disk, path, newest.head->name).value_or(std::nullopt))
+    return describe(linked->top, record_of(*linked, newest));
+  if (const Ledger* recorded = recorded_at_name(newest))
+    return describe(path, recorded->home.empty() ? recorded : nullptr);
+  // The output folder may be a copy of the one that a ledger is about.
+  Earlier copy = describe(path, installed_before(newest.head));
+  return copy.index && inspect::bears_stamps(context_.disk, path, copy.index->tree, copy.stamps) ? copy
+                                                                                                 : Earlier{.top = path};
+}
+
+std::optional<std::string> History::top_of(const VersionId& id, const Ledger& newest) const {
+  const SavedVersion* version = find(id);
+  if (version == nullptr) return std::nullopt;
+  const Ledger& ledger = version->ledger();
+  if (ledger.place == Place::published || ledger.place == Place::seed) return ledger.path;
+  if (ledger.place == Place::staged && !ledger.in_out()) return paths::staged(context_.config.out, ledger.head);
+  if (!ledger.home.empty()) return ledger.top();
+  if (!newest.in_out() && installed_before(newest.head) == &ledger)
+    return records::shown_top(context_.disk, ledger.path);
+  std::optional<std::string> top;
+  for (Home& home :
+       records::list_homes(context_.disk, context_.config.out, ledger.head->name).value_or(std::vector<Home>{})) {
+    if (home.is_of(id)) top = std::move(home.top);
+  }
+  return top;
+}
+
+void History::keep(std::set<VersionId> ids) {
+  if (std::exchange(kept_, std::move(ids)) != kept_) restart_pruning();
+}
+
+std::vector<bundle::LocalCopy> History::copies(const Ledger& newest, const std::vector<std::string>& seeds) const {
+  const std::string& out = context_.config.out;
+  std::vector<bundle::LocalCopy> copies;
+  const auto is_new = [&](const std::string& top, bool is_seed = false) {
+    const auto is_there = [top, is_seed](disk::FileSystem& disk) {
+      if (is_seed) probe(disk, top);
+      return disk.stat(top).has_value();
+    };
+    return !top.empty() && std::ranges::count(copies, top, &bundle::LocalCopy::top) == 0 &&
+           guarded(is_seed ? context_.config.seed_guard : nullptr, context_.disk, top, is_there).value_or(false);
+  };
+  for (const auto& version : versions_) {
+    const Ledger& ledger = version->ledger();
+    const std::string top = top_of(ledger.head.id(), newest).value_or("");
+    if (ledger.held.count() == 0 || !is_new(top, ledger.place == Place::seed)) continue;
+    // A publisher edits its files in place, and a seed may have been swapped for a newer one, so those are read afresh.
+    const bool own = ledger.place == Place::staged || ledger.place == Place::installed;
+    auto index = own ? index_of(ledger) : nullptr;
+    copies.push_back(
+        {top, index,
+         index && !ledger.held.all() && ledger.repair == Repair::none ? std::optional(ledger.held) : std::nullopt});
+  }
+  std::vector<std::string> others = seeds;
+  others.push_back(records::shown_top(context_.disk, paths::installed(out, newest.head)));
+  if (newest.place != Place::published) others.push_back(newest.top());
+  if (newest.stamp_ns == 0 && !newest.in_out()) {  // its ledger may have been lost
+    others.push_back(paths::staged(out, newest.head));
+    for (const Home& home : records::list_homes(context_.disk, out, newest.head->name).value_or(std::vector<Home>{})) {
+      if (home.is_of(newest.head.id()) || home.is_of({})) others.push_back(home.top);
+    }
+  }
+  for (const MarkedTree& orphan : orphans(newest)) others.push_back(orphan.top);
+  for (const std::string& top : others) {
+    if (is_new(top, newest.place == Place::seed && top == newest.path)) copies.push_back({.top = top});
+  }
+  return copies;
+}
+
+std::vector<MarkedTree> History::orphans(const Ledger& newest) const {
+  std::vector<MarkedTree> trees = list_never_installed(context_, newest.head->name);
+  std::erase_if(trees, [&](const MarkedTree& tree) {
+    const auto owns = [&](const bundle::SignedHead& head) {
+      return paths::staged(context_.config.out, head) == tree.top;
+    };
+    return (owns(newest.head) && !newest.served_in_place()) ||
+           std::ranges::any_of(versions_, owns, &SavedVersion::head);
+  });
+  return trees;
+}
+
+Status History::settle(const Ledger& newest) {
+  if (settled_) return {};
+  KESTREL_TRY(upgrade_workshop(context_, newest.head->name, all_ledgers(newest)));
+  for (const auto& version : versions_) {
+    if (version->ledger().switching && version->ledger().path == paths::installed(context_.config.out, newest.head))
+      KESTREL_TRY(Account(context_, *version).learn_switch());
+    // Whether it has been shown may be known only from the output folder, which is about to change.
+    if (version->ledger().place != Place::installed) continue;
+    KESTREL_TRY(version->save());
+    version->close();
+  }
+  settled_ = true;
+  restart_pruning();
+  return {};
+}
+
+Status History::settle_unless_full(const Ledger& newest) {
+  Status settled = settle(newest);
+  return settled || settled.error().kind == Error::Kind::no_space ? Status{} : settled;
+}
+
+Status History::drop(std::size_t at) {
+  const SavedVersion& version = *versions_[at];
+  const Ledger& ledger = version.ledger();
+  KESTREL_TRY(context_.stuck.save_successor_of(ledger.head));  // or `status` would go back to an earlier version
+  // A tree that a power cut brought back without its record would be taken for somebody's work.
+  const std::string door = paths::door(context_.config.out, ledger.head->name);
+  if (ledger.place == Place::installed && KESTREL_TRY(exists(context_.disk, door)))
+    KESTREL_TRY(context_.disk.sync_folder(door));
+  if (ledger.place == Place::staged) {
+    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
+  }
+  KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
+  versions_.erase(versions_.begin() + static_cast<std::ptrdiff_t>(at));
+  return {};
+}
+
+std::size_t History::count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const {
+  const Bitmap& held = ledger.held;
+  const auto index = wanted.empty() || held.count() == 0 ? nullptr : index_of(ledger);
+  std::size_t count = 0;
+  for (auto at = held.find(true); index && at < held.size(); at = held.find(true, at + 1)) {
+    count += wanted.count(index->segments[at].plain);
+  }
+  return count;
+}
+
+Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful) {
+  std::vector<const Ledger*> unfinished;
+  for (const auto& version : versions_) {
+    const Ledger& ledger = version->ledger();
+    if (ledger.place != Place::staged || ledger.head->withdrawn) continue;
+    if (!settled_ && (ledger.switching || ledger.in_out())) continue;  // an earlier release may have shown that tree
+    if (newest.in_out() && ledger.saved_bytes > 0 && ledger.head.supersedes(newest.head)) continue;
+    // The record of a repair, or of a move from another output folder, also says where the version's files lie.
+    if (ledger.in_out() || (!ledger.left.empty() && kept == 0 && !spare_useful)) {
+      KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
+    } else if (ledger.left.empty() && (version != versions_.front() || newest.head.supersedes(ledger.head))) {
+      unfinished.push_back(&ledger);
+    }
+  }
+  if (unfinished.size() <= kept) return {};
+
+  std::set<BlobRef> wanted;
+  for (std::uint32_t at = 0; index != nullptr && at < index->segments.size(); ++at) {
+    if (newest.place != Place::staged || !newest.held.test(at)) wanted.insert(index->segments[at].plain);
+  }
+  std::map<const Ledger*, std::size_t> use;
+  for (const Ledger* ledger : unfinished) use[ledger] = count_held(*ledger, wanted);
+  std::ranges::stable_sort(unfinished, std::greater{}, [&](const Ledger* ledger) {
+    return std::tuple(use[ledger], kept_.contains(ledger->head.id()), ledger->held.count());
+  });
+  for (const Ledger* ledger : std::span(unfinished).subspan(kept)) {
+    if (spare_useful && use[ledger] > 0) continue;
+    const auto found = std::ranges::find(versions_, ledger, [](const auto& it) { return &it->ledger(); });
+    on_drop_(**found, kept);
+    KESTREL_TRY(drop(found - versions_.begin()));
+  }
+  return {};
+}
+
+Retention& History::retention(const Ledger& newest) {
+  judgement_.set_target(newest);
+  return retention_ ? *retention_ : retention_.emplace(context_, context_.config.out, newest.head->name, judgement_);
+}
+
+void History::restart_pruning() {
+  if (retention_) retention_->stop();
+  swept_ = false;
+}
+
+Result<Time> History::prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
+                                 bool complete) {
+  now_ = now;
+  const Time next = KESTREL_TRY(retention(newest).step(now, index));
+  if (next <= now) swept_ = false;
+  if (next <= now || swept_ || !complete) return next;
+  KESTREL_TRY(sweep(newest));
+  return swept_ ? next : now;
+}
+
+bool History::make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index) {
+  const auto free = [&] {
+    const disk::Space space = context_.disk.space(context_.config.out).value_or(disk::Space{});
+    return std::pair(space.bytes, space.inodes);
+  };
+  const auto before = free();
+  retention(newest).give_up();
+  while (retention_->step(now_, index).value_or(kNever) <= now_) continue;
+  swept_ = false;
+  const auto removed = [&](const MarkedTree& tree) { return disk::remove_tree(context_.disk, tree.top).has_value(); };
+  return free() > before || std::ranges::any_of(orphans(newest), removed);
+}
+
+// Removes the records that no tree needs.
+Status History::sweep(const Ledger& newest) {
+  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
+  if (!settled_) return settle(newest);
+  const std::vector<Home> homes =
+      KESTREL_TRY(records::list_homes(context_.disk, context_.config.out, newest.head->name));
+  const Ledger* installed = newest.in_out() ? nullptr : installed_before(newest.head);
+  // Nothing else says that its files must go, if a rival of the withdrawal has won.
+  std::set<const Ledger*> needed{installed, installed != nullptr ? forbidder_of(*installed, newest) : nullptr};
+  for (const Home& home : homes) needed.insert(record_of(home, newest));
+  for (std::size_t at = versions_.size(); at-- > 0;) {
+    const Ledger& ledger = versions_[at]->ledger();
+    if (ledger.head.supersedes(newest.head) || kept_.contains(ledger.head.id())) continue;
+    if (!needed.contains(&ledger) && !lies_elsewhere(ledger) && ledger.left.empty()) {
+      KESTREL_TRY(drop(at));
+      continue;
+    }
+    KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
+    if (withdrawn(ledger, newest)) KESTREL_TRY(strip(context_.disk, *versions_[at]));
+  }
+  for (std::size_t at = 0; newest.head->withdrawn && at < foreign(newest).size(); ++at)
+    KESTREL_TRY(strip(context_.disk, *foreign(newest)[at]));
+  KESTREL_TRY(sweep_workshop(newest, homes));
+  swept_ = true;
+  return {};
+}
+
+// Removes the scraps that a crash has left.
+Status History::sweep_workshop(const Ledger& newest, std::span<const Home> homes) {
+  const std::string &out = context_.config.out, &name = newest.head->name;
+  // The records may have been set back, and the peer hear of a later version again.
+  for (const MarkedTree& orphan : orphans(newest)) {
+    if (orphan.number <= newest.head->number || newest.head->withdrawn)
+      KESTREL_TRY(disk::remove_tree(context_.disk, orphan.top));
+  }
+  for (const disk::Entry& entry : KESTREL_TRY(context_.disk.list(paths::workshop(out)))) {
+    const std::string path = disk::join(paths::workshop(out), entry.name);
+    const auto ends = [&](std::string_view suffix) { return path.ends_with(suffix); };
+    const auto owns = [&](const Home& home) { return path.starts_with(home.memo("")); };
+    const bool is_scratch =
+        entry.name.starts_with(name + paths::kLabelMark) &&
+        std::ranges::any_of(std::array{paths::kCopySuffix, paths::kProbeSuffix, paths::kSpareSuffix}, ends);
+    if (is_scratch || (path.starts_with(paths::memos(out, name)) && std::ranges::none_of(homes, owns)))
+      KESTREL_TRY(disk::remove_tree(context_.disk, path));
+  }
+  return remove_idle_marks(context_, name);
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,105 @@
+// The versions of one bundle other than its target: what they can give to that, and when they are removed. Here
+// `newest` is the target. The history may have later versions too, which wait for their turn.
+//
+// Until the newest is complete, the installed version stays, and so do a few unfinished ones. After that a
+// record stays only while a tree needs it. See judgement.hpp for the trees.
+#pragma once
+
+#include <set>
+
+#include "bundle/reuse.hpp"
+#include "store/installing/judgement.hpp"
+#include "store/shared/staging_mark.hpp"
+
+namespace kestrel::store {
+
+class History {
+ public:
+  // Called just before drop_unfinished removes a version, with the number that it keeps.
+  using OnDrop = std::function<void(const SavedVersion&, std::size_t kept)>;
+
+  History(const Context& context, OnDrop on_drop)
+      : context_(context), on_drop_(std::move(on_drop)), judgement_(context, *this, context.config.out) {}
+
+  void add(std::unique_ptr<SavedVersion> version);
+  // Requires that it is here.
+  std::unique_ptr<SavedVersion> take(const VersionId& id);
+  [[nodiscard]] SavedVersion* find(const VersionId& id) const;
+  // Both are newest first.
+  [[nodiscard]] const std::vector<std::unique_ptr<SavedVersion>>& versions() const { return versions_; }
+  [[nodiscard]] std::vector<VersionId> ids() const;
+  // All local files that may have bytes of `newest`, the likeliest first.
+  [[nodiscard]] std::vector<bundle::LocalCopy> copies(const Ledger& newest,
+                                                      const std::vector<std::string>& seeds) const;
+
+  // The record of what OUT/NAME held when `head` was installed, or holds now if it is not.
+  [[nodiscard]] const Ledger* installed_before(const bundle::SignedHead& head) const;
+  // Whether a head that is known here forbids this version.
+  [[nodiscard]] bool withdrawn(const Ledger& ledger, const Ledger& newest) const;
+  [[nodiscard]] bool has_withdrawn(const Ledger& newest) const;
+  // The record of the version that a home holds. Here and below it may be another publisher's, if the machine has moved
+  // to a new fleet.
+  const Ledger* record_of(const Home& home, const Ledger& newest);
+  // The record that has OUT/NAME, in the present output folder.
+  const Ledger* recorded_at_name(const Ledger& newest);
+  // From now on no withdrawn version's record has that name. This lasts if the disk allows.
+  void forget_name(const Ledger& newest);
+  // Where the bundle has been installed before the output folder was changed. Of withdrawn versions only.
+  std::vector<std::string> former_places(const Ledger& newest);
+  // Newest first, and then other publishers'.
+  std::vector<const Ledger*> all_ledgers(const Ledger& newest);
+  // `ledger` is that of the version which the tree holds, or null.
+  [[nodiscard]] Earlier describe(const std::string& top, const Ledger* ledger) const;
+  // What OUT/NAME shows, with which `newest` may share whole files. Those of older trees would bring their older dates.
+  Earlier shown(const Ledger& newest);
+  // Where a version's files lie now, if it has any.
+  [[nodiscard]] std::optional<std::string> top_of(const VersionId& id, const Ledger& newest) const;
+  // Null if its pages are not all here.
+  [[nodiscard]] std::shared_ptr<const bundle::Index> index_of(const Ledger& ledger) const;
+  // The trees and records of these versions stay, for as long as there is room.
+  void keep(std::set<VersionId> ids);
+  [[nodiscard]] bool is_kept(const VersionId& id) const { return kept_.contains(id); }
+
+  // Comes before anything is staged, shown or removed: takes over what earlier releases and crashes have left.
+  Status settle(const Ledger& newest);
+  // The same before a removal, which must work on a full disk.
+  Status settle_unless_full(const Ledger& newest);
+  // Removes unfinished versions, those of least use to `index` first, until so many are `kept`. The latest head always
+  // stays, and with `spare_useful` so do those that have a segment which `newest` lacks. Its ledger must be durable.
+  // Nothing that is saved of a later version goes for the sake of an installed one.
+  Status drop_unfinished(const Ledger& newest, const bundle::Index* index, std::size_t kept, bool spare_useful = false);
+
+  // Prunes a little of what installs have replaced, and returns when to come back. `index` is the newest version's.
+  // Records go only if it is `complete`, and its ledger must then be durable.
+  Result<Time> prune_step(Time now, const Ledger& newest, const std::shared_ptr<const bundle::Index>& index,
+                          bool complete);
+  // Prunes every replaced tree at once, the previous version too. Returns whether that has freed anything.
+  bool make_room(const Ledger& newest, const std::shared_ptr<const bundle::Index>& index);
+  // The output folder has changed, so prune_step must start afresh.
+  void restart_pruning();
+
+ private:
+  // `newest` if that forbids this version, or else the oldest that does.
+  [[nodiscard]] const Ledger* forbidder_of(const Ledger& ledger, const Ledger& newest) const;
+  std::vector<std::unique_ptr<SavedVersion>>& foreign(const Ledger& newest);
+  [[nodiscard]] bool lies_elsewhere(const Ledger& ledger) const;
+  [[nodiscard]] std::size_t count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const;
+  // Staged trees whose versions have no record.
+  [[nodiscard]] std::vector<MarkedTree> orphans(const Ledger& newest) const;
+  Retention& retention(const Ledger& newest);
+  Status sweep(const Ledger& newest);
+  Status sweep_workshop(const Ledger& newest, std::span<const Home> homes);
+  Status drop(std::size_t at);
+
+  const Context& context_;
+  OnDrop on_drop_;
+  std::vector<std::unique_ptr<SavedVersion>> versions_;  // newest first
+  std::set<VersionId> kept_;
+  std::optional<std::vector<std::unique_ptr<SavedVersion>>> foreign_;  // read when first needed
+  Judgement judgement_;
+  std::optional<Retention> retention_;
+  bool settled_ = false, swept_ = false;
+  Time now_ = kLongAgo;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,55 @@
+// Takes a proven tree from the workshop to OUT/NAME, in two steps that the ledger follows. It is *placed* in a new
+// home, and never written again. Then it is *shown*. A crash between the two leaves only the second to be done.
+#pragma once
+
+#include "store/installing/history.hpp"
+#include "store/installing/switch.hpp"
+#include "store/shared/account.hpp"
+
+namespace kestrel::store {
+
+class Installer {
+ public:
+  Installer(const Context& context, Account& account, History& history, Location& location);
+
+  // Gives a home to the version's own tree, if an earlier release installed that and it can be done.
+  void adopt();
+  // Fails with `busy` while OUT/NAME must stay as it is, and so may show().
+  Status approach();
+  // Fails as that did, if the same file still holds OUT/NAME. This is quick.
+  Status recheck() { return switch_.recheck(); }
+  // Names the home in the ledger, which must be saved before place().
+  Status foretell();
+  // Updates the location and the ledger's place. After a failure both are still right.
+  Status place();
+  // Durably. Where there are no links, this moves the tree.
+  Status show();
+  // Whether the tree is placed, and has yet to be shown.
+  [[nodiscard]] bool is_pending() const { return account_.ledger().is_pending(); }
+  // A sync has failed, so a power cut may bring back any earlier state of the names.
+  [[nodiscard]] bool is_unsynced() const { return unsynced_; }
+  // Comes before a repair takes the staged name.
+  Status clear_way() { return history_.settle(ledger_); }
+  // While installed: removes a repair that was only begun.
+  Status settle();
+
+ private:
+  Result<const Earlier*> shown();
+  Status move_to(const std::string& top);
+  Status sync_place();
+
+  const Context& context_;
+  Account& account_;
+  const Ledger& ledger_;
+  History& history_;
+  Location& location_;
+  Switch switch_;
+  std::optional<Earlier> shown_;
+  bool unsynced_ = false;
+};
+
+// If the version's tree is gone, or OUT/NAME leads to a later one, the ledger takes what OUT/NAME has for its copy. So
+// a state folder that has been set back never brings an older tree back.
+Status follow_name(const Context& context, Account& account);
+
+}  // namespace kestrel::store

@@ -1,0 +1,66 @@
+#include "store/installing/judgement.hpp"
+
+#include "records/paths.hpp"
+#include "store/installing/history.hpp"
+
+namespace kestrel::store {
+
+const Ledger* Judgement::current() const {
+  return target_->in_out() ? target_ : history_.installed_before(target_->head);
+}
+
+bool Judgement::is_named_by_link(const Home& home) const {
+  const auto leads_there = [&](const disk::Entry& entry) {
+    return entry.kind == disk::Kind::link &&
+           context_.disk.read_link(disk::join(out_, entry.name)).value_or("").find(home.name()) != std::string::npos;
+  };
+  return std::ranges::any_of(context_.disk.list(out_).value_or(std::vector<disk::Entry>{}), leads_there);
+}
+
+bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const Home> all) {
+  if (record.home == home.name() && history_.is_kept(record.head.id())) return true;
+  if (record.unshown) return target_->place == Place::staged;  // which may reuse its bytes
+  const Ledger* now = current();
+  const auto rank = [&](const Home& it, const Ledger& of) {
+    return std::tuple(of.publisher == target_->publisher, of.head->number, of.home == it.name(), it.serial);
+  };
+  const bool is_damaged_copy = &record == now;
+  if (is_damaged_copy && context_.disk.stat(home.top).value_or(disk::Stat{}).kind != disk::Kind::folder) return false;
+  return std::ranges::none_of(all, [&](const Home& other) {
+    const Ledger* of = history_.record_of(other, *target_);
+    if (of == nullptr || of->unshown || (of == now) != is_damaged_copy) return false;
+    return (of != now || of->home != other.name()) && rank(other, *of) > rank(home, record);
+  });
+}
+
+Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
+  const bool is_former = out_ != context_.config.out;
+  if (records::shown_top(context_.disk, paths::installed(out_, target_->head)) == home.top) return Fate::in_service;
+  if (context_.originals.in_the_way(home.folder, false)) return Fate::in_service;
+  const Ledger* record = history_.record_of(home, *target_);
+  // A tree that has no record may be of a later version, if the state folder has been set back.
+  const bool is_earlier = home.number < target_->head->number;
+  if (record != nullptr ? history_.withdrawn(*record, *target_) : target_->head->withdrawn && is_earlier)
+    return Fate::withdrawn;
+  if (is_former || target_->head->withdrawn) return Fate::in_service;
+
+  for (const Ledger* ledger : {target_, current()}) {
+    if (ledger != nullptr && (ledger->home == home.name() || ledger->arriving == home.name())) return Fate::in_service;
+  }
+  if (record != nullptr && record->home == home.name() && record->publisher == target_->publisher &&
+      record->head.supersedes(target_->head))
+    return Fate::in_service;
+  if (is_named_by_link(home)) return Fate::named;
+  return record != nullptr && is_spare(home, *record, all) ? Fate::spare : Fate::replaced;
+}
+
+Earlier Judgement::describe(const Home& home) {
+  return history_.describe(home.top, history_.record_of(home, *target_));
+}
+
+std::string Judgement::newest_top() {
+  if (target_->place == Place::installed) return target_->top();
+  return records::shown_top(context_.disk, paths::installed(out_, target_->head));
+}
+
+}  // namespace kestrel::store

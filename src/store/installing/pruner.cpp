@@ -1,0 +1,271 @@
+#include "store/installing/pruner.hpp"
+
+#include "bundle/stream.hpp"
+#include "disk/database_log.hpp"
+#include "disk/databases.hpp"
+#include "disk/files.hpp"
+#include "disk/in_use.hpp"
+#include "inspect/dates.hpp"
+#include "inspect/proof.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::uint32_t kStepEntries = 256;
+constexpr std::size_t kWatchedMax = 64;
+
+bool is_scrap(disk::FileSystem& disk, const std::string& path) {
+  if (disk::principal_of(path) == path) return false;
+  if (disk::is_empty_file(disk, path)) return true;
+  const disk::Stat found = disk.stat(path).value_or(disk::Stat{});
+  return path.ends_with("-shm") && found.kind == disk::Kind::file && disk::has_index_header(disk, path).value_or(false);
+}
+
+}  // namespace
+
+Pruner::Pruner(disk::FileSystem& disk, Earlier tree, Others others, Goal goal, std::string boot_memo)
+    : disk_(disk),
+      tree_(std::move(tree)),
+      index_(*tree_.index),
+      others_(std::move(others)),
+      goal_(goal),
+      boot_memo_(std::move(boot_memo)),
+      survey_(disk_, index_.tree, *this),
+      disposal_(disk_, tree_.top),
+      findings_(index_.tree.entries().size(), Finding::sound),
+      digests_(findings_.size()),
+      to_check_(static_cast<std::uint32_t>(index_.segments.size())) {}
+
+Result<bool> Pruner::step() {
+  const auto entries = static_cast<std::uint32_t>(findings_.size());
+  switch (stage_) {
+    case Stage::recovering:
+      for (std::string& path : KESTREL_TRY(disposal_.recover(index_.tree))) work_.insert(std::move(path));
+      for (const std::string_view suffix : disk::kCompanionSuffixes) {  // of a bundle of one file
+        const std::string path = tree_.top + std::string(suffix);
+        if (KESTREL_TRY(exists(disk_, path))) sort_stranger(path);
+      }
+      begin(Stage::surveying);
+      break;
+    case Stage::surveying:
+      if (KESTREL_TRY(survey_.step(tree_.top))) begin(Stage::checking);
+      break;
+    case Stage::checking:
+      if (next_ = to_check_.find(true, next_); next_ < to_check_.size()) {
+        KESTREL_TRY(check(next_++));
+        break;
+      }
+      keep_companions_of_work();
+      begin(goal_ == Goal::list ? Stage::done : Stage::removing_files);
+      break;
+    case Stage::removing_files:
+      remove_some_files();
+      if (next_ == entries) begin(Stage::removing_scraps);
+      break;
+    case Stage::removing_scraps:
+      next_ < scraps_.size() ? remove_scrap(scraps_[next_++]) : begin(Stage::removing_folders);
+      break;
+    case Stage::removing_folders:
+      for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;)
+        note(remove_folder(entries - ++next_));
+      if (next_ == entries) begin(Stage::done);
+      break;
+    case Stage::done:
+      break;
+  }
+  return stage_ == Stage::done;
+}
+
+void Pruner::begin(Stage stage) {
+  stage_ = stage;
+  next_ = 0;
+}
+
+void Pruner::note(Status status) {
+  if (trouble_) trouble_ = std::move(status);
+}
+
+void Pruner::wait_for(const std::string& path) {
+  if (in_use_.size() < kWatchedMax) in_use_.push_back(path);
+}
+
+std::string Pruner::path_of(std::uint32_t entry) const { return disk::join(tree_.top, index_.tree.path(entry)); }
+
+// ---- Finding out whose work each file is ----
+
+bool Pruner::has_other_name(std::uint32_t entry, const disk::Stat& stat) {
+  return std::ranges::any_of(others_.tops, [&](const std::string& top) {
+    return inspect::same_file(disk_, stat, disk::join(top, index_.tree.path(entry)));
+  });
+}
+
+Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
+  digests_[entry] = inspect::Proof::digest(stat);
+  if (has_other_name(entry, stat)) {
+    findings_[entry] = Finding::shared;
+    return {};
+  }
+  if (stat.size != index_.tree.entries()[entry].size) return on_wrong(entry);
+  if (!knows_file_system_) {
+    const auto file = bundle::open_entry(disk_, tree_.top, index_.tree, entry, disk::Access::read);
+    if (!file || (*file)->hides_mapped_writes()) tree_.proven_ns = 0;
+    knows_file_system_ = true;
+  }
+  // Times can only put the reading off, until the pass that deletes.
+  if (goal_ == Goal::list && inspect::untouched(stat, tree_.stamps, tree_.proven_ns)) return {};
+  findings_[entry] = Finding::doubtful;
+  const auto [first, end] = index_.segments_of(entry);
+  for (std::uint32_t segment = first; segment < end; ++segment) to_check_.set(segment);
+  return {};
+}
+
+// What is beneath a mount belongs to somebody else, whatever its bytes are.
+Status Pruner::on_folder(std::uint32_t entry, const disk::Stat& /*stat*/) {
+  return disk::check_not_mounted(disk_, path_of(entry));
+}
+
+Status Pruner::on_missing(std::uint32_t entry) {
+  findings_[entry] = Finding::absent;
+  return {};
+}
+
+Status Pruner::on_wrong(std::uint32_t entry) {
+  work_.insert(path_of(entry));
+  return on_missing(entry);
+}
+
+void Pruner::sort_stranger(const std::string& path) {
+  const std::string_view principal = disk::principal_of(path);
+  const std::string_view relative = principal.substr(std::min(principal.size(), tree_.top.size() + 1));
+  const bool has_signed_principal = relative.empty() || index_.tree.find(relative);
+  has_signed_principal&& is_scrap(disk_, path) ? scraps_.push_back(path) : void(work_.insert(path));
+}
+
+Status Pruner::on_stranger(const std::string& relative) {
+  sort_stranger(disk::join(tree_.top, relative));
+  return {};
+}
+
+Status Pruner::on_failure(std::uint32_t entry, const Error& error) {
+  note(tl::unexpected(error));
+  return on_missing(entry);
+}
+
+Status Pruner::check(std::uint32_t segment) {
+  const std::vector<bundle::Slice> slices = index_.slices(segment);
+  const auto doubtful = [&](const bundle::Slice& slice) { return findings_[slice.entry] == Finding::doubtful; };
+  if (std::ranges::none_of(slices, doubtful)) return {};
+  const inspect::SegmentCheck found = KESTREL_TRY(inspect::read_back(disk_, tree_.top, index_, segment));
+  for (const bundle::Slice& slice : slices) {
+    if (!doubtful(slice) || inspect::proves_right(index_, segment, found, slice.entry) || is_in_newest(slice)) continue;
+    KESTREL_TRY(on_wrong(slice.entry));
+  }
+  return {};
+}
+
+bool Pruner::is_in_newest(const bundle::Slice& slice) {
+  const bundle::Index& newest = *others_.newest;
+  const auto twin = newest.tree.find(index_.tree.path(slice.entry));
+  if (!twin || newest.tree.entries()[*twin].size != index_.tree.entries()[slice.entry].size) return false;
+  Bytes own(slice.size);
+  const auto file = bundle::open_entry(disk_, tree_.top, index_.tree, slice.entry, disk::Access::read);
+  if (!file || disk::read_patiently(**file, slice.file_offset, own) != own.size()) return false;
+  std::uint64_t offset = newest.tree.entries()[*twin].offset + slice.file_offset;
+  for (ByteView rest = own; !rest.empty();) {
+    const std::uint32_t segment = newest.segment_at(offset);
+    if (std::exchange(signed_segment_, segment) != segment) {
+      signed_bytes_ = bundle::read_segment(disk_, others_.tops.front(), newest, segment).value_or(nullptr);
+    }
+    if (!signed_bytes_) return false;
+    const ByteView right = ByteView(*signed_bytes_).subspan(offset - newest.segments[segment].offset);
+    const std::size_t size = std::min(rest.size(), right.size());
+    if (!std::ranges::equal(rest.first(size), right.first(size))) return false;
+    rest = rest.subspan(size);
+    offset += size;
+  }
+  return true;
+}
+
+// A database and its logs are of use only together, whatever the bytes of each.
+void Pruner::keep_companions_of_work() {
+  const auto keep = [&](const std::string& path) {
+    const auto entry = path.size() <= tree_.top.size() ? 0 : index_.tree.find(path.substr(tree_.top.size() + 1));
+    const bool is_file = disk_.stat(path).value_or(disk::Stat{}).kind == disk::Kind::file;
+    if (!is_file || std::ranges::count(scraps_, path) > 0) return;
+    work_.insert(path);
+    if (entry && path == path_of(*entry)) findings_[*entry] = Finding::absent;
+  };
+  for (const std::string& path : std::set(work_)) {
+    const std::string principal(disk::principal_of(path));
+    if (principal != path && !disk::logged_file(path)) continue;
+    keep(principal);
+    for (const std::string_view suffix : disk::kCompanionSuffixes) keep(principal + std::string(suffix));
+  }
+}
+
+// ---- Acting on it ----
+
+void Pruner::remove_some_files() {
+  const auto entries = static_cast<std::uint32_t>(findings_.size());
+  std::vector<Disposal::Item> items;
+  // Backwards, so that a signed log goes before its database.
+  for (const auto end = std::min(entries, next_ + kStepEntries); next_ < end;) note(choose(entries - ++next_, items));
+  dispose_of(items);
+}
+
+void Pruner::dispose_of(std::span<const Disposal::Item> items) {
+  const Disposal::Outcome outcome = disposal_.remove(items);
+  for (const std::string& path : outcome.kept) wait_for(path);
+  note(outcome.trouble);
+}
+
+Status Pruner::check_writers_show(const std::string& path) {
+  if (!disk::hides_writers(disk_, path)) return {};
+  if (!outlasted_programs_) outlasted_programs_ = disk::has_outlasted_programs(disk_, boot_memo_);
+  if (*outlasted_programs_) return {};
+  return failure(Error::Kind::denied,
+                 "the peer cannot tell whether a program still has these files open, so it removes them once this "
+                 "machine has been restarted. If none has, you may remove them now");
+}
+
+Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
+  const bundle::Entry& signed_entry = index_.tree.entries()[entry];
+  if (findings_[entry] == Finding::absent || signed_entry.kind == bundle::Entry::Kind::folder) return {};
+  const bool shared = findings_[entry] == Finding::shared, is_file = signed_entry.kind == bundle::Entry::Kind::file;
+  const std::string path = path_of(entry), principal(disk::principal_of(path));
+  const auto found = disk_.stat(path);
+  if (!found) return disk::means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+
+  // A program that still has the old files open may write at any time, and may have since they were checked.
+  // On FUSE a writer shows only on the name that it opened.
+  bool goes = !is_file ? disk_.read_link(path) == signed_entry.target
+              : shared ? has_other_name(entry, *found) && !(disk_.may_lack_modes(path) && disk::has_writer(disk_, path))
+                       : inspect::Proof::digest(*found) == digests_[entry] && !disk::has_writer(disk_, path);
+  goes = goes && (principal == path || !disk::has_writer(disk_, principal));
+  if (goes && is_file && goal_ == Goal::prune && disk::may_be_database(disk_, path, found->size))
+    goes = shared || !disk::has_handle(disk_, path);
+  if (goes && is_file && !shared) KESTREL_TRY(check_writers_show(path));
+  goes ? items.push_back({index_.tree.path(entry), *found, shared}) : wait_for(path);
+  return {};
+}
+
+void Pruner::remove_scrap(const std::string& path) {
+  if (exists(disk_, std::string(disk::principal_of(path))).value_or(true)) return;
+  if (disk::has_writer(disk_, path)) return wait_for(path);
+  if (is_scrap(disk_, path)) note(disk_.remove(path));
+}
+
+Status Pruner::remove_folder(std::uint32_t entry) {
+  const bool is_folder = index_.tree.entries()[entry].kind == bundle::Entry::Kind::folder;
+  if (!is_folder || findings_[entry] != Finding::sound) return {};
+  const std::string path = path_of(entry);
+  const auto found = disk_.stat(path);
+  if (!found) return disk::means_absent(found.error()) ? Status{} : tl::unexpected(found.error());
+  if (found->kind != disk::Kind::folder || !KESTREL_TRY(disk_.list(path)).empty()) {
+    if (trouble_ && in_use_.empty() && work_.empty()) wait_for(path);  // it has been added to since the survey
+    return {};
+  }
+  return disk_.remove(path);
+}
+
+}  // namespace kestrel::store

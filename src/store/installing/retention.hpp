@@ -1,0 +1,77 @@
+// When each of a bundle's homes is pruned, and the list of what stays there.
+#pragma once
+
+#include "inspect/glance.hpp"
+#include "store/homes/homes.hpp"
+#include "store/installing/pruner.hpp"
+
+namespace kestrel::store {
+
+enum class Fate : std::uint8_t {
+  in_service,  // it is not even looked at
+  named,       // a user's link leads there, so it stays whole
+  spare,       // it stays whole while there is room
+  replaced,
+  withdrawn,
+};
+
+class Retention {
+ public:
+  // What the records say of each home.
+  class Judge {
+   public:
+    virtual ~Judge() = default;
+    virtual Fate fate_of(const Home& home, std::span<const Home> all) = 0;
+    // Without an index if there is no record.
+    virtual Earlier describe(const Home& home) = 0;
+    // The tree that has the target, or is to.
+    virtual std::string newest_top() = 0;
+    // Whether the target is private.
+    virtual bool is_private() = 0;
+  };
+
+  // `out` may be a former output folder.
+  Retention(const Context& context, std::string out, std::string bundle_name, Judge& judge);
+
+  // Does a little, and returns when to come back. `newest` is the target's index, which is also tried for a tree that
+  // has no record.
+  Result<Time> step(Time now, const std::shared_ptr<const bundle::Index>& newest);
+  // The trees or their fates may have changed, so the next step starts afresh.
+  void stop();
+  // None of the present trees is kept as a spare any longer.
+  void give_up();
+
+ private:
+  struct Left {
+    std::vector<std::string> in_use;
+    Pruner::Goal goal = Pruner::Goal::list;
+    bool is_spare = false;
+    Time retry_at = kNever;
+    std::optional<std::uint64_t> sum;  // of a glance before its pass
+    Time glance_at = kNever;
+  };
+
+  Result<bool> start_next(Time now, const std::shared_ptr<const bundle::Index>& newest);
+  // Returns whether the home needs a pass.
+  Result<bool> tidy(const Home& home, Left& left);
+  [[nodiscard]] Pruner::Others others_than(const Home& home, std::span<const Home> homes) const;
+  void end_glance(Time now);
+  void end_pass(Time now, const Status& trouble);
+  void list_work();
+
+  const Context& context_;
+  std::string out_, name_;
+  Judge& judge_;
+  std::optional<inspect::Glance> glance_;
+  std::optional<Pruner> pruner_;
+  Home home_;                                 // of that pruner
+  std::map<std::string, Left> left_;          // by folder: the homes that have had their turn
+  std::map<std::string, std::string> named_;  // by folder: the failure that has been told
+  std::set<std::string> settled_;             // folders that hold nothing but somebody's work
+  bool listed_ = false;                       // no home is waiting for its turn
+  bool giving_up_ = false;
+  std::uint64_t shortages_seen_;
+  Time look_at_ = kLongAgo;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,52 @@
+// Every change of OUT/NAME. Whatever has that name leaves by way of a new home, so that a file which a program has just
+// saved there is kept like any other.
+#pragma once
+
+#include "store/installing/wait.hpp"
+#include "store/serving/server.hpp"
+#include "store/shared/earlier.hpp"
+
+namespace kestrel::store {
+
+class Switch {
+ public:
+  // `head` is the version that changes it.
+  Switch(const Context& context, const bundle::SignedHead& head);
+
+  // Below, `shown` is what OUT/NAME has, as far as the records tell.
+
+  // Makes a real folder a link to itself, which changes the meaning of no path. Does nothing where that cannot be done.
+  Status adopt(const Earlier& shown);
+  // Fails with `busy` while OUT/NAME must stay as it is, and so may show() and take_away().
+  Status approach(const Earlier& shown, const std::string& arriving);
+  // Fails as the last call did, if the same file still holds OUT/NAME. This is quick.
+  Status recheck() { return wait_.recheck(); }
+  // Durably makes OUT/NAME a link to the tree in `home`. Where there are no links the tree moves there, and `location`
+  // follows it. After a failure the name may have changed all the same, and only another call makes that durable.
+  Status show(const Earlier& shown, const Home& home, Location& location);
+  // Durably leaves the name free. It needs no room if that is a link, and then waits for no program.
+  Status take_away(const Earlier& shown);
+
+ private:
+  Status holding_hook(bool installs, const std::function<Status()>& change);
+  [[nodiscard]] Status held_by_hook() const;
+  Result<bool> has_links();
+  Result<Leases> wait(const std::string& arriving);
+  Result<Home> make_way_out(const Earlier& shown);
+  Status make_link_in(const Home& way_out, const std::string& text);
+  Status replace(const Earlier& shown, const Home& home, Leases& leases);
+  Status rename_link_over(const Home& way_out, Leases& leases);
+  Status move_out(const Home& way_out, Leases& leases);
+  Status take_free_name(const Home& home, Location& location);
+  Status move_top(Location& location, const std::string& to);
+
+  const Context& context_;
+  disk::FileSystem& disk_;
+  bundle::SignedHead head_;
+  std::string path_;
+  Wait wait_;
+  std::optional<bool> has_links_;
+  bool can_adopt_ = true;
+};
+
+}  // namespace kestrel::store

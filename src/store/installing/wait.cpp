@@ -1,0 +1,166 @@
+#include "store/installing/wait.hpp"
+
+#include "bundle/names.hpp"
+#include "disk/database_log.hpp"
+#include "disk/in_use.hpp"
+#include "inspect/dates.hpp"
+#include "inspect/proof.hpp"
+#include "records/paths.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::string_view kDrained = "drained";  // in place of a boot's ID
+constexpr Duration kLookEvery = 2ms;
+constexpr int kLooksMax = 40;  // for a moment at which programs that come and go have nothing open
+
+Status held_by(const std::string& database, disk::Bars bars) {
+  return failure(Error::Kind::busy,
+                 "a program has the database {} open{}. The peer carries on by itself once that program has closed it",
+                 bundle::shown(database), bars == disk::Bars::writers ? " for writing" : "");
+}
+
+bool is_written(disk::FileSystem& disk, const disk::Database& database) {
+  const auto found = disk.stat(database.path);
+  return found && (!inspect::is_stamped(*found) || disk::unfolded_log(disk, database.path).value_or(std::nullopt));
+}
+
+}  // namespace
+
+Status Leases::outlast_openers() {
+  bool any = false;
+  for (std::size_t at = 0; at < files_.size(); ++at) any = any || barrier_->found(at) == disk::Writers::none;
+  if (any) barrier_->keep_up(disk::kOpenGrace);
+  for (std::size_t at = 0; at < files_.size(); ++at) {
+    if (barrier_->challenged(at)) return held_by(paths_[at], disk::Bars::everyone);
+  }
+  return {};
+}
+
+bool Wait::is_draining(const Home& home) const {
+  return home.adopted && !disk::has_outlasted_programs(context_.disk, home.memo(paths::kDrainMemoSuffix));
+}
+
+void Wait::begin_drain(const Home& home) {
+  const std::string memo = home.memo(paths::kDrainMemoSuffix);
+  if (disk::has_outlasted_programs(context_.disk, memo)) return;  // this notes the boot
+  const auto databases = databases_in(home.top, true);
+  const auto is_closed = [&](const disk::Database& it) {
+    return !disk::hides_writers(context_.disk, it.path) && !disk::has_handle(context_.disk, it.path);
+  };
+  if (!databases || !std::ranges::all_of(*databases, is_closed)) return;
+  auto leases = lease(std::span(*databases).first(std::min(databases->size(), leases_max())), disk::Bars::everyone);
+  holder_.reset();
+  if (leases && leases->outlast_openers()) std::ignore = disk::replace_file(context_.disk, memo, as_bytes(kDrained));
+}
+
+std::size_t Wait::leases_max() const { return std::max<std::size_t>(context_.config.open_files_max / 4, 1); }
+
+// SQLite deletes any log that it finds by the path of an empty file.
+Result<std::vector<disk::Database>> Wait::databases_in(const std::string& top, bool known_by_name) {
+  disk::Databases& search = searches_.try_emplace(top, context_.disk, top).first->second;
+  KESTREL_TRY(search.refresh());
+  return search.list(known_by_name);
+}
+
+Result<std::vector<disk::Database>> Wait::in_replaced_trees(const std::string& shown, const std::string& arriving) {
+  std::vector<disk::Database> open;
+  for (const Home& home : KESTREL_TRY(records::list_homes(context_.disk, context_.config.out, name_))) {
+    if (home.top == shown || home.top == arriving || closed_.contains(home.top)) continue;
+    const bool draining = is_draining(home);
+    if (!draining && !context_.config.database_wait) continue;
+    const std::vector<disk::Database> found = KESTREL_TRY(databases_in(home.top, draining));
+    if (std::ranges::any_of(found,
+                            [&](const disk::Database& it) { return disk::has_handle(context_.disk, it.path); })) {
+      open.insert(open.end(), found.begin(), found.end());
+    } else {
+      closed_.insert(home.top);
+      searches_.erase(home.top);
+    }
+  }
+  return open;
+}
+
+Result<bool> Wait::turns_to_write_ahead(std::span<const disk::Database> shown, const std::string& shown_top,
+                                        const std::string& arriving) {
+  for (const disk::Database& database : arriving.empty() ? decltype(shown){} : shown) {
+    const Result<disk::Journal> next =
+        disk::journal_of(context_.disk, arriving + database.path.substr(shown_top.size()));
+    if (!next && next.error().kind == Error::Kind::io) return tl::unexpected(next.error());
+    if (next == disk::Journal::write_ahead && !database.write_ahead) return true;
+  }
+  return false;
+}
+
+Status Wait::check_all_give_leases(std::span<const disk::Database> databases) {
+  for (const disk::Database& database : databases) {
+    if (disk::is_empty_file(context_.disk, database.path) || !disk::hides_writers(context_.disk, database.path))
+      continue;
+    if (disk::has_writer(context_.disk, database.path) || !context_.disk.stat(database.path)) continue;
+    return failure(Error::Kind::busy,
+                   "the peer cannot tell whether a program has had the database {} open since before its folder became "
+                   "a link. It carries on once this machine has been restarted, or the database has been moved away",
+                   bundle::shown(database.path));
+  }
+  return {};
+}
+
+Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars bars) {
+  Leases leases;
+  std::vector<disk::File*> files;
+  for (const disk::Database& database : databases) {
+    auto file = context_.disk.open(database.path, disk::Access::read);
+    if (!file && file.error().kind == Error::Kind::io) return tl::unexpected(file.error());
+    if (!file) continue;
+    files.push_back(leases.files_.emplace_back(std::move(*file)).get());
+    leases.paths_.push_back(database.path);
+  }
+  for (int look = 1; !files.empty(); ++look) {
+    leases.barrier_.reset();
+    leases.barrier_ = files.front()->bar(files, bars);
+    std::size_t at = 0;
+    while (at < files.size() && leases.barrier_->found(at) != disk::Writers::some) ++at;
+    if (at == files.size()) break;
+    if (look == kLooksMax) {
+      holder_ = {leases.paths_[at], bars};
+      return tl::unexpected(held_by(leases.paths_[at], bars).error());
+    }
+    leases.barrier_->keep_up(kLookEvery);
+  }
+  return leases;
+}
+
+Result<Leases> Wait::pass(const std::string& arriving, bool moves_files) {
+  holder_.reset();
+  const std::string path = disk::join(context_.config.out, name_);
+  const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context_.disk, path, name_));
+  const std::string top = linked ? linked->top : path;
+  const bool draining = linked && is_draining(*linked), known_by_name = !linked || draining;
+  closed_.erase(top);
+
+  std::vector<disk::Database> shown;
+  if (known_by_name || context_.config.database_wait) shown = KESTREL_TRY(databases_in(top, known_by_name));
+  if (draining) KESTREL_TRY(check_all_give_leases(shown));
+  std::vector<disk::Database> all = KESTREL_TRY(in_replaced_trees(top, arriving));
+  all.insert(all.end(), shown.begin(), shown.end());
+
+  const bool wary = moves_files || (draining && std::ranges::any_of(shown, &disk::Database::write_ahead)) ||
+                    std::ranges::any_of(all, std::bind_front(is_written, std::ref(context_.disk))) ||
+                    KESTREL_TRY(turns_to_write_ahead(shown, top, arriving));
+  const disk::Bars bars = wary ? disk::Bars::everyone : disk::Bars::writers;
+  // Those for which there are no descriptors to spare get one look, and the shown tree's come last.
+  const std::size_t most = leases_max();
+  std::span<const disk::Database> rest = all;
+  for (; rest.size() > most; rest = rest.subspan(std::min(most, rest.size() - most)))
+    KESTREL_TRY(lease(rest.first(std::min(most, rest.size() - most)), bars));
+  return lease(rest, bars);
+}
+
+Status Wait::recheck() {
+  if (!holder_) return {};
+  const Holder holder = *std::exchange(holder_, std::nullopt);
+  KESTREL_TRY(lease(std::array{disk::Database{holder.path}}, holder.bars));
+  return {};
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,78 @@
+#include "store/serving/scrubber.hpp"
+
+#include "bundle/stream.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kFirstRoundAfter = 10s;  // the fleet's last peers still need the disk
+constexpr Duration kRest = 24h;
+// About a tenth of what a slow disk can do.
+constexpr std::int64_t kBytesPerSecond = 4'000'000, kFilesPerSecond = 40;
+constexpr Duration kRetryDelayMin = 5s;
+constexpr Duration kRetryDelayMax = 10min;
+constexpr Duration kLeasePause = 100ms;
+
+}  // namespace
+
+Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
+    : disk_(disk), location_(location), index_(*location.index), proof_(index_) {}
+
+Result<inspect::SegmentCheck> Scrubber::check(std::uint32_t segment, const inspect::OnPass& on_pass) {
+  Result<inspect::SegmentCheck> check = inspect::check_segment(disk_, location_.top, index_, segment, proof_, on_pass);
+  if (check || check.error().kind != Error::Kind::busy) return check;
+  proof_.review(segment);
+  proof_.put_off(kLeasePause);
+  return inspect::SegmentCheck{};
+}
+
+void Scrubber::doubt(std::uint32_t segment) {
+  for (const bundle::Slice& slice : index_.slices(segment)) {
+    const auto file = bundle::open_entry(disk_, location_.top, index_.tree, slice.entry, disk::Access::read);
+    const std::uint64_t start = slice.file_offset / disk::kCacheRunBytes * disk::kCacheRunBytes;
+    if (file) (*file)->drop_cache(start, round_up(slice.file_offset + slice.size, disk::kCacheRunBytes) - start);
+  }
+  proof_.suspect(segment);
+}
+
+Status Scrubber::retry_cached() {
+  if (proof_.cached().empty()) return {};
+  const inspect::SegmentCheck check =
+      KESTREL_TRY(inspect::read_back(disk_, location_.top, index_, proof_.cached().begin()->first));
+  if (check.flaws.empty() && !check.cached.empty()) {
+    return failure(Error::Kind::busy, "{}", inspect::describe_cached(location_.top, index_.tree, check.cached.front()));
+  }
+  while (!proof_.cached().empty()) proof_.suspect(proof_.cached().begin()->first);
+  return {};
+}
+
+Time Scrubber::retry_failed(Time now, const Bitmap& held) {
+  if (held.all()) {
+    retry_delay_ = {};
+    return retry_at_ = kNever;
+  }
+  if (retry_at_ == kNever) {
+    retry_delay_ = std::clamp(2 * retry_delay_, kRetryDelayMin, kRetryDelayMax);
+    retry_at_ = now + retry_delay_;
+  }
+  if (now < retry_at_) return retry_at_;
+  retry_at_ = kNever;
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) proof_.suspect(at);
+  return now;
+}
+
+Time Scrubber::scrub(Time now) {
+  if (index_.segments.empty()) return kNever;
+  if (due_at_ == kNever) due_at_ = now + kFirstRoundAfter;
+  if (now < due_at_) return due_at_;
+
+  proof_.review(next_);
+
+  const Duration pause = std::max(Duration(1s) * index_.segments[next_].plain.bytes / kBytesPerSecond,
+                                  Duration(1s) * (std::ssize(index_.slices(next_)) - 1) / kFilesPerSecond);
+  next_ = (next_ + 1) % index_.segments.size();
+  due_at_ = now + (next_ == 0 ? kRest : pause);
+  return now;
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,50 @@
+// Keeps up what is known about one copy on the disk: when to look at its names and times, and which segments to read.
+// It changes no file.
+//
+// It also has a complete copy read again from the medium, slowly, soon after it completes and then once a day. That
+// finds what no file's times show: decay, and forged dates.
+#pragma once
+
+#include "inspect/proof.hpp"
+#include "store/serving/server.hpp"
+
+namespace kestrel::store {
+
+class Scrubber {
+ public:
+  Scrubber(disk::FileSystem& disk, const Location& location);
+
+  inspect::Proof& proof() { return proof_; }
+  [[nodiscard]] const inspect::Proof& proof() const { return proof_; }
+  // Reads back a segment. While another program's lease keeps it from a file, it finds nothing, and the segment stays
+  // a suspect.
+  Result<inspect::SegmentCheck> check(std::uint32_t segment, const inspect::OnPass& on_pass = {});
+  // A read by way of the cache has failed, so either that or the medium is wrong.
+  void doubt(std::uint32_t segment);
+  // Fails, and names the file, for as long as a mapping keeps one of Proof::cached from being read. After that they all
+  // become suspects.
+  Status retry_cached();
+
+  // When the next survey of names and times is due.
+  [[nodiscard]] Time survey_at() const { return survey_at_; }
+  [[nodiscard]] bool surveyed_once() const { return survey_at_ != kLongAgo; }
+  void end_survey(Time next_at) { survey_at_ = next_at; }
+
+  // Makes the segments that are not `held` suspects now and then, since the fault may pass. Returns when to come back.
+  Time retry_failed(Time now, const Bitmap& held);
+  // Call while the copy is complete. When a segment is due, this makes it a suspect. Returns when to come back.
+  Time scrub(Time now);
+
+ private:
+  disk::FileSystem& disk_;
+  const Location& location_;
+  const bundle::Index& index_;
+  inspect::Proof proof_;
+  Time survey_at_ = kLongAgo;
+  std::uint32_t next_ = 0;  // segment
+  Time due_at_ = kNever;
+  Time retry_at_ = kNever;
+  Duration retry_delay_{};
+};
+
+}  // namespace kestrel::store

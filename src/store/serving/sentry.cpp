@@ -1,0 +1,110 @@
+#include "store/serving/sentry.hpp"
+
+#include "bundle/names.hpp"
+#include "disk/files.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kFirstLookAfter = 2s;    // many an update is over by then
+constexpr Duration kPauseAfterFlaw = 50ms;  // a database in use would otherwise be read without end
+
+}  // namespace
+
+Sentry::Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index)
+    : context_(context),
+      head_(ledger.head),
+      path_(ledger.path),
+      location_{.index = std::move(index), .top = ledger.path},
+      scrubber_(context.disk, location_),
+      watcher_(context.disk, location_.index->tree, scrubber_.proof(), ledger.path),
+      right_(ledger.held.size()) {
+  right_.set_range(0, right_.size(), true);
+  scrubber_.proof().carry_on_from(ledger.proven_ns, ledger.stamps);
+}
+
+Time Sentry::step(Time now) {
+  failed_.reset();
+  if (paused_until_ == kNever) paused_until_ = now + kFirstLookAfter;
+  if (now < paused_until_) return paused_until_;
+  const Result<Time> next = look(now);
+  if (!next) {
+    tell(not_whole(next.error().message), false);
+    watcher_.forget();
+    scrubber_.end_survey(kLongAgo);
+    return paused_until_ = now + watcher_.pause();
+  }
+  const bool checked = scrubber_.surveyed_once() && scrubber_.proof().proven().all();
+  const bool blemished = checked && !watcher_.faults().empty();
+  if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem), blemished);
+  return *next;
+}
+
+Result<Time> Sentry::look(Time now) {
+  inspect::Proof& proof = scrubber_.proof();
+  if (now >= scrubber_.survey_at()) {
+    watcher_.look_at(location_.top = records::shown_top(context_.disk, path_), false);
+    if (!KESTREL_TRY(watcher_.step())) return now;
+    scrubber_.end_survey(now + watcher_.pause());
+    return now;
+  }
+  if (!proof.has_suspects()) {
+    return std::min({scrubber_.survey_at(), scrubber_.retry_failed(now, right_), scrubber_.scrub(now)});
+  }
+  if (const Time at = std::max(proof.steady_at(now), read_at_); now < at) return std::min(at, scrubber_.survey_at());
+  const std::uint32_t segment = *proof.next_suspect();
+  const std::vector<inspect::Flaw> flaws = KESTREL_TRY(scrubber_.check(segment)).flaws;
+  if (!flaws.empty()) {
+    wrong_[segment] = inspect::describe(context_.disk, location_.top, location_.index->tree, flaws);
+    failed_ = segment;
+    read_at_ = now + kPauseAfterFlaw;
+  } else if (proof.proven().test(segment)) {
+    wrong_.erase(segment);
+  }
+  right_.set(segment, !wrong_.contains(segment));
+  return now;
+}
+
+std::string Sentry::find_problem() const {
+  const auto named = [&](std::uint32_t entry) {
+    return bundle::shown(disk::join(location_.top, location_.index->tree.path(entry)));
+  };
+  if (!wrong_.empty()) return not_whole(wrong_.begin()->second);
+  if (!watcher_.faults().empty()) {
+    return not_whole(named(*watcher_.faults().begin()) + " is missing or changed, or has a database's log beside it");
+  }
+  const std::optional<std::uint32_t> written = scrubber_.proof().written();
+  return written ? named(*written) + " may have been changed, and is being read again" : "";
+}
+
+std::string Sentry::not_whole(const std::string& reason) const {
+  return fmt::format("{}, so version {} of {} is not whole here", reason, head_->number, head_->name);
+}
+
+void Sentry::tell(std::string problem, bool blemished) {
+  if (std::exchange(blemished_, blemished) == blemished && problem == problem_) return;
+  context_.outputs.notify(Watched{head_.id(), head_, problem.empty(), blemished, path_});
+  if (!problem.empty() && problem != problem_) context_.outputs.notify(Remark{problem});
+  problem_ = std::move(problem);
+}
+
+// A copy whose repair has begun has a ledger that speaks of the staged tree.
+bool Sentry::complete(const Ledger& ledger) const {
+  return problem_->empty() && ledger.place == Place::installed && ledger.held.all();
+}
+
+bool Sentry::contradicts(const Ledger& ledger) const {
+  return problem_ && (*problem_ != ledger.modified || complete(ledger) != ledger.complete);
+}
+
+Status Sentry::record(SavedVersion& version) const {
+  Account account(context_, version);
+  account.set_modified(*problem_);
+  account.set_complete(complete(version.ledger()));
+  account.set_problem("");
+  Status saved = account.save();
+  version.close();
+  return saved;
+}
+
+}  // namespace kestrel::store

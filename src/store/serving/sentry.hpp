@@ -1,0 +1,44 @@
+// Watches the version that programs read in OUT/NAME while a newer one is the target. It changes no file: only a
+// target is repaired, so the Node makes it that again if the newer version cannot be had.
+#pragma once
+
+#include "store/serving/scrubber.hpp"
+#include "store/serving/watcher.hpp"
+#include "store/shared/account.hpp"
+
+namespace kestrel::store {
+
+class Sentry {
+ public:
+  Sentry(const Context& context, const Ledger& ledger, std::shared_ptr<const bundle::Index> index);
+
+  // Does one short piece of work, and returns when to come back.
+  Time step(Time now);
+  // The segment that the last step found wrong, if it did.
+  [[nodiscard]] std::optional<std::uint32_t> failed() const { return failed_; }
+  // Whether the ledger says something else than has been found.
+  [[nodiscard]] bool contradicts(const Ledger& ledger) const;
+  Status record(SavedVersion& version) const;
+
+ private:
+  Result<Time> look(Time now);
+  [[nodiscard]] bool complete(const Ledger& ledger) const;
+  [[nodiscard]] std::string find_problem() const;
+  [[nodiscard]] std::string not_whole(const std::string& reason) const;
+  void tell(std::string problem, bool blemished);
+
+  const Context& context_;
+  bundle::SignedHead head_;
+  std::string path_;
+  Location location_;
+  Scrubber scrubber_;
+  Watcher watcher_;
+  Bitmap right_;
+  std::map<std::uint32_t, std::string> wrong_;  // by segment
+  std::optional<std::string> problem_;          // empty once every byte has passed
+  bool blemished_ = false;
+  std::optional<std::uint32_t> failed_;
+  Time paused_until_ = kNever, read_at_ = kLongAgo;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,172 @@
+#include "store/serving/server.hpp"
+
+#include <utility>
+
+#include "bundle/chunk_list.hpp"
+#include "bundle/names.hpp"
+#include "bundle/packing.hpp"
+#include "bundle/stream.hpp"
+#include "disk/files.hpp"
+#include "store/serving/shelf.hpp"
+#include "store/shared/guarded.hpp"
+
+namespace kestrel::store {
+
+Planned only_served(const VersionId& version, const bundle::Index& index, const Bitmap& held) {
+  const Bitmap none(held.size());
+  return {version, std::make_shared<const std::vector<BlobRef>>(index.blobs()), held, none, none, none};
+}
+
+std::shared_ptr<Location> Server::offer(const VersionId& version, std::shared_ptr<const bundle::Index> index,
+                                        std::string top, const std::string& folder, std::string origin) {
+  Indexed indexed{version};
+  if (std::ranges::any_of(index->segments, &bundle::Segment::packed)) {
+    auto plain = std::make_shared<std::vector<BlobRef>>();
+    std::ranges::transform(index->segments, std::back_inserter(*plain), &bundle::Segment::plain);
+    indexed.plain = std::move(plain);
+  }
+  auto location = std::make_shared<Location>();
+  location->index = std::move(index);
+  location->top = std::move(top);
+  location->origin = std::move(origin);
+  location->shelf = disk::join(folder, "packed");
+  std::unique_lock lock(mutex_);
+  locations_[version] = location;
+  lists_.erase(version);
+  lock.unlock();
+  outputs_.notify(std::move(indexed));
+  return location;
+}
+
+void Server::offer_list(const VersionId& version, const BlobRef& page, SharedBytes bytes) {
+  const std::scoped_lock lock(mutex_);
+  lists_[version][page] = std::move(bytes);
+}
+
+SharedBytes Server::find_list(const VersionId& version, const BlobRef& page) {
+  const std::scoped_lock lock(mutex_);
+  const auto lists = lists_.find(version);
+  return lists != lists_.end() && lists->second.contains(page) ? lists->second.at(page) : nullptr;
+}
+
+void Server::withdraw(const VersionId& version) {
+  const std::scoped_lock lock(mutex_);
+  locations_.erase(version);
+  lists_.erase(version);
+}
+
+std::shared_ptr<Location> Server::find(const VersionId& version) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = locations_.find(version);
+  return found == locations_.end() ? nullptr : found->second;
+}
+
+void Server::doubt(const ReadAgain& request) {
+  const std::shared_ptr<Location> location = find(request.version);
+  const std::scoped_lock lock(mutex_);
+  for (const std::uint32_t segment : request.segments) {
+    if (location && segment < location->index->segments.size()) doubts_.push_back({request.version, segment});
+  }
+}
+
+std::vector<Server::Doubt> Server::take_doubts() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(doubts_, {});
+}
+
+bool Server::is_out_of_reach(const Doubt& doubt) {
+  const std::shared_ptr<Location> location = find(doubt.version);
+  if (!location) return false;
+  const auto fails = [index = location->index, top = location->top, doubted = doubt.segment](disk::FileSystem& disk) {
+    const auto is_shut = [&](std::uint32_t segment) {
+      return std::ranges::any_of(index->slices(segment), [&](const bundle::Slice& slice) {
+        const auto file = bundle::open_entry(disk, top, index->tree, slice.entry, disk::Access::read);
+        return !file && (file.error().kind == Error::Kind::io || file.error().kind == Error::Kind::denied);
+      });
+    };
+    // What can still be served may be what the fleet lacks.
+    constexpr std::size_t kSamples = 64;
+    const std::size_t segments = index->segments.size();
+    for (std::size_t segment = 0; segment < segments; segment += divide_up(segments, kSamples)) {
+      if (!is_shut(static_cast<std::uint32_t>(segment))) return false;
+    }
+    return is_shut(doubted);
+  };
+  return guarded(location->guard, disk_, location->top, fails).value_or(false);
+}
+
+SharedBytes Server::read(Location& location, std::uint32_t segment) {
+  const bundle::Segment& wanted = location.index->segments[segment];
+  auto plain = std::make_shared<Bytes>(wanted.plain.bytes);
+  for (const std::string* top : {&location.origin, &location.top}) {
+    std::shared_lock gate(location.gate);
+    if (top->empty()) continue;
+    const auto fill = [index = location.index, from = *top, offset = wanted.offset, plain](disk::FileSystem& disk) {
+      return bundle::read_stream(disk, from, index->tree, offset, *plain).has_value();
+    };
+    const bool filled = guarded(location.guard, disk_, *top, fill).value_or(false);
+    gate.unlock();
+    if (filled && wanted.plain.matches(*plain)) return plain;
+  }
+  const std::shared_lock gate(location.gate);
+  if (location.snapshot.empty()) return nullptr;
+  const auto file = disk_.open(location.snapshot, disk::Access::read);
+  return file && disk::read_exactly(**file, wanted.offset, *plain) && wanted.plain.matches(*plain) ? plain : nullptr;
+}
+
+SharedBytes Server::read(const VersionId& version, Location& location, std::uint32_t segment) {
+  if (SharedBytes plain = read(location, segment)) return plain;
+  std::unique_lock lock(mutex_);
+  doubts_.push_back({version, segment});
+  lock.unlock();
+  outputs_.wake(Lane::work);
+  return {};
+}
+
+SharedBytes Server::pack(Location& location, std::uint32_t segment, const SharedBytes& plain) {
+  if (!plain) return nullptr;
+  SharedBytes blob = blob_to_serve(disk_, location.shelf, *location.index, segment, plain);
+  if (!blob && !location.told_of_packer.exchange(true)) {
+    const std::shared_lock gate(location.gate);
+    outputs_.notify(Remark{fmt::format(
+        "parts of {} are served uncompressed, since they were compressed by zstd {} and this program has {}",
+        bundle::shown(location.top), location.index->packer, bundle::packer())});
+  }
+  return blob;
+}
+
+void Server::answer(const ReadSegment& request) {
+  BlobRead answer{request.version, request.blob};
+  const auto location = find(request.version);
+  if (location && request.segment < location->index->segments.size()) {
+    const bundle::Segment& segment = location->index->segments[request.segment];
+    if (request.blob == segment.plain) {
+      answer.bytes = read(request.version, *location, request.segment);
+    } else if (request.blob == segment.blob) {
+      const SharedBytes plain = read(request.version, *location, request.segment);
+      answer.bytes = pack(*location, request.segment, plain);
+      answer.only_plain = plain && !answer.bytes;
+    }
+  }
+  outputs_.notify(std::move(answer));
+}
+
+void Server::answer(const ReadPage& request) {
+  BlobRead answer{request.version, request.blob, find_list(request.version, request.blob)};
+  if (const auto location = find(request.version); location && !answer.bytes) {
+    const bundle::Index& index = *location->index;
+    if (const auto page = index.pages.find(request.blob); page != index.pages.end()) {
+      answer.bytes = page->second;
+    } else if (request.of_segment && *request.of_segment < index.segments.size() &&
+               index.segments[*request.of_segment].chunk_list == request.blob) {
+      const SharedBytes plain = read(request.version, *location, *request.of_segment);
+      const SharedBytes blob = pack(*location, *request.of_segment, plain);
+      answer.only_plain = plain && !blob;
+      Bytes list = blob ? bundle::make_chunk_list(index.segments[*request.of_segment], *plain, *blob) : Bytes{};
+      if (blob && request.blob.matches(list)) answer.bytes = std::make_shared<const Bytes>(std::move(list));
+    }
+  }
+  outputs_.notify(std::move(answer));
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,105 @@
+#include "store/serving/watcher.hpp"
+
+#include <utility>
+
+#include "bundle/stream.hpp"
+#include "disk/database_log.hpp"
+#include "disk/files.hpp"
+#include "disk/in_use.hpp"
+#include "inspect/companions.hpp"
+#include "store/homes/modes.hpp"
+
+namespace kestrel::store {
+
+Watcher::Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name)
+    : disk_(disk), tree_(tree), proof_(proof), name_(std::move(name)), top_(name_), survey_(disk, tree, *this) {}
+
+Result<bool> Watcher::step() {
+  if (!survey_.under_way()) {
+    modes_tried_ns_ = try_modes(disk_, disk::parent_of(name_), modes_tried_ns_);
+    changed_ns_ = 0;
+    top_is_wrong_ = false;
+  }
+  if (!KESTREL_TRY(survey_.step(top_))) return false;
+  const bool astray = is_shown_ && top_ != name_ && records::shown_top(disk_, name_) != top_;
+  lacks_name_ = astray && !KESTREL_TRY(exists(disk_, name_));
+  if (astray && !lacks_name_) found_.insert(0);
+  faults_ = std::exchange(found_, {});
+  return true;
+}
+
+Status Watcher::run() {
+  survey_.rewind();
+  found_.clear();
+  while (!KESTREL_TRY(step())) continue;
+  return {};
+}
+
+void Watcher::look_at(std::string top, bool is_shown) {
+  is_shown_ = is_shown;
+  lacks_name_ = false;
+  if (std::exchange(top_, std::move(top)) != top_) forget();
+}
+
+void Watcher::forget() {
+  survey_.rewind();
+  closings_.clear();
+  faults_.clear();
+  found_.clear();
+}
+
+Status Watcher::fault(std::uint32_t entry) {
+  faults_.insert(entry);
+  found_.insert(entry);
+  return {};
+}
+
+// On tmpfs a write through a mapping moves no time. But it needs a writer, who is either there still or has left.
+Status Watcher::look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat) {
+  if (stat.device == dating_device_ || stat.size == 0) return {};
+  const auto file = bundle::open_entry(disk_, top_, tree_, entry, disk::Access::read);
+  if (!file) return {};  // reading it fails too
+  if (!(*file)->hides_mapped_writes()) {
+    dating_device_ = stat.device;
+    return {};
+  }
+  const bool open = (*file)->writers() == disk::Writers::some;
+  const std::uint64_t closing = (*file)->last_closing();
+  closings_.resize(tree_.entries().size());
+  const std::uint64_t earlier = std::exchange(closings_[entry], closing);
+  if (earlier != closing) earlier == 0 ? proof_.suspect_segments(entry) : proof_.suspect_file(entry);
+  return open ? fault(entry) : Status{};
+}
+
+Status Watcher::on_file(std::uint32_t entry, const disk::Stat& stat) {
+  proof_.observe(entry, stat);
+  KESTREL_TRY(look_for_hidden_writes(entry, stat));
+  changed_ns_ = std::max(changed_ns_, stat.changed_ns);
+  const bundle::Entry& wanted = tree_.entries()[entry];
+  if (stat.size != wanted.size || !mode_passes(disk_, disk::parent_of(name_), wanted, stat)) return fault(entry);
+  if (entry != 0) return {};
+  return KESTREL_TRY(inspect::own_log(disk_, top_)) ? fault(entry) : Status{};
+}
+
+Status Watcher::on_missing(std::uint32_t entry) {
+  // Reads follow a link in the top's place, so there they would see a change at every pass.
+  if (!top_is_wrong_) proof_.observe(entry, {});
+  return fault(entry);
+}
+
+Status Watcher::on_wrong(std::uint32_t entry) {
+  KESTREL_TRY(on_missing(entry));
+  top_is_wrong_ = top_is_wrong_ || entry == 0;
+  return {};
+}
+
+Status Watcher::on_stranger(const std::string& relative) {
+  const std::optional<std::string> logged = disk::logged_file(relative);
+  const std::optional<std::uint32_t> entry = logged ? tree_.find(*logged) : std::nullopt;
+  if (!entry || tree_.entries()[*entry].kind != bundle::Entry::Kind::file) return {};
+  const Result<bool> changes = disk::may_hold_changes(disk_, disk::join(top_, relative));
+  if (!changes) return disk::means_absent(changes.error()) ? Status{} : tl::unexpected(changes.error());
+  return *changes ? fault(*entry) : Status{};
+}
+
+}  // namespace kestrel::store

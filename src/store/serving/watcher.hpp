@@ -1,0 +1,56 @@
+// Looks at the names, kinds, sizes and times of an installed tree, and changes nothing. What a user has added is no
+// fault, unless it is a database's log with content, which changes what programs read from the signed file beside it.
+#pragma once
+
+#include <set>
+
+#include "inspect/proof.hpp"
+#include "inspect/survey.hpp"
+
+namespace kestrel::store {
+
+class Watcher : private inspect::Survey::Visitor {
+ public:
+  // Tells `proof` what it sees. `name` is OUT/NAME, or else the top itself.
+  Watcher(disk::FileSystem& disk, const bundle::Tree& tree, inspect::Proof& proof, std::string name);
+
+  // Carries on, and returns whether that ended a pass.
+  Result<bool> step();
+  // One whole pass, from the start.
+  Status run();
+  // The tree is at this top from now on. If the name is to show it, anything else under that name is a fault of entry
+  // 0.
+  void look_at(std::string top, bool is_shown);
+  void forget();
+  // Whether the last pass found nothing under the name, though that is to show the tree.
+  [[nodiscard]] bool lacks_name() const { return lacks_name_; }
+
+  // Entries that are missing or misshapen, or have a log, or a writer whose writes would not show. One stays here until
+  // a whole pass has found it right.
+  [[nodiscard]] const std::set<std::uint32_t>& faults() const { return faults_; }
+  // The latest time of change of any file, in the last whole pass.
+  [[nodiscard]] std::int64_t changed_ns() const { return changed_ns_; }
+  [[nodiscard]] Duration pause() const { return survey_.pause(); }
+
+ private:
+  Status on_file(std::uint32_t entry, const disk::Stat& stat) override;
+  Status on_missing(std::uint32_t entry) override;
+  Status on_wrong(std::uint32_t entry) override;
+  Status on_stranger(const std::string& relative) override;
+  Status fault(std::uint32_t entry);
+  Status look_for_hidden_writes(std::uint32_t entry, const disk::Stat& stat);
+
+  disk::FileSystem& disk_;
+  const bundle::Tree& tree_;
+  inspect::Proof& proof_;
+  std::string name_, top_;
+  bool is_shown_ = false, lacks_name_ = false;
+  inspect::Survey survey_;
+  std::set<std::uint32_t> faults_, found_;  // the second in this pass
+  std::int64_t changed_ns_ = 0, modes_tried_ns_ = 0;
+  bool top_is_wrong_ = false;
+  std::optional<std::uint64_t> dating_device_;  // one on which every write moves a file's times
+  std::vector<std::uint64_t> closings_;         // by entry, on any other
+};
+
+}  // namespace kestrel::store

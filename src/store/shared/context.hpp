@@ -1,0 +1,39 @@
+// What the parts of one store share.
+#pragma once
+
+#include "disk/whole_sync.hpp"
+#include "records/ledger.hpp"
+#include "records/paths.hpp"
+#include "records/stuck_list.hpp"
+#include "store/shared/originals.hpp"
+#include "store/shared/room.hpp"
+#include "store/store.hpp"
+
+namespace kestrel::store {
+
+namespace paths = records::paths;
+using records::Home;
+using records::Ledger;
+using records::Place;
+using records::Repair;
+using records::SavedVersion;
+
+class Server;
+
+// Among all bundles, which are stepped on several threads at once.
+struct Shared {
+  disk::FileSystem& disk;
+  const Config& config;         // with its paths resolved
+  disk::WholeSync& whole_sync;  // in place of disk.sync_all
+  Originals& originals;
+  Room& room;
+  records::StuckList& stuck;
+};
+
+// Among the parts of one bundle.
+struct Context : Shared {
+  Outputs& outputs;
+  Server& server;
+};
+
+}  // namespace kestrel::store

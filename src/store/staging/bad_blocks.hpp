@@ -1,0 +1,17 @@
+// Gets a staged file off blocks that do not keep what is written to them.
+//
+// Writing the same bytes again lands on the same blocks. So the file is copied, and the old one keeps the bad blocks
+// in OUT/.kestrel/bad, where the file system cannot hand them out again.
+#pragma once
+
+#include "base/bitmap.hpp"
+#include "store/serving/server.hpp"
+#include "store/shared/context.hpp"
+
+namespace kestrel::store {
+
+// Durably replaces the file of `bad` by a copy that has only its `held` segments. All that was written to it must have
+// been synced. The copy is unchecked, but it is a new file, so a Proof takes nothing about it on trust.
+Status move_off_bad_blocks(const Context& context, Location& location, const bundle::Slice& bad, const Bitmap& held);
+
+}  // namespace kestrel::store

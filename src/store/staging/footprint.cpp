@@ -1,0 +1,92 @@
+#include "store/staging/footprint.hpp"
+
+#include <map>
+
+#include "disk/files.hpp"
+#include "inspect/proof.hpp"
+#include "store/staging/sharing.hpp"
+
+namespace kestrel::store {
+namespace {
+
+// Besides the name itself, in a folder whose blocks are only partly full.
+constexpr std::uint64_t kEntryBytes = 32;
+
+}  // namespace
+
+Status Footprint::measure(const std::string& top) {
+  const disk::Space space = KESTREL_TRY(context_.disk.space(context_.config.out));
+  names_ = KESTREL_TRY(missing_names(top, space));
+  block_bytes_ = space.block_bytes;
+  return {};
+}
+
+Result<Need> Footprint::missing_names(const std::string& top, const disk::Space& space) const {
+  const std::vector<bundle::Entry>& entries = index_.tree.entries();
+  Bitmap present(static_cast<std::uint32_t>(entries.size()));
+  Need need;
+  for (std::uint32_t at = 0; at < entries.size(); ++at) {
+    const bundle::Entry& entry = entries[at];
+    if (at == 0 || present.test(entry.parent)) {
+      const auto found = context_.disk.stat(disk::join(top, index_.tree.path(at)));
+      if (!found && !disk::means_absent(found.error())) return tl::unexpected(found.error());
+      present.set(at, found.has_value());
+    }
+    if (present.test(at)) continue;
+    const std::uint64_t own_block = entry.kind == bundle::Entry::Kind::folder ? space.block_bytes : 0;
+    need += {0, kEntryBytes + entry.name.size() + space.inode_bytes + own_block, 1};
+  }
+  return need;
+}
+
+Need Footprint::need_of(std::uint32_t segment) const {
+  Need need;
+  for (const bundle::Slice& slice : index_.slices(segment)) {
+    if (files_.linked(slice.entry)) continue;
+    const std::uint64_t end = slice.file_offset + slice.size;
+    need += {slice.size, round_up(end, block_bytes_) - round_up(slice.file_offset, block_bytes_), 0};
+  }
+  return need;
+}
+
+Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) {
+  const bool sharing = salvage && shares_blocks(*salvage);
+  Need need = names_;
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
+    if (!sharing || !salvage->local().test(at)) need += need_of(at);
+  }
+  return need;
+}
+
+std::uint64_t Footprint::taken_ahead(const std::string& top, const Bitmap& held) const {
+  std::map<std::uint32_t, std::uint64_t> ends;  // of the blocks, by entry
+  std::uint64_t taken = 0;
+  for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
+    for (const bundle::Slice& slice : index_.slices(at)) {
+      if (files_.linked(slice.entry) || slice.size == index_.tree.entries()[slice.entry].size) continue;
+      const auto [end, is_new] = ends.try_emplace(slice.entry);
+      if (is_new) {
+        const auto file = context_.disk.open(disk::join(top, index_.tree.path(slice.entry)), disk::Access::read);
+        if (file && (*file)->has_all_blocks()) end->second = (*file)->stat().value_or(disk::Stat{}).size;
+      }
+      const auto taken_up_to = [last = end->second, this](std::uint64_t offset) {
+        return round_up(std::min(offset, last), block_bytes_);
+      };
+      taken += taken_up_to(slice.file_offset + slice.size) - taken_up_to(slice.file_offset);
+    }
+  }
+  return taken;
+}
+
+bool Footprint::shares_blocks(const Salvage& salvage) {
+  const Bitmap& local = salvage.local();
+  for (auto at = local.find(true); !shares_blocks_ && at < local.size(); at = local.find(true, at + 1)) {
+    if (const auto whole = salvage.read_whole(at)) {
+      const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
+      shares_blocks_ = can_share(context_.disk, probe_, origin);
+    }
+  }
+  return local.count() > 0 && shares_blocks_.value_or(false);
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,46 @@
+// What a staged version still has to add to the disk: blocks, and not bytes, since a small file takes a whole one.
+#pragma once
+
+#include "store/shared/room.hpp"
+#include "store/staging/salvage.hpp"
+#include "store/staging/tree_writer.hpp"
+
+namespace kestrel::store {
+
+class Footprint {
+ public:
+  // `probe` is a free name in the output folder, for a scratch file.
+  Footprint(const Context& context, const bundle::Index& index, const TreeWriter& files, std::string probe)
+      : context_(context), index_(index), files_(files), probe_(std::move(probe)) {}
+
+  // Looks at the disk, and at which of the tree's names `top` has already. Call it before the others.
+  Status measure(const std::string& top);
+  // Every name has been made since then.
+  void names_made() { names_ = {}; }
+
+  // Linked files need no room. Segments that are still to be copied from local files need no room if the file system
+  // can share their blocks.
+  Need need(const Bitmap& held, const std::optional<Salvage>& salvage);
+  // What the files under `top` have taken already for the missing segments. On exFAT and FAT, a write takes all the
+  // blocks before it. This opens each unfinished file that is large enough to matter.
+  [[nodiscard]] std::uint64_t taken_ahead(const std::string& top, const Bitmap& held) const;
+  [[nodiscard]] std::uint64_t disk_bytes_of(std::uint32_t segment) const { return need_of(segment).disk_bytes; }
+  // For when such a copy has run out of space after all.
+  void stop_counting_on_sharing() { shares_blocks_ = false; }
+
+ private:
+  Result<Need> missing_names(const std::string& top, const disk::Space& space) const;
+  // With the blocks that begin in it.
+  [[nodiscard]] Need need_of(std::uint32_t segment) const;
+  bool shares_blocks(const Salvage& salvage);
+
+  const Context& context_;
+  const bundle::Index& index_;
+  const TreeWriter& files_;
+  std::string probe_;
+  std::uint64_t block_bytes_ = 1;
+  Need names_;
+  std::optional<bool> shares_blocks_;  // once it has been tried
+};
+
+}  // namespace kestrel::store

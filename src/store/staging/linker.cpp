@@ -1,0 +1,181 @@
+#include "store/staging/linker.hpp"
+
+#include "bundle/names.hpp"
+#include "bundle/stream.hpp"
+#include "disk/database_log.hpp"
+#include "disk/databases.hpp"
+#include "disk/files.hpp"
+#include "disk/in_use.hpp"
+#include "inspect/dates.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr std::uint64_t kStepBytes = 4 << 20;
+constexpr std::uint64_t kEntryCostBytes = 16 << 10;
+
+}  // namespace
+
+Linker::Linker(const Context& context, const bundle::Index& index, TreeWriter& files, std::string top,
+               Earlier installed, std::optional<std::set<std::uint32_t>> damaged)
+    : disk_(context.disk),
+      room_(context.room),
+      index_(index),
+      tree_(index.tree),
+      files_(files),
+      top_(std::move(top)),
+      from_(std::move(installed)),
+      is_original_(context.originals.in_the_way(from_.top, false)),
+      damaged_(std::move(damaged)),
+      made_(static_cast<std::uint32_t>(tree_.entries().size())) {}
+
+Result<bool> Linker::step() {
+  KESTREL_TRY(files_.mark());
+  for (cost_ = 0; entry_ < made_.size(); cost_ += kEntryCostBytes) {
+    if (cost_ >= kStepBytes) return false;
+    const Result<bool> done = try_entry();
+    if (!done && candidate_ && candidate_->copy) std::ignore = disk_.remove(path_in(top_));
+    if (done.value_or(true)) candidate_.reset();
+    if (KESTREL_TRY(Result<bool>(done))) ++entry_;
+  }
+  return true;
+}
+
+Result<bool> Linker::try_entry() {
+  const bundle::Entry& wanted = tree_.entries()[entry_];
+  if (wanted.kind != bundle::Entry::Kind::file) return true;
+  if (!candidate_) {
+    if (const auto staged = disk_.stat(path_in(top_)); staged && !damaged_) {  // by an earlier process
+      if (staged->kind == disk::Kind::file && staged->names > 1) files_.note_link(entry_, *staged, *staged);
+      return true;
+    }
+    if (!KESTREL_TRY(pick())) return true;
+  }
+  if (damaged_) {
+    const bool may_link = !candidate_->copy && !damaged_->contains(entry_);
+    return may_link && KESTREL_TRY(link()) ? true : copy_more();
+  }
+  if (candidate_->done_bytes < wanted.size) return match_more();
+  if (!KESTREL_TRY(link())) files_.keep_date(entry_, from_.top, candidate_->stat.modified_ns);
+  return true;
+}
+
+Result<bool> Linker::pick() {
+  auto file = bundle::open_entry(disk_, from_.top, tree_, entry_, disk::Access::read);
+  if (!file && (file.error().kind == Error::Kind::io || file.error().kind == Error::Kind::busy) && damaged_) {
+    return tl::unexpected(file.error());
+  }
+  if (!file) return false;
+  const disk::Stat stat = KESTREL_TRY((*file)->stat());
+  // A file that the store has not dated may be somebody else's, and so is not to be shared.
+  if (!damaged_ && (stat.size != tree_.entries()[entry_].size || !inspect::is_stamped(stat))) return false;
+  candidate_ = Candidate{.file = std::move(*file), .stat = stat};
+  return true;
+}
+
+bool Linker::known_to_match(const bundle::Segment& segment) const {
+  if (!from_.index || !inspect::untouched(candidate_->stat, from_.stamps, from_.proven_ns)) return false;
+  const auto twin = from_.index->tree.find(tree_.path(entry_));
+  if (!twin) return false;
+  // Where the same segment would start in the earlier stream. It wraps if that would be before the start.
+  const std::uint64_t offset =
+      from_.index->tree.entries()[*twin].offset + segment.offset - tree_.entries()[entry_].offset;
+  if (offset >= from_.index->tree.total_bytes()) return false;
+  const bundle::Segment& earlier = from_.index->segments[from_.index->segment_at(offset)];
+  return earlier.offset == offset && earlier.plain == segment.plain;
+}
+
+Result<bool> Linker::match_more() {
+  const bundle::Entry& wanted = tree_.entries()[entry_];
+  const std::uint32_t number = index_.segment_at(wanted.offset + candidate_->done_bytes);
+  const bundle::Segment& segment = index_.segments[number];
+  const std::uint64_t size =
+      std::min(segment.end(), wanted.offset + wanted.size) - wanted.offset - candidate_->done_bytes;
+  bool matches = known_to_match(segment);
+  if (!matches) {
+    Bytes bytes(size);
+    cost_ += size;
+    matches = disk::read_exactly(*candidate_->file, candidate_->done_bytes, bytes).has_value();
+    if (size == segment.plain.bytes) {
+      matches = matches && segment.plain.matches(bytes);
+    } else {
+      const std::vector<bundle::Slice> slices = index_.slices(number);
+      const auto slice = std::ranges::find(slices, entry_, &bundle::Slice::entry) - slices.begin();
+      matches = matches && segment.slice_checks.at(slice) == bundle::short_check(bytes);
+    }
+  }
+  candidate_->done_bytes += size;
+  return !matches;
+}
+
+Result<bool> Linker::link() {
+  disk::File& file = *candidate_->file;
+  const std::string source = path_in(from_.top);
+  if (file.writers() == disk::Writers::some || KESTREL_TRY(disk::unfolded_log(disk_, source))) return false;
+  if (disk::may_be_database(disk_, source, candidate_->stat.size)) return false;
+  if (disk::principal_of(source) != source) return false;  // nor may two databases share a log that was signed
+  if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));  // which shows whether modes work
+  const Modes::Wanted wanted = KESTREL_TRY(files_.modes().wanted(entry_));
+  disk::Stat read_only = candidate_->stat;
+  read_only.mode &= ~0222U;
+  if (!files_.modes().satisfied(wanted, read_only, source)) return false;
+  // A file behind a link, or with another name, may be a published one or a seed, and those are never changed.
+  if (KESTREL_TRY(disk_.stat(from_.top)).kind == disk::Kind::link) return false;
+  if (candidate_->stat.mode != read_only.mode && (candidate_->stat.names > 1 || is_original_)) return false;
+
+  if (!from_.index) KESTREL_TRY(file.sync());  // no record says that it is durable
+  const disk::Stat before = KESTREL_TRY(file.stat());
+  Status linked = disk_.make_hard_link(path_in(top_), source);
+  if (!linked && linked.error().kind == Error::Kind::exists) return true;  // the survey names such a clash of names
+  if (!linked && (linked.error().kind == Error::Kind::io || linked.error().kind == Error::Kind::no_space)) {
+    return tl::unexpected(linked.error());
+  }
+  if (!linked) return false;
+  if (before.mode != read_only.mode) std::ignore = file.set_mode(read_only.mode);  // or the tree writer copies it
+  files_.note_link(entry_, before, file.stat().value_or(disk::Stat{}));
+  return true;
+}
+
+Result<bool> Linker::copy_more() {
+  Candidate& from = *candidate_;
+  const std::uint64_t size = std::min(from.stat.size, tree_.entries()[entry_].size);
+  if (!from.copy) {
+    if (entry_ != 0) KESTREL_TRY(make_folders(tree_.entries()[entry_].parent));
+    const std::string path = path_in(top_);
+    KESTREL_TRY(disk::remove_tree(disk_, path));
+    from.copy = KESTREL_TRY(files_.modes().make_file(entry_, disk::parent_of(path), disk::name_of(path)));
+    if (size == from.stat.size && from.copy->clone(0, *from.file, 0, size)) from.done_bytes = size;
+    const std::uint64_t free = KESTREL_TRY(room_.unreserved_bytes());
+    if (size - from.done_bytes > free) {
+      return failure(Error::Kind::no_space,
+                     "the disk is too full to repair {}: its new copy needs {} more bytes, and {} are free and "
+                     "not reserved for an update. Free at least {} bytes, and it will carry on by itself",
+                     bundle::shown(path_in(from_.top)), size, free, size - free);
+    }
+  }
+  const std::uint64_t count = std::min(size - from.done_bytes, kStepBytes);
+  KESTREL_TRY(copy_range(*from.file, *from.copy, from.done_bytes, count));
+  cost_ += count;
+  from.done_bytes += count;
+  if (from.done_bytes < size) return false;
+  const bool unchanged = inspect::is_stamped(from.stat) && !damaged_->contains(entry_);
+  const std::int64_t date_ns = unchanged ? from.stat.modified_ns : inspect::next_stamp(0, from_.stamp_ns);
+  std::ignore = from.copy->set_modified(date_ns);
+  files_.note_date(date_ns);
+  KESTREL_TRY(from.copy->sync());
+  return true;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): bounded by the depth of a tree
+Status Linker::make_folders(std::uint32_t folder) {
+  if (made_.test(folder)) return {};
+  if (folder != 0) KESTREL_TRY(make_folders(tree_.entries()[folder].parent));
+  const std::string path = disk::join(top_, tree_.path(folder));
+  const auto found = disk_.stat(path);
+  if (found && found->kind != disk::Kind::folder) KESTREL_TRY(disk_.remove(path));
+  if (!found || found->kind != disk::Kind::folder) KESTREL_TRY(files_.modes().make_folder(folder, path));
+  made_.set(folder);
+  return {};
+}
+
+}  // namespace kestrel::store

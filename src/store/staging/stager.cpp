@@ -1,0 +1,363 @@
+#include "store/staging/stager.hpp"
+
+#include "bundle/packing.hpp"
+#include "records/paths.hpp"
+#include "store/serving/shelf.hpp"
+#include "store/staging/bad_blocks.hpp"
+
+namespace kestrel::store {
+namespace {
+
+constexpr Duration kCommitDelay = 600ms;  // progress is reported once a second, and only after a commit
+// Bounds the unwritten cache, and so how long one sync holds up a slow disk.
+constexpr std::uint64_t kUnsyncedBytesMax = 64 << 20;
+
+// A segment that fails its check is written again in place, since a drive may then replace the sector. After that its
+// file moves to other blocks, and when even that fails the fetch rests, for twice as long each time.
+constexpr int kStrikesBeforeMove = 1, kStrikesBeforeRest = 3;
+constexpr int kMovesMax = 8;  // between two rests, since each copies a whole file
+constexpr Duration kFirstRest = 1min;
+constexpr int kRestDoublingsMax = 16;
+
+}  // namespace
+
+Stager::Stager(const Context& context, Account& account, Location& location, Scrubber& scrubber,
+               std::vector<bundle::LocalCopy> copies)
+    : context_(context),
+      account_(account),
+      ledger_(account.ledger()),
+      location_(location),
+      index_(*location.index),
+      scrubber_(scrubber),
+      slices_(context.disk, context.config.state, account.id(), index_),
+      files_(context, location, account, scrubber.proof()),
+      packets_(context.disk, account.version().folder(), account.id(), index_),
+      footprint_(context, index_, files_, paths::staged(context.config.out, ledger_.head) + ".probe"),
+      reservation_(context.room),
+      held_(ledger_.held) {
+  for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
+  if (!copies.empty() && !held_.all())
+    salvage_.emplace(context, account.id(), location_.index, held_, std::move(copies));
+}
+
+// ---- Requests ----
+
+Status Stager::put(const PutSegment& request) {
+  Status stored = store(request);
+  context_.outputs.notify(Stored{request.version, request.segment});
+  return stored;
+}
+
+Status Stager::store(const PutSegment& request) {
+  Status stored;
+  if (planned_ && request.segment < held_.size() && !held_.test(request.segment)) {
+    const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes);
+    stored = plain ? write(request.segment, **plain, nullptr) : tl::unexpected(plain.error());
+    if (stored) shelve(context_.disk, location_.shelf, index_, request.segment, *plain, *request.bytes);
+  }
+  if (!held_.test(request.segment)) context_.outputs.notify(Lost{request.version, {request.segment}});
+  return stored;
+}
+
+Status Stager::save(const SavePackets& request) {
+  if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return {};
+  KESTREL_TRY(reservation_.use(0));
+  unsaved_ = true;
+  return packets_.append(request.segment, request.packets, request.plain);
+}
+
+void Stager::discard(const DiscardPackets& request) {
+  const std::uint64_t bytes = packets_.discard(request.segment);
+  account_.discard(bytes, request.cause == DiscardPackets::Cause::wrong
+                              ? "a segment decoded to bytes that failed its hash"
+                              : "a segment's holders can serve it only uncompressed");
+  unsaved_ = true;
+  discarded_bytes_ += bytes;
+  discarded_.push_back(request.segment);
+}
+
+// The ledger goes first, so that after a crash it never counts packets that are gone.
+Status Stager::commit_discards() {
+  if (discarded_bytes_ > 0) {
+    account_.forget_packets(discarded_bytes_);
+    KESTREL_TRY(account_.save());
+    discarded_bytes_ = 0;
+  }
+  for (; !discarded_.empty(); discarded_.pop_back()) KESTREL_TRY(packets_.bury(discarded_.back()));
+  return {};
+}
+
+void Stager::recall(const Recall& request) {
+  if (request.hurry) return salvage_ ? salvage_->hurry(request.segment) : void();
+  Recalled answer{request.version, request.segment};
+  if (auto saved = packets_.read(request.segment)) {
+    answer.packets = std::move(saved->packets);
+    answer.plain = saved->plain;
+  }
+  if (salvage_) return salvage_->recall(std::move(answer));
+  context_.outputs.notify(std::move(answer));
+}
+
+void Stager::put(const PutPage& request) {
+  if (salvage_) salvage_->put_list(request.page, request.bytes);
+}
+
+void Stager::doubt(std::uint32_t segment) {
+  if (held_.test(segment)) scrubber_.doubt(segment);
+}
+
+// ---- Holding and losing segments ----
+
+Status Stager::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
+  if (ledger_.stamp_ns == 0) KESTREL_TRY(files_.prepare());
+  // What a version that cannot finish writes until its next commit may be all the room that a smaller one needs.
+  if (reservation_.is_doubtful()) KESTREL_TRY(check_space());
+  KESTREL_TRY(reservation_.use(footprint_.disk_bytes_of(segment)));
+  KESTREL_TRY(files_.write(segment, plain, origin));
+  hold(segment);
+  unsynced_.push_back(segment);
+  unsynced_bytes_ += plain.size();
+  return {};
+}
+
+void Stager::hold(std::uint32_t segment) {
+  held_.set(segment);
+  held_bytes_ += bytes_of(segment);
+  blamed_.erase(segment);
+  unsaved_ = true;
+  if (salvage_) salvage_->settle(segment);
+}
+
+Result<std::vector<inspect::Flaw>> Stager::check(std::uint32_t segment) {
+  inspect::SegmentCheck found =
+      KESTREL_TRY(scrubber_.check(segment, std::bind_front(&records::SliceRecorder::note, &slices_)));
+  for (const inspect::Flaw& flaw : found.flaws) files_.distrust(flaw.entry);
+  for (const std::uint32_t entry : found.cached) files_.distrust(entry);
+  return std::move(found.flaws);
+}
+
+void Stager::lose(const std::vector<std::uint32_t>& segments, const std::string& reason) {
+  Lost lost{account_.id()};
+  for (const std::uint32_t segment : segments) {
+    if (!held_.set(segment, false)) continue;
+    held_bytes_ -= bytes_of(segment);
+    lost.segments.push_back(segment);
+    account_.lose(segment, bytes_of(segment), reason);
+  }
+  if (lost.segments.empty()) return;
+  unsaved_ = true;
+  account_.set_complete(false);
+  context_.outputs.notify(std::move(lost));
+}
+
+// ---- Commits ----
+
+Status Stager::sync_data() {
+  Status synced = files_.sync();
+  if (!synced) lose(unsynced_, synced.error().message);
+  for (const std::uint32_t segment : std::exchange(unsynced_copies_, {})) {
+    if (!synced && salvage_) salvage_->copy_again(segment);
+  }
+  for (const std::uint32_t segment : unsynced_) {
+    if (synced && files_.dates_work() && !scrubber_.proof().proven().test(segment)) scrubber_.proof().suspect(segment);
+  }
+  unsynced_.clear();
+  unsynced_bytes_ = 0;
+  return synced;
+}
+
+// What is still to be copied from published files, or from another output folder, is on this machine and so counts.
+void Stager::set_totals() {
+  Bitmap counted = held_;
+  std::uint64_t counted_bytes = held_bytes_;
+  if (salvage_ && (!location_.origin.empty() || !ledger_.formers.empty())) {
+    const Bitmap& local = salvage_->local();
+    for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) {
+      const auto has = [&](const records::Former& former) { return former.held.test(at); };
+      if (location_.origin.empty() && std::ranges::none_of(ledger_.formers, has)) continue;
+      if (counted.set(at)) counted_bytes += bytes_of(at);
+    }
+  }
+  if (!copying()) account_.end_move();
+  account_.set_held(held_, counted_bytes, packets_.saved_bytes(counted));
+}
+
+Status Stager::commit() {
+  if (!planned_ || (!unsaved_ && !files_.dirty())) return {};
+  commit_at_ = kNever;
+  KESTREL_TRY(commit_discards());
+  KESTREL_TRY(sync_data());
+  if (!held_.all()) KESTREL_TRY(packets_.sync());
+  KESTREL_TRY(account_.save_index(index_));
+  set_totals();
+  KESTREL_TRY(account_.save());
+  unsaved_ = false;
+  slices_.save();
+  return packets_.compact(held_);
+}
+
+// ---- Background work ----
+
+Result<bool> Stager::plan_step() {
+  if (salvage_ && !salvage_->planned() && salvage_->step()) return false;
+  KESTREL_TRY(packets_.load(held_));
+  const Bitmap none(held_.size());
+  Planned planned{
+      account_.id(), std::make_shared<const std::vector<BlobRef>>(index_.blobs()), held_, none, packets_.segments(),
+      none};
+  PagesWanted lists;
+  if (salvage_) lists = salvage_->start(planned);
+  if (!location_.origin.empty()) {
+    const Bitmap& local = planned.local;
+    for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) planned.held.set(at);
+  }
+  context_.outputs.notify(std::move(planned));
+  if (!lists.pages.empty()) context_.outputs.notify(std::move(lists));
+  planned_ = true;
+  return true;
+}
+
+Status Stager::prepare() {
+  KESTREL_TRY(check_space());
+  return files_.prepare();
+}
+
+Status Stager::check_space() {
+  if (ledger_.place != Place::staged) return {};
+  if (!measured_) KESTREL_TRY(footprint_.measure(location_.top));
+  measured_ = true;
+  return reserve(ledger_.held.count() > 0 || ledger_.saved_bytes > ledger_.decoded_bytes);
+}
+
+void Stager::give_up_staging() {
+  files_.end();
+  unsaved_ = true;
+  measured_ = false;
+  salvage_.reset();
+  give_up_room();
+}
+
+Status Stager::reserve(bool begun) {
+  Need need = footprint_.need(held_, salvage_);
+  // A refusal ends the ballast, so it is not risked again once the files are known to take blocks ahead.
+  Status reserved = takes_ahead_ ? Status{} : reservation_.renew(ledger_.head, need, begun);
+  if (takes_ahead_ || !reserved) {
+    const std::uint64_t taken = footprint_.taken_ahead(location_.top, held_);
+    takes_ahead_ |= taken > 0;
+    need.disk_bytes -= std::min(need.disk_bytes, taken);
+    if (takes_ahead_) reserved = reservation_.renew(ledger_.head, need, begun);
+  }
+  KESTREL_TRY(std::move(reserved));
+  measured_ = false;
+  return {};
+}
+
+Result<Time> Stager::commit_step(Time now) {
+  if (held_.all() && !unsynced_.empty()) KESTREL_TRY(sync_data());  // their proofs must not wait for a commit
+  if (commit_at_ == kNever && (unsaved_ || files_.dirty())) commit_at_ = now + kCommitDelay;
+  if (now >= commit_at_ || unsynced_bytes_ >= kUnsyncedBytesMax) {
+    commit_at_ = kNever;
+    KESTREL_TRY(commit());
+    // Other programs may have taken the room meanwhile. Stopping now leaves the rest to a version that still fits.
+    if (ledger_.place != Place::staged || !scrubber_.surveyed_once()) return now;
+    footprint_.names_made();
+    KESTREL_TRY(reserve(true));
+    return now;
+  }
+  // Reuse comes first, since the swarm's work on the changed segments waits for it.
+  const Time next = std::min({commit_at_, end_rest(now), salvage_ ? salvage_->poll(now) : kNever});
+  return next <= now || (salvage_ && salvage_->step()) ? now : next;
+}
+
+Result<Time> Stager::copy_local(Time now) {
+  if (!copying()) return kNever;
+  const std::uint32_t segment = salvage_->local().find(true);
+  // A segment that lies wholly in linked files is there already, and one read both finds and proves that.
+  const auto linked = [&](const bundle::Slice& slice) { return files_.linked(slice.entry); };
+  if (std::ranges::all_of(index_.slices(segment), linked)) {
+    if (const Time steady_at = scrubber_.proof().steady_at(now); now < steady_at) return steady_at;
+    KESTREL_TRY(check(segment));
+    if (scrubber_.proof().proven().test(segment)) hold(segment);
+  }
+  if (const auto whole = held_.test(segment) ? std::nullopt : salvage_->read_whole(segment)) {
+    const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
+    Status written = write(segment, *whole->plain, &origin);
+    if (!written && written.error().kind == Error::Kind::no_space) footprint_.stop_counting_on_sharing();
+    KESTREL_TRY(std::move(written));
+    unsynced_copies_.push_back(segment);
+  }
+  salvage_->settle(segment);
+  if (held_.test(segment)) {
+    context_.outputs.notify(Held{account_.id(), {segment}});
+  } else {
+    unsaved_ = true;  // the totals may have counted it
+    context_.outputs.notify(Lost{account_.id(), {segment}});
+  }
+  return now;
+}
+
+Result<Time> Stager::check_suspect(Time now) {
+  inspect::Proof& proof = scrubber_.proof();
+  if (const Time steady_at = proof.steady_at(now); now < steady_at) return steady_at;
+  std::optional<std::uint32_t> next = proof.next_suspect();
+  // An installed file may be put right by whoever changed it, so there even the lost segments are read again.
+  for (; next && !held_.test(*next) && ledger_.place == Place::staged; next = proof.next_suspect())
+    proof.settle(*next, false);
+  if (!next && held_.all() && !proof.proven().all()) next = proof.proven().find(false);
+  if (!next) return kNever;
+  if (const auto gap = held_.find(false, *next); ledger_.place == Place::staged && gap < held_.size()) {
+    proof.settle(gap, false);  // where the read must stop
+  }
+  const std::vector<inspect::Flaw> flaws = KESTREL_TRY(check(*next));
+  if (flaws.empty()) {
+    strikes_.erase(*next);
+    if (held_.test(*next) || !proof.proven().test(*next)) return now;
+    hold(*next);
+    context_.outputs.notify(Held{account_.id(), {*next}});
+    return now;
+  }
+  if (ledger_.place == Place::installed) {
+    std::vector<std::uint32_t>& entries = blamed_[*next] = {};
+    std::ranges::transform(flaws, std::back_inserter(entries), &inspect::Flaw::entry);
+  }
+  lose({*next}, inspect::describe(context_.disk, location_.top, index_.tree, flaws));
+  if (ledger_.place == Place::staged) strike(*next, flaws, now);
+  return now;
+}
+
+void Stager::strike(std::uint32_t segment, const std::vector<inspect::Flaw>& flaws, Time now) {
+  const auto blamed = [&](const bundle::Slice& slice) {
+    return std::ranges::any_of(
+        flaws, [&](auto& it) { return it.entry == slice.entry && it.kind != inspect::Flaw::Kind::absent; });
+  };
+  std::vector<bundle::Slice> bad;
+  std::ranges::copy_if(index_.slices(segment), std::back_inserter(bad), blamed);
+  if (bad.empty()) return;
+  const int strikes = ++strikes_[segment];
+  if (strikes <= kStrikesBeforeMove) return;
+  const std::string damage = inspect::describe(context_.disk, location_.top, index_.tree, flaws);
+  if (strikes <= kStrikesBeforeRest && ++moves_ <= kMovesMax && commit()) {
+    context_.outputs.notify(Remark{damage + ", though it was written twice. Trying another place on the disk"});
+    for (const bundle::Slice& slice : bad) std::ignore = move_off_bad_blocks(context_, location_, slice, held_);
+    return;
+  }
+  if (rest_until_ != kNever || strikes <= kStrikesBeforeRest) return;
+  const Duration rest = kFirstRest * (1 << std::min(strikes - kStrikesBeforeRest - 1, kRestDoublingsMax));
+  rest_until_ = now + rest;
+  const Error problem{Error::Kind::damaged,
+                      fmt::format("the disk does not keep what is written to it: {}. Have it checked or replaced. The "
+                                  "next attempt is in {} min",
+                                  damage, rest / 1min)};
+  context_.outputs.notify(Blocked{account_.id(), problem});
+  account_.record_problem(problem.message);
+}
+
+Time Stager::end_rest(Time now) {
+  if (now < rest_until_) return rest_until_;
+  moves_ = 0;
+  context_.outputs.notify(Blocked{account_.id(), std::nullopt});
+  account_.record_problem("");
+  return rest_until_ = kNever;
+}
+
+}  // namespace kestrel::store

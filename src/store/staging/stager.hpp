@@ -1,0 +1,113 @@
+// Puts the segments of one version into its files, commits them and proves them.
+//
+// A segment is held once it has been written, and counts as decoded after the next commit, which syncs the data, then
+// the ledger, and then reports. It is proven by a read from the medium after that sync.
+#pragma once
+
+#include "records/packet_log.hpp"
+#include "records/slice_hashes.hpp"
+#include "store/serving/scrubber.hpp"
+#include "store/shared/account.hpp"
+#include "store/staging/footprint.hpp"
+#include "store/staging/salvage.hpp"
+#include "store/staging/tree_writer.hpp"
+
+namespace kestrel::store {
+
+class Stager {
+ public:
+  // Carries on from the account's ledger. `copies` may have some of the bytes.
+  Stager(const Context& context, Account& account, Location& location, Scrubber& scrubber,
+         std::vector<bundle::LocalCopy> copies);
+
+  // Each answers its request, even if it fails.
+  Status put(const PutSegment& request);
+  Status save(const SavePackets& request);
+  void discard(const DiscardPackets& request);
+  void recall(const Recall& request);
+  void put(const PutPage& request);
+  void doubt(std::uint32_t segment);
+
+  // The same as put, for a request that has been answered.
+  Status store(const PutSegment& request);
+
+  // Does a little towards the plan, and returns whether Planned has been sent. No segment is taken before that.
+  Result<bool> plan_step();
+  // Sees that there is room, and a top to write beneath.
+  Status prepare();
+  // Reserves room for the rest, or fails and says how much is still needed.
+  Status check_space();
+
+  // Each of these does a little if it can, and returns when to come back.
+  Result<Time> commit_step(Time now);
+  Result<Time> copy_local(Time now);
+  Result<Time> check_suspect(Time now);
+
+  Status commit();
+  // The next commit must save the ledger.
+  void mark_unsaved() { unsaved_ = true; }
+  void lose(const std::vector<std::uint32_t>& segments, const std::string& reason);
+  // The staged tree is to be removed, so its open files and its room are given up.
+  void give_up_staging();
+  // The local files are not needed any more, and may go.
+  void stop_reusing() { salvage_.reset(); }
+
+  // Durable or not.
+  [[nodiscard]] const Bitmap& held() const { return held_; }
+  // Whether every segment is held and proven.
+  [[nodiscard]] bool whole() const { return held_.all() && scrubber_.proof().proven().all(); }
+  // Whether whole segments are still to be copied from local files.
+  [[nodiscard]] bool copying() const { return salvage_ && (!planned_ || salvage_->local().count() > 0); }
+  // By lost segment of an installed tree: the entries that made it fail.
+  [[nodiscard]] const std::map<std::uint32_t, std::vector<std::uint32_t>>& blamed() const { return blamed_; }
+  // Until the next check of the space.
+  void give_up_room() { reservation_.release(); }
+  TreeWriter& files() { return files_; }
+
+ private:
+  Status write(std::uint32_t segment, ByteView plain, const Origin* origin);
+  void hold(std::uint32_t segment);
+  Result<std::vector<inspect::Flaw>> check(std::uint32_t segment);
+  Status commit_discards();
+  void set_totals();
+  Status reserve(bool begun);
+  // A staged segment has failed its check, and is lost.
+  void strike(std::uint32_t segment, const std::vector<inspect::Flaw>& flaws, Time now);
+  Time end_rest(Time now);
+  Status sync_data();
+  [[nodiscard]] std::uint64_t bytes_of(std::uint32_t segment) const { return index_.segments[segment].plain.bytes; }
+
+  const Context& context_;
+  Account& account_;
+  const Ledger& ledger_;
+  Location& location_;
+  const bundle::Index& index_;
+  Scrubber& scrubber_;
+  records::SliceRecorder slices_;
+  TreeWriter files_;
+  records::PacketLog packets_;
+  Footprint footprint_;
+  Room::Reservation reservation_;
+  bool takes_ahead_ = false;  // the staged files have had blocks beyond what was written, while room was short
+  std::optional<Salvage> salvage_;
+
+  Bitmap held_;
+  std::uint64_t held_bytes_ = 0;
+  std::map<std::uint32_t, std::vector<std::uint32_t>> blamed_;
+  std::vector<std::uint32_t> unsynced_;         // held segments
+  std::vector<std::uint32_t> unsynced_copies_;  // those of them that came from local files
+  std::vector<std::uint32_t> discarded_;        // segments whose packets were discarded since the last commit
+  std::uint64_t discarded_bytes_ = 0;
+  std::uint64_t unsynced_bytes_ = 0;
+
+  std::map<std::uint32_t, int> strikes_;  // by segment: failed checks in a row
+  int moves_ = 0;                         // of files off bad blocks, since the last rest
+  Time rest_until_ = kNever;              // set while the disk is not worth fetching for
+
+  bool measured_ = false;  // and nothing has been reserved since, so the footprint still holds
+  bool planned_ = false;
+  bool unsaved_ = true;  // the ledger is behind
+  Time commit_at_ = kNever;
+};
+
+}  // namespace kestrel::store

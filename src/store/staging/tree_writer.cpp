@@ -1,0 +1,462 @@
+#include "store/staging/tree_writer.hpp"
+
+#include <cassert>
+
+#include "bundle/letter_case.hpp"
+#include "bundle/stream.hpp"
+#include "disk/in_use.hpp"
+#include "inspect/dates.hpp"
+#include "records/paths.hpp"
+#include "store/homes/homes.hpp"
+#include "store/shared/staging_mark.hpp"
+
+namespace kestrel::store {
+namespace {
+
+using bundle::Entry;
+
+// Up to this many files or folders are synced one by one. More get one sync of the whole file system, which is far
+// cheaper for each but also waits for other programs' writes. Where that cannot be trusted, all are synced one by one.
+constexpr std::size_t kSyncsMax = 32;
+constexpr std::size_t kWritebackBytesMin = 64 << 10;  // smaller writes are left for the sync to gather
+constexpr std::uint64_t kPresizeBytesMin = 1 << 30;   // so that a limit on the size of files shows at once
+
+}  // namespace
+
+TreeWriter::TreeWriter(const Context& context, Location& location, Account& account, inspect::Proof& proof)
+    : context_(context),
+      location_(location),
+      index_(*location.index),
+      account_(account),
+      ledger_(account.ledger()),
+      proof_(proof),
+      survey_(context.disk, index_.tree, *this),
+      modes_(context, ledger_.head, index_.tree),
+      linked_(static_cast<std::uint32_t>(index_.tree.entries().size())),
+      can_sync_all_(context.disk.can_sync_all(context.config.out)),
+      failures_seen_(context.whole_sync.failures()) {
+  proof_.set_stamp(ledger_.stamp_ns);
+  if (ledger_.place != Place::staged) return;
+  if (const auto top = context.disk.stat(location.top); !top && disk::means_absent(top.error())) return;
+  // The last process may have been killed after a sync that failed, or before its first. No write will bring a sync
+  // for an empty file.
+  const auto& entries = index_.tree.entries();
+  for (std::uint32_t at = 0; at < entries.size(); ++at) {
+    const Entry& entry = entries[at];
+    if (entry.executable || (entry.kind == Entry::Kind::file && entry.size == 0)) to_reshape_.insert(at);
+  }
+}
+
+void TreeWriter::begin(const Earlier* installed) {
+  marked_ = false;
+  earlier_stamp_ns_ = installed != nullptr ? installed->stamp_ns : 0;
+  linked_ = Bitmap(linked_.size());
+  twins_.clear();
+  later_dates_.clear();
+  redated_.clear();
+  survey_.rewind();
+  synced_once_ = false;
+  dirty_ = ledger_.place == Place::installed;  // a repair's first sync keeps what the linker has made
+}
+
+void TreeWriter::end() {
+  dirty_ = too_many_ = false;
+  files_synced_ = {};
+  dirty_files_.clear();
+  dirty_folders_.clear();
+  replaced_.clear();
+  shaped_.clear();
+  to_reshape_.clear();
+}
+
+void TreeWriter::note_touch(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
+  proof_.observe(entry, before);
+  // Any write would have moved its time of modification.
+  const bool alone = inspect::is_stamped(after) && after.modified_ns == before.modified_ns &&
+                     after.size == before.size && after.inode == before.inode && !inspect::coarsely_dated(after);
+  proof_.changed_by_store(entry, after, alone);
+}
+
+void TreeWriter::note_link(std::uint32_t entry, const disk::Stat& before, const disk::Stat& after) {
+  linked_.set(entry);
+  to_reshape_.erase(entry);
+  if (inspect::is_stamped(before)) account_.inherit_stamp(before.modified_ns);
+  note_touch(entry, before, after);
+}
+
+void TreeWriter::keep_date(std::uint32_t entry, const std::string& top, std::int64_t modified_ns) {
+  twins_[entry] = {&*twin_tops_.insert(top).first, modified_ns};
+  account_.inherit_stamp(modified_ns);
+}
+
+void TreeWriter::distrust(std::uint32_t entry) {
+  if (ledger_.place == Place::staged && linked_.test(entry)) to_reshape_.insert(entry);
+}
+
+std::string TreeWriter::path_of(std::uint32_t entry) const {
+  return disk::join(location_.top, index_.tree.path(entry));
+}
+
+Status TreeWriter::mark() {
+  KESTREL_TRY(disk::make_folders(context_.disk, paths::workshop(context_.config.out)));
+  close_workshop(context_);
+  if (!marked_) KESTREL_TRY(mark_staging(context_, ledger_.head));
+  marked_ = true;
+  return {};
+}
+
+Status TreeWriter::prepare() {
+  assert(ledger_.place == Place::staged);
+  KESTREL_TRY(mark());
+  KESTREL_TRY(survey_.visit_path(location_.top, 0));
+  if (ledger_.head->is_private && context_.disk.may_lack_modes(location_.top) &&
+      (KESTREL_TRY(context_.disk.stat(location_.top)).mode & disk::Permit::kOthers) != 0)
+    KESTREL_TRY(close_top());
+  if (ledger_.stamp_ns == 0 && context_.disk.may_lack_modes(location_.top)) KESTREL_TRY(make_names_that_may_clash());
+  KESTREL_TRY(choose_stamp());
+  dirty_ = dirty_ || !synced_once_;
+  return {};
+}
+
+// The tree may have been moved here from a disk that has modes. This fails if there are none.
+Status TreeWriter::close_top() {
+  const bool is_file = index_.tree.entries().front().kind == Entry::Kind::file;
+  const auto file = is_file ? KESTREL_TRY(context_.disk.open(location_.top, disk::Access::read)) : nullptr;
+  return modes_.apply(KESTREL_TRY(modes_.wanted(0)), location_.top, file.get());
+}
+
+// The survey would find a clash too, but only after the first segments have taken their room.
+Status TreeWriter::make_names_that_may_clash() {
+  constexpr std::uint32_t kClashesTriedMax = 100;
+  const std::vector<Entry>& entries = index_.tree.entries();
+  std::map<std::pair<std::uint32_t, std::string>, std::uint32_t> seen;
+  // Each file system has its own idea of which letters are the same, so one pair does not settle it.
+  for (std::uint32_t at = 1, pairs = 0; at < entries.size() && pairs < kClashesTriedMax; ++at) {
+    const auto [first, is_new] = seen.try_emplace({entries[at].parent, bundle::fold_case(entries[at].name)}, at);
+    if (is_new) continue;
+    KESTREL_TRY(survey_.visit_path(location_.top, first->second));
+    KESTREL_TRY(survey_.visit_path(location_.top, at));
+    ++pairs;
+  }
+  return {};
+}
+
+Status TreeWriter::choose_stamp() {
+  if (ledger_.stamp_ns != 0) return {};
+  account_.set_stamp(inspect::next_stamp(KESTREL_TRY(context_.disk.stat(location_.top)).changed_ns, earlier_stamp_ns_));
+  proof_.set_stamp(ledger_.stamp_ns);
+  return {};
+}
+
+bool TreeWriter::outdate(std::uint32_t entry, const disk::Stat& stat) {
+  const auto old = context_.disk.stat(disk::join(shown_top_, index_.tree.path(entry)));
+  if (!old || old->kind != disk::Kind::file || old->modified_ns < stat.modified_ns) return false;
+  // An unchanged file has been given the old one's date on purpose.
+  const bool inherited = stat.modified_ns != ledger_.stamp_ns || twins_.contains(entry) || old->inode == stat.inode;
+  if ((old->modified_ns == stat.modified_ns && inherited) || !redated_.insert(entry).second) return false;
+  account_.inherit_stamp(later_dates_[entry] = inspect::stamp_after(old->modified_ns));
+  return true;
+}
+
+std::int64_t TreeWriter::date_of(std::uint32_t entry) const {
+  if (const auto later = later_dates_.find(entry); later != later_dates_.end()) return later->second;
+  const auto twin = twins_.find(entry);
+  return twin != twins_.end() ? twin->second.modified_ns : ledger_.stamp_ns;
+}
+
+// A file's time of change moves with its name, and so would hide a write whose date is put back. Such a write shows
+// again a tick after the move, so writers are kept out until then, or else the file is read once more.
+Status TreeWriter::follow_move(const std::function<Status()>& move) {
+  if (index_.tree.entries().front().kind != Entry::Kind::file) return move();
+  const auto file = context_.disk.open(location_.top, disk::Access::read);
+  const bool has_leases = file && (*file)->writers() == disk::Writers::none;  // first, since asking ends a barrier
+  const auto barrier = has_leases ? (*file)->bar(std::array{file->get()}, disk::Bars::writers) : nullptr;
+  const bool barred = barrier && barrier->found(0) == disk::Writers::none && (*file)->stat() == top_file_;
+  Status moved = move();
+  const disk::Stat top = context_.disk.stat(location_.top).value_or(disk::Stat{});
+  if (barred) barrier->keep_up(inspect::kTick);
+  // The system lets a writer through that has waited very long, and the folder has the time of the move.
+  const auto folder = context_.disk.stat(disk::parent_of(location_.top));
+  const bool as_moved = folder && std::chrono::nanoseconds(top.changed_ns - folder->changed_ns) < inspect::kTick;
+  const bool alone = barred && (!barrier->challenged(0) || as_moved) && top.inode == top_file_.inode &&
+                     top.modified_ns == top_file_.modified_ns && inspect::is_stamped(top) &&
+                     !inspect::coarsely_dated(top);
+  proof_.changed_by_store(0, top, alone);
+  if (!alone) proof_.put_off(inspect::kTick);
+  changed_ns_ = std::max(changed_ns_, top.changed_ns);
+  return moved;
+}
+
+Status TreeWriter::write(std::uint32_t segment, ByteView plain, const Origin* origin) {
+  assert(ledger_.place == Place::staged);
+  if (origin != nullptr && origin->top == location_.top) origin = nullptr;  // to open it would meet our own lease
+  for (const bundle::Slice& slice : index_.slices(segment)) {
+    KESTREL_TRY(write_slice(slice, plain.subspan(slice.range_offset, slice.size), origin));
+  }
+  proof_.settle(segment, false);
+  return {};
+}
+
+bool TreeWriter::has_bytes(const std::string& top, const bundle::Slice& slice, ByteView bytes) const {
+  Bytes found(bytes.size());
+  const auto file = bundle::open_entry(context_.disk, top, index_.tree, slice.entry, disk::Access::read);
+  return file && disk::read_patiently(**file, slice.file_offset, found) == found.size() &&
+         std::ranges::equal(found, bytes);
+}
+
+Status TreeWriter::write_slice(const bundle::Slice& slice, ByteView bytes, const Origin* origin) {
+  if (linked(slice.entry) && has_bytes(location_.top, slice, bytes)) return {};
+  const auto twin = twins_.find(slice.entry);
+  if (twin != twins_.end() && !has_bytes(*twin->second.top, slice, bytes)) twins_.erase(twin);
+  disk::File& file = *KESTREL_TRY(open(slice.entry));
+  KESTREL_TRY(modify(slice.entry, file, [&] { return share_or_write(context_.disk, file, slice, bytes, origin); }));
+  if (bytes.size() >= kWritebackBytesMin) file.start_writeback(slice.file_offset, bytes.size());
+  return {};
+}
+
+Status TreeWriter::modify(std::uint32_t entry, disk::File& file, const std::function<Status()>& change) {
+  KESTREL_TRY(choose_stamp());
+  // A file within one segment needs no lease: all of it is read back afterwards.
+  const auto [first, end] = index_.segments_of(entry);
+  const bool spans_segments = end - first > 1;
+  std::unique_lock gate(location_.gate, std::defer_lock);
+  if (spans_segments) gate.lock();
+  const bool leased = spans_segments && file.begin_lease();
+
+  const Result<disk::Stat> before = file.stat();
+  Status changed = before ? change() : tl::unexpected(before.error());
+  const bool stamped = file.set_modified(date_of(entry)).has_value();
+  const Result<disk::Stat> after = file.stat();
+  const bool alone = leased && file.end_lease();
+
+  if (before) proof_.observe(entry, *before);
+  const bool dated = stamped && after && !inspect::coarsely_dated(*after) && !file.hides_mapped_writes();
+  dates_work_ = dates_work_ && dated;
+  proof_.changed_by_store(entry, after.value_or(disk::Stat{}), alone && dated && before);
+  return changed;
+}
+
+Result<disk::File*> TreeWriter::open(std::uint32_t entry) {
+  if (const auto kept = dirty_files_.find(entry); kept != dirty_files_.end()) return kept->second.get();
+  const auto open_to_read = [&] {
+    return bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read);
+  };
+  auto file = open_to_read();
+  if (!file && disk::means_absent(file.error())) {
+    if (entry != 0) KESTREL_TRY(survey_.visit_path(location_.top, 0));  // the one link that an open would follow
+    KESTREL_TRY(survey_.visit_path(location_.top, entry, file.error().kind == Error::Kind::not_found));
+    if (const auto made = dirty_files_.find(entry); made != dirty_files_.end()) return made->second.get();
+    file = open_to_read();
+  }
+  if (!file) return tl::unexpected(file.error());
+  const disk::Stat stat = KESTREL_TRY((*file)->stat());
+  if (linked_.test(entry) || stat.names > 1) {
+    KESTREL_TRY(unshare(entry, **file));
+    file = KESTREL_TRY(open_to_read());
+  }
+  return &keep_open(entry, KESTREL_TRY(open_to_write(entry, **file)));
+}
+
+// Staged files are read-only too, so that nothing is left to do at the switch.
+Result<std::unique_ptr<disk::File>> TreeWriter::open_to_write(std::uint32_t entry, disk::File& reading) {
+  const auto open_once = [&] {
+    return bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::write);
+  };
+  auto file = open_once();
+  if (file || file.error().kind != Error::Kind::denied) return file;
+  const disk::Stat before = KESTREL_TRY(reading.stat());
+  if (!reading.set_mode(before.mode | 0200)) return file;
+  file = open_once();
+  KESTREL_TRY(reading.set_mode(before.mode));
+  note_touch(entry, before, KESTREL_TRY(reading.stat()));
+  return file;
+}
+
+Status TreeWriter::unshare(std::uint32_t entry, disk::File& shared) {
+  disk::FileSystem& disk = context_.disk;
+  to_reshape_.insert(entry);  // so it counts as needing room
+  const std::string spare = location_.top + std::string(paths::kCopySuffix);
+  KESTREL_TRY(disk::remove_tree(disk, spare));
+  const auto copy_over = [&]() -> Status {
+    const auto copy = KESTREL_TRY(modes_.make_file(entry, disk::parent_of(spare), disk::name_of(spare)));
+    const disk::Stat stat = KESTREL_TRY(shared.stat());
+    if (!copy->clone(0, shared, 0, stat.size)) KESTREL_TRY(copy_range(shared, *copy, 0, stat.size));
+    KESTREL_TRY(copy->sync());
+    KESTREL_TRY(disk.rename(spare, path_of(entry)));
+    linked_.set(entry, false);
+    return disk.sync_folder(disk::parent_of(path_of(entry)));
+  };
+  Status copied = copy_over();
+  if (!copied) std::ignore = disk.remove(spare);
+  return copied;
+}
+
+// A handle that stays open until the sync is sure to hear of a write that failed in the background.
+disk::File& TreeWriter::keep_open(std::uint32_t entry, std::unique_ptr<disk::File> file) {
+  dirty_ = true;
+  shaped_.insert(entry);  // its mode may be older, and still be waiting for this sync
+  if (dirty_files_.size() == kSyncsMax) close_files();
+  return *(dirty_files_[entry] = std::move(file));
+}
+
+void TreeWriter::close_files() {
+  too_many_ = can_sync_all_;
+  if (!can_sync_all_) sync_files();
+  dirty_files_.clear();
+}
+
+void TreeWriter::sync_files() {
+  // With all their writes under way, the files can share one commit of the file system's journal.
+  for (const auto& [entry, file] : dirty_files_) file->start_writeback(0, index_.tree.entries()[entry].size);
+  for (const auto& [entry, file] : dirty_files_) {
+    if (files_synced_) files_synced_ = file->sync();
+  }
+}
+
+void TreeWriter::mark_folder(std::uint32_t entry) {
+  if (can_sync_all_ && dirty_folders_.size() >= kSyncsMax && !dirty_folders_.contains(entry)) {
+    too_many_ = true;
+  } else {
+    dirty_folders_.insert(entry);
+  }
+}
+
+Status TreeWriter::sync() {
+  if (!dirty_) return {};
+  // An earlier process may have made names, and been killed before it synced them.
+  const auto& entries = index_.tree.entries();
+  for (std::uint32_t at = 0; !synced_once_ && at < entries.size(); ++at) {
+    if (entries[at].kind == Entry::Kind::folder) mark_folder(at);
+  }
+  // Another bundle's sync of the file system may have met the failure of one of these writes.
+  too_many_ = too_many_ || (can_sync_all_ && context_.whole_sync.failures() != failures_seen_);
+  Status synced = too_many_ ? context_.whole_sync.sync(disk::parent_of(location_.top), failures_seen_) : sync_each();
+  dirty_files_.clear();
+  if (!synced) to_reshape_.merge(shaped_);
+  shaped_.clear();
+  if (!synced) return synced;
+  dirty_folders_.clear();
+  replaced_.clear();
+  dirty_ = too_many_ = false;
+  synced_once_ = true;
+  failures_seen_ = context_.whole_sync.failures();
+  return {};
+}
+
+Status TreeWriter::sync_each() {
+  sync_files();
+  KESTREL_TRY(std::exchange(files_synced_, {}));
+  for (const std::uint32_t entry : replaced_) {
+    const auto file = bundle::open_entry(context_.disk, location_.top, index_.tree, entry, disk::Access::read);
+    if (!file && !disk::means_absent(file.error())) return tl::unexpected(file.error());
+    if (file) KESTREL_TRY((*file)->sync());
+  }
+  for (const std::uint32_t folder : dirty_folders_) {
+    Status synced = context_.disk.sync_folder(disk::join(location_.top, index_.tree.path(folder)));
+    if (!synced && !disk::means_absent(synced.error())) return synced;  // the survey deals with a folder that has gone
+  }
+  if (synced_once_) return {};
+  return context_.disk.sync_folder(disk::parent_of(location_.top));
+}
+
+Result<bool> TreeWriter::survey_step() { return survey_.step(location_.top); }
+
+Status TreeWriter::survey_run() {
+  shown_top_ = records::shown_top(context_.disk, ledger_.path);
+  strict_ = true;
+  changed_ns_ = 0;
+  Status surveyed = survey_.run(location_.top);
+  strict_ = false;
+  return surveyed;
+}
+
+Status TreeWriter::on_file(std::uint32_t entry, const disk::Stat& stat) {
+  const Entry& wanted = index_.tree.entries()[entry];
+  if (!proof_.as_last_seen(entry, stat) && dirty_files_.contains(entry)) {  // it may be another file
+    close_files();
+    replaced_.insert(entry);
+    if (entry != 0) mark_folder(wanted.parent);
+  }
+  proof_.observe(entry, stat);
+  changed_ns_ = std::max(changed_ns_, stat.changed_ns);
+  if (entry == 0) top_file_ = stat;
+  if (strict_ && linked(entry) && disk::has_writer(context_.disk, path_of(entry))) {
+    // Its program must go on with the old tree's file alone. The copy has the same bytes, if it is proven.
+    if (inspect::is_stamped(stat)) keep_date(entry, shown_top_, stat.modified_ns);
+    distrust(entry);
+  }
+  bool misshapen = (strict_ && outdate(entry, stat)) || stat.size > wanted.size;
+  if (strict_ && !misshapen) misshapen = !modes_.satisfied(KESTREL_TRY(modes_.wanted(entry)), stat, path_of(entry));
+  if (!misshapen && !to_reshape_.contains(entry)) return {};
+  return shape(entry, *KESTREL_TRY(open(entry)));
+}
+
+Status TreeWriter::on_folder(std::uint32_t entry, const disk::Stat& stat) {
+  if (!strict_) return {};
+  const Modes::Wanted wanted = KESTREL_TRY(modes_.wanted(entry));
+  if (modes_.satisfied(wanted, stat, path_of(entry))) return {};
+  dirty_ = true;
+  mark_folder(entry);
+  return modes_.apply(wanted, path_of(entry), nullptr);
+}
+
+Status TreeWriter::shape(std::uint32_t entry, disk::File& file) {
+  const std::uint64_t size = index_.tree.entries()[entry].size;
+  const auto change = [&]() -> Status {
+    const disk::Stat stat = KESTREL_TRY(file.stat());
+    if (stat.size >= size) KESTREL_TRY(file.resize(size));
+    if (to_reshape_.contains(entry)) std::ignore = file.set_mode(stat.mode);  // it may look right, and not be durable
+    return modes_.apply(KESTREL_TRY(modes_.wanted(entry)), path_of(entry), &file);
+  };
+  KESTREL_TRY(modify(entry, file, change));
+  to_reshape_.erase(entry);
+  return {};
+}
+
+Status TreeWriter::on_missing(std::uint32_t entry) {
+  const Entry& wanted = index_.tree.entries()[entry];
+  const std::string path = path_of(entry);
+  dirty_ = true;
+  if (entry == 0) {
+    synced_once_ = false;
+  } else {
+    mark_folder(wanted.parent);
+  }
+  if (wanted.kind == Entry::Kind::folder) KESTREL_TRY(modes_.make_folder(entry, path));
+  if (wanted.kind == Entry::Kind::link) KESTREL_TRY(context_.disk.make_link(path, wanted.target));
+  if (wanted.kind == Entry::Kind::file) KESTREL_TRY(make_file(entry));
+  survey_.made(entry);
+  return {};
+}
+
+Status TreeWriter::make_file(std::uint32_t entry) {
+  const Entry& wanted = index_.tree.entries()[entry];
+  auto made = KESTREL_TRY(entry == 0 ? modes_.make_file(0, disk::parent_of(location_.top), disk::name_of(location_.top))
+                                     : modes_.make_file(entry, location_.top, index_.tree.path(entry)));
+  linked_.set(entry, false);
+  proof_.observe(entry, {});
+  // Its first write will bring a sync, so one now would double the cost of syncing each file.
+  if (!can_sync_all_ && wanted.size > 0 && wanted.size < kPresizeBytesMin) return {};
+  disk::File& file = keep_open(entry, std::move(made));
+  if (wanted.size == 0) return modify(entry, file, [] { return Status{}; });  // for its date
+  if (wanted.size < kPresizeBytesMin) return {};
+  Status sized = modify(entry, file, [&] { return file.resize(wanted.size); });
+  if (!sized) {
+    dirty_files_.erase(entry);
+    std::ignore = context_.disk.remove(path_of(entry));
+  }
+  return sized;
+}
+
+Status TreeWriter::take_out(const std::string& relative) {
+  return keep_stranger(context_, ledger_.head->name, disk::join(location_.top, relative), relative);
+}
+
+Status TreeWriter::on_wrong(std::uint32_t entry) {
+  KESTREL_TRY(take_out(index_.tree.path(entry)));
+  return on_missing(entry);
+}
+
+Status TreeWriter::on_stranger(const std::string& relative) { return strict_ ? take_out(relative) : Status{}; }
+
+}  // namespace kestrel::store

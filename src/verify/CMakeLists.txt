@@ -1,0 +1,1 @@
+kestrel_library(verify kestrel_records)

@@ -1,1 +1,0 @@
-kestrel_test(release kestrel_release kestrel_memory_disk)

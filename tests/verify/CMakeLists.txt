@@ -1,0 +1,1 @@
+kestrel_test(verify kestrel_publish kestrel_sticks kestrel_memory_disk)
