@@ -108,10 +108,16 @@ struct Leftovers {
 std::optional<Leftovers> find_leftovers(const records::BundleStatus& bundle) {
   constexpr Duration kPatience = 5s;
   if (bundle.out.empty()) return Leftovers{};
-  return host::within(kPatience, [out = bundle.out, name = bundle.newest.head->name] {
-    host::PosixFileSystem disk;
-    return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name)};
-  });
+  const auto look_in = [&](const std::string& out) {
+    return host::within(kPatience, [out, name = bundle.newest.head->name] {
+      host::PosixFileSystem disk;
+      return Leftovers{records::list_kept(disk, out, name), records::list_aside(disk, out, name)};
+    });
+  };
+  std::optional<Leftovers> found = look_in(bundle.out);
+  for (const std::string& out : found ? bundle.former_outs : std::set<std::string>{})
+    std::ranges::copy(look_in(out).value_or(Leftovers{}).kept, std::back_inserter(found->kept));
+  return found;
 }
 
 JsonValue number_or_null(const std::optional<records::VersionStatus>& version) {

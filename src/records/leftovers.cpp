@@ -1,9 +1,10 @@
 #include "records/leftovers.hpp"
 
 #include <charconv>
+#include <map>
 
 #include "bundle/names.hpp"
-#include "inspect/proof.hpp"
+#include "inspect/companions.hpp"
 #include "records/paths.hpp"
 #include "records/records.hpp"
 
@@ -87,6 +88,7 @@ Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> p
   for (const std::string& place : places) {
     const std::string out = disk::parent_of(place), name = disk::name_of(place);
     if (KESTREL_TRY(is_listed(disk, place))) left.push_back(place);
+    if (auto log = KESTREL_TRY(inspect::own_log(disk, place))) left.push_back(std::move(*log));
     if (KESTREL_TRY(is_listed(disk, paths::door(out, name))))
       KESTREL_TRY(add_files(disk, paths::door(out, name), left));
     for (const std::string& folder : list_aside(disk, out, name)) KESTREL_TRY(add_files(disk, folder, left));

@@ -1,6 +1,8 @@
 // What other commands do with a state folder. All of it is safe whether or not a peer is running there.
 #pragma once
 
+#include <set>
+
 #include "bundle/index.hpp"
 #include "disk/file_system.hpp"
 
@@ -35,6 +37,7 @@ struct BundleStatus {
   std::optional<VersionStatus> fetching;   // an older version that is fetched while the newest is waiting
   std::optional<VersionStatus> withdrawn;  // one that was installed and is now withdrawn, if no later one is installed
   std::string out;                         // the output folder, if any version was meant for one
+  std::set<std::string> former_outs;
 };
 
 // In order of name. A missing folder is not_found. With `publisher`, leaves out what others have signed.

@@ -46,6 +46,9 @@ std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {
       known->fetching = version;
     }
     if (known->out.empty()) known->out = out;
+    if (!out.empty()) known->former_outs.insert(out);
+    for (const std::string& place : ledger.left) known->former_outs.insert(disk::parent_of(place));
+    known->former_outs.erase(known->out);
   }
   std::ranges::sort(bundles, {}, [](const BundleStatus& status) { return status.newest.head->name; });
   return bundles;

@@ -362,7 +362,8 @@ void Keeper::move_out_folder() {
       ledger.place == Place::installed ? ledger.top() : paths::staged(disk::parent_of(ledger.path), head());
   if (ledger.held.count() > 0) {
     context_.outputs.notify(Remark{fmt::format(
-        "{} is copied to the new output folder. The peer leaves {} as it is: remove it once the bundle is complete",
+        "{} is copied to the new output folder. The peer leaves {} as it is. Once the bundle is complete, take any "
+        "files of your own from there, and remove it",
         head()->name,
         bundle::shown(ledger.home.empty() ? top : paths::door(disk::parent_of(ledger.path), head()->name)))});
   }

@@ -133,10 +133,14 @@ Status Eviction::visit(const std::string& place, const Ledger& target) {
   if (!lock || !*lock) return {};
   const Context& former = visit_.emplace(context_, disk::parent_of(place), std::move(*lock), history_, target).context;
   const auto clear = [&]() -> Status {
-    KESTREL_TRY(upgrade_workshop(former, target.head->name, history_.all_ledgers(target)));
+    const std::vector<const Ledger*> ledgers = history_.all_ledgers(target);
+    KESTREL_TRY(upgrade_workshop(former, target.head->name, ledgers));
     KESTREL_TRY(take_away_link(former, target));
     for (const MarkedTree& tree : list_never_installed(former, target.head->name)) {
-      if (tree.number < target.head->number && target.head->withdrawn)
+      const auto owns = [&](const Ledger* it) {
+        return paths::staged(former.config.out, it->head) == tree.top && history_.withdrawn(*it, target);
+      };
+      if ((target.head->withdrawn && tree.number < target.head->number) || std::ranges::any_of(ledgers, owns))
         KESTREL_TRY(disk::remove_tree(former.disk, tree.top));
     }
     return {};

@@ -384,7 +384,8 @@ Status History::sweep_workshop(const Ledger& newest, std::span<const Home> homes
   const std::string &out = context_.config.out, &name = newest.head->name;
   // The records may have been set back, and the peer hear of a later version again.
   for (const MarkedTree& orphan : orphans(newest)) {
-    if (orphan.number <= newest.head->number || newest.head->withdrawn)
+    const auto owns = [&](const auto& it) { return paths::staged(out, it->head()) == orphan.top; };
+    if (orphan.number <= newest.head->number || newest.head->withdrawn || std::ranges::any_of(foreign(newest), owns))
       KESTREL_TRY(disk::remove_tree(context_.disk, orphan.top));
   }
   for (const disk::Entry& entry : KESTREL_TRY(context_.disk.list(paths::workshop(out)))) {

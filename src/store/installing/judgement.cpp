@@ -36,7 +36,6 @@ bool Judgement::is_spare(const Home& home, const Ledger& record, std::span<const
 Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   const bool is_former = out_ != context_.config.out;
   if (records::shown_top(context_.disk, paths::installed(out_, target_->head)) == home.top) return Fate::in_service;
-  if (context_.originals.in_the_way(home.folder, false)) return Fate::in_service;
   const Ledger* record = history_.record_of(home, *target_);
   // A tree that has no record may be of a later version, if the state folder has been set back.
   const bool is_earlier = home.number < target_->head->number;
@@ -50,7 +49,7 @@ Fate Judgement::fate_of(const Home& home, std::span<const Home> all) {
   if (record != nullptr && record->home == home.name() && record->publisher == target_->publisher &&
       record->head.supersedes(target_->head))
     return Fate::in_service;
-  if (is_named_by_link(home)) return Fate::named;
+  if (is_named_by_link(home) || context_.originals.in_the_way(home.folder, false)) return Fate::named;
   return record != nullptr && is_spare(home, *record, all) ? Fate::spare : Fate::replaced;
 }
 

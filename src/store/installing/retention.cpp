@@ -79,10 +79,13 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
   return listed_ && !glance_ ? look_at_ : now;
 }
 
-// A program that has one of its folders open may save a file there at any time.
+// A program that has one of its folders open may save a file there at any time, and a user may delete one.
 void Retention::end_glance(Time now) {
   Left& left = left_[glance_->top()];
-  if (left.sum.value_or(glance_->sum()) != glance_->sum()) left.retry_at = look_at_ = now;
+  if (left.sum.value_or(glance_->sum()) != glance_->sum()) {
+    left.retry_at = look_at_ = now;
+    settled_.erase(glance_->top());
+  }
   left.sum = glance_->sum();
   left.glance_at = now + glance_->pause();
   glance_.reset();
@@ -117,7 +120,9 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
 
   const Fate fate = judge_.fate_of(*next, homes);
   Left left;
-  const bool is_settled = fate == Fate::replaced && settled_.contains(next->folder);
+  const bool is_settled = fate == Fate::replaced && settled_.contains(next->folder) &&
+                          context_.disk.stat(next->memo(paths::kKeptMemoSuffix));
+  if (is_settled) left = {.goal = Pruner::Goal::prune, .sum = settled_.at(next->folder), .glance_at = now};
   const bool needs_pass = fate != Fate::in_service && !is_settled && KESTREL_TRY(tidy(*next, left));
   if (!needs_pass) {
     left_[next->folder] = std::move(left);
@@ -169,9 +174,6 @@ void Retention::end_pass(Time now, const Status& trouble) {
   left.in_use = pruner_->in_use();
   look_at_ = now + kLookEvery;
   const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
-  // A user who deletes a withdrawn file may free another, such as its database.
-  const bool watched = left.goal != Pruner::Goal::prune || refused || !left.in_use.empty();
-  if (!watched) left.glance_at = kNever;
   if (trouble || refused) list_work();
   if (!trouble) {
     left.retry_at = now + (refused ? kRetryAfterRefusal : kRetryAfterFault);
@@ -183,7 +185,7 @@ void Retention::end_pass(Time now, const Status& trouble) {
     const Result<bool> removed = remove_if_vacant(context_.disk, home_);
     if (removed.value_or(false)) left = {};
     if (!removed) left.retry_at = now + kRetryAfterFault;
-    if (removed == false && left.retry_at == kNever) settled_.insert(home_.folder);
+    if (removed == false && left.retry_at == kNever) settled_[home_.folder] = left.sum.value_or(0);
     named_.erase(home_.folder);
   }
   pruner_.reset();

@@ -9,7 +9,7 @@ namespace kestrel::store {
 
 enum class Fate : std::uint8_t {
   in_service,  // it is not even looked at
-  named,       // a user's link leads there, so it stays whole
+  named,       // a user's link or a seed leads there, so it stays whole
   spare,       // it stays whole while there is room
   replaced,
   withdrawn,
@@ -64,11 +64,11 @@ class Retention {
   Judge& judge_;
   std::optional<inspect::Glance> glance_;
   std::optional<Pruner> pruner_;
-  Home home_;                                 // of that pruner
-  std::map<std::string, Left> left_;          // by folder: the homes that have had their turn
-  std::map<std::string, std::string> named_;  // by folder: the failure that has been told
-  std::set<std::string> settled_;             // folders that hold nothing but somebody's work
-  bool listed_ = false;                       // no home is waiting for its turn
+  Home home_;                                     // of that pruner
+  std::map<std::string, Left> left_;              // by folder: the homes that have had their turn
+  std::map<std::string, std::string> named_;      // by folder: the failure that has been told
+  std::map<std::string, std::uint64_t> settled_;  // the sums of the homes that hold nothing but somebody's work
+  bool listed_ = false;                           // no home is waiting for its turn
   bool giving_up_ = false;
   std::uint64_t shortages_seen_;
   Time look_at_ = kLongAgo;

@@ -1,0 +1,104 @@
+"""Work in old homes is listed, and nothing withdrawn is left, whatever has become of the folder, fleet or seed."""
+
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+
+from harness import wait_until, write_random, write_tree
+from trees import homes, kept
+from work import withdraw
+
+
+def start(fleet, tmp_path):
+    source = fleet.source(write_tree(tmp_path / "v1"))
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    return source, laptop
+
+
+def update(source, laptop, tmp_path, *numbers):
+    for number in numbers:
+        source.publish(write_tree(tmp_path / f"v{number}", seed=10 * number))
+        laptop.wait_for("complete", version=number)
+
+
+def test_a_move_to_another_output_folder_names_the_work_in_the_old_one(fleet, tmp_path):
+    source, laptop = start(fleet, tmp_path)
+    mine = (laptop.out / "maps").resolve() / "mine"
+    mine.write_text("my work")
+    update(source, laptop, tmp_path, 2)
+    wait_until(lambda: kept(laptop) == [mine])
+    laptop.stop()
+    laptop.out = laptop.folder / "out2"
+    laptop.start(peers=[source]).wait_for("complete")
+    wait_until(lambda: mine in kept(laptop))
+
+
+def half_fetched_then_new_fleet(fleet, make_fleet, tmp_path, held):
+    source = fleet.machine()
+    source.publish(write_random(tmp_path / "old/records", 3_000_000).parent, "maps", "--number", "7")
+    link = held(source.start(), 1_500_000)
+    laptop = fleet.machine().start(peers=[link])
+    link.wait_until_held()
+    wait_until(lambda: list(laptop.out.glob(".kestrel/maps@*/records")))
+    laptop.stop()
+    laptop.fleet = make_fleet()
+    return laptop.fleet.source(write_tree(tmp_path / "new")), laptop
+
+
+def test_a_withdrawal_removes_an_old_fleets_download_from_a_former_folder(fleet, make_fleet, tmp_path, held):
+    source, laptop = half_fetched_then_new_fleet(fleet, make_fleet, tmp_path, held)
+    former, laptop.out = laptop.out, laptop.folder / "out2"
+    withdraw(source)
+    laptop.start(peers=[source]).wait_for("withdrawn")
+    assert not list(former.glob(".kestrel/maps@*/records"))
+
+
+def test_an_old_fleets_unfinished_download_goes(fleet, make_fleet, tmp_path, held):
+    source, laptop = half_fetched_then_new_fleet(fleet, make_fleet, tmp_path, held)
+    laptop.start(peers=[source]).wait_for("complete")
+    update(source, laptop, tmp_path, 2, 3)
+    wait_until(lambda: not list(laptop.out.glob(".kestrel/maps@*/records")))
+
+
+def test_work_in_the_tree_that_a_seed_named_is_listed(fleet, tmp_path):
+    source, laptop = start(fleet, tmp_path)
+    laptop.stop()
+    mine = (laptop.out / "maps").resolve() / "mine"
+    mine.write_text("my work")
+    laptop.start("--seed-from", laptop.out / "maps", peers=[source]).wait_for("complete")
+    update(source, laptop, tmp_path, 2)
+    wait_until(lambda: mine in kept(laptop))
+
+
+def test_a_withdrawal_removes_the_peers_own_tree_that_a_seed_named(fleet, tmp_path):
+    source, laptop = start(fleet, tmp_path)
+    laptop.stop()
+    laptop.start("--seed-from", laptop.out / "maps", peers=[source]).wait_for("complete")
+    withdraw(source)
+    laptop.wait_for("withdrawn")
+
+
+def test_a_later_save_beside_a_kept_file_is_listed(fleet, tmp_path):
+    source, laptop = start(fleet, tmp_path)
+    old = (laptop.out / "maps").resolve()  # an editor's or a shell's folder
+    (old / "monday").write_text("my work")
+    update(source, laptop, tmp_path, 2, 3, 4, 5)
+    wait_until(lambda: len(homes(laptop)) == 3)
+    (old / "tuesday").write_text("more")
+    wait_until(lambda: old / "tuesday" in kept(laptop))
+
+
+def test_a_log_beside_the_link_prevents_the_go_of_a_withdrawal(fleet, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "v1")) as database:
+        database.executescript("create table patients(name); insert into patients values('signed record')")
+    source = fleet.source(tmp_path / "v1")
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    database = sqlite3.connect(shutil.copy(tmp_path / "v1", tmp_path / "copy"))
+    database.executescript("pragma journal_mode=wal; insert into patients values('added record')")
+    log = shutil.copy(tmp_path / "copy-wal", laptop.out / "maps-wal")  # where SQLite before 3.10 puts it
+    withdraw(source)
+    status = wait_until(lambda: (it := laptop.status()[0])["withdrawn"] and (it["complete"] or it["problem"]) and it)
+    assert not (status["complete"] and os.path.exists(log))
