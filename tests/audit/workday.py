@@ -232,7 +232,7 @@ class Workday(Siege):
         """No program runs. Each bundle may keep `trees_max` earlier trees, besides those that hold only users' work."""
 
         def kept(machine: Machine) -> dict[str, list[str]]:
-            work = self._listed_as_kept(machine)
+            work = {Path(f"{path}{suffix}") for path in self._listed_as_kept(machine) for suffix in ("", "-shm")}
             found = {name: [*machine.out.glob(f".kestrel/{name}@*")] for name in self._versions}
             for name, paths in found.items():
                 earlier = set(machine.out.glob(f"_versions/{name}/*")) - {trees.shown(machine.out / name).parent}
@@ -246,7 +246,10 @@ class Workday(Siege):
         pruned = fleet.wait_until(lambda: all(len(t) <= trees_max for m in fleet.machines for t in kept(m).values()))
         for machine in fleet.machines:
             fleet.stop(machine, signal.SIGTERM)
-            marks, aside = users.find_marks(machine.out), {str(p): trees.describe(p) for p in self._listed_as_kept(machine)}
+            marks, aside = (
+                users.find_marks(machine.out),
+                {str(p): trees.describe(p) for p in self._listed_as_kept(machine)},
+            )
             fleet.note("stock", machine, kept=kept(machine), trees_max=trees_max, marks=marks, aside=aside)
             fleet.start(machine)
         return pruned

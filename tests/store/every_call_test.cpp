@@ -9,6 +9,14 @@ namespace {
 using testing::IsEmpty;
 using Way = User::Way;
 
+constexpr std::uint64_t kDraws = 4;  // of what a power cut keeps: nothing, and three random halves
+constexpr int kLastLookCalls = 12;   // nobody can report on a write that comes after its last look at the tree
+#ifdef NDEBUG
+constexpr std::uint64_t kStride = 1;
+#else
+constexpr std::uint64_t kStride = 11;  // sanitizers make each run many times dearer
+#endif
+
 enum class Job {
   first_install,
   takeover,  // a first install, where a user's own copy has the name
@@ -21,7 +29,17 @@ enum class Job {
   withdrawal_before_adoption,
 };
 enum class Disk { with_links, no_exchange, no_links };
-enum class Mishap { power_cut, kill, failure, failure_then_cut, commit, lingering_commit, append, save };
+enum class Mishap {
+  power_cut,
+  kill,
+  failure,
+  failure_then_cut,
+  commit,
+  lingering_commit,
+  append,
+  save,
+  write_then_cut
+};
 
 struct Scene {
   Job job;
@@ -79,26 +97,28 @@ bool is_out_of_reach(const std::string& path) {
 }
 
 // One machine, through one scene and one mishap.
-class Run {
+class Trial {
  public:
-  Run(const Scene& scene, std::uint64_t seed) : scene_(scene), seed_(seed), peer_(seed), user_(peer_.disk) {
+  Trial(const Scene& scene, std::uint64_t seed) : scene_(scene), seed_(seed), peer_(seed), user_(peer_.disk) {
     prepare();
   }
-  Run(const Run&) = delete;
-  Run& operator=(const Run&) = delete;
-  ~Run() { disk().before_each_call({}); }
+  Trial(const Trial&) = delete;
+  Trial& operator=(const Trial&) = delete;
+  ~Trial() { disk().before_each_call({}); }
 
   // Returns false if `place` lies past the end of the job.
   bool survive(Mishap mishap, std::uint64_t place) {
     const std::uint64_t first_change = disk().counts().changes;
     std::uint64_t calls = 0;
     bool struck = false;
+    std::optional<testing::ScopedTrace> trace;
     disk().before_each_call([&](const std::string& path) {
       if (struck) return keep_watch();
       const bool of_user = mishap >= Mishap::commit;
       if (of_user && is_out_of_reach(path)) return;
       if ((of_user ? calls++ : disk().counts().changes - first_change) < place) return;
       struck = true;
+      trace.emplace(__FILE__, __LINE__, "before a call on " + path);
       strike(mishap);
     });
     do_job();
@@ -168,7 +188,14 @@ class Run {
     if (mishap == Mishap::failure || mishap == Mishap::failure_then_cut) disk().fail_after(0);
     if (mishap < Mishap::commit) return keep_watch();
 
-    const Way way = mishap == Mishap::save ? Way::save : mishap == Mishap::append ? Way::append : Way::commit;
+    Way way = mishap == Mishap::save ? Way::save : mishap == Mishap::append ? Way::append : Way::commit;
+    if (mishap == Mishap::write_then_cut) {
+      Random random(seed_);
+      way = static_cast<Way>(random.below(3));
+      disk().cut_power_after(random.below(12));
+      // A real file and its log take two renames. If the power goes between, a new file of that name gets the log.
+      log_may_part_ = way == Way::save && scene_.lone;
+    }
     user_.begin(way, way == Way::commit ? database_path() : plain_path(), mishap == Mishap::lingering_commit);
     after_users_write();
     just_saved_ = way == Way::save;
@@ -177,19 +204,20 @@ class Run {
   void after_users_write() {
     had_all_bytes_ = false;
     peer_.meddled = user_wrote_ = true;
+    calls_since_write_ = 0;
     placed_.clear();
     note_homes();
   }
 
   void recover(Mishap mishap) {
-    if (mishap == Mishap::failure_then_cut) disk().cut_power();
-    if (mishap != Mishap::kill && !disk().running() && peer_.completions > completions_) expect_goal();
+    if (mishap == Mishap::failure_then_cut || mishap == Mishap::write_then_cut) disk().cut_power();
+    if (!disk().running() && !user_wrote_ && peer_.completions > completions_) expect_goal();
     if (mishap == Mishap::kill) {  // and the power goes in the midst of the recovery
       restart();
       disk().cut_power_after(seed_ % 11);
       peer_.run(1s);
     }
-    if (mishap < Mishap::commit && mishap != Mishap::failure) restart();
+    if (!disk().running() || mishap == Mishap::kill) restart();
     user_.finish();
     if (mishap == Mishap::lingering_commit) after_users_write();
     peer_.leave_free(1 << 20);
@@ -216,6 +244,7 @@ class Run {
   void keep_watch() {
     if (std::exchange(just_saved_, false) && scene_.lone && scene_.disk != Disk::with_links)
       overran_a_save_ = user_.is_last_mark_gone("/out");
+    if (++calls_since_write_ > kLastLookCalls) peer_.meddled = false;
     if (user_.carry_on()) after_users_write();
     if (std::exchange(last_change_, disk().counts().changes) == disk().counts().changes) return;
     if (testing::Test::HasFailure()) return;
@@ -264,7 +293,7 @@ class Run {
   void judge() {
     disk().cut_power(0);
     if (!overran_a_save_) {
-      EXPECT_EQ(user_.find_loss("/out"), std::nullopt);
+      EXPECT_EQ(user_.find_loss("/out", log_may_part_), std::nullopt);
     }
     must(peer_.start());
     peer_.run(4s);
@@ -287,10 +316,6 @@ class Run {
     EXPECT_THAT(homes_in(disk(), "/out"), testing::SizeIs(has_home ? 1 : 0));
   }
 
- public:
-  static constexpr std::uint64_t kDraws = 4;  // of what a power cut keeps: nothing, and three random halves
-
- private:
   Scene scene_;
   std::uint64_t seed_;
   Peer peer_;
@@ -298,7 +323,8 @@ class Run {
   const Release* goal_ = nullptr;
   Files before_;
   std::size_t completions_ = 0;
-  bool had_all_bytes_ = false, user_wrote_ = false, just_saved_ = false, overran_a_save_ = false;
+  bool had_all_bytes_ = false, user_wrote_ = false, just_saved_ = false, overran_a_save_ = false, log_may_part_ = false;
+  int calls_since_write_ = 0;
   std::uint64_t last_change_ = UINT64_MAX;
   std::map<std::uint64_t, Bytes> placed_;  // by inode: the files that have been in _versions
 };
@@ -308,24 +334,25 @@ class EveryCall : public testing::TestWithParam<Scene> {
   // Returns at how many places a save was overrun.
   static int sweep(Mishap mishap, std::uint64_t draws = 1) {
     int overrun = 0;
-    std::uint64_t seed = 0;
-    for (; !HasFailure(); ++seed) {
+    std::uint64_t seed = Random::mix(name_of(GetParam()).size()) % kStride;
+    for (; !HasFailure(); seed += kStride) {
       SCOPED_TRACE(fmt::format("at place {}, with seed {}", seed / draws, seed));
-      store::Run run(GetParam(), seed);
-      if (!run.survive(mishap, seed / draws)) break;
-      overrun += run.overran_a_save() ? 1 : 0;
+      Trial trial(GetParam(), seed);
+      if (!trial.survive(mishap, seed / draws)) break;
+      overrun += trial.overran_a_save() ? 1 : 0;
     }
-    EXPECT_GT(seed / draws, 15);
+    EXPECT_TRUE(HasFailure() || seed / draws > 15);
     return overrun;
   }
 };
 
-TEST_P(EveryCall, PowerCut) { sweep(Mishap::power_cut, store::Run::kDraws); }
+TEST_P(EveryCall, PowerCut) { sweep(Mishap::power_cut, kDraws); }
 TEST_P(EveryCall, Kill) { sweep(Mishap::kill); }
 TEST_P(EveryCall, Failure) { sweep(Mishap::failure); }
 TEST_P(EveryCall, FailureAndThenAPowerCut) { sweep(Mishap::failure_then_cut); }
 TEST_P(EveryCall, Commit) { sweep(Mishap::commit); }
 TEST_P(EveryCall, CommitsOfAProgramThatStaysOpen) { sweep(Mishap::lingering_commit); }
+TEST_P(EveryCall, WriteAndThenAPowerCut) { EXPECT_LE(sweep(Mishap::write_then_cut), 1); }
 TEST_P(EveryCall, Append) { sweep(Mishap::append); }
 // Without an exchange, no call both replaces a name and tells what it had.
 TEST_P(EveryCall, Save) { EXPECT_LE(sweep(Mishap::save), 1); }
