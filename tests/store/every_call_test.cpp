@@ -34,11 +34,13 @@ enum class Mishap {
   kill,
   failure,
   failure_then_cut,
+  // The rest are a user's.
   commit,
   lingering_commit,
   append,
   save,
-  write_then_cut
+  write_then_cut,
+  write_by_real_path,  // of the tree that was shown before the job
 };
 
 struct Scene {
@@ -165,6 +167,7 @@ class Trial {
     disk().options() = options;
     goal_ = withdraws() ? &last_head() : &version(scene_.lone, job == repair ? 1 : installed + 1);
     before_ = shown();
+    first_database_ = disk().outside().resolve(database_path()).value_or(database_path());
     completions_ = peer_.completions;
   }
 
@@ -196,7 +199,13 @@ class Trial {
       // A real file and its log take two renames. If the power goes between, a new file of that name gets the log.
       log_may_part_ = way == Way::save && scene_.lone;
     }
-    user_.begin(way, way == Way::commit ? database_path() : plain_path(), mishap == Mishap::lingering_commit);
+    std::string path = way == Way::commit ? database_path() : plain_path();
+    if (mishap == Mishap::write_by_real_path) {
+      way = seed_ % 2 == 0 ? Way::append : Way::save;
+      path = first_database_;
+      saved_in_old_tree_ = way == Way::save;
+    }
+    user_.begin(way, path, mishap == Mishap::lingering_commit);
     after_users_write();
     just_saved_ = way == Way::save;
   }
@@ -225,7 +234,7 @@ class Trial {
     if (!withdraws() || (scene_.job == Job::withdrawal && !user_wrote_)) {
       EXPECT_TRUE(peer_.complete(*goal_, 30s)) << peer_.blocked.value_or(Error{}).message;
     }
-    peer_.run(mishap == Mishap::failure ? 12s : 3s);
+    peer_.run(mishap == Mishap::failure || mishap == Mishap::write_by_real_path ? 15s : 3s);
     EXPECT_THAT(peer_.scraps(), IsEmpty()) << "before a restart";
     if (mishap < Mishap::commit && scene_.job != Job::repair) {
       EXPECT_THAT(peer_.discards, IsEmpty());
@@ -300,7 +309,9 @@ class Trial {
     EXPECT_THAT(peer_.scraps(), IsEmpty());
     for (const std::string& path : peer_.kept()) {
       const Bytes bytes = disk().get(path).value();
-      EXPECT_NE(User::without_marks(bytes), bytes) << path << " is kept, though nobody has changed it";
+      // The power cut may bring back a file that was being deleted, and it cannot go back to a name that is taken.
+      const bool is_locked_out = saved_in_old_tree_ && path.find(".going.") != std::string::npos;
+      EXPECT_TRUE(User::without_marks(bytes) != bytes || is_locked_out) << path << " is kept, and is unchanged";
       must(disk().outside().remove(path));
     }
     if (withdraws() && disk().get("/out/maps")) {
@@ -322,8 +333,10 @@ class Trial {
   User user_;
   const Release* goal_ = nullptr;
   Files before_;
+  std::string first_database_;
   std::size_t completions_ = 0;
   bool had_all_bytes_ = false, user_wrote_ = false, just_saved_ = false, overran_a_save_ = false, log_may_part_ = false;
+  bool saved_in_old_tree_ = false;
   int calls_since_write_ = 0;
   std::uint64_t last_change_ = UINT64_MAX;
   std::map<std::uint64_t, Bytes> placed_;  // by inode: the files that have been in _versions
@@ -353,6 +366,7 @@ TEST_P(EveryCall, FailureAndThenAPowerCut) { sweep(Mishap::failure_then_cut); }
 TEST_P(EveryCall, Commit) { sweep(Mishap::commit); }
 TEST_P(EveryCall, CommitsOfAProgramThatStaysOpen) { sweep(Mishap::lingering_commit); }
 TEST_P(EveryCall, WriteAndThenAPowerCut) { EXPECT_LE(sweep(Mishap::write_then_cut), 1); }
+TEST_P(EveryCall, WriteByTheRealPath) { EXPECT_LE(sweep(Mishap::write_by_real_path, 2), 1); }
 TEST_P(EveryCall, Append) { sweep(Mishap::append); }
 // Without an exchange, no call both replaces a name and tells what it had.
 TEST_P(EveryCall, Save) { EXPECT_LE(sweep(Mishap::save), 1); }

@@ -161,6 +161,25 @@ TEST(ReplacedTrees, AFileThatARepairCutBackIsNotKeptForItsNeighboursChange) {
   EXPECT_THAT(peer.kept(), ElementsAre(InAHome("a"), InAHome("b")));
 }
 
+TEST(ReplacedTrees, AreWatchedForAsLongAsTheyHoldAUsersWork) {
+  const Release second = with_big(2), third = with_big(3);
+  Peer peer;
+  install(peer, folder_v1());
+  const std::string top = top_of(peer.disk, "/out/maps");
+  peer.disk.put(top + "/early", as_bytes("mine"));
+  peer.leave_free(4 << 20);
+  for (const Release* release : {&second, &third}) {
+    install(peer, *release);
+    peer.run(30s);
+  }
+  peer.disk.put(top + "/late", as_bytes("mine"));
+  peer.run(15s);
+  ASSERT_THAT(peer.kept(), ElementsAre(top + "/early", top + "/late"));
+  for (const std::string& path : peer.kept()) must(peer.disk.outside().remove(path));
+  peer.run(15s);
+  EXPECT_THAT(homes_in(peer.disk, "/out"), SizeIs(1));
+}
+
 // The repair has fetched one segment of the missing file, and then the peer is cut off.
 void begin_repair(Peer& peer) {
   install(peer, folder_v1());

@@ -82,7 +82,10 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
 // A program that has one of its folders open may save a file there at any time.
 void Retention::end_glance(Time now) {
   Left& left = left_[glance_->top()];
-  if (left.sum.value_or(glance_->sum()) != glance_->sum()) left.retry_at = look_at_ = now;
+  if (left.sum.value_or(glance_->sum()) != glance_->sum()) {
+    left.retry_at = look_at_ = now;
+    settled_.erase(glance_->top());
+  }
   left.sum = glance_->sum();
   left.glance_at = now + glance_->pause();
   glance_.reset();
@@ -120,6 +123,8 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   const bool is_settled = fate == Fate::replaced && settled_.contains(next->folder);
   const bool needs_pass = fate != Fate::in_service && !is_settled && KESTREL_TRY(tidy(*next, left));
   if (!needs_pass) {
+    if (is_settled) left.sum = settled_.at(next->folder);
+    if (is_settled) left.glance_at = now;
     left_[next->folder] = std::move(left);
     return true;
   }
@@ -138,7 +143,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   others.newest = newest;
   home_ = *next;
   left_[home_.folder] = std::move(left);
-  glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since that may be refused
+  glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since some of it may stay
   look_at_ = now;
   pruner_.emplace(context_.disk, std::move(tree), std::move(others), goal, home_.memo(paths::kBootMemoSuffix));
   return true;
@@ -169,9 +174,6 @@ void Retention::end_pass(Time now, const Status& trouble) {
   left.in_use = pruner_->in_use();
   look_at_ = now + kLookEvery;
   const bool refused = !trouble && trouble.error().kind == Error::Kind::denied;
-  // A user who deletes a withdrawn file may free another, such as its database.
-  const bool watched = left.goal != Pruner::Goal::prune || refused || !left.in_use.empty();
-  if (!watched) left.glance_at = kNever;
   if (trouble || refused) list_work();
   if (!trouble) {
     left.retry_at = now + (refused ? kRetryAfterRefusal : kRetryAfterFault);
@@ -183,7 +185,7 @@ void Retention::end_pass(Time now, const Status& trouble) {
     const Result<bool> removed = remove_if_vacant(context_.disk, home_);
     if (removed.value_or(false)) left = {};
     if (!removed) left.retry_at = now + kRetryAfterFault;
-    if (removed == false && left.retry_at == kNever) settled_.insert(home_.folder);
+    if (removed == false && left.retry_at == kNever) settled_[home_.folder] = left.sum;
     named_.erase(home_.folder);
   }
   pruner_.reset();

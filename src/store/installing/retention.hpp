@@ -67,8 +67,9 @@ class Retention {
   Home home_;                                 // of that pruner
   std::map<std::string, Left> left_;          // by folder: the homes that have had their turn
   std::map<std::string, std::string> named_;  // by folder: the failure that has been told
-  std::set<std::string> settled_;             // folders that hold nothing but somebody's work
-  bool listed_ = false;                       // no home is waiting for its turn
+  // Pruned homes that hold only somebody's work, with their sums from before the last pass.
+  std::map<std::string, std::optional<std::uint64_t>> settled_;
+  bool listed_ = false;  // no home is waiting for its turn
   bool giving_up_ = false;
   std::uint64_t shortages_seen_;
   Time look_at_ = kLongAgo;
