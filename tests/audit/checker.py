@@ -44,7 +44,9 @@ def complete_is_right(history: History) -> Findings:
 
 def _overtaken(history: History, claim: Record) -> bool:
     """The peer's next version was already in place, or the bundle gone, when the recorder read the event."""
-    if not claim["snapshot"] and any(at - claim["at"] < 1 for at in history.withdrawn_at(claim, removed=True)):
+    # A recorder that is behind may read a later line of the log before the event.
+    said = {**claim, "at": min(claim["at"], history.before(claim, "start")[-1]["at"] + claim["uptime_s"])}
+    if not claim["snapshot"] and any(at - claim["at"] < 1 for at in history.withdrawn_at(said, removed=True)):
         return True
     mine = [r for r in history.of("complete", "withdrawn") if all(r[key] == claim[key] for key in ("machine", "name"))]
     following = next((later for earlier, later in itertools.pairwise(mine) if earlier is claim), None)

@@ -251,14 +251,14 @@ def hooks_run_once(history: History) -> Findings:
 def _repair_must_wait(stick: Record, version: Record) -> bool:
     """That very version is installed, and the import names a changed file in it that a user's program has open."""
     tops = [known["path"] for known in stick["knew"] if _same(known, version, "version", "content_hash")]
-    log = _by_its_link(stick["log"], version["name"])
+    log = _by_its_link(stick.get("log", ""), version["name"])
     named = [path for path in stick.get("open", []) if f'"{path}"' in log and "still has" in log]
     return any(f"{path}/".startswith(f"{top}/") for top in tops for path in named)
 
 
 def _switch_must_wait(stick: Record, version: Record) -> bool:
     """The import names a database of that bundle which a user's program has open."""
-    held, log = stick.get("open_databases", []), _by_its_link(stick["log"], version["name"])
+    held, log = stick.get("open_databases", []), _by_its_link(stick.get("log", ""), version["name"])
     named = [path for path in held if f'has the database "{path}" open' in log]
     return any(f"/out/{version['name']}/" in f"{path}/" for path in named)
 

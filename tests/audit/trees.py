@@ -60,12 +60,12 @@ def snapshot(top: Path) -> Snapshot:
     while True:
         before, real = _inode(top), shown(top)
         found = {str(entry.relative_to(real)): describe(entry) for entry in entries(real)}
-        found |= {log: describe(Path(f"{real}{log}")) for log in LOGS if _has_content(Path(f"{real}{log}"))}
+        found |= {log: describe(Path(f"{real}{log}")) for log in LOGS if has_content(Path(f"{real}{log}"))}
         if (_inode(top), shown(top)) == (before, real):
             return found
 
 
-def _has_content(path: Path) -> bool:
+def has_content(path: Path) -> bool:
     try:
         return path.lstat().st_size > 0
     except FileNotFoundError:

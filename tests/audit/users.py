@@ -55,6 +55,12 @@ def leave_log(path: Path) -> None:
         file.write_bytes(data)
 
 
+def scraps_beside(path: Path) -> list[Path]:
+    """What SQLite leaves beside a database, and holds no row: the log's index, and logs that are empty."""
+    logs = [Path(f"{path}{log}") for log in LOGS]
+    return [Path(f"{path}-shm"), *(log for log in logs if not trees.has_content(log))]
+
+
 class Program:
     """It acts only when it is told to, so the history has each write in its place."""
 

@@ -232,7 +232,8 @@ class Workday(Siege):
         """No program runs. Each bundle may keep `trees_max` earlier trees, besides those that hold only users' work."""
 
         def kept(machine: Machine) -> dict[str, list[str]]:
-            work = {Path(f"{path}{suffix}") for path in self._listed_as_kept(machine) for suffix in ("", "-shm")}
+            work = self._listed_as_kept(machine)
+            work |= {scrap for path in work for scrap in users.scraps_beside(path)}
             found = {name: [*machine.out.glob(f".kestrel/{name}@*")] for name in self._versions}
             for name, paths in found.items():
                 earlier = set(machine.out.glob(f"_versions/{name}/*")) - {trees.shown(machine.out / name).parent}
