@@ -1,7 +1,9 @@
 """A program may work in a replaced folder up to the very moment at which its files are deleted."""
 
 import os
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from harness import wait_until, write_random
@@ -36,6 +38,10 @@ def write_and_keep_the_date(folder):
         os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
+def is_waited_for(inode):
+    return any("BREAKING" in line and f":{inode} " in line for line in Path("/proc/locks").read_text().splitlines())
+
+
 def save_by_rename(folder):
     with open(os.open("draft", os.O_WRONLY | os.O_CREAT, dir_fd=folder), "wb") as file:
         file.write(WORK)
@@ -44,14 +50,15 @@ def save_by_rename(folder):
 
 @pytest.mark.parametrize("save", [write_and_keep_the_date, save_by_rename])
 def test_a_save_as_the_file_loses_its_name_is_kept(fleet, barrier, tmp_path, save):
-    with withdrawal_held_before(fleet, barrier, tmp_path, "rename unlink") as (peer, folder, stop):
-        if save is save_by_rename:
-            save(folder)
-        else:
-            with suppress(BlockingIOError):  # the peer's lease makes an open wait, so this only begins one
-                os.close(os.open("records", os.O_WRONLY | os.O_NONBLOCK, dir_fd=folder))
-            stop.release()
-            save(folder)
+    with (
+        ThreadPoolExecutor() as program,
+        withdrawal_held_before(fleet, barrier, tmp_path, "rename unlink") as (peer, folder, stop),
+    ):
+        inode = os.stat("records", dir_fd=folder).st_ino
+        saving = program.submit(save, folder)
+        wait_until(lambda: saving.done() or is_waited_for(inode), "the save to end, or to meet the peer's lease")
+        stop.release()
+        saving.result()
     wait_until(lambda: wait_for_kept_work(peer) == old_files(peer) == [replaced(peer)[0] / "records"])
 
 
