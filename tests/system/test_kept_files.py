@@ -58,14 +58,15 @@ def test_what_an_earlier_release_set_aside_is_listed_and_never_touched(fleet, tm
     assert (peer.status()[0]["aside"], peer.status()[0]["aside_folders"]) == (str(peer.out / "_aside/maps-2"), 2)
 
 
-def test_a_download_with_no_mark_and_no_commit_is_not_taken_for_work(fleet, tmp_path):
+def test_a_download_with_no_mark_and_no_commit_is_kept(fleet, tmp_path):
+    """Nothing tells it from a tree that an earlier release has shown."""
     source, peer = fleet.source(write_random(tmp_path / "v1/records", 100_000).parent), fleet.machine()
     [version] = (source.state / "versions").iterdir()
     staged = peer.out / f".kestrel/maps@{version.name[:16]}"
     staged.mkdir(parents=True)
     (staged / "records").write_bytes(bytes(100_000))
     peer.start(peers=[source]).wait_for("complete")
-    wait_until_pruned(peer, homes_left=1)
+    assert wait_for_kept(peer, "records").read_bytes() == bytes(100_000)
     assert snapshot(peer.out / "maps") == snapshot(tmp_path / "v1")
 
 
