@@ -79,7 +79,7 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
   return listed_ && !glance_ ? look_at_ : now;
 }
 
-// A program that has one of its folders open may save a file there at any time, and a user may delete one.
+// A program that has one of its folders open may save a file there at any time.
 void Retention::end_glance(Time now) {
   Left& left = left_[glance_->top()];
   if (left.sum.value_or(glance_->sum()) != glance_->sum()) {
@@ -121,10 +121,11 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   const Fate fate = judge_.fate_of(*next, homes);
   Left left;
   const bool is_settled = fate == Fate::replaced && settled_.contains(next->folder) &&
-                          context_.disk.stat(next->memo(paths::kKeptMemoSuffix));
-  if (is_settled) left = {.goal = Pruner::Goal::prune, .sum = settled_.at(next->folder), .glance_at = now};
+ context_.disk.stat(next->memo(paths::kKeptMemoSuffix));
   const bool needs_pass = fate != Fate::in_service && !is_settled && KESTREL_TRY(tidy(*next, left));
   if (!needs_pass) {
+    if (is_settled) left.sum = settled_.at(next->folder);
+    if (is_settled) left.glance_at = now;
     left_[next->folder] = std::move(left);
     return true;
   }
@@ -143,7 +144,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   others.newest = newest;
   home_ = *next;
   left_[home_.folder] = std::move(left);
-  glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since that may be refused
+  glance_.emplace(context_.disk, home_.folder);  // also at one that is to go, since some of it may stay
   look_at_ = now;
   pruner_.emplace(context_.disk, std::move(tree), std::move(others), goal, home_.memo(paths::kBootMemoSuffix));
   return true;
@@ -185,7 +186,7 @@ void Retention::end_pass(Time now, const Status& trouble) {
     const Result<bool> removed = remove_if_vacant(context_.disk, home_);
     if (removed.value_or(false)) left = {};
     if (!removed) left.retry_at = now + kRetryAfterFault;
-    if (removed == false && left.retry_at == kNever) settled_[home_.folder] = left.sum.value_or(0);
+    if (removed == false && left.retry_at == kNever) settled_[home_.folder] = left.sum;
     named_.erase(home_.folder);
   }
   pruner_.reset();
