@@ -16,6 +16,7 @@
 #include "host/signal_watch.hpp"
 #include "host/waiter.hpp"
 #include "publish/spare_room.hpp"
+#include "records/paths.hpp"
 #include "records/state_folder.hpp"
 #include "sticks/sealed_seeds.hpp"
 #include "store/claim.hpp"
@@ -150,7 +151,7 @@ class Run final : public Command, private host::Observer {
                      "another kestrel is already running on {}. Stop it, or give this one its own --state",
                      folders.state);
     }
-    publish::set_room_aside_for_all(disk, disk::join(folders.state, "publisher"));
+    publish::set_room_aside_for_all(disk, records::paths::publisher(folders.state));
     const auto checked = host::within(store::kDiskPatience, [folders]() -> Status {
       host::PosixFileSystem own;
       store::probe(own, folders.out);

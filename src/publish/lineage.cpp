@@ -3,6 +3,7 @@
 #include <cctype>
 
 #include "disk/files.hpp"
+#include "records/paths.hpp"
 #include "records/publications.hpp"
 #include "records/report.hpp"
 #include "records/versions.hpp"
@@ -32,7 +33,7 @@ Result<Lineage> Lineage::open(disk::FileSystem& disk, const PublishRequest& requ
 }
 
 std::string Lineage::own_file(std::string_view name) const {
-  return disk::join(disk::join(request_.state, "publisher"), name);
+  return disk::join(records::paths::publisher(request_.state), name);
 }
 
 Status Lineage::lock() {

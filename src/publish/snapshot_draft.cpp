@@ -1,12 +1,12 @@
 #include "publish/snapshot_draft.hpp"
 
 #include "disk/files.hpp"
+#include "records/snapshot.hpp"
 
 namespace kestrel::publish {
 namespace {
 
 constexpr std::uint64_t kLeftFreeBytes = 256 << 20;  // for the records of this peer, and for other programs
-constexpr std::string_view kEnding = ".snapshot";
 
 }  // namespace
 
@@ -17,15 +17,12 @@ std::uint64_t SnapshotDraft::room_needed(std::uint64_t bytes, std::uint64_t repl
 
 void SnapshotDraft::sweep(disk::FileSystem& disk, const std::string& folder) {
   for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
-    if (!entry.name.ends_with(kEnding)) continue;
-    const std::string path = disk::join(folder, entry.name);
-    if (const auto file = disk.open(path, disk::Access::write); file && (*file)->lock())
-      std::ignore = disk.remove(path);
+    if (entry.name.ends_with(records::kDraftSuffix)) records::drop_idle_draft(disk, disk::join(folder, entry.name));
   }
 }
 
 SnapshotDraft::SnapshotDraft(disk::FileSystem& disk, const std::string& folder, const std::string& bundle_name)
-    : disk_(disk), path_(disk::join(folder, bundle_name + std::string(kEnding))) {
+    : disk_(disk), path_(records::draft_path(folder, bundle_name)) {
   auto file = disk.open(path_, disk::Access::create_private);
   failed_ = !file;
   if (!file) return;

@@ -99,9 +99,9 @@ Status check_nothing_left(disk::FileSystem& disk, std::span<const std::string> p
   for (const std::string& path : std::span(left).first(std::min(left.size(), kNamedMax)))
     named += (named.empty() ? "" : ", ") + bundle::shown(path);
   return failure(Error::Kind::exists,
-                 "it has been withdrawn, but the peer leaves what is in use, and what it cannot prove to be its own "
+                 "{} has been withdrawn, but the peer leaves what is in use, and what it cannot prove to be its own "
                  "untouched files: {}{}. Delete them, or move them away",
-                 named, left.size() > kNamedMax ? " and more" : "");
+                 disk::name_of(places.front()), named, left.size() > kNamedMax ? " and more" : "");
 }
 
 }  // namespace kestrel::records

@@ -21,6 +21,7 @@ inline std::string running(const std::string& state) { return disk::join(state, 
 inline std::string identity(const std::string& state) { return disk::join(state, "identity"); }
 inline std::string stuck(const std::string& state) { return disk::join(state, "stuck"); }
 inline std::string drive(const std::string& state) { return disk::join(state, "drive"); }
+inline std::string publisher(const std::string& state) { return disk::join(state, "publisher"); }
 inline std::string versions(const std::string& state) { return disk::join(state, "versions"); }
 inline std::string version(const std::string& state, const bundle::VersionId& id) {
   return disk::join(versions(state), to_hex(id));

@@ -29,6 +29,15 @@ bundle::LocalCopy as_published(disk::FileSystem& disk, const std::string& state,
   return {.top = path, .index = std::make_shared<const bundle::Index>(std::move(one_file))};
 }
 
+std::string draft_path(const std::string& publisher_folder, const std::string& bundle_name) {
+  return disk::join(publisher_folder, bundle_name + std::string(kDraftSuffix));
+}
+
+void drop_idle_draft(disk::FileSystem& disk, const std::string& path) {
+  const auto file = disk.open(path, disk::Access::write);
+  if (file && (*file)->lock() && disk.remove(path)) std::ignore = disk.sync_folder(disk::parent_of(path));
+}
+
 void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name) {
   const auto drop = [&](const std::string& path) {
     if (disk.stat(path) && disk.remove(path)) std::ignore = disk.sync_folder(disk::parent_of(path));

@@ -16,4 +16,10 @@ bundle::LocalCopy as_published(disk::FileSystem& disk, const std::string& state,
 // Those of all versions of a bundle, and any whose version has no record.
 void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std::string& bundle_name);
 
+constexpr std::string_view kDraftSuffix = ".snapshot";
+// Where `publish` writes one before its version has a folder. It holds the file's lock meanwhile.
+std::string draft_path(const std::string& publisher_folder, const std::string& bundle_name);
+// Removes it, if that `publish` has been killed.
+void drop_idle_draft(disk::FileSystem& disk, const std::string& path);
+
 }  // namespace kestrel::records

@@ -196,6 +196,9 @@ class Importer {
   void take(const store::Stored& /*notice*/) { storing_ = false; }
   void take(const store::Blocked& notice) {
     blocked_ = notice.reason;
+    // A withdrawal that has left files behind is incomplete, and no mistake of the user's.
+    if (blocked_ && blocked_->kind == Error::Kind::exists && parcel_.head()->withdrawn)
+      blocked_->kind = Error::Kind::damaged;
     blocked_at_ = now_;
   }
   void take(const store::Completed& notice) { installed_at_ = notice.path; }

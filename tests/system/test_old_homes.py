@@ -1,12 +1,15 @@
 """Work in old homes is listed, and nothing withdrawn is left, whatever has become of the folder, fleet or seed."""
 
 import os
+import re
 import shutil
 import sqlite3
+import subprocess
 from contextlib import closing
+from pathlib import Path
 
-from harness import wait_until, write_random, write_tree
-from trees import homes, kept
+from harness import KESTREL, kestrel, wait_until, write_random, write_tree
+from trees import files_under, homes, kept
 from work import withdraw
 
 
@@ -41,7 +44,7 @@ def half_fetched_then_new_fleet(fleet, make_fleet, tmp_path, held):
     link = held(source.start(), 1_500_000)
     laptop = fleet.machine().start(peers=[link])
     link.wait_until_held()
-    wait_until(lambda: list(laptop.out.glob(".kestrel/maps@*/records")))
+    laptop.wait_for("progress", lambda event: event["decoded_bytes"] > 0)
     laptop.stop()
     laptop.fleet = make_fleet()
     return laptop.fleet.source(write_tree(tmp_path / "new")), laptop
@@ -102,3 +105,52 @@ def test_a_log_beside_the_link_prevents_the_go_of_a_withdrawal(fleet, tmp_path):
     withdraw(source)
     status = wait_until(lambda: (it := laptop.status()[0])["withdrawn"] and (it["complete"] or it["problem"]) and it)
     assert not (status["complete"] and os.path.exists(log))
+
+
+def with_database(folder, seed, size=10):
+    write_tree(folder, seed=seed)
+    with closing(sqlite3.connect(folder / "tiles.db")) as database:
+        database.executescript(f"create table tiles(x); insert into tiles values(randomblob({size}))")
+    return folder
+
+
+def reader(path):
+    connection = sqlite3.connect(f"file:{path}?mode=ro", uri=True)
+    connection.execute("select count(*) from tiles").fetchall()
+    return connection
+
+
+def test_a_database_that_a_reader_holds_is_not_read_again_and_again(fleet, tmp_path):
+    source = fleet.source(with_database(tmp_path / "v1", 1, 20_000_000))
+    laptop = fleet.machine().start(peers=[source])
+    laptop.wait_for("complete")
+    old = (laptop.out / "maps").resolve()
+    with closing(reader(old / "tiles.db")), open(old / "server.log", "w") as log:
+        for number in (2, 3):
+            source.publish(with_database(tmp_path / f"v{number}", 10 * number), "maps", "--allow-shrink")
+            laptop.wait_for("complete", version=number)
+        wait_until(lambda: not (old / "tool").exists())
+
+        def read_after_pass(name):
+            (old / name).touch()
+            wait_until(lambda: old / name in kept(laptop))
+            return int(re.search(r"rchar: (\d+)", Path(f"/proc/{laptop.process.pid}/io").read_text())[1])
+
+        first = read_after_pass("a")
+        assert read_after_pass("b") - first < 20_000_000
+
+
+def test_a_withdrawal_removes_the_snapshot_of_a_killed_publish(fleet, tmp_path, barrier):
+    source = fleet.source(tree := write_tree(tmp_path / "tree"))
+    other = fleet.machine().start(peers=[source])
+    other.wait_for("complete")
+    write_random(tree / "new", 50_000, 9)
+    with barrier.before("rename", source.state / "*") as stop:
+        command = [KESTREL, "publish", tree, "--name", "maps", "--key", fleet.key, *source.places[:6]]
+        publish = subprocess.Popen(command, env=barrier.env())
+        stop.wait()
+        publish.kill()
+        publish.wait()
+    kestrel("withdraw", "maps", "--key", fleet.key, *other.places[:6])
+    source.wait_for("withdrawn")
+    assert not [path for path in files_under(source.state) if path.is_file() and b"supplies" in path.read_bytes()]

@@ -83,7 +83,7 @@ def test_a_withdrawal_that_is_imported_with_another_output_folder_finds_the_inst
     withdraw(source)
     source.wait_for("withdrawn")
     kestrel("export", tmp_path / "stick", *source.places[:-2], "--name", "maps")
-    kestrel("import", tmp_path / "stick", *laptop.places[:-2], "--out", tmp_path / "elsewhere", code=2)
+    kestrel("import", tmp_path / "stick", *laptop.places[:-2], "--out", tmp_path / "elsewhere", code=1)
     assert not (laptop.out / "maps").exists()
     assert not signed_files_in(laptop.out)
     assert [path.read_text() for path in old_files(laptop)] == ["field notes"]

@@ -2,6 +2,7 @@
 
 #include "bundle/target.hpp"
 #include "records/paths.hpp"
+#include "records/snapshot.hpp"
 #include "store/shared/account.hpp"
 #include "store/shared/guarded.hpp"
 #include "store/upgrade/upgrade.hpp"
@@ -128,18 +129,19 @@ void History::forget_name(const Ledger& newest) {
   }
 }
 
-bool History::lies_elsewhere(const Ledger& ledger) const {
-  return (ledger.in_out() || ledger.unshown) && ledger.path != paths::installed(context_.config.out, ledger.head);
+std::set<std::string> History::places_elsewhere(const Ledger& ledger) const {
+  std::set<std::string> places = ledger.left;
+  const bool has_tree = ledger.in_out() || ledger.unshown || (ledger.place == Place::staged && ledger.stamp_ns != 0);
+  if (has_tree && !ledger.path.empty()) places.insert(ledger.path);
+  places.erase(paths::installed(context_.config.out, ledger.head));
+  return places;
 }
 
 std::vector<std::string> History::former_places(const Ledger& newest) {
   std::set<std::string> places;
   for (const Ledger* ledger : all_ledgers(newest)) {
-    if (!withdrawn(*ledger, newest)) continue;
-    places.insert(ledger->left.begin(), ledger->left.end());
-    if (lies_elsewhere(*ledger)) places.insert(ledger->path);
+    if (withdrawn(*ledger, newest)) places.merge(places_elsewhere(*ledger));
   }
-  places.erase(paths::installed(context_.config.out, newest.head));
   return {places.begin(), places.end()};
 }
 
@@ -240,6 +242,8 @@ std::vector<MarkedTree> History::orphans(const Ledger& newest) const {
 
 Status History::settle(const Ledger& newest) {
   if (settled_) return {};
+  // This reads another publisher's records, if only they can tell what the trees hold.
+  recorded_at_name(newest);
   KESTREL_TRY(upgrade_workshop(context_, newest.head->name, all_ledgers(newest)));
   for (const auto& version : versions_) {
     if (version->ledger().switching && version->ledger().path == paths::installed(context_.config.out, newest.head))
@@ -293,9 +297,10 @@ Status History::drop_unfinished(const Ledger& newest, const bundle::Index* index
     if (!settled_ && (ledger.switching || ledger.in_out())) continue;  // an earlier release may have shown that tree
     if (newest.in_out() && ledger.saved_bytes > 0 && ledger.head.supersedes(newest.head)) continue;
     // The record of a repair, or of a move from another output folder, also says where the version's files lie.
-    if (ledger.in_out() || (!ledger.left.empty() && kept == 0 && !spare_useful)) {
+    const bool is_elsewhere = !places_elsewhere(ledger).empty();
+    if (ledger.in_out() || (is_elsewhere && kept == 0 && !spare_useful)) {
       KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
-    } else if (ledger.left.empty() && (version != versions_.front() || newest.head.supersedes(ledger.head))) {
+    } else if (!is_elsewhere && (version != versions_.front() || newest.head.supersedes(ledger.head))) {
       unfinished.push_back(&ledger);
     }
   }
@@ -365,7 +370,7 @@ Status History::sweep(const Ledger& newest) {
   for (std::size_t at = versions_.size(); at-- > 0;) {
     const Ledger& ledger = versions_[at]->ledger();
     if (ledger.head.supersedes(newest.head) || kept_.contains(ledger.head.id())) continue;
-    if (!needed.contains(&ledger) && !lies_elsewhere(ledger) && ledger.left.empty()) {
+    if (!needed.contains(&ledger) && places_elsewhere(ledger).empty()) {
       KESTREL_TRY(drop(at));
       continue;
     }
@@ -374,6 +379,9 @@ Status History::sweep(const Ledger& newest) {
   }
   for (std::size_t at = 0; newest.head->withdrawn && at < foreign(newest).size(); ++at)
     KESTREL_TRY(strip(context_.disk, *foreign(newest)[at]));
+  if (newest.head->withdrawn)
+    records::drop_idle_draft(context_.disk,
+                             records::draft_path(paths::publisher(context_.config.state), newest.head->name));
   KESTREL_TRY(sweep_workshop(newest, homes));
   swept_ = true;
   return {};

@@ -82,7 +82,8 @@ class History {
   // `newest` if that forbids this version, or else the oldest that does.
   [[nodiscard]] const Ledger* forbidder_of(const Ledger& ledger, const Ledger& newest) const;
   std::vector<std::unique_ptr<SavedVersion>>& foreign(const Ledger& newest);
-  [[nodiscard]] bool lies_elsewhere(const Ledger& ledger) const;
+  // OUT/NAME in each other output folder that may have files of it. Its record stays for as long as there is one.
+  [[nodiscard]] std::set<std::string> places_elsewhere(const Ledger& ledger) const;
   [[nodiscard]] std::size_t count_held(const Ledger& ledger, const std::set<BlobRef>& wanted) const;
   // Staged trees whose versions have no record.
   [[nodiscard]] std::vector<MarkedTree> orphans(const Ledger& newest) const;

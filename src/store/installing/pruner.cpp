@@ -99,6 +99,10 @@ bool Pruner::has_other_name(std::uint32_t entry, const disk::Stat& stat) {
   });
 }
 
+bool Pruner::is_read_database(std::uint32_t entry, const disk::Stat& stat) {
+  return disk::may_be_database(disk_, path_of(entry), stat.size) && disk::has_handle(disk_, path_of(entry));
+}
+
 Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   digests_[entry] = inspect::Proof::digest(stat);
   if (has_other_name(entry, stat)) {
@@ -113,6 +117,12 @@ Status Pruner::on_file(std::uint32_t entry, const disk::Stat& stat) {
   }
   // Times can only put the reading off, until the pass that deletes.
   if (goal_ == Goal::list && inspect::untouched(stat, tree_.stamps, tree_.proven_ns)) return {};
+  // Or a database that a map server holds would be read at each pass.
+  if (goal_ == Goal::prune && stat.size > 0 && tree_.stamps.contains(stat.modified_ns) &&
+      is_read_database(entry, stat)) {
+    wait_for(path_of(entry));
+    return on_missing(entry);
+  }
   findings_[entry] = Finding::doubtful;
   const auto [first, end] = index_.segments_of(entry);
   for (std::uint32_t segment = first; segment < end; ++segment) to_check_.set(segment);
@@ -242,8 +252,7 @@ Status Pruner::choose(std::uint32_t entry, std::vector<Disposal::Item>& items) {
               : shared ? has_other_name(entry, *found) && !(disk_.may_lack_modes(path) && disk::has_writer(disk_, path))
                        : inspect::Proof::digest(*found) == digests_[entry] && !disk::has_writer(disk_, path);
   goes = goes && (principal == path || !disk::has_writer(disk_, principal));
-  if (goes && is_file && goal_ == Goal::prune && disk::may_be_database(disk_, path, found->size))
-    goes = shared || !disk::has_handle(disk_, path);
+  goes = goes && !(is_file && !shared && goal_ == Goal::prune && is_read_database(entry, *found));
   if (goes && is_file && !shared) KESTREL_TRY(check_writers_show(path));
   goes ? items.push_back({index_.tree.path(entry), *found, shared}) : wait_for(path);
   return {};

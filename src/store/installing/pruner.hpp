@@ -58,6 +58,7 @@ class Pruner : private inspect::Survey::Visitor {
 
   [[nodiscard]] std::string path_of(std::uint32_t entry) const;
   bool has_other_name(std::uint32_t entry, const disk::Stat& stat);
+  bool is_read_database(std::uint32_t entry, const disk::Stat& stat);
   void sort_stranger(const std::string& path);
   Status check(std::uint32_t segment);
   // Whether the newest version was signed with these very bytes in the same place, as its tree can show.

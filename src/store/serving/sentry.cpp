@@ -27,14 +27,18 @@ Time Sentry::step(Time now) {
   failed_.reset();
   if (paused_until_ == kNever) paused_until_ = now + kFirstLookAfter;
   if (now < paused_until_) return paused_until_;
-  const Result<Time> next = look(now);
+  Result<Time> next = look(now);
+  // The reading has taken time, so a copy gets a last look before it is called sound.
+  if (next && problem_ != "" && is_checked() && find_problem().empty()) {
+    if (const Status looked = watcher_.run(); !looked) next = tl::unexpected(looked.error());
+  }
   if (!next) {
     tell(not_whole(next.error().message), false);
     watcher_.forget();
     scrubber_.end_survey(kLongAgo);
     return paused_until_ = now + watcher_.pause();
   }
-  const bool checked = scrubber_.surveyed_once() && scrubber_.proof().proven().all();
+  const bool checked = is_checked();
   const bool blemished = checked && !watcher_.faults().empty();
   if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem), blemished);
   return *next;

@@ -22,6 +22,7 @@ class Sentry {
 
  private:
   Result<Time> look(Time now);
+  [[nodiscard]] bool is_checked() const { return scrubber_.surveyed_once() && scrubber_.proof().proven().all(); }
   [[nodiscard]] bool complete(const Ledger& ledger) const;
   [[nodiscard]] std::string find_problem() const;
   [[nodiscard]] std::string not_whole(const std::string& reason) const;
