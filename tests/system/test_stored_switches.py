@@ -1,5 +1,6 @@
 """What an earlier release left when it was killed in a switch is carried on, with no fetch and no row lost."""
 
+import itertools
 import os
 import tarfile
 from pathlib import Path
@@ -81,7 +82,8 @@ def test_a_switch_is_finished_and_later_versions_leave_only_the_users_database(f
 @pytest.mark.parametrize("name", ["folder-update-before", "lone-update-after", "lone-fallback-between"])
 def test_the_upgrade_may_be_killed_at_each_of_its_renames(fleet, barrier, name):
     peer = restored(fleet, LATEST)
-    while list(peer.out.glob(".kestrel/maps@*")):
+    for kills in itertools.takewhile(lambda _: list(peer.out.glob(".kestrel/maps@*")), itertools.count()):
+        assert kills < 100, "it gets no further"
         with barrier.after("rename unlink", peer.out / "*maps*") as stop:
             peer.launch(peer.command(), env=barrier.env())
             stop.wait()
