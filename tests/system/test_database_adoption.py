@@ -15,6 +15,9 @@ def real_site(fleet, **options):
     site = Site(fleet, options=NO_WAIT, **options)
     site.peer.stop()
     site.make_real()
+    if site.name.is_file():  # a start leaves that as it is, and records it as those releases did
+        site.start().wait_for("complete")
+        site.peer.stop()
     return site
 
 
