@@ -88,8 +88,8 @@ def test_an_adopted_database_that_gives_no_lease_holds_the_switch_until_a_reboot
         site.database.rename(site.peer.out / "mine")
     else:
         site.peer.stop()
-        for memo in site.peer.out.glob(".kestrel/*.boot"):
-            memo.write_text("an earlier start of the machine")
+        [memo] = site.peer.out.glob(".kestrel/*.drain")
+        memo.write_text("an earlier start of the machine")
         site.start()
     assert site.settled_rows() == {"mine"}
 
@@ -124,6 +124,7 @@ def test_a_real_lone_database_leaves_once_it_is_closed_and_its_log_follows(fleet
 @pytest.mark.parametrize("lone", [False, True])
 def test_a_program_that_comes_in_the_first_switch_gets_the_file_that_its_path_names(fleet, barrier, lone):
     site = real_site(fleet, lone=lone, under=barrier.under())
+    site.options = NO_WAIT if lone else []  # a folder's databases have been seen closed since its adoption
     site.start().wait_for("complete")
     wait_until(lambda: lone or site.name.is_symlink())
     with barrier.before("exchange", site.name) as stop:

@@ -164,14 +164,15 @@ def test_with_nobody_to_ask_it_says_so(fleet):
     assert "--peer" in done.stderr
 
 
-def test_a_peer_that_listens_is_found_however_slow_its_disk(fleet, bundle):
+def test_a_peer_that_listens_is_found_however_slow_its_disk(fleet, barrier, bundle):
     source = fleet.machine()
     source.publish(bundle)
-    slow = ["-P", source.state / "address.new", "-e", "inject=/^rename:delay_enter=3s"]
-    source.launch(["strace", "-D", "-f", "-o", source.folder / "trace", *slow, *source.command()])
+    with barrier.before("rename", source.state / "address.new") as stop:
+        source.launch(source.command(), env=barrier.env())
+        stop.wait()
+        assert not source.events("listening")
     source.wait_for("listening")
     kestrel("fleet", *source.places[:6], "--expect", "1", "--wait")
-    assert "DELAYED" in (source.folder / "trace").read_text()
 
 
 def test_the_page_remembers_a_dead_peer_across_a_restart(fleet, bundle):

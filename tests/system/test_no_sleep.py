@@ -11,7 +11,6 @@ ALLOWED = {
     "test_database_storms.py": (2, "the programs of the storm work at random moments"),
     "test_delivery.py": (1, "the peer is stopped at several moments, and any is right"),
     "test_field.py": (1, "the length of a pause"),
-    "test_fleet.py": (1, "a slow disk"),
     "test_hidden_writers.py": (1, "nothing must happen, and the peer does not show its looks"),
     "test_last_word.py": (1, "a slow disk"),
     "test_open_places.py": (1, "an open bug, in which nothing happens"),
