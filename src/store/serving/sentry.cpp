@@ -27,17 +27,27 @@ Time Sentry::step(Time now) {
   failed_.reset();
   if (paused_until_ == kNever) paused_until_ = now + kFirstLookAfter;
   if (now < paused_until_) return paused_until_;
-  const Result<Time> next = look(now);
+  Result<Time> next = look(now);
+  if (next && problem_ != "" && is_checked() && find_problem().empty()) next = look_once_more(now);
   if (!next) {
     tell(not_whole(next.error().message), false);
     watcher_.forget();
     scrubber_.end_survey(kLongAgo);
     return paused_until_ = now + watcher_.pause();
   }
-  const bool checked = scrubber_.surveyed_once() && scrubber_.proof().proven().all();
+  const bool checked = is_checked();
   const bool blemished = checked && !watcher_.faults().empty();
   if (std::string problem = find_problem(); checked || !problem.empty()) tell(std::move(problem), blemished);
   return *next;
+}
+
+bool Sentry::is_checked() const { return scrubber_.surveyed_once() && scrubber_.proof().proven().all(); }
+
+// The copy is about to be called complete, and reading it has taken time.
+Result<Time> Sentry::look_once_more(Time now) {
+  watcher_.look_at(location_.top = records::shown_top(context_.disk, path_), false);
+  KESTREL_TRY(watcher_.run());
+  return now;
 }
 
 Result<Time> Sentry::look(Time now) {

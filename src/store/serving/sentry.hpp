@@ -22,6 +22,8 @@ class Sentry {
 
  private:
   Result<Time> look(Time now);
+  Result<Time> look_once_more(Time now);
+  [[nodiscard]] bool is_checked() const;
   [[nodiscard]] bool complete(const Ledger& ledger) const;
   [[nodiscard]] std::string find_problem() const;
   [[nodiscard]] std::string not_whole(const std::string& reason) const;
