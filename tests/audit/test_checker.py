@@ -91,6 +91,10 @@ def hook(*edges, number=2, name="maps"):
     return [record("log", text=f"hook {edge} {name} {number} hash{number} /peer/out/{name}") for edge in edges]
 
 
+def hook_in_home(number):
+    return record("log", text=f"hook begins maps 2 hash2 /peer/out/_versions/maps/{number}-{'a' * 24}/maps")
+
+
 def at_once(at, *records):
     return [{**r, "at": at} for r in records]
 
@@ -311,6 +315,7 @@ CASES = [
         [HOOKED, complete(TWO), *hook("begins"), *at_once(6, RESTART[0], *hook("ends"), RESTART[1])],
     ),
     ("hooks_follow_completions", SKIPPED, SKIPPED[:-2]),
+    ("hooks_follow_completions", [complete(TWO), hook_in_home(2)], [complete(TWO), hook_in_home(1)]),
     (
         "hooks_follow_completions",
         [HOOKED, complete(TWO), record("log", text="--on-complete for maps v2: cannot write: No space left")],
@@ -381,6 +386,7 @@ CASES = [
     ),
     ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [ENDED, complete({}), REMOVED | {"at": 5.1}]),
     ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [complete({}), REMOVED | {"at": 3.1}]),
+    ("complete_is_right", [ENDED, REMOVED, complete({}, uptime_s=1.9)], [ENDED, REMOVED, complete({}, uptime_s=2.1)]),
     ("complete_is_right", [ENDED, complete({}), REMOVED | {"at": 4.9}], [ENDED, complete({}), STAYS | {"at": 4.9}]),
     (
         "hooks_follow_completions",

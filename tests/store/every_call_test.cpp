@@ -14,7 +14,7 @@ constexpr int kLastLookCalls = 12;   // nobody can report on a write that comes 
 #ifdef NDEBUG
 constexpr std::uint64_t kStride = 1;
 #else
-constexpr std::uint64_t kStride = 11;  // sanitizers make each run many times dearer
+constexpr std::uint64_t kStride = 23;  // sanitizers make each run many times dearer
 #endif
 
 enum class Job {
