@@ -199,13 +199,13 @@ Bytes Roster::save(Time now) const {
   return saved.encode(now);
 }
 
-void Roster::restore(Time now, ByteView bytes, Duration elapsed) {
-  const Saved saved = Saved::parse(now, bytes, elapsed);
-  const bool is_own =
-      saved.challenge.number > 0 && ((saved.challenge.watcher ^ challenge_.watcher) & kOnlookerBit) == 0;
-  // It may have beaten on after the save.
-  if (is_own) challenge_ = {saved.challenge.watcher, saved.challenge.number + static_cast<std::uint32_t>(elapsed / 1s)};
-  for (const auto& [entry, answer_number, news_number] : saved.items) {
+void Roster::restore(Time now, ByteView saved, Duration elapsed) {
+  const auto [last, items] = Saved::parse(now, saved, elapsed);
+  const bool is_own = last.number > 0 && ((last.watcher ^ challenge_.watcher) & kOnlookerBit) == 0;
+  // It may have beaten on after the save. A date that jumps by years must not use up the numbers.
+  if (is_own)
+    challenge_ = {last.watcher, last.number + static_cast<std::uint32_t>(std::min<Duration>(elapsed, 1h) / 1s)};
+  for (const auto& [entry, answer_number, news_number] : items) {
     const auto card = authentic(*entry.card) ? Card::parse(*entry.card) : std::nullopt;
     Known* known = card ? note(now, entry, *card, Origin::saved) : nullptr;
     if (known == nullptr || !is_own) continue;

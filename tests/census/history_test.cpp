@@ -104,9 +104,22 @@ class History : public ::testing::TestWithParam<std::uint64_t> {
     heard_lacking_.at(watcher) = lacks_[running];
   }
 
+  // It starts a few times beside a keeper alone, which then goes off with a card that nobody else has.
+  void go_on_a_trip(std::uint32_t machine) {
+    const auto keeper = static_cast<std::uint32_t>(kFirstKeeper + random_.below(kKeepers));
+    fleet_.restart(keeper);
+    for (std::uint64_t left = 1 + random_.below(9); left > 0; --left) {
+      fleet_.restart(machine);
+      set_lacking(machine, random_.chance(0.2));
+      connect(machine, keeper);
+      stop(machine);
+    }
+    kill(keeper);
+  }
+
   void take_a_step(bool with_clones) {
     const std::uint32_t machine = with_clones && random_.chance(0.2) ? kSpare : kLaptop;
-    switch (random_.below(8)) {
+    switch (random_.below(11)) {
       case 0:
       case 1:
         return switch_over(machine);
@@ -117,8 +130,12 @@ class History : public ::testing::TestWithParam<std::uint64_t> {
       case 4:
         if (fleet_.is_up(machine)) switch_over(machine);
         fleet_.lineage(machine) = backups_.at(random_.below(backups_.size()));
-        return set_lacking(machine, random_.chance(0.7));
+        set_lacking(machine, random_.chance(0.7));
+        return start(machine);
       case 5:
+        return go_on_a_trip(machine);
+      case 6:
+      case 7:
         return switch_over(static_cast<std::uint32_t>(kFirstKeeper + random_.below(kKeepers)));
       default:
         return check_a_count();
@@ -146,6 +163,18 @@ class History : public ::testing::TestWithParam<std::uint64_t> {
 TEST_P(History, NoRestoreBringsBackACopyThatAWatcherHasHeardToBeLost) { live(false); }
 
 TEST_P(History, NorDoesAClone) { live(true); }
+
+TEST_P(History, NorDoesAHigherCardThatTurnsUpAfterTheLaptopHasGone) {
+  go_on_a_trip(kLaptop);
+  fleet_.lineage(kLaptop) = {};
+  set_lacking(kLaptop, true);
+  start(kLaptop);
+  EXPECT_FALSE(count(0).status.all_ready());
+  switch_over(kLaptop);
+  for (std::uint32_t keeper = kFirstKeeper; keeper < kFirstKeeper + kKeepers; ++keeper) start(keeper);
+  fleet_.run_for(30s);
+  EXPECT_FALSE(count(0).status.all_ready());
+}
 
 TEST_P(History, EveryWatcherBelievesTheLastWordOfALaptopThatWasNeverRestored) {
   for (std::size_t step = 0; step < kSteps / 6 && !HasFailure(); ++step) {

@@ -13,7 +13,9 @@ from watching import ask_json, by_name, join
 
 def wait_until_kept(keeper, times=1):
     return wait_until(
-        lambda: [it for it in keeper.state.glob("kept-*") if not it.suffix and it.read_bytes().count(b"laptop") >= times]
+        lambda: [
+            it for it in keeper.state.glob("kept-*") if not it.suffix and it.read_bytes().count(b"laptop") >= times
+        ]
     )[0]
 
 

@@ -5,7 +5,16 @@ import signal
 
 import pytest
 from harness import write_random
-from laptops import HOUR_S, cache, copy_disk, finish, laptop_counts, move_the_date, office, start_unfinished  # noqa: F401
+from laptops import (  # noqa: F401
+    HOUR_S,
+    cache,
+    copy_disk,
+    finish,
+    laptop_counts,
+    move_the_date,
+    office,
+    start_unfinished,
+)
 from mounted import mounted, run
 from watching import join
 
