@@ -274,6 +274,12 @@ Status History::drop(std::size_t at) {
   if (ledger.place == Place::staged) {
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
   }
+  // A label without its ledger would tell of damage.
+  if (const std::string label = paths::label(version.folder(), *ledger.head);
+      KESTREL_TRY(exists(context_.disk, label))) {
+    KESTREL_TRY(context_.disk.remove(label));
+    KESTREL_TRY(context_.disk.sync_folder(version.folder()));
+  }
   KESTREL_TRY(disk::remove_tree(context_.disk, version.folder()));
   versions_.erase(versions_.begin() + static_cast<std::ptrdiff_t>(at));
   return {};
