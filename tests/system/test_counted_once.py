@@ -30,7 +30,7 @@ def test_a_loss_that_was_reported_outlasts_a_restart_of_its_keeper(fleet, office
     laptop = join(fleet, office, "laptop")
     assert laptop_counts(office, "--expect", "2", "--wait", code=0)
     laptop.stop()
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     start_unfinished(laptop, office)
     laptop.stop()
     office.stop()

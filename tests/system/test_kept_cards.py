@@ -30,7 +30,7 @@ def loser(fleet, office):
     laptop = join(fleet, office, "laptop")
     assert laptop_counts(office, "--expect", "2", "--wait", code=0)
     laptop.kill()
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     office.stop()
     for kept in office.state.glob("kept-*"):
         kept.unlink()
@@ -108,7 +108,7 @@ def test_a_keeper_that_stops_hands_on_the_loss_of_a_laptop_that_has_just_lost_po
     laptop.kill()
     office.kill()
     camp.stop()
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     for kept in [*office.state.glob("kept-*"), *camp.state.glob("kept-*"), camp.state / "last-contact"]:
         kept.unlink(missing_ok=True)
     start_unfinished(laptop, camp.start("--name", "camp", peers=[office]))
@@ -126,7 +126,7 @@ def test_a_loss_outlasts_a_keeper_that_is_killed_as_soon_as_the_laptop_has_stopp
     laptop = join(fleet, office, "laptop")
     assert laptop_counts(office, "--expect", "2", "--wait", code=0)
     laptop.stop()
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     start_unfinished(laptop, office)
     laptop.stop()
     office.kill()
@@ -177,7 +177,7 @@ def test_a_loss_that_is_found_at_a_start_is_handed_on_by_a_relay_that_publishes(
     assert laptop_counts(office, "--expect", "3", "--wait", code=0)
     laptop.kill()
     office.kill()
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     start_unfinished(laptop, camp)
     # What the camp keeps of a neighbour that is still here is not handed on unless that neighbour asks for it.
     wait_until_kept(camp, times=2)

@@ -33,7 +33,7 @@ def after_many_starts(fleet, office):
 
 def restore_without_its_copy(laptop, image, count="restored"):
     copy_disk(image, laptop)
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     (laptop.state / "contacts").unlink(missing_ok=True)
     if count == "lost":
         (laptop.state / "starts").unlink()

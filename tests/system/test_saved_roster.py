@@ -17,7 +17,7 @@ def test_a_later_run_that_lost_its_copy_prevents_a_go_whatever_the_date(fleet, o
     laptop = fleet.machine().start("--name", "laptop", peers=[office])
     assert laptop_counts(office, "--expect", "2", "--wait", code=0)
     laptop.stop()
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     start_unfinished(laptop, office)
     laptop.stop()
 
@@ -40,7 +40,7 @@ def test_a_run_that_was_heard_to_be_earlier_stays_so_when_the_date_jumps_ahead(f
     laptop = fleet.machine().start("--name", "laptop", peers=[office])
     assert laptop_counts(office, "--expect", "3", "--wait", code=0)
     laptop.stop()
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     office.process.send_signal(signal.SIGSTOP)  # so it goes on speaking for the first run
     start_unfinished(laptop, camp)
     assert not laptop_counts(camp, "--expect", "3", code=1)
@@ -74,7 +74,7 @@ def test_nor_does_it_bring_back_a_copy_that_was_lost_while_another_was_gained(fl
     laptop.wait_for("complete")
     laptop.stop()
     office.process.send_signal(signal.SIGSTOP)
-    (laptop.out / "maps").unlink()
+    (laptop.out / "maps").resolve().unlink()
     laptop.start("--name", "laptop", peers=[camp]).wait_for("complete", name="forms")
     assert not laptop_counts(camp, "--bundle", "maps", "--expect", "1", code=1)
     laptop.stop()
