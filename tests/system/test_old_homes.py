@@ -8,7 +8,8 @@ import subprocess
 from contextlib import closing
 from pathlib import Path
 
-from harness import KESTREL, kestrel, wait_until, write_random, write_tree
+import pytest
+from harness import KESTREL, events_in, kestrel, wait_until, write_random, write_tree
 from trees import files_under, homes, kept
 from work import withdraw
 
@@ -154,3 +155,24 @@ def test_a_withdrawal_removes_the_snapshot_of_a_killed_publish(fleet, tmp_path, 
     kestrel("withdraw", "maps", "--key", fleet.key, *other.places[:6])
     source.wait_for("withdrawn")
     assert not [path for path in files_under(source.state) if path.is_file() and b"supplies" in path.read_bytes()]
+
+
+@pytest.mark.parametrize("number", range(4, 8))  # the order of a folder's entries depends on their names
+def test_a_kill_while_a_record_is_dropped_leaves_no_damage(fleet, make_fleet, tmp_path, barrier, number):
+    source = fleet.machine()
+    source.publish(write_tree(tmp_path / "first"), "maps", "--number", number)
+    laptop = fleet.machine().start(peers=[source.start()], env=barrier.env())
+    laptop.wait_for("complete")
+    with barrier.after("unlink", laptop.state / "versions/*/ledger") as stop:
+        source.publish(write_tree(tmp_path / "second", seed=10))
+        laptop.wait_for("complete", version=number + 1)
+        source.publish(write_tree(tmp_path / "third", seed=20))
+        stop.wait()
+        laptop.kill()
+    laptop.start(peers=[source]).wait_for("complete", version=number + 2)
+    laptop.stop()
+    laptop.fleet = make_fleet()
+    laptop.start(peers=[laptop.fleet.source(write_tree(tmp_path / "new", seed=99))]).wait_for("complete")
+    (status,) = events_in(kestrel("status", *laptop.places[:6], "--json").stdout)
+    assert status["complete"], status["problem"]
+    laptop.verify()

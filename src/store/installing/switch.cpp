@@ -125,8 +125,9 @@ Status Switch::replace(const Earlier& shown, const Home& home, Leases& leases) {
   };
   Status changed = change();
   if (!changed) leases = {};
-  std::ignore = remove_if_vacant(disk_, way_out);
-  return changed;
+  // A later sync would not make up for one of this home that has failed.
+  const Result<bool> tidied = remove_if_vacant(disk_, way_out);
+  return changed && !tidied && tidied.error().kind == Error::Kind::io ? tl::unexpected(tidied.error()) : changed;
 }
 
 Status Switch::rename_link_over(const Home& way_out, Leases& leases) {

@@ -1,0 +1,86 @@
+# A permanent folder for each version
+
+## Problem
+
+Until 0.2.0 an update exchanged the real folder `OUT/NAME` with a staged one. That changes what a path means while
+programs use it, and SQLite finds a database's log by its path. Each way to lose a row got a guard: leases (the gate),
+links that blocked a log's name (stoppers), a child process that held the leases over a kill (the heir), copies of a
+lone file's log, and a second copy of any database whose log might belong to it. `src/store` grew from 9,900 lines to 16,465.
+The README still listed ten losses and seven wrong reads, and every round of fixes added some. [installing.md](installing.md)
+and the `bug-01*` files have that history.
+
+## Options
+
+A model of the installer in Python was run against real SQLite, with 21 fixed scenes and eight storms (423 switches, 251 kills).
+
+| Design | SQLite | Rows lost | Mixed reads | Updates held over 3 s |
+|---|---|--:|--:|--:|
+| 0.2.0's binary | 3.40.1 | 4 | 2 | 177 |
+| Exchange with no guards | 3.40.1 | 315 | 1,034 | 2 |
+| Link alone | 3.40.1 | 0 | 0 | 0 |
+| Link alone | 3.37.0 | 200 | 787 | 0 |
+| Link, and wait for writers | 3.37.0 | 0 | 30 | 20 |
+| The same, and for readers when wary | 3.37.0 | 0 | 0 to 2 | |
+
+From 3.39 SQLite resolves the link once, so a connection stays with its tree and timing plays no part. We took the link, with
+one wait for older SQLite. @RESULT@
+
+## Choices within it
+
+**Two steps, place and show.** Once a tree is in `_versions` a program may have seen it, so after a crash it cannot go
+back to being staged.
+
+| After a crash between the rename and the link | Why, or why not |
+|---|---|
+| Move the tree back | A power cut can lose the link and keep a program's write, which staging would then overwrite |
+| Give the tree up, and stage again from it | It needs room for a second copy of every database, on the disks that have least |
+| **The ledger says installed but `unshown`** | The watcher and the repair work on it unchanged. It also gives the cheap cure for a link that a user has removed |
+
+**The ledger names the home.** A first sketch inferred a version's tree from serials in the homes' names. Without links the
+tree leaves its home, and a damaged copy then had the highest serial. One field ended that.
+
+**Whatever leaves `OUT/NAME` goes by way of a new home.** The model exchanged with a link in the workshop. A crash then leaves
+a file that a program has just saved in a folder whose contents may be deleted. Exchanging from inside a home makes
+an update, an adoption and a save over the link one case. It costs a folder and two syncs. The last segment of a first
+install now costs 7 syncs, where it cost 3.
+
+**Who counts as wary.** The model waited for readers of any database in WAL mode. A map server on a `.mbtiles` in WAL mode would
+then hold every update for good, on every laptop. So readers count only if a database has been written to, if the update turns it to WAL
+mode, or if the tree was adopted under them. What is given up needs SQLite before 3.39, a reader that has made no query across the switch, and root
+writing the signed database.
+
+**A withdrawal goes by records.** The likeness of a folder to a withdrawn version was a guess, and two commits had
+chosen opposite readings of the same bytes. Now the peer removes its own link and the files that hash as signed, names all else, and gives no go.
+A user's own folder under that name therefore prevents a go. That is a limit, and it loses nothing.
+
+## What each part removed
+
+| | Lines |
+|---|--:|
+| Gate, guard, stoppers, heir, lone and stray logs, super-journals, `_aside`, parting, the check of a switch, likeness, `past` | -2,600 |
+| Wishes and permits, for the [door](door.md) | -206 |
+| New: homes, switch, wait, judgement, lists of leftovers, outer logs | +1,030 |
+| New: migration from three releases | +550 |
+
+`src/store` is now 11,040 lines. Most of that fall is a move: 4,270 lines went to `records`, `inspect`, `disk` and `base`, which
+commands use without the actor. Counted together, the code that was the store went from 16,465 lines to about 15,300. The
+estimate of 13,100 left out the migration, and took the door for a quarter of its size.
+
+## Wrong guesses, and what the checks found
+
+The first build passed the storms, and no check has lost a row or a user's byte. The bugs were all at the edges of the rule.
+
+- We took the boot ID that an adoption notes for the pruner's proof too. A reboot while the tree was still in use would then have
+  let the pruner delete files whose writers it cannot see. They are two notes now.
+- An adopted tree waited for a reboot even if no program had anything open at its adoption. It now looks once.
+- A pruned home was no longer watched, so a later save beside a kept file was not listed.
+- A tree that `--seed-from OUT/NAME` named counted as in service. Its changes were not listed, and its withdrawal never ended.
+- A withdrawal gave a go beside an unfinished download in a former output folder, a killed `publish`'s snapshot, and a lone database's log.
+- The pruner hashed a database every 10 s, only to find afterwards that a reader held it.
+- `verify` passed a tree that an update had replaced during its reading.
+- The fault suite's seed 77 caught a `complete` for an older version with no last look at its names.
+
+## Not modelled
+
+The simulator's disk lets a failed sync of a folder be made good by a later one. Its contract can be read to allow less. With that
+reading a later power cut takes back a `complete`, also in code that is older than this change. The switch now repeats its exchange after such a failure. The staged tree's folders are only synced again.
