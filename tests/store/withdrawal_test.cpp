@@ -28,6 +28,26 @@ TEST(Withdrawing, NoVersionIsForgottenBeforeAFailingDiskHasRecordedIt) {
   }
 }
 
+TEST(Withdrawing, ADownloadThatAPowerCutBringsBackIsNotTakenForAUsersWork) {
+  const Release end = Release::withdrawal(2);
+  for (std::uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Peer peer(seed);
+    peer.puts_left = 2;
+    peer.offer(folder_v1());
+    must(peer.start());
+    peer.run(3s);
+    peer.offer(end);
+    ASSERT_TRUE(peer.complete(end));
+    peer.run(3s);
+    peer.disk.cut_power(0.5);
+    must(peer.start());
+    EXPECT_TRUE(peer.complete(end, 10s));
+    peer.run(3s);
+    EXPECT_THAT(peer.disk.files("/out"), testing::ElementsAre("/out/.kestrel/lock"));
+  }
+}
+
 TEST(Withdrawing, WaitsForNoWriterAndSparesItsFileAndTheVersionThatIsBeingFetched) {
   const Release first = Release::make({{"a.db", database(1)}});
   const Release next = Release::make({{"a.db", database(2)}, {"big", noise(500'000, 7)}}, 3).with_floor(2);

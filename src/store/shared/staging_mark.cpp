@@ -54,7 +54,10 @@ std::vector<MarkedTree> list_never_installed(const Context& context, const std::
 
 Status remove_idle_marks(const Context& context, const std::string& bundle_name) {
   for (const auto& [path, tree] : list_marks(context, bundle_name)) {
-    if (!KESTREL_TRY(exists(context.disk, tree.top))) KESTREL_TRY(context.disk.remove(path));
+    if (KESTREL_TRY(exists(context.disk, tree.top))) continue;
+    // A tree that a power cut brought back without its mark would be taken for somebody's work.
+    KESTREL_TRY(context.disk.sync_folder(disk::parent_of(path)));
+    KESTREL_TRY(context.disk.remove(path));
   }
   return {};
 }
