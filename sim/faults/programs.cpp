@@ -119,8 +119,9 @@ void Programs::follow_advice() {
       if (advice.find(bundle::shown(path)) != std::string::npos) move_away(host, must(outside.resolve(path)));
     }
     if (left.empty()) continue;
-    // Without leases, only a restart of the machine shows that no program has the files open.
-    if (!disk(host).options().leases && restarted_for_.emplace(host, left).second) {
+    // Without leases, only a restart of the machine shows that no program has the files open. It takes two if the
+    // peer failed to note the first boot.
+    if (!disk(host).options().leases && ++restarts_[{host, left}] <= 2) {
       trial_.fleet.host(host).kill(trial_.fleet.now(), true);
       trial_.fleet.host(host).start_at(trial_.fleet.now());
       continue;

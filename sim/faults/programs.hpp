@@ -52,7 +52,7 @@ class Programs {
   Trial& trial_;
   Random random_;
   std::list<Program> programs_;
-  std::set<std::pair<std::uint32_t, std::string>> restarted_for_;  // hosts, with what `status` said
+  std::map<std::pair<std::uint32_t, std::string>, int> restarts_;  // by host, and what `status` said
   std::uint64_t marks_ = 0, moves_ = 0;
 };
 

@@ -127,6 +127,7 @@ class Trial {
     if (struck) recover(mishap);
     disk().before_each_call({});
     if (struck && !testing::Test::HasFailure()) judge();
+    if (!struck) expect_job_done();
     return struck;
   }
 
@@ -292,6 +293,14 @@ class Trial {
 
   // ---- In the end ----
 
+  // Or some of its calls would have had no mishap.
+  void expect_job_done() {
+    EXPECT_TRUE(shown() == goal_->files);
+    if (scene_.job >= Job::pruning) {
+      EXPECT_THAT(peer_.scraps(), IsEmpty());
+    }
+  }
+
   void expect_goal() {
     EXPECT_TRUE(shown() == goal_->files) << "a power cut took a Completed back";
     if (withdraws()) {
@@ -299,13 +308,18 @@ class Trial {
     }
   }
 
+  void expect_no_loss() {
+    if (overran_a_save_) return;
+    EXPECT_EQ(user_.find_loss("/out", log_may_part_), std::nullopt);
+  }
+
   void judge() {
+    expect_no_loss();  // the power cut could undo a removal
     disk().cut_power(0);
-    if (!overran_a_save_) {
-      EXPECT_EQ(user_.find_loss("/out", log_may_part_), std::nullopt);
-    }
+    expect_no_loss();
     must(peer_.start());
     peer_.run(4s);
+    expect_no_loss();
     EXPECT_THAT(peer_.scraps(), IsEmpty());
     for (const std::string& path : peer_.kept()) {
       const Bytes bytes = disk().get(path).value();
