@@ -111,9 +111,9 @@ def test_no_reader_sees_half_of_a_transaction_that_was_cut_short(fleet, barrier,
     assert rows_under(site.peer.out) == {COMMITTED, "mended", "new", "uncommitted"}
 
 
-@pytest.mark.parametrize("versions_between", [0, 3])
+@pytest.mark.parametrize(("versions_between", "mode"), [(0, "ro"), (3, "ro"), (2, "rw")])
 @pytest.mark.parametrize("empty", ["signed", "own", "in an own folder", "made in the switch", "never published"])
-def test_a_program_with_an_empty_file_deletes_no_log_of_a_later_database(fleet, barrier, empty, versions_between):
+def test_a_program_with_an_empty_file_deletes_no_log_of_a_later_database(fleet, barrier, empty, versions_between, mode):
     """SQLite deletes any log that it finds by the path of an empty file."""
     site = Site(fleet, under=barrier.under(), options=NO_WAIT)
     relative = "own/visits.db" if "folder" in empty else "visits.db"
@@ -129,7 +129,7 @@ def test_a_program_with_an_empty_file_deletes_no_log_of_a_later_database(fleet, 
         path.parent.mkdir(exist_ok=True)
         if empty != "signed":
             path.touch()
-        early = program(path, "ro")
+        early = program(path, mode)
     with early:
         early.run("begin")
         assert early.run("select * from sqlite_master") == []

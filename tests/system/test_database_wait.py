@@ -140,6 +140,31 @@ def test_a_writer_of_a_replaced_tree_holds_an_update_unless_the_wait_is_off(flee
     assert site.settled_rows() == {"mine"}
 
 
+def test_a_program_that_keeps_opening_a_database_holds_an_update_only_while_the_wait_is_on(fleet, barrier):
+    """It comes in every switch, and is gone at every look."""
+    site = Site(fleet, under=barrier.under())
+    old, rows = site.database.resolve(), {"first", "second", "third"}
+    stop = barrier.before("exchange", site.name)
+    site.update()
+    for text in sorted(rows):
+        stop.wait()
+        with Program(old.name, "rw", old.parent).at_a_lease() as visitor:
+            stop, passed = barrier.before("exchange", site.name, skip=1), stop  # the exchange that points back
+            passed.release()
+            visitor(text)
+    stop.wait()
+    site.peer.kill()
+    assert (completed(site), version_of(site.database)) == ([1], 1)
+
+    site.options = NO_WAIT
+    site.start()
+    stop.release()
+    with program(old) as visitor:
+        site.peer.wait_for("complete", version=2)
+        visitor("last")
+    assert site.settled_rows() == rows | {"last"}
+
+
 @pytest.mark.parametrize("hidden", ["no lease", "folder that cannot be listed"])
 def test_a_database_whose_writers_do_not_show_holds_nothing_up_and_loses_no_row(fleet, hidden):
     make_database(fleet.folder / "tree/ward/notes")
@@ -193,6 +218,20 @@ def test_the_link_is_pointed_back_before_a_late_writer_is_let_through(fleet, bar
     assert site.settled_rows() == {"old" * 3000, "new" * 3000}
 
 
+def test_so_it_is_on_a_drive_with_no_exchange(fleet, barrier):
+    peer = fleet.machine()
+    with mounted("bindfs", peer.out):
+        site = Site(fleet, under=barrier.under(), peer=peer)
+        with barrier.before("rename", site.name) as stop:
+            site.update()
+            stop.wait()
+            late = Program(site.database).at_a_lease()
+        with late:
+            late("mine")
+            assert (late.sees(), version_of(site.database)) == ((1, {"mine"}), 1)
+        assert site.settled_rows() == {"mine"}
+
+
 @pytest.mark.parametrize("overtaken", [False, True])
 def test_what_is_written_to_the_new_tree_after_the_link_was_pointed_back_is_kept(fleet, barrier, overtaken):
     site = Site(fleet, under=barrier.under())
@@ -230,7 +269,9 @@ def test_a_program_waits_at_the_last_of_many_databases_or_keeps_its_version_ther
         late = Program(site.database).at_a_lease() if open_files > 1800 else Program(site.database)
     with late:
         late("mine")
-        assert late.sees()[1] == {"mine"}
+        version, rows = late.sees()
+        assert rows == {"mine"}
+        assert open_files < 1800 or version == version_of(site.database) == 1, "its path names another file"
     site.update()
     assert site.settled_rows() == {"mine"}
 

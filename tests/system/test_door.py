@@ -70,6 +70,39 @@ def test_a_closed_file_stays_closed_in_a_repair(site, fate):
     assert not site.can_read("patients/list")
 
 
+@pytest.mark.parametrize("change", ["update", "repair", "withdrawal"])
+@pytest.mark.parametrize("closing", ["chmod o-r", f"setfacl -m user:{ALICE}:-"])
+def test_a_closed_bundle_of_one_file_stays_closed(site, closing, change):
+    site.source.publish(write_random(site.files, 1000))
+    site.start().peer.wait_for("complete")
+    site.peer.stop()
+    assert site.can_read("", user=ALICE)
+    run(*closing.split(), site.top)
+    if change == "repair":
+        site.top.write_text("mine")
+    if change == "withdrawal":
+        site.withdraw()
+    site.start().peer.wait_for("withdrawn" if change == "withdrawal" else "complete")
+    if change != "repair":
+        site.peer.wait_for("complete", version=site.source.publish(write_random(site.files, 1000, 2))["version"])
+    assert site.top.read_bytes() == site.files.read_bytes()
+    assert not site.can_read("", user=ALICE)
+    assert site.can_read("", user=BOB, groups=[PEER])
+
+
+@pytest.mark.parametrize("fate", ["saved over", "removed"])
+def test_a_closed_file_that_does_not_last_until_its_tree_is_replaced_closes_nothing(site, fate):
+    """A limit: nothing is left that shows the closing."""
+    site.start().publish()
+    site.peer.stop()
+    (site.top / "about").chmod(0o400)
+    (site.top / "about").unlink()
+    if fate == "saved over":
+        os.chown(write_random(site.top / "about", 10), PEER, PEER)
+    wait_for_repair(site.start())
+    assert site.can_read("about")
+
+
 @pytest.mark.parametrize("fate", ["saved over", "removed", "removed with its folder", "removed with the state"])
 def test_a_closed_door_outlasts_the_files(site, fate):
     site.start().publish()
@@ -175,6 +208,16 @@ def test_what_is_closed_while_an_update_is_fetched_is_closed_in_that_too(site):
         link.release()
         site.peer.wait_for("complete", version=2)
     assert not site.can_read("about")
+
+
+def test_so_is_what_is_closed_once_the_new_tree_has_been_placed(site, barrier):
+    site.start(under=barrier.under()).publish()
+    with barrier.after("rename", site.door / "2-*/maps") as placed:
+        site.publish(wait=False)
+        placed.wait()
+        (site.top / "patients").chmod(0o750)
+    site.peer.wait_for("complete", version=2)
+    assert not site.can_read("patients/list")
 
 
 @pytest.mark.parametrize("closed", ["the door", "patients"])

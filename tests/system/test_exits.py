@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 from commands_that_wait import gate, until  # noqa: F401
@@ -231,6 +232,36 @@ def test_two_publishers_confirm_together_in_a_fleet_without_first_contacts(fleet
     if asker == "laptop":
         remember(machine := fleet.machine(), camp.start())
     assert machine.start(EXIT).wait_for_exit() == 0
+
+
+def test_a_relay_that_has_just_started_confirms_nothing_while_a_contacts_name_gives_no_address(
+    fleet, office, laptop, gate, tmp_path
+):
+    relay = join(fleet, office, "relay")
+    relay.wait_for("complete")
+    relay.stop()
+    office.stop()
+    (names := tmp_path / "nsswitch.conf").write_text("hosts: files\n")
+    without_dns = ["unshare", "-m", "sh", "-c", f'mount --bind {names} /etc/nsswitch.conf && exec "$@"', "sh"]
+    laptop.start(EXIT, "--on-complete", until(gate), peers=[relay])
+    began = time.monotonic()
+    relay.launch([*without_dns, *relay.command(peers=["office.invalid:7400", relay], listen=relay.address)])
+    laptop.wait_for_log("connected to the fleet")
+    gate.touch()
+    assert laptop.wait_for_exit() == 0
+    assert time.monotonic() - began > 10, "it confirmed at once"  # a busy machine can only end it later
+
+
+def test_a_withdrawal_that_comes_while_the_peer_leaves_gives_no_0(fleet, office, barrier):
+    laptop = fleet.machine()
+    with barrier.before("unlink", laptop.state / "control", skip=1) as leaving:  # the first is at its start
+        laptop.start(EXIT, peers=[office], env=barrier.env())
+        leaving.wait()
+        with barrier.after("rename", laptop.out / "maps") as removed:
+            kestrel("withdraw", "maps", "--key", fleet.key, *laptop.places[:6])
+            removed.wait()
+    assert laptop.wait_for_exit() == 1
+    assert "while this peer was leaving" in laptop.log()
 
 
 def test_a_peer_ends_without_exit_handlers_since_it_has_threads_that_it_never_joins(fleet, tmp_path):

@@ -320,6 +320,22 @@ def test_a_disk_that_failed_an_earlier_peer_is_remembered_though_it_only_shows_a
     assert f'"{medium}/a" has failed a write, and takes no more' in laptop.log()
 
 
+def test_a_version_that_must_be_read_again_as_the_next_begins_gets_its_command(fleet, held, barrier, tmp_path):
+    office = fleet.source(write_random(tmp_path / "v1", 1000))
+    laptop = fleet.machine().start("--on-complete", "true", peers=[held(office, 500_000)], env=barrier.env())
+    laptop.wait_for("hook", version=1)
+    with barrier.after("exchange", laptop.out / "maps") as switched:
+        office.publish(write_random(tmp_path / "v2", 1000, 2))
+        switched.wait()
+        (laptop.out / "maps").touch()  # so it must be read again
+        office.publish(write_random(tmp_path / "v3", 5_000_000, 3))
+        office.wait_for("complete", version=3)
+    laptop.wait_for("progress", version=3)
+    office.stop()
+    laptop.wait_for("hook", version=2, exit_code=0)
+    assert [event["version"] for event in laptop.events("complete")] == [1, 2]
+
+
 def test_a_record_of_0_1_0_does_not_count_if_the_date_is_set_back_before_an_import(fleet, office, tmp_path):
     laptop, options = fleet.machine(), ["--exit-when-complete", "--on-complete", f"echo >> {tmp_path}/runs"]
     assert laptop.start(*options, peers=[office]).wait_for_exit() == 0

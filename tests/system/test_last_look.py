@@ -1,14 +1,16 @@
 """A program may work in a replaced folder up to the very moment at which its files are deleted."""
 
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from databases import Site, commit_and_die
 from harness import wait_until, write_random
 from trees import replaced
-from work import WORK, old_files, wait_for_kept_work, withdraw
+from work import WORK, old_files, wait_for_kept, wait_for_kept_work, withdraw
 
 
 @contextmanager
@@ -60,6 +62,19 @@ def test_a_save_as_the_file_loses_its_name_is_kept(fleet, barrier, tmp_path, sav
         stop.release()
         saving.result()
     wait_until(lambda: wait_for_kept_work(peer) == old_files(peer) == [replaced(peer)[0] / "records"])
+
+
+def test_a_log_that_turns_up_as_its_database_loses_its_name_keeps_it(fleet, barrier):
+    """Its program has committed since the peer last looked for a log, and has died."""
+    site = Site(fleet, under=barrier.under())
+    old, twin = site.database.resolve(), shutil.copy(site.signed, fleet.folder / "twin")
+    commit_and_die(twin, "mine")
+    with barrier.before("rename unlink", old) as stop:
+        site.withdraw()
+        stop.wait()
+        shutil.copy(f"{twin}-wal", f"{old}-wal")
+    wait_for_kept(site.peer, "notes-wal")
+    assert site.withdrawn_rows() == {"mine"}
 
 
 def test_such_a_save_outlasts_a_kill_before_the_last_look(fleet, barrier, tmp_path):

@@ -51,6 +51,20 @@ def test_an_export_that_was_cut_short_fails_an_import_unless_a_later_one_replace
     assert snapshot(camp.out / "maps") == snapshot(tmp_path / "v2")
 
 
+@pytest.mark.parametrize("stale_lock", [False, True])
+@pytest.mark.parametrize("cut_short", ["maps-v1", "maps-v3", "map-v1"])
+def test_an_export_that_has_no_label_is_named_and_kept(fleet, tmp_path, cut_short, stale_lock):
+    office, stick = fleet.machine(), tmp_path / "stick"
+    office.publish(write_random(tmp_path / "v2/a", 1000).parent, "maps", "--number", 2)
+    folder = write_random(stick / f"{cut_short}.kestrel/data0000", 100).parent
+    before = snapshot(write_random(folder / "notes", 100).parent)
+    if stale_lock:
+        (stick / f"{cut_short}.kestrel.lock").touch()
+    assert folder.name in kestrel("export", stick, *office.places[:6]).stderr
+    assert snapshot(folder) == before
+    kestrel("import", stick / "maps-v2.kestrel", *fleet.machine().places)
+
+
 def test_an_older_export_that_is_still_being_copied_there_is_kept(fleet, tmp_path):
     office, camp, stick = fleet.machine(), fleet.machine(), tmp_path / "stick"
     office.publish(write_random(tmp_path / "v1/a", 1000).parent)

@@ -22,14 +22,24 @@ def wait_until_cloned(machine):
 
 
 @pytest.mark.parametrize("contact", ["laptop", "office"])
-def test_a_standby_that_has_the_publishers_identity_prevents_a_go(fleet, office, contact):
+@pytest.mark.parametrize("publication", [None, "ignored"])
+def test_a_standby_that_has_the_publishers_identity_prevents_a_go(fleet, office, tmp_path, contact, publication):
     office.stop()
-    standby = fleet.machine()
+    standby, newest = fleet.machine(), 3 if publication else 1
     shutil.copytree(office.state, standby.state)
+    for number in range(2, newest + 1):
+        office.publish(write_random(tmp_path / f"v{number}", 4_000_000, seed=number))
+    if publication:
+        standby.publish(write_random(tmp_path / "other", 4_000_000, seed=4))
     laptop = join(fleet, office.start("--name", "office"), "laptop")
-    laptop.wait_for("complete")
-    standby.start("--name", "office", peers=[laptop if contact == "laptop" else office]).wait_for("complete")
+    laptop.wait_for("complete", version=newest)
+    standby.start("--name", "office", peers=[laptop if contact == "laptop" else office])
+    standby.wait_for("complete", version=newest)
+    if publication:
+        standby.wait_for_log("There is no go until")
     wait_until_cloned(office)
+    assert by_name(ask_json(fleet, office, "--expect", "2", code=1))["office"]["state"] == "cloned"
+    standby.stop()
     assert by_name(ask_json(fleet, office, "--expect", "2", code=1))["office"]["state"] == "cloned"
 
 

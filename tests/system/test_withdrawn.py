@@ -164,7 +164,8 @@ def test_an_older_withdrawn_version_that_returns_from_a_backup_prevents_a_go(fle
 
     backup.rename(peer.out / "maps")
     kestrel("verify", *peer.places, code=1)
-    wait_for_no_go(peer.start(peers=[source]), peer.out / "maps")
+    peer.start(peers=[source]).wait_for_log(f'"{peer.out / "maps"}". Delete them')
+    wait_for_no_go(peer, peer.out / "maps")
     assert not peer.events("withdrawn")
 
 

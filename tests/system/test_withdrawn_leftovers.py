@@ -75,7 +75,8 @@ def test_a_folder_that_takes_the_name_stays_whole_and_prevents_a_go_until_it_is_
     own = own.rename(laptop.out / "maps")
     wait_for_no_go(laptop, own)
     laptop.stop()
-    wait_for_no_go(laptop.start(), own)
+    laptop.start().wait_for_log(f'"{own}". Delete them')  # `status` says so before this peer has looked
+    wait_for_no_go(laptop, own)
     own = own.rename(laptop.out / "mine")
     wait_for_go(laptop)
     assert snapshot(own) == files
