@@ -53,6 +53,9 @@ def replace(path: Path, random: Random) -> None:
 
 
 def delete(path: Path, _: Random) -> None:
+    """Of a bundle of one file it takes the bytes too, since the link alone would just be put back."""
+    if (real := trees.shown(path)) != path:
+        real.unlink()
     path.unlink()
 
 
