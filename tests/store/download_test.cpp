@@ -119,7 +119,7 @@ TEST_F(Downloads, TheLastSegmentCostsFewSyncsAndNoRereading) {
   peer.puts_left = 1;
   ASSERT_TRUE(peer.complete(file_v1()));
   // The data, the ledger, the home, the tree's name and the link. The first version's door takes the others.
-  EXPECT_LE(peer.counts_at_completion.syncs - before.syncs, 7);
+  EXPECT_EQ(peer.counts_at_completion.syncs - before.syncs, 7);
   EXPECT_EQ(peer.counts_at_completion.bytes_read - before.bytes_read, file_v1().index.segments.back().plain.bytes);
 }
 
