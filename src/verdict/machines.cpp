@@ -1,6 +1,7 @@
 #include "verdict/machines.hpp"
 
 #include <map>
+#include <set>
 
 namespace kestrel::verdict {
 namespace {
@@ -27,6 +28,25 @@ bool reports_goals_site(const Goal& goal, const Keys& keys) {
   return std::ranges::any_of(keys, [&](const Peer* peer) { return is_goals_site(goal, peer->row.status.site); });
 }
 
+bool reports_no_site(const Keys& keys) {
+  return std::ranges::any_of(keys, [](const Peer* peer) { return peer->row.status.site.empty(); });
+}
+
+// A roster may have a word of its own for the site, such as "Camp North" for camp-north. The machines there show which.
+std::set<std::string> words_for_site(const Goal& goal, const std::map<std::string, Keys>& by_name) {
+  std::set<std::string> words;
+  for (const Machine& machine : goal.roster) {
+    const auto heard = by_name.find(key_of(machine.name));
+    if (machine.site && heard != by_name.end() && reports_goals_site(goal, heard->second))
+      words.insert(key_of(*machine.site));
+  }
+  // A word that machines report is the label of another site, from which that one has moved.
+  for (const auto& [name, keys] : by_name) {
+    for (const Peer* peer : keys) words.erase(key_of(peer->row.status.site));
+  }
+  return words;
+}
+
 void choose(const Keys& keys) {
   const auto standing = [](const Peer* peer) {
     return std::tuple(peer->state != State::cloned, peer->ready(), peer->state, peer->tally.progress, peer->row.id);
@@ -50,11 +70,14 @@ Roster choose_machines(std::vector<Peer>& peers, const Goal& goal) {
   }
 
   // A machine is left out only if some word puts it at another site, and none at this one.
+  const std::set<std::string> words = words_for_site(goal, by_name);
   Roster missing;
   for (const Machine& machine : goal.roster) {
-    const bool listed_here = machine.site && is_goals_site(goal, *machine.site);
+    const bool listed_here =
+        machine.site && (is_goals_site(goal, *machine.site) || words.contains(key_of(*machine.site)));
     if (const auto heard = by_name.find(key_of(machine.name)); heard != by_name.end()) {
-      if (listed_here || reports_goals_site(goal, heard->second)) choose(heard->second);
+      const bool is_nowhere = !machine.site && reports_no_site(heard->second);
+      if (listed_here || is_nowhere || reports_goals_site(goal, heard->second)) choose(heard->second);
     } else if (listed_here || !machine.site) {
       missing.push_back(machine);
     }

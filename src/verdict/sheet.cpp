@@ -6,6 +6,7 @@
 #include <array>
 #include <locale>
 #include <memory>
+#include <utility>
 
 namespace kestrel::verdict {
 namespace {
@@ -45,6 +46,16 @@ struct Splitter {
   }
 };
 
+// Without this, a cell such as `"Bertha" has a new disk` takes in all rows up to the next quotation mark.
+bool is_strictly_quoted(std::string_view row, char separator) {
+  csv_parser parser{};
+  csv_init(&parser, CSV_STRICT);
+  const std::unique_ptr<csv_parser, decltype(&csv_free)> owner(&parser, &csv_free);
+  csv_set_delim(&parser, static_cast<unsigned char>(separator));
+  csv_set_blk_size(&parser, row.size() + 1);
+  return csv_parse(&parser, row.data(), row.size(), nullptr, nullptr, nullptr) == row.size();
+}
+
 }  // namespace
 
 Result<std::string> as_utf8(ByteView file) {
@@ -67,15 +78,17 @@ std::optional<Sheet> split_sheet(std::string_view text, char separator) {
   csv_set_blk_size(&parser, text.size() + 1);
 
   Splitter splitter;
-  for (; !text.empty(); ++splitter.row.line) {
+  for (const char* row = text.data(); !text.empty(); ++splitter.row.line) {
     const std::size_t end = std::min(text.find_first_of("\r\n"), text.size());
     const std::string_view line = text.substr(0, end + (text.substr(end).starts_with("\r\n") ? 2 : 1));
     text.remove_prefix(line.size());
     if (splitter.between_rows && (line.starts_with("# ") || without_margins(line) == "#")) continue;
-    splitter.between_rows = false;
+    if (std::exchange(splitter.between_rows, false)) row = line.data();
     if (csv_parse(&parser, line.data(), line.size(), Splitter::end_cell, Splitter::end_row, &splitter) < line.size()) {
       return std::nullopt;
     }
+    const bool ends_long_row = row != line.data() && (splitter.between_rows || text.empty());
+    if (ends_long_row && !is_strictly_quoted({row, text.data()}, separator)) return std::nullopt;
   }
   --splitter.row.line;
   csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);  // only now, so that a cell may have a mark for inches

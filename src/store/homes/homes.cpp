@@ -25,7 +25,7 @@ Result<Home> choose_home(const Context& context, const bundle::SignedHead& head)
 }
 
 Status make_home(const Context& context, const Home& home, bool is_private) {
-  const Status made = make_behind_door(context, home.folder, is_private);
+  Status made = make_behind_door(context, home.folder, is_private);
   if (!made && made.error().kind != Error::Kind::exists) return made;
   Status synced = context.disk.sync_folder(disk::parent_of(home.folder));
   if (!synced) std::ignore = context.disk.remove(home.folder);  // only making it again can make it durable now
