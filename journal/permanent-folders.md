@@ -80,7 +80,9 @@ The first build passed the storms, and no check has lost a row or a user's byte.
 - `verify` passed a tree that an update had replaced during its reading.
 - The fault suite's seed 77 caught a `complete` for an older version with no last look at its names.
 
-## Not modelled
+## A failed sync of a folder
 
-The simulator's disk lets a failed sync of a folder be made good by a later one. Its contract can be read to allow less. With that
-reading a later power cut takes back a `complete`, also in code that is older than this change. The switch now repeats its exchange after such a failure. The staged tree's folders are only synced again.
+The simulator's disk used to let a later sync make up for a failed one, though the contract allows that the names are lost. With that
+modelled, 19 of the 100 sweeps of a failed call went wrong. In two a user's file or log was lost or parted after a power cut, since
+the switch only synced again. It now moves the file back and repeats the move. The sweeps of one-file bundles run on such a disk. Most of the rest
+lost new names in a staged folder, which a restart announces and fetches again. We left that, and the guarantees say so.

@@ -178,10 +178,10 @@ void DiskImage::flush_all(double keep, Random& random) {
   }
 }
 
-void DiskImage::flush_names(Number folder) {
+void DiskImage::flush_names(Number folder, double keep, Random& random) {
   std::erase_if(unsynced_names_, [&](const NameChange& change) {
     if (std::ranges::count(change.folders, folder) == 0) return false;
-    commit(change);
+    if (keep == 1 || random.chance(keep)) commit(change);
     return true;
   });
 }

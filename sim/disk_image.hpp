@@ -89,8 +89,7 @@ class DiskImage {
   void flush_file(Number number, double keep, Random& random);
   void flush_files(double keep, Random& random);
   void flush_all(double keep, Random& random);
-  // Makes all changes to the names in one folder durable.
-  void flush_names(Number folder);
+  void flush_names(Number folder, double keep, Random& random);
   // Forgets all that is not durable.
   void reload();
 

@@ -362,9 +362,12 @@ Status MemoryDisk::exchange(const std::string& first, const std::string& second)
 }
 
 Status MemoryDisk::sync_folder(const std::string& folder) {
-  const auto guard = KESTREL_TRY(enter(*device_, !!outside_, Call::sync, folder));
+  const auto guard = device_->begin_call(!!outside_, folder);
+  Status status = outside_ ? device_->admit(Call::sync, folder) : Status{};
+  if (!status && !(device_->running && device_->options.loses_names)) return status;
   const Device::Number number = KESTREL_TRY(device_->find_folder(folder));
-  device_->image.flush_names(number);
+  device_->image.flush_names(number, status ? 1 : device_->draw_share(), device_->random);
+  if (!status) return status;
   if (!device_->image[number].unsynced.empty()) device_->image.flush_file(number, 1, device_->random);
   return {};
 }

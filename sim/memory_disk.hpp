@@ -22,6 +22,7 @@ class MemoryDisk final : public disk::FileSystem {
     bool hard_links = true;
     bool links = true;
     bool whole_syncs = true;    // otherwise sync_all succeeds and keeps nothing, as on FUSE
+    bool loses_names = false;   // for good, when their folder's sync fails. Otherwise they stay unsynced
     bool modes = true;          // otherwise it admits to showing modes that nobody set
     bool leases = true;         // see outside()
     Duration clock_tick = 1ms;  // the grain of file times. Each changing call moves the clock on by 1 ms

@@ -81,6 +81,15 @@ TEST(MemoryDisk, AFailedSyncLosesBytesThatReadsStillShow) {
   EXPECT_THAT(outcomes("/a/old", program), ElementsAre("new", "old"));
 }
 
+TEST(MemoryDisk, AFailedSyncOfAFolderCanLoseANameThatALaterOneDoesNotBringBack) {
+  const auto program = [](MemoryDisk& disk) {
+    disk.options().loses_names = true;
+    disk.fail_after(1);
+    ASSERT_TRUE(disk.rename("/a/old", "/a/new") && !disk.sync_folder("/a") && disk.sync_folder("/a"));
+  };
+  EXPECT_THAT(outcomes("/a/new", program), ElementsAre("missing", "old"));
+}
+
 TEST(MemoryDisk, AKillKeepsUnsyncedBytesAndFreesLocks) {
   MemoryDisk disk;
   const auto file = disk.open("/f", Access::create).value();

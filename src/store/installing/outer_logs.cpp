@@ -24,8 +24,10 @@ bool awaits_logs(disk::FileSystem& disk, const Home& home) {
 
 Status send_logs_after(disk::FileSystem& disk, const std::string& path, const Home& home) {
   KESTREL_TRY(disk.sync_folder(home.folder));  // or a power cut could bring the file back without them
-  if (const Status moved = move_companions(disk, path, home.top); !moved && moved.error().kind != Error::Kind::exists)
+  if (const Status moved = move_companions(disk, path, home.top); !moved && moved.error().kind != Error::Kind::exists) {
+    std::ignore = move_companions(disk, home.top, path);  // only moving them again can make that durable now
     return moved;
+  }
   std::ignore = disk.open(home.memo(paths::kJoinedMemoSuffix), disk::Access::create);
   return {};
 }

@@ -113,6 +113,9 @@ Status Switch::replace(const Earlier& shown, const Home& home, Leases& leases) {
     if (Status exchanged = disk_.exchange(way_out.top, path_); !is_unsupported(exchanged)) {
       KESTREL_TRY(std::move(exchanged));
       Status unopposed = leases.outlast_openers();
+      // Only moving it again could make a real file's move durable after a failed sync.
+      if (unopposed && KESTREL_TRY(kind_at(disk_, way_out.top)) != disk::Kind::link)
+        unopposed = disk_.sync_folder(way_out.folder);
       if (!unopposed) KESTREL_TRY(disk_.exchange(way_out.top, path_));
       // A file that is saved over the link would inherit the log. The leases keep out that log's readers too.
       if (unopposed && awaits_logs(disk_, way_out) && inspect::own_log(disk_, path_).value_or(std::nullopt))
