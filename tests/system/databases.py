@@ -11,6 +11,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from harness import kestrel, wait_until, write_random
+from trees import files_under
 
 HELD = "a program has the database"
 NO_WAIT = ["--no-database-wait"]
@@ -206,9 +207,11 @@ class Site:
         assert content(self.name) == content(self.top)
         return rows_under(self.peer.out)
 
-    def withdrawn_rows(self):
-        """Once the peer has named what it leaves."""
+    def withdrawn_rows(self, made_anew=False):
+        """Once the peer has named what it leaves. That is no signed file, and has the name only if it was made anew."""
         wait_until(lambda: "Delete them" in str(self.peer.status()), "the withdrawal to name what it leaves")
+        wait_until(lambda: made_anew or not list(self.peer.out.glob("maps*")), "the name to go")
+        wait_until(lambda: "readme" not in {path.name for path in files_under(self.peer.out)}, "the signed files to go")
         self.peer.stop()
         return rows_under(self.peer.out)
 

@@ -78,7 +78,7 @@ def test_a_kill_in_a_withdrawal_parts_no_file_from_its_log_though_one_is_made_an
     if overtaken:
         site.update()
     site.start()
-    assert (site.settled_rows() if overtaken else site.withdrawn_rows()) == {"old", "new"}
+    assert (site.settled_rows() if overtaken else site.withdrawn_rows(made_anew=side == "after")) == {"old", "new"}
 
 
 def fill_blocks(folder):
@@ -108,7 +108,7 @@ def test_a_lone_database_with_a_log_is_withdrawn_from_a_full_drive(fleet, kind, 
         subprocess.run(["rm", "-r", peer.out / "filler"], check=True)
         with program(site.database) as late:
             assert late.run("select * from note") is None  # which deletes any log by the name of this empty file
-        assert site.withdrawn_rows() == {"old"}
+        assert site.withdrawn_rows(made_anew=True) == {"old"}
 
 
 @pytest.mark.parametrize("withdrawn", [False, True])
