@@ -56,10 +56,20 @@ def changed(copy: Path, edits: list[Edit]) -> Iterator[None]:
         (copy / path).write_text(text)
 
 
-def complaint(copy: Path, program: str, arguments: list[str]) -> str | None:
-    """Builds and runs a program, and gives its output if it fails."""
+def built(copy: Path, program: str, *other_targets: str) -> str:
+    """Gives the program's path."""
     build = copy / "build-develop"
-    subprocess.run(["ninja", "-C", build, "-j", JOBS, "--quiet", program], check=True, stdout=sys.stderr)
-    command = [str(build / program), *arguments]
+    subprocess.run(
+        ["ninja", "-C", build, "-j", JOBS, "--quiet", program, *other_targets], check=True, stdout=sys.stderr
+    )
+    return str(build / program)
+
+
+def output_of_failure(command: list[str]) -> str | None:
     ran = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
     return (ran.stdout or "it crashed") if ran.returncode != 0 else None
+
+
+def complaint(copy: Path, program: str, arguments: list[str]) -> str | None:
+    """Builds and runs a program, and gives its output if it fails."""
+    return output_of_failure([built(copy, program), *arguments])
