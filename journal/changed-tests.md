@@ -358,3 +358,65 @@ No checker, seed or baseline changed. The new program is 0aa91b9, which passed e
 | Two expected failures in `test_open_leftovers.py` became tests | The case that takes the place of each fails on 0b15d17. The old forms pass on the new program | Stricter |
 | `replaced_test.cpp` (1630886), `test_old_sticks.py` (934d280) | Read only | The first kept a pointer to a temporary, and is as strict. The second asserts more |
 | What 6d66e89 and 2679aba restored | The cloned standby and the old journal fail on 75ac453. The tests of the roster pass | Stricter: each only adds a case, an assertion or time in which a wrong go could come |
+
+## From 38c7834 to the installer with permanent folders
+
+The verdicts are model-labelled, by a model that wrote none of the tests. It went by the differences, and not by their authors' lists. It read every
+changed line of `tests/audit`, `sim/faults`, `tests/store` and the existing system tests, and each deleted test beside its successor. Of the other C++
+tests it read those that were changed or took over a system test's story, some only by name. It also searched the unchanged tests for steps that now touch only
+the link. Nobody else has checked what it restored.
+
+### The fault tests
+
+No limit, timing or seed changed, and `sim/matrix` is untouched. On seeds 1 to 100 the old and the new suite strike each of their 40 situations equally often.
+
+| Change | Verdict |
+|---|---|
+| An older copy that is reported sound is checked like a complete one. A version is replaced whole on disks with no exchange too | Stricter. The first failed seed 77: a log that was begun during the reading went unseen. The peer was mended |
+| The simulated operator moves away what holds up a withdrawal, and restarts a machine that has no leases | Demanded. Files are moved only on a machine whose files were harmed or written |
+| The audit looks for work in homes, and allows for homes that hold only listed work and its empty logs | As strict: an unlisted file still counts as a tree, and a listed one must not have signed bytes |
+| The audit excuses an import that waits for a reader, and dates an event by the peer's uptime if that is earlier | The first is demanded. The second widens one excuse by the time that a peer takes to start |
+| The audit's `delete` took only the link of a lone file | Restored: it takes the bytes too |
+
+### Restored
+
+| Test | What had been lost |
+|---|---|
+| Four files of tests of laptops that are off | They removed only the link, which the peer puts back, and so no copy was lost |
+| The withdrawals of databases | They passed once `status` named anything. The name and the signed files must go again |
+| A closed bundle of one file | No test of the door had one |
+| A closed file that is removed or saved over | Its tests had gone, and the limit that took their place had none |
+| A program that keeps opening the old database | Deleted. It now comes in every switch and loses no row, and holds the update only while the wait is on |
+| A program with an empty file; one at the last of 450 databases | The first only read. The second might have had another file than its path names |
+| Withdrawn files that come back, in two tests | `status` gave the wanted answer before the restarted peer had looked |
+| A withdrawal while the peer leaves; a contact whose name gives no address; a version that must be read again as the next begins | They had no test through the program. The first no longer depends on a delay. The last passes in either order of the reading and the news |
+| A cloned standby | It had no ignored publication, and was never stopped |
+| An export with no label | Nothing checked that it is named and kept under three names, with or without a stale lock |
+| The syncs of the last segment | A bound had replaced the exact count. That is now 7, where it was 3 |
+
+### Whether the new tests can fail
+
+The program was broken in 32 ways, and the nearest tests were run on each. The new tests caught 21, and the restored ones 3 more.
+
+| Not caught at first | Outcome |
+|---|---|
+| The door is not matched just before the switch; the link is not pointed back where there is no exchange; a log that turns up in the last look is ignored | Each has a test now, which catches it |
+| The sync of `OUT` after a withdrawal, or of the door's mode; sharing a file that has a writer; moving a lone file without its log; two of the three checks for a writer | Still not caught by the tests that were tried. By reading, a second guard does the same in each case |
+
+`scripts/teeth` now has 34 mutants, and catches all. Twenty name the test that must fail. Two that the fault suite used to catch were missed at first.
+`writer-check` must now remove a third guard, since the simulated disk has real leases. `reused-hash` fell on 38c7834 only at seed 154, and now at none of
+the 420, so it names a test of `bundle_test`.
+
+### What stays weaker
+
+| Story | Why |
+|---|---|
+| A file that is closed, and then removed or saved over, came back closed. What was not closed stayed open | Only the door is remembered, and it closes the whole bundle |
+| A reader who was added to single files kept that access | The same |
+| A program that opens a database for writing many times a second held nothing up | If it comes in every switch, the link is pointed back each time. `--no-database-wait` ends that |
+| An open, empty lock file held nothing up | In a folder that an earlier release left, it may be a database to be, so it holds the first switch |
+| A database whose writers do not show held an update | It holds nothing now. Its rows are still checked, but only with a SQLite that resolves links. No test runs one from before 3.39: they check that the peer waits |
+| A withdrawn backup that came back was removed, and a user's own folder of that name allowed a go | Demanded: both stay, are named, and prevent a go |
+| A real folder in the lower layer of an overlay was updated | It is refused by name |
+| An export with no label gave exit code 1 | It is named and gives 0. Nothing tells its bytes from sealed ones |
+| A machine that was set up anew under another name counted once | Demanded: only a roster tells |
