@@ -123,7 +123,7 @@ void Census::sample(Time now) {
   own_heads_ = status.signed_heads;
   if (status.publisher) touch_.become_anchor();
   witnesses_.set_own(status);
-  status.source = touch_.is_source();
+  status.source = touch_.is_first_contact() || (status.publisher && status.published_elsewhere.empty());
   std::vector<Challenge> challenges;
   challenges.reserve(trees_.size());
   for (const auto& [watch, tree] : trees_) challenges.push_back(tree.challenge());

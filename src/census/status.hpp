@@ -52,7 +52,7 @@ struct PeerStatus {
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
   std::uint64_t unlisted = 0, unlisted_unready = 0;  // names for which its card had no room
   ListDigest digest;
-  bool source = false;  // it is a publisher, or a first contact with nobody further to ask
+  bool source = false;  // it published all its heads, or is a first contact with nobody further to ask
   bool cloned = false;  // its key has run in two places at once
   // Not on the card.
   SharedList list;                            // the one that has this digest, where it is known

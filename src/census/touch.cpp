@@ -113,8 +113,9 @@ std::vector<link::ConnectionId> Touch::connected_contacts() const {
   return found;
 }
 
-bool Touch::is_source() const {
-  return anchor_ || std::ranges::any_of(contacts_, [&](const link::Address& it) { return neighbours_.is_own(it); });
+bool Touch::is_first_contact() const {
+  return last_contact_ ||
+         std::ranges::any_of(contacts_, [&](const link::Address& it) { return neighbours_.is_own(it); });
 }
 
 std::uint32_t Touch::hops() const {

@@ -43,8 +43,8 @@ class Touch {
   [[nodiscard]] std::vector<link::ConnectionId> connected_contacts() const;
   [[nodiscard]] bool is_anchor() const { return anchor_; }
   [[nodiscard]] bool is_anchor(link::ConnectionId connection) const { return known_.at(connection).hops == 0; }
-  // Whether it is an anchor, or will be one as soon as any peer dials it.
-  [[nodiscard]] bool is_source() const;
+  // Whether it is one with nobody further to ask, or will be as soon as any peer dials it.
+  [[nodiscard]] bool is_first_contact() const;
   [[nodiscard]] bool has_nearer() const { return !anchor_ && in_touch(); }
 
  private:

@@ -116,8 +116,11 @@ Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const Expor
     return failure(Error::Kind::no_space, "{} needs {} bytes, and {} has {} free: free {} more, or use a larger disk",
                    head->name, needed, shown(request.to), free, needed - free);
   }
+  const bool is_new = !disk.stat(folder);
   KESTREL_TRY(disk::make_folders(disk, folder));
-  KESTREL_TRY(copy_stream(disk, request, version, index, label.key.value(), writer));
+  const Status copied = copy_stream(disk, request, version, index, label.key.value(), writer);
+  if (!copied && is_new) std::ignore = berth->clear_unless_labelled();  // or every import of the stick would fail
+  KESTREL_TRY(copied);
   KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
   return berth;
 }

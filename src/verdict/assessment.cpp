@@ -87,10 +87,14 @@ void add_up(Assessment& all) {
   });
 }
 
-// A publisher's own state folder speaks for it, whether or not its peer runs.
-bool has_fresh_word(const census::View& view, const Goal& goal) {
-  return view.has_source ||
-         std::ranges::any_of(goal.publications, [](const records::Publication& own) { return !own.replaced; });
+// A publisher's own state folder speaks for its bundles, whether or not its peer runs.
+bool has_fresh_word(const census::View& view, const std::vector<Version>& versions, const Goal& goal) {
+  const auto is_published_here = [&](const Version& version) {
+    return std::ranges::any_of(goal.publications, [&](const records::Publication& own) {
+      return !own.replaced && own.bundle == version.bundle;
+    });
+  };
+  return view.has_source || (!versions.empty() && std::ranges::all_of(versions, is_published_here));
 }
 
 }  // namespace
@@ -110,17 +114,19 @@ std::string_view name_of(Reason reason) {
 Assessment assess(census::View view, const Goal& goal) {
   Assessment all{.reached = view.reached, .refused = view.refused, .overdue = view.overdue};
   all.peers.reserve(view.rows.size());
-  for (census::Row& row : view.rows) {
-    if (!row.silent() || row.unheard_for <= goal.forget_after) all.peers.push_back({.row = std::move(row)});
-  }
+  for (census::Row& row : view.rows) all.peers.push_back({.row = std::move(row)});
 
-  // Any peer may tell which versions there are, though only some are judged.
+  // Any peer may tell which versions there are, though only some are judged, and some are forgotten.
   const std::vector<Version> heard_of = list_versions(all.peers, goal);
+  std::erase_if(all.peers,
+                [&](const Peer& peer) { return peer.row.silent() && peer.row.unheard_for > goal.forget_after; });
+  Goal with_forgotten = goal;
+  std::ranges::copy_if(heard_of, std::back_inserter(with_forgotten.known), &Version::latest);
   const Targets targets(heard_of, all.peers, goal);
   for (Peer& peer : all.peers) judge(peer, targets, goal);
   all.missing = choose_machines(all.peers, goal);
-  all.versions = without_ended(list_versions(all.peers, goal));
-  all.in_touch = has_fresh_word(view, goal);
+  all.versions = without_ended(list_versions(all.peers, with_forgotten));
+  all.in_touch = has_fresh_word(view, heard_of, goal);
   Doubts doubts = find_doubts(all.peers, targets, goal);
   doubts.list_full = view.full;
   std::erase_if(all.peers, [](const Peer& peer) { return !peer.judged; });

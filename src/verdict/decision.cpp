@@ -100,7 +100,13 @@ class Decision {
     std::ranges::transform(all_.missing, std::back_inserter(missing), &Machine::name);
     if (!missing.empty()) say(fmt::format("Missing: {}.", first_few(missing)));
     if (const std::size_t judged = all_.fleet.peers + missing.size(); judged < goal_.roster.size()) {
+      // With the roster's words for them, among which a misspelt one would show.
+      std::set<std::string> sites;
+      for (const Machine& machine : goal_.roster) {
+        if (machine.site && !machine.site->empty()) sites.insert(*machine.site);
+      }
       say(fmt::format("Left out, since they are at other sites: {}.", goal_.roster.size() - judged));
+      if (!sites.empty()) say(fmt::format("The roster's sites: {}.", first_few({sites.begin(), sites.end()})));
     }
     if (goal_.roster.empty() && needed > all_.peers.size()) {
       say(fmt::format("Never heard from: {}.", needed - all_.peers.size()));

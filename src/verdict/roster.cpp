@@ -63,10 +63,10 @@ std::optional<std::size_t> find_headings(const Sheet& sheet) {
 
 Result<Table> under_headings(Sheet sheet, std::size_t place) {
   const SheetRow headings = sheet[place];
-  // A title is one line, and the lines under it are words. Anything else may be another list of machines.
-  for (const SheetRow& row : std::span(sheet).first(place).subspan(std::min<std::size_t>(place, 1))) {
+  // A title is several words, or a setting such as sep=;. Anything else may be another list of machines.
+  for (const SheetRow& row : std::span(sheet).first(place)) {
     const std::string& first = *std::ranges::find_if(row.cells, [](const std::string& cell) { return !cell.empty(); });
-    if (first.find_first_of(" :") != std::string::npos) continue;
+    if (first.find_first_of(" :=") != std::string::npos) continue;
     return refusal(
         "is ambiguous: line {} may name a machine, but stands above the headings in line {}. Move or delete it",
         row.line, headings.line);

@@ -78,17 +78,17 @@ std::optional<Sheet> split_sheet(std::string_view text, char separator) {
   csv_set_blk_size(&parser, text.size() + 1);
 
   Splitter splitter;
-  for (const char* row = text.data(); !text.empty(); ++splitter.row.line) {
+  for (std::string_view row = text; !text.empty(); ++splitter.row.line) {
     const std::size_t end = std::min(text.find_first_of("\r\n"), text.size());
-    const std::string_view line = text.substr(0, end + (text.substr(end).starts_with("\r\n") ? 2 : 1));
+    const std::string_view rest = text, line = text.substr(0, end + (text.substr(end).starts_with("\r\n") ? 2 : 1));
     text.remove_prefix(line.size());
     if (splitter.between_rows && (line.starts_with("# ") || without_margins(line) == "#")) continue;
-    if (std::exchange(splitter.between_rows, false)) row = line.data();
+    if (std::exchange(splitter.between_rows, false)) row = rest;
     if (csv_parse(&parser, line.data(), line.size(), Splitter::end_cell, Splitter::end_row, &splitter) < line.size()) {
       return std::nullopt;
     }
-    const bool ends_long_row = row != line.data() && (splitter.between_rows || text.empty());
-    if (ends_long_row && !is_strictly_quoted({row, text.data()}, separator)) return std::nullopt;
+    const bool ends_long_row = row.size() != rest.size() && (splitter.between_rows || text.empty());
+    if (ends_long_row && !is_strictly_quoted(row.substr(0, row.size() - text.size()), separator)) return std::nullopt;
   }
   --splitter.row.line;
   csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);  // only now, so that a cell may have a mark for inches

@@ -80,7 +80,7 @@ TEST_F(Stick, ATooSmallDiskFailsTheImport) {
 TEST_F(Stick, ADamagedSourceIsNotExported) {
   disk.flip("/in/maps/north", 300'000);
   EXPECT_THAT(to_stick(), FailsWith("maps/north"));
-  EXPECT_THAT(from_stick(), FailsWith("cut short"));
+  EXPECT_THAT(from_stick(), FailsWith("holds no export"));
 }
 
 TEST_F(Stick, ADamagedCopyInstallsNothingButItsSoundPartsAreKept) {

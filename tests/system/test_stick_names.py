@@ -1,9 +1,10 @@
 """Exports are found, and kept apart, whatever else on the stick has a like name."""
 
 import shutil
+import subprocess
 
 import pytest
-from harness import events_in, kestrel, snapshot, write_random
+from harness import KESTREL, events_in, kestrel, snapshot, write_random
 
 
 def test_exports_never_differ_only_in_letter_case(fleet, tmp_path):
@@ -79,7 +80,7 @@ def test_an_older_export_that_is_still_being_copied_there_is_kept(fleet, tmp_pat
     kestrel("export", stick, *office.places[:6])
 
 
-def test_an_export_that_failed_halfway_does_not_fail_the_next(fleet, tmp_path):
+def test_an_export_that_failed_halfway_does_not_fail_the_next(fleet, barrier, tmp_path):
     office, stick = fleet.machine(), tmp_path / "stick"
     office.publish(write_random(tmp_path / "maps/a", 100_000_000).parent, "maps")
     office.publish(write_random(tmp_path / "notes/a", 1000).parent, "notes")
@@ -87,6 +88,11 @@ def test_an_export_that_failed_halfway_does_not_fail_the_next(fleet, tmp_path):
         file.seek(99_000_000)  # past the first batch
         file.write(b"edited")
     export, data = ["export", stick, *office.places[:6], "--name"], stick / "maps-v1.kestrel/data0000"
+    with barrier.after("write", data) as stop:
+        killed = subprocess.Popen([KESTREL, *export, "maps"], env=barrier.env())
+        stop.wait()
+        killed.kill()
+        killed.wait()
     for _ in range(2):
         kestrel(*export, "maps", code=1)
     assert data.exists()

@@ -150,7 +150,9 @@ TEST(Go, NeedsAFreshWordOfASourceOrTheOperatorsWordForTheVersion) {
   EXPECT_EQ(assess(camp, {.expected = 1, .bundle = "maps", .version = 2}).verdict, Verdict::go);
   EXPECT_EQ(assess(camp, {.expected = 1, .version = 2}).verdict, Verdict::unconfirmed) << "it names one of two";
   EXPECT_EQ(assess(camp, {.expected = 2}).verdict, Verdict::no_go);
-  EXPECT_EQ(assess(camp, {.expected = 1, .publications = {{.bundle = "maps", .number = 2}}}).verdict, Verdict::go);
+  const std::vector<records::Publication> own{{.bundle = "maps", .number = 2}};
+  EXPECT_EQ(assess(camp, {.expected = 1, .bundle = "maps", .publications = own}).verdict, Verdict::go);
+  EXPECT_EQ(assess(camp, {.expected = 1, .publications = own}).verdict, Verdict::unconfirmed) << "aid is another's";
 }
 
 TEST(Go, TheLowestVersionThatCountsIsNotTakenForOneThatExists) {

@@ -121,7 +121,7 @@ Result<bool> Retention::start_next(Time now, const std::shared_ptr<const bundle:
   const Fate fate = judge_.fate_of(*next, homes);
   Left left;
   const bool is_settled = fate == Fate::replaced && settled_.contains(next->folder) &&
- context_.disk.stat(next->memo(paths::kKeptMemoSuffix));
+                          context_.disk.stat(next->memo(paths::kKeptMemoSuffix));
   const bool needs_pass = fate != Fate::in_service && !is_settled && KESTREL_TRY(tidy(*next, left));
   if (!needs_pass) {
     if (is_settled) left.sum = settled_.at(next->folder);
