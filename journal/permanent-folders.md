@@ -23,7 +23,20 @@ A model of the installer in Python was run against real SQLite, with 21 fixed sc
 | The same, and for readers when wary | 3.37.0 | 0 | 0 to 2 | |
 
 From 3.39 SQLite resolves the link once, so a connection stays with its tree and timing plays no part. We took the link, with
-one wait for older SQLite. @RESULT@
+one wait for older SQLite.
+
+The same scenes and storms then ran against the real binary, once each (183 switches, 94 kills).
+
+| Start | SQLite | Rows written | Reads | Rows lost | Mixed reads | Blocked | Held |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Fresh | 3.40.1 | 2,161 | 3,614 | 0 | 0 | 0 | 21 |
+| Fresh | 3.37.1 | 2,284 | 3,861 | 6 | 18 | 0 | 21 |
+| Installed by 9f02417, 087e4df or 38c7834 | 3.40.1 | 2,441 to 2,480 | 4,042 to 4,152 | 2 each | 0 | 1 each | 21 to 23 |
+
+With 3.37 we do worse than the model. Two rows go in the scene with an open empty file. We let an empty file hold an update only if its
+name is a database's, because one `flock` would otherwise stop every update. Four rows and all 18 mixed reads are in two storms with kills and
+root's writes. We did not trace those, and the guarantees give no promise there. After an upgrade, the rows go where the user renames a real folder
+under an open connection, which loses them without Kestrel too. The blocked update is `own_database`, where a database gives the peer no lease.
 
 ## Choices within it
 

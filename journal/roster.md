@@ -41,8 +41,9 @@ the version. One number cannot name the versions of several bundles, so that wor
 ## Reading a roster
 
 A machine that is dropped in silence can give a false go, while a heading that is taken for a machine only shows as missing.
-So each doubt goes the second way, or is refused: `laptop` on the first line of a list is a machine, a title is skipped only if it has
-fewer cells than the headings, and `#3` is a name.
+So each doubt goes the second way, or is refused: `laptop` on the first line of a list is a machine, a title above the headings is
+refused, and `#3` is a name. We first skipped a title that had fewer cells than the headings, then only one of several words. A checker
+got a false go from each: `c0,` and `Truck 8,`, sorted above the headings, look just like titles.
 
 libcsv splits the cells. The other parser in Debian, fast-cpp-csv-parser, needs the columns at compile time. I first assumed that
 `CSV_STRICT_FINI` reports a quotation mark that is never closed. It does so only together with `CSV_STRICT`, and without that the open cell

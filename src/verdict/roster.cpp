@@ -50,7 +50,7 @@ bool heads_names(std::string_view cell, bool has_neighbours) {
 
 std::size_t filled(const SheetRow& row) { return row.cells.size() - std::ranges::count(row.cells, ""); }
 
-// A title may stand above the headings of several columns. It has fewer cells, so no machine is taken for one.
+// The first row that has a heading for the names, and more cells than any above it.
 std::optional<std::size_t> find_headings(const Sheet& sheet) {
   std::size_t widest = 1;
   for (std::size_t i = 0; i < sheet.size(); ++i) {
@@ -63,12 +63,13 @@ std::optional<std::size_t> find_headings(const Sheet& sheet) {
 
 Result<Table> under_headings(Sheet sheet, std::size_t place) {
   const SheetRow headings = sheet[place];
-  // A title is several words, or a setting such as sep=;. Anything else may be another list of machines.
+  // No title can be told from a machine's name. Only a spreadsheet's own note of its separator may come first.
   for (const SheetRow& row : std::span(sheet).first(place)) {
     const std::string& first = *std::ranges::find_if(row.cells, [](const std::string& cell) { return !cell.empty(); });
-    if (first.find_first_of(" :=") != std::string::npos) continue;
+    if (first == "sep=") continue;
     return refusal(
-        "is ambiguous: line {} may name a machine, but stands above the headings in line {}. Move or delete it",
+        "is ambiguous: line {} may name a machine, but stands above the headings in line {}. Move it, or start it with "
+        "\"# \"",
         row.line, headings.line);
   }
   sheet.erase(sheet.begin(), sheet.begin() + static_cast<std::ptrdiff_t>(place) + 1);

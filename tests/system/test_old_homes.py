@@ -126,7 +126,7 @@ def test_a_database_that_a_reader_holds_is_not_read_again_and_again(fleet, tmp_p
     laptop = fleet.machine().start(peers=[source])
     laptop.wait_for("complete")
     old = (laptop.out / "maps").resolve()
-    with closing(reader(old / "tiles.db")), open(old / "server.log", "w") as log:
+    with closing(reader(old / "tiles.db")), open(old / "server.log", "w"):
         for number in (2, 3):
             source.publish(with_database(tmp_path / f"v{number}", 10 * number), "maps", "--allow-shrink")
             laptop.wait_for("complete", version=number)
@@ -176,3 +176,17 @@ def test_a_kill_while_a_record_is_dropped_leaves_no_damage(fleet, make_fleet, tm
     (status,) = events_in(kestrel("status", *laptop.places[:6], "--json").stdout)
     assert status["complete"], status["problem"]
     laptop.verify()
+
+
+def test_a_later_save_in_any_of_many_old_homes_is_listed(fleet, tmp_path):
+    source, laptop = start(fleet, tmp_path)
+    olds = []
+    for number in range(2, 10):
+        olds.append((laptop.out / "maps").resolve())
+        (olds[-1] / "monday").write_text("my work")
+        update(source, laptop, tmp_path, number)
+    for day in ("monday", "tuesday", "wednesday"):
+        saved = {old / day for old in olds}
+        for path in saved:
+            path.write_text("my work")
+        wait_until(lambda saved=saved: saved <= set(kept(laptop)))

@@ -24,8 +24,7 @@ TEST(Roster, IsTheSameHoweverItWasSaved) {
         "# The convoy, \"north\nc1\n#\nc2\n"sv, "c1,,\nc2,,\n,,\n"sv, ";c1\n;c2\n"sv, "\"c1\",\n\"c2\",\n"sv,
         "Host Name\nc1\nc2\n"sv, "MACHINES\nc1\nc2\n"sv, "name,owner\nc1,\"Doe, J\"\nc2,\"two\n# lines\"\n"sv,
         "#;Laptop;Owner\n1;c1;Doe, J\n2;c2;Jos\xe9\n"sv, "owner\tcomputer_name\n\tc1\n15\" screen\tc2\n"sv,
-        "sep=;\r\n\"Name\";\"Owner\"\r\n\"c1\";\"a;b\"\r\n\"c2\";\"\"\r\n"sv,
-        "North convoy,,\n\nname,a,b\nc1\nc2,,x\n"sv,
+        "sep=;\r\n\"Name\";\"Owner\"\r\n\"c1\";\"a;b\"\r\n\"c2\";\"\"\r\n"sv, "# Convoy,,\n\nname,a,b\nc1\nc2,,x\n"sv,
         "\xff\xfe"
         "c\0001\0\r\0\n\0c\0002\0"sv,
         "\xfe\xff\0c\0001\0\n\0c\0002"sv}) {
@@ -48,6 +47,7 @@ TEST(Roster, IsRefusedWithTheCause) {
       {"Name,Hostname\nAda,c1\n", "ambiguous: the machines' names could be in the column"},
       {"c1,east\nhost,west\nc3,west\n", "ambiguous: line 1 has several columns"},
       {"c0,,\nname,a,b\nc1\n", "ambiguous: line 1 may name a machine"},
+      {"Truck 8,\nname,site\nc1,\n", "ambiguous: line 1 may name a machine"},
       {"c1 ; c2\n", "ambiguous: line 1"},
       {"name,site,Site\nc1,a,b\n", "two columns of sites"},
       {"name,owner\nc1,Ada\n,Bo\n", "no machine's name in line 3"},

@@ -74,8 +74,8 @@ Result<Time> Retention::step(Time now, const std::shared_ptr<const bundle::Index
     return now >= home.second.retry_at || std::ranges::any_of(home.second.in_use, free);
   };
   if (std::erase_if(left_, due) > 0) listed_ = false;
-  const auto watched = std::ranges::find_if(left_, [&](const auto& home) { return now >= home.second.glance_at; });
-  if (watched != left_.end()) glance_.emplace(context_.disk, watched->first);
+  const auto watched = std::ranges::min_element(left_, {}, [](const auto& home) { return home.second.glance_at; });
+  if (watched != left_.end() && now >= watched->second.glance_at) glance_.emplace(context_.disk, watched->first);
   return listed_ && !glance_ ? look_at_ : now;
 }
 
