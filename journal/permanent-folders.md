@@ -79,6 +79,20 @@ A user's own folder under that name therefore prevents a go. That is a limit, an
 commands use without the actor. Counted together, the code that was the store went from 16,465 lines to about 15,300. The
 estimate of 13,100 left out the migration, and took the door for a quarter of its size.
 
+## What it costs a download
+
+The last segment now takes seven syncs, where it took three. On the link bed's `field`, the two programs ran alternately on an idle machine.
+One run of each was invalid.
+
+| Program | Last peer over the bound, eight runs | Last peer by its own clock, three more runs |
+|---|---|---|
+| 38c7834 | 1.12 six times, 1.16 twice | 40.8, 40.9, 41.1 s |
+| With permanent folders | 1.12 twice, 1.16 to 1.19 six times | 40.9, 40.9, 41.4 s |
+
+The bed's figure is worse, and the manual gives that one. In the slow run that we took apart, the last four peers printed `complete` at 40.9 to
+41.1 s by their own clocks, and the bed stamped all four at 42.0 s. It was hashing 57 other copies then. That may not be the whole gap:
+three of the slow runs also had more queue drops than is usual, as one of 38c7834's did, and we did not find out why.
+
 ## Wrong guesses, and what the checks found
 
 The first build passed the storms, and no check has lost a row or a user's byte. The bugs were all at the edges of the rule.
@@ -90,6 +104,7 @@ The first build passed the storms, and no check has lost a row or a user's byte.
 - A tree that `--seed-from OUT/NAME` named counted as in service. Its changes were not listed, and its withdrawal never ended.
 - A withdrawal gave a go beside an unfinished download in a former output folder, a killed `publish`'s snapshot, and a lone database's log.
 - The pruner hashed a database every 10 s, only to find afterwards that a reader held it.
+- The watch always took the first home that was due, so with more than six homes the rest never had a turn.
 - `verify` passed a tree that an update had replaced during its reading.
 - The fault suite's seed 77 caught a `complete` for an older version with no last look at its names.
 
