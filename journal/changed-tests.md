@@ -420,3 +420,9 @@ the 420, so it names a test of `bundle_test`.
 | A real folder in the lower layer of an overlay was updated | It is refused by name |
 | An export with no label gave exit code 1 | It is named and gives 0. Nothing tells its bytes from sealed ones |
 | A machine that was set up anew under another name counted once | Demanded: only a roster tells |
+
+## A restored publisher's go
+
+`test_a_peer_reads_the_record_of_a_publication_that_ends_after_it_has_lost` asked a restored publisher for a go on a version that it has no
+record of. Such a machine is no longer a source, since it looks just like a former publisher in a cut-off camp, and the count stayed UNCONFIRMED
+in 48 of 48 runs. The test now names the version, and still demands a go with no reasons.

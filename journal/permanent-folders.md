@@ -114,3 +114,9 @@ The simulator's disk used to let a later sync make up for a failed one, though t
 modelled, 19 of the 100 sweeps of a failed call went wrong. In two a user's file or log was lost or parted after a power cut, since
 the switch only synced again. It now moves the file back and repeats the move. The sweeps of one-file bundles run on such a disk. Most of the rest
 lost new names in a staged folder, which a restart announces and fetches again. We left that, and the guarantees say so.
+
+## Left open
+
+The last two recorded checks had 112 histories each, and lost nothing. Each found a half-made copy that was kept and listed as a user's work.
+One was 9f02417's on exFAT, which the guarantees give as a limit. The other came from a kill just after a change of `--out`: the ledger on
+disk still said `installed`, and `is_vouched_for` then ignores the staging mark. It is among the known issues.

@@ -62,7 +62,8 @@ def test_a_peer_reads_the_record_of_a_publication_that_ends_after_it_has_lost(fl
     shutil.copytree(office.state, slow.state)
     slow.publish(edition(9))
     office.start(peers=[laptop]).wait_for("complete", version=3)
-    assert reasons(office, "--expect", "2", "--wait", code=0) == []
+    # It has no record of version 3, so it cannot vouch that none is newer.
+    assert reasons(office, "--expect", "2", "--min-version", "3", "--wait", code=0) == []
     (slow.state / "publications/maps.last").rename(office.state / "publications/maps.last")
     office.wait_for_log("There is no go until")
     assert "publication_ignored" in reasons(laptop, "--expect", "9", code=1)

@@ -1,4 +1,5 @@
 """A machine on the roster is never dropped from the count."""
+
 import pytest
 from harness import write_tree
 from watching import ask, join
