@@ -14,14 +14,20 @@ constexpr std::uint64_t kNumberMax = (std::uint64_t{1} << 53) - 1;  // exact in 
 // A reader may skip an even tag that it does not know. An odd one changes what the head means.
 enum class Tag : std::uint8_t {
   floor = 1,
+  priority = 2,
   withdrawn = 3,
   is_private = 5,
+  kind = 7,
   ancestors = 8,
   unseen = 10,
   handovers = 12,
+  target = 13,
   salt = 14,
-  outdated = 16
+  base = 15,
+  outdated = 16,
+  sizes = 17
 };
+constexpr std::uint64_t kPatchKind = 1;
 
 struct Decoded {
   Head head;
@@ -39,6 +45,22 @@ void write_marks(Writer& out, Tag tag, const std::vector<Ancestry::Mark>& marks)
   Bytes bytes;
   for (const Ancestry::Mark& mark : marks) Writer(bytes).raw(mark);
   if (!bytes.empty()) write_field(out, tag, bytes);
+}
+
+void read_patch_field(Tag tag, Reader& value, PatchHead& patch) {
+  if (tag == Tag::sizes) {
+    patch.table_bytes = value.varint();
+    patch.spared_bytes = value.varint(2 * kBundleBytesMax);
+  } else {
+    (tag == Tag::target ? patch.target : patch.base) = value.array<sizeof(VersionId)>();
+  }
+}
+
+void write_patch_sizes(Writer& out, const PatchHead& patch) {
+  Bytes sizes;
+  Writer(sizes).varint(patch.table_bytes);
+  Writer(sizes).varint(patch.spared_bytes);
+  write_field(out, Tag::sizes, sizes);
 }
 
 // Reads the bytes before the signature.
@@ -65,6 +87,9 @@ Decoded decode(ByteView bytes) {
         case Tag::floor:
           head.floor = value.varint();
           break;
+        case Tag::priority:
+          head.priority = value.varint32();
+          break;
         case Tag::withdrawn:
           head.withdrawn = true;
           break;
@@ -85,6 +110,15 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::outdated:
           head.ancestry.outdated = read_marks(value);
+          break;
+        case Tag::kind:
+          decoded.later |= value.varint() != kPatchKind;
+          head.patch.emplace();
+          break;
+        case Tag::target:
+        case Tag::base:
+        case Tag::sizes:
+          head.patch ? read_patch_field(tag, value, *head.patch) : value.fail();
           break;
         default:
           decoded.later |= static_cast<unsigned>(tag) % 2 == 1;
@@ -114,7 +148,8 @@ Status check(const Head& head) {
       head.root.bytes > kPageBytesMax) {
     return failure(Error::Kind::bad_input, "the sizes in the head of {} contradict each other", head.name);
   }
-  if (head.floor > head.number || (head.withdrawn && head.total_bytes > 0)) {
+  const bool bad_patch = head.patch && (head.patch->table_bytes == 0 || head.patch->table_bytes > head.total_bytes);
+  if (bad_patch || head.floor > head.number || (head.withdrawn && head.total_bytes > 0)) {
     return failure(Error::Kind::bad_input, "the fields in the head of {} contradict each other", head.name);
   }
   return {};
@@ -182,14 +217,21 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   out.raw(head.root.hash);
   out.varint(head.root.bytes);
   write_number_field(out, Tag::floor, head.floor);
+  write_number_field(out, Tag::priority, head.priority);
   if (head.withdrawn) write_field(out, Tag::withdrawn);
   if (head.is_private) write_field(out, Tag::is_private);
+  if (head.patch) write_number_field(out, Tag::kind, kPatchKind);
   write_marks(out, Tag::ancestors, head.ancestry.marks);
   write_number_field(out, Tag::unseen, head.unseen_up_to);
   write_marks(out, Tag::handovers, head.ancestry.handovers);
+  if (head.patch) write_field(out, Tag::target, head.patch->target);
   write_number_field(out, Tag::salt, head.salt);
+  if (head.patch) write_field(out, Tag::base, head.patch->base);
   write_marks(out, Tag::outdated, head.ancestry.outdated);
+  if (head.patch) write_patch_sizes(out, *head.patch);
   out.raw(crypto::sign(publisher_key, made.bytes_));
+  if (made.bytes_.size() > kHeadBytesMax)
+    return failure(Error::Kind::bad_input, "the head of {} is too long: use a shorter name", head.name);
   made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);
   return made;

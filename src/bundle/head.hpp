@@ -55,6 +55,14 @@ struct Ancestry {
   [[nodiscard]] Ancestry after(const VersionId& id, std::span<const Mark> repeats, std::span<const Mark> passed) const;
 };
 
+// A head that has this names no version, but a patch that turns one into another. Its name and number are the target's,
+// and its content is one file. See docs/formats/patch.md.
+struct PatchHead {
+  VersionId target{}, base{};
+  std::uint64_t table_bytes = 0;   // at the file's end
+  std::uint64_t spared_bytes = 0;  // what a holder of the base would fetch in its place
+};
+
 struct Head {
   std::string name;
   std::uint64_t number = 0;
@@ -69,6 +77,8 @@ struct Head {
   Ancestry ancestry;
   std::uint64_t unseen_up_to = 0;  // the publisher passed numbers up to this unseen, and one may be a withdrawal
   std::uint64_t salt = 0;          // random, so that a version which is signed again is not its own ancestor
+  std::uint32_t priority = 0;      // of the versions that share a link or a disk, the highest goes first
+  std::optional<PatchHead> patch;
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }

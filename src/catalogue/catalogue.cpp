@@ -15,6 +15,7 @@ std::optional<Catalogue::Verified> Catalogue::verify(ByteView head_bytes) const 
 }
 
 bool Catalogue::hear(const bundle::SignedHead& head) {
+  if (head->patch) return false;
   const auto [known, first] = bundles_.try_emplace(head->name, Bundle{head});
   if (!first && !head.supersedes(known->second.newest)) return false;
   known->second.newest = head;
@@ -22,11 +23,17 @@ bool Catalogue::hear(const bundle::SignedHead& head) {
 }
 
 wire::Slot Catalogue::open(const bundle::SignedHead& head, bool target) {
-  hear(head);
-  Bundle& bundle = bundles_.at(head->name);
-  assert(!slots_.contains(head.id()) && !(target && bundle.target));
+  assert(!slots_.contains(head.id()));
   const wire::Slot slot = slots_[head.id()] = next_slot_++;
   versions_.add(slot, {slot, head});
+  if (head->patch) {
+    std::vector<wire::Slot>& patches = patches_[head->name];
+    const auto is_later = [&](wire::Slot other) { return versions_.at(other).head.supersedes(head); };
+    return *patches.insert(std::ranges::find_if(patches, is_later), slot);
+  }
+  hear(head);
+  Bundle& bundle = bundles_.at(head->name);
+  assert(!(target && bundle.target));
   bundle.open.push_back(slot);
   if (target) bundle.target = slot;
   return slot;
@@ -38,9 +45,13 @@ void Catalogue::lend(wire::Slot slot) {
 }
 
 void Catalogue::close(wire::Slot slot) {
-  lend(slot);
   const bundle::SignedHead& head = versions_.at(slot).head;
-  std::erase(bundles_.at(head->name).open, slot);
+  if (head->patch) {
+    std::erase(patches_.at(head->name), slot);
+  } else {
+    lend(slot);
+    std::erase(bundles_.at(head->name).open, slot);
+  }
   slots_.erase(head.id());
   versions_.remove(slot);
 }
@@ -59,7 +70,13 @@ const Version* Catalogue::target_of(const std::string& name) const {
   return found == bundles_.end() || !found->second.target ? nullptr : &versions_.at(*found->second.target);
 }
 
+std::span<const wire::Slot> Catalogue::patches_of(const std::string& name) const {
+  const auto found = patches_.find(name);
+  return found == patches_.end() ? std::span<const wire::Slot>() : found->second;
+}
+
 const Version& Catalogue::latest_of(const Version& version) const {
+  if (version.head->patch) return versions_.at(version.slot);
   const Version* latest = &version;
   for (const wire::Slot slot : bundles_.at(version.head->name).open) {
     if (versions_.at(slot).head.supersedes(latest->head)) latest = &versions_.at(slot);

@@ -8,7 +8,7 @@
 
 namespace kestrel::catalogue {
 
-// A version that the store has opened.
+// A version that the store has opened, or a patch. A patch has a slot, but belongs to no Bundle.
 struct Version {
   wire::Slot slot;
   bundle::SignedHead head;
@@ -50,7 +50,10 @@ class Catalogue {
   [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
   [[nodiscard]] const Version* find(const bundle::VersionId& id) const;
   [[nodiscard]] const Version* target_of(const std::string& name) const;
-  // The newest open version of the same name.
+  // By bundle, oldest first.
+  [[nodiscard]] const std::map<std::string, std::vector<wire::Slot>>& patches() const { return patches_; }
+  [[nodiscard]] std::span<const wire::Slot> patches_of(const std::string& name) const;
+  // The newest open version of the same name. A patch is its own.
   [[nodiscard]] const Version& latest_of(const Version& version) const;
 
  private:
@@ -58,6 +61,7 @@ class Catalogue {
   IdMap<wire::Slot, Version> versions_;
   std::map<bundle::VersionId, wire::Slot> slots_;
   std::map<std::string, Bundle> bundles_;
+  std::map<std::string, std::vector<wire::Slot>> patches_;
   wire::Slot next_slot_ = 0;
 };
 

@@ -32,6 +32,18 @@ inline std::string pages(const std::string& version_folder) { return disk::join(
 inline std::string label(const std::string& version_folder, const bundle::Head& head) {
   return disk::join(version_folder, fmt::format("{}{}{}", head.name, kLabelMark, head.number));
 }
+inline std::string short_id(const bundle::SignedHead& head) { return to_hex(ByteView(head.id()).first(8)); }
+inline std::string patches(const std::string& state, const std::string& bundle_name) {
+  return disk::join(disk::join(state, "patches"), bundle_name);
+}
+inline std::string patch(const std::string& state, const bundle::SignedHead& head) {
+  return disk::join(patches(state, head->name), short_id(head));
+}
+inline std::string patch_data(const std::string& patch_folder) { return disk::join(patch_folder, "data"); }
+// What the earlier patches of a chain make.
+inline std::string patch_scratch(const std::string& state, const std::string& bundle_name) {
+  return disk::join(patches(state, bundle_name), "scratch");
+}
 
 // No bundle's name starts with '.' or '_', or has an '@'.
 inline std::string workshop(const std::string& out) { return disk::join(out, ".kestrel"); }
@@ -49,7 +61,7 @@ inline std::string installed(const std::string& out, const bundle::SignedHead& h
   return disk::join(out, head->name);
 }
 inline std::string staged(const std::string& out, const bundle::SignedHead& head) {
-  return disk::join(workshop(out), head->name + "@" + to_hex(ByteView(head.id()).first(8)));
+  return disk::join(workshop(out), head->name + "@" + short_id(head));
 }
 
 // Whether `path` is `folder` or lies beneath it. Both must be resolved.

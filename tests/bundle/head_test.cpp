@@ -35,6 +35,20 @@ TEST(SignedHead, CarriesItsTaggedFields) {
   EXPECT_THAT(SignedHead::sign(contradictory, kKey), FailsWith("contradict"));
 }
 
+TEST(SignedHead, CarriesAPatchAndAPriorityAmongTheOlderFields) {
+  Head head = kHead;
+  head.unseen_up_to = 4, head.salt = 5, head.priority = 6;
+  head.patch = {.target = {1}, .base = {2}, .table_bytes = 30, .spared_bytes = 9000};
+  const SignedHead parsed =
+      must(SignedHead::parse(must(SignedHead::sign(head, kKey)).bytes(), crypto::public_key(kKey)));
+  EXPECT_EQ(std::tie(parsed->unseen_up_to, parsed->salt, parsed->priority), std::make_tuple(4, 5, 6));
+  const auto fields = [](const PatchHead& it) { return std::tie(it.target, it.base, it.table_bytes, it.spared_bytes); };
+  EXPECT_EQ(fields(parsed->patch.value()), fields(*head.patch));
+  head.patch->table_bytes = head.total_bytes + 1;
+  EXPECT_THAT(SignedHead::sign(head, kKey), FailsWith("contradict"));
+  EXPECT_TRUE(SignedHead::has_later_format(signed_with(2, {7, 1, 2}))) << "a kind that is not known yet";
+}
+
 TEST(SignedHead, ReadsFormat1AndSkipsOnlyFieldsThatMayBeSkipped) {
   const crypto::PublicKey publisher = crypto::public_key(kKey);
   EXPECT_EQ(must(SignedHead::parse(signed_with(1, {}), publisher))->number, kHead.number);
