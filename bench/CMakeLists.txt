@@ -1,6 +1,7 @@
 add_subdirectory(census)
 add_subdirectory(codec)
 add_subdirectory(layouts)
+add_subdirectory(patches)
 
 add_executable(bench-membership membership.cpp)
 target_include_directories(bench-membership PRIVATE ${PROJECT_SOURCE_DIR})

@@ -4,5 +4,4 @@ if(KESTREL_STATIC)
   set(archive_LDFLAGS ${archive_STATIC_LDFLAGS})
   list(REMOVE_ITEM archive_LDFLAGS -lxml2) # only for a format that is not used
 endif()
-kestrel_library(publish kestrel_records OpenSSL::Crypto ${archive_LDFLAGS} lzma z)
-target_compile_definitions(kestrel_publish PUBLIC ZLIB_CONST)
+kestrel_library(publish kestrel_records kestrel_patch OpenSSL::Crypto ${archive_LDFLAGS} lzma)

@@ -1,0 +1,2 @@
+add_executable(patch-cost patch_cost.cpp)
+target_link_libraries(patch-cost PRIVATE kestrel_patch kestrel_host)

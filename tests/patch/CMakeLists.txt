@@ -1,0 +1,1 @@
+kestrel_test(patch kestrel_patch kestrel_memory_disk)
