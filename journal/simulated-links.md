@@ -113,9 +113,11 @@ Only the chosen way was built in each of these.
   never runs out of ports.
 - **Hosts behind every NAT have the same inside addresses.** Unique ones would have been simpler, but would forgive a peer
   that passes an inside address to another site.
-- **A beacon holds multicast after it has taken its airtime.** Holding it before would pour 100 ms of packets into a queue
-  of 50 ms, and the drops would be the model's own.
-- **The least airtime is found at corners.** It is piecewise linear in the amount that is cast, so no search is needed.
+- **A beacon holds multicast before it takes its airtime, and its burst has room of its own in the queue.** At first it held
+  packets afterwards, so that 100 ms of them would not overflow a queue of 50 ms. That hid the limit of 128 packets, and the
+  wait that a burst causes for unicast.
+- **The least airtime is found by search.** It is convex in the amount that is cast. Trying its corners was enough only until
+  beacons and access points added more of them.
 - **Synthetic traces are made by code.** A file with a line for each packet would be a megabyte. Their numbers are
   plausible, and were not fitted to a recording.
 

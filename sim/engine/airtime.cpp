@@ -1,50 +1,42 @@
 #include "sim/engine/airtime.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 namespace kestrel::sim {
 
 namespace {
 
-// A number of copies is cast, and unicast brings each listener what it still lacks.
-struct Split {
-  double cast = 0;
-  double lacking = 0;  // copies, over all listeners
-  double seconds = 0;
-};
-
-Split split_at(double cast, const Channel& channel, const std::map<double, std::uint32_t>& listeners) {
-  Split split{.cast = cast, .seconds = cast * channel.multicast_s};
+// That many copies are cast, and unicast brings each listener what it still lacks.
+double seconds_with(double cast, const Channel& channel, const std::map<double, std::uint32_t>& listeners) {
+  double lacking = 0;
+  double unicast = 0;
   for (const auto& [survival, count] : listeners) {
-    const double lacking = count * std::max(0.0, 1 - cast * channel.multicast_survival * survival);
-    split.lacking += lacking;
-    split.seconds += lacking / survival * channel.unicast_s;
+    const double lack = count * std::max(0.0, 1 - cast * channel.multicast_survival * survival);
+    lacking += lack;
+    unicast += lack / survival;
   }
-  if (channel.entry_survival && split.lacking < 1) {
-    split.seconds += (1 - split.lacking) / *channel.entry_survival * channel.unicast_s;
-  }
-  return split;
+  if (channel.entry_survival && lacking < 1) unicast += (1 - lacking) / *channel.entry_survival;
+  const double unicast_s = unicast * channel.unicast_s;
+  const double airtime = cast * channel.multicast_s + unicast_s;
+  const double with_repeats = channel.outside_copies_per_s
+                                  ? (airtime + unicast_s) / (1 + *channel.outside_copies_per_s * channel.unicast_s)
+                                  : 0;
+  return std::max({airtime, with_repeats, (cast * channel.beacons - 1) * channel.beacon_s});
 }
 
 }  // namespace
 
-// The time is linear in what is cast, except where a listener has had enough, and where all together lack just the one
-// copy that must come in. So the least is at one of those corners.
+// The time is convex in what is cast.
 double least_airtime_s(const Channel& channel, const std::map<double, std::uint32_t>& listeners) {
-  Split last = split_at(0, channel, listeners);
-  double least = last.seconds;
-  if (channel.multicast_survival <= 0) return least;
-  for (const double survival : listeners | std::views::keys | std::views::reverse) {
-    const Split next = split_at(1 / (channel.multicast_survival * survival), channel, listeners);
-    least = std::min(least, next.seconds);
-    if (last.lacking > 1 && next.lacking < 1) {
-      const double cast = last.cast + (next.cast - last.cast) * (last.lacking - 1) / (last.lacking - next.lacking);
-      least = std::min(least, split_at(cast, channel, listeners).seconds);
-    }
-    last = next;
+  const auto seconds = [&](double cast) { return seconds_with(cast, channel, listeners); };
+  if (channel.multicast_survival <= 0 || listeners.empty()) return seconds(0);
+  double low = 0;
+  double high = 1 / (channel.multicast_survival * listeners.begin()->first);
+  for (int step = 0; step < 90; ++step) {
+    const double third = (high - low) / 3;
+    seconds(low + third) < seconds(high - third) ? high -= third : low += third;
   }
-  return least;
+  return seconds(low);
 }
 
 }  // namespace kestrel::sim

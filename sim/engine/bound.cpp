@@ -21,11 +21,12 @@ LinkSpec best_of(LinkSpec link, const std::vector<EventSpec>& events, std::vecto
     best.multicast_mbit =
         std::max(best.multicast_mbit, link.multicast_mbit > 0 ? link.multicast_mbit : best.medium_mbit);
     best.queue_ms = std::max(best.queue_ms, link.queue_ms);
-    for (const auto cost : {&L::loss_percent, &L::multicast_loss_percent, &L::packet_us}) {
+    for (const auto cost : {&L::loss_percent, &L::multicast_loss_percent, &L::packet_us, &L::dtim_ms}) {
       best.*cost = std::min(best.*cost, link.*cost);
     }
     for (const auto gain : {&L::policer, &L::wired}) best.*gain = best.*gain || link.*gain;
-    for (const auto cost : {&L::one_way, &L::multicast_to_unicast}) best.*cost = best.*cost && link.*cost;
+    for (const auto cost : {&L::one_way, &L::multicast_to_unicast, &L::access_point})
+      best.*cost = best.*cost && link.*cost;
   };
   grant();
   for (const EventSpec& event : events) {
@@ -184,6 +185,12 @@ Channel Bounds::channel_of(std::uint32_t site) const {
   }
   const bool has_wire = std::ranges::any_of(place.hosts, [&](std::uint32_t host) { return hosts_[host].wired; });
   if (!routed() && !place.holds && !has_wire) channel.entry_survival = place.audience.best;
+  if (link.access_point && !has_wire) {
+    if (!routed()) channel.multicast_s += channel.unicast_s;  // it first goes up to the access point
+    channel.outside_copies_per_s = link.down_mbit * link.survival() / cargo_mbit_;
+  }
+  channel.beacons = cargo_mbit_ / kFullPacketMbit / kPacketsPerBeacon;
+  channel.beacon_s = link.dtim_ms / 1e3;
   return channel;
 }
 

@@ -24,7 +24,7 @@ struct Endpoint {
 struct alignas(64) Datagram {
   // Where it is among the sites' links.
   struct Position {
-    enum class Leg : std::uint8_t { near_medium, up, down, far_medium };
+    enum class Leg : std::uint8_t { near_medium, up, down, far_medium, after_beacon };
     static constexpr std::uint32_t kNoSite = UINT32_MAX;
     std::uint32_t site = 0;
     std::uint32_t just_left = kNoSite;  // a site whose uplink's loss it has yet to survive

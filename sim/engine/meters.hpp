@@ -29,7 +29,7 @@ class MeteredQueue {
  public:
   void set(const netem::QueueConfig& config) { queue_.set(config); }
   // Moves the datagram's time on to when it has left. False if it was dropped.
-  bool pass(Datagram& datagram, double own_bits_per_second = 0);
+  bool pass(Datagram& datagram, double own_bits_per_second = 0, Duration own_room = {});
   // Rolls the dice for a datagram that has passed.
   bool survives(const Datagram& datagram, netem::Loss& loss, Random& random);
 

@@ -24,8 +24,8 @@ struct LinkSpec {
   bool wired = false;  // hosts only
   // The rest are for sites only.
   double packet_us = 0;
-  double multicast_mbit = 0, multicast_loss_percent = 0, beacon_ms = 0;
-  bool multicast_to_unicast = false, one_way = false;
+  double multicast_mbit = 0, multicast_loss_percent = 0, dtim_ms = 0;
+  bool access_point = false, multicast_to_unicast = false, one_way = false;
 
   [[nodiscard]] double survival() const { return 1 - loss_percent / 100; }
 };

@@ -45,7 +45,8 @@ constexpr auto kLinkKeys = std::to_array<LinkKey>({
     {"packet_us", &LinkSpec::packet_us, Owner::site},
     {"multicast_mbit", &LinkSpec::multicast_mbit, Owner::site},
     {"multicast_loss_percent", &LinkSpec::multicast_loss_percent, Owner::site},
-    {"beacon_ms", &LinkSpec::beacon_ms, Owner::site},
+    {"dtim_ms", &LinkSpec::dtim_ms, Owner::site},
+    {"access_point", &LinkSpec::access_point, Owner::site},
     {"multicast_to_unicast", &LinkSpec::multicast_to_unicast, Owner::site},
     {"one_way", &LinkSpec::one_way, Owner::site},
 });

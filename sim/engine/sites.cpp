@@ -3,6 +3,8 @@
 #include <cassert>
 #include <utility>
 
+#include "sim/engine/airtime.hpp"
+
 namespace kestrel::sim {
 
 namespace {
@@ -17,6 +19,17 @@ void add_delay(Datagram& datagram, Site& site) {
 // An access point that turns multicast into unicast pays for each copy instead.
 bool cast_on_medium(Datagram& datagram, Site& site) {
   return site.spec.multicast_to_unicast || site.medium.pass(datagram, site.spec.multicast_mbit * 1e6);
+}
+
+bool dozes(const Site& site) { return site.spec.dtim_ms > 0 && !site.spec.multicast_to_unicast; }
+
+bool await_beacon(Datagram& datagram, Site& site) {
+  datagram.at = site.beacons.release(datagram.at);
+  if (std::exchange(site.next_beacon, datagram.at) != datagram.at) site.awaiting_beacon = 0;
+  if (++site.awaiting_beacon > kPacketsPerBeacon)
+    return site.medium.traffic.dropped_bytes += datagram.wire_bytes, false;
+  datagram.position.leg = Datagram::Position::Leg::after_beacon;
+  return true;
 }
 
 }  // namespace
@@ -45,7 +58,7 @@ void Sites::set_link(std::uint32_t site, const LinkSpec& spec) {
                            .depth = from_ms(spec.queue_ms),
                            .packet_time = netem::ExactTime{spec.packet_us}});
   sites_[site].outbound_loss.set(spec.loss_percent / 100, spec.burst);
-  sites_[site].beacons.period = from_ms(spec.beacon_ms);
+  sites_[site].beacons.period = from_ms(spec.dtim_ms);
 }
 
 void Sites::start_clock(Time now) {
@@ -91,6 +104,9 @@ void Sites::carry(DatagramPtr datagram) {
       case Leg::far_medium:
         goes_on = cross_far_medium(datagram);
         break;
+      case Leg::after_beacon:
+        goes_on = cross_after_beacon(*datagram);
+        break;
     }
   }
   if (datagram) recycle(std::move(datagram));
@@ -104,16 +120,24 @@ const MeteredQueue& Sites::next_queue(const Datagram& datagram) const {
 bool Sites::cross_near_medium(DatagramPtr& datagram) {
   const std::uint32_t home = datagram->position.site;
   Site& site = sites_[home];
+  const bool from_station = site.spec.access_point && !members_[datagram->from].wired;
   if (datagram->destination.is_multicast()) {
+    const bool leaves = scenario_.multicast == Multicast::routed && datagram->hop_limit > 1;
+    if (site.spec.access_point || dozes(site)) {  // the access point sends it out, as if it had come from elsewhere
+      if (from_station && !site.medium.pass(*datagram)) return false;
+      send_copy(*datagram, Leg::far_medium, home);
+      return leaves && route(*datagram, home);
+    }
     if (!cast_on_medium(*datagram, site)) return false;
     spread(*datagram, home);
-    if (scenario_.multicast != Multicast::routed || datagram->hop_limit <= 1) return false;
-    return (!site.spec.multicast_to_unicast || site.medium.pass(*datagram)) && route(*datagram, home);
+    return leaves && (!site.spec.multicast_to_unicast || site.medium.pass(*datagram)) && route(*datagram, home);
   }
   if (members_[datagram->to].site != home) {
     return (members_[datagram->from].wired || site.medium.pass(*datagram)) && route(*datagram, home);
   }
-  if (site.medium.pass(*datagram)) arrive_(std::move(datagram));
+  if (!site.medium.pass(*datagram)) return false;
+  if (from_station) return route(*datagram, home);
+  arrive_(std::move(datagram));
   return false;
 }
 
@@ -140,10 +164,19 @@ bool Sites::cross_far_medium(DatagramPtr& datagram) {
   Site& site = sites_[datagram->position.site];
   if (!survives_leaving(*datagram)) return false;
   if (datagram->destination.is_multicast()) {
+    if (dozes(site)) return await_beacon(*datagram, site);
     if (cast_on_medium(*datagram, site)) spread(*datagram, datagram->position.site);
   } else if (members_[datagram->to].wired || site.medium.pass(*datagram)) {
     arrive_(std::move(datagram));
   }
+  return false;
+}
+
+// It has had a buffer of its own, so a full queue does not stop it.
+bool Sites::cross_after_beacon(Datagram& datagram) {
+  Site& site = sites_[datagram.position.site];
+  if (site.medium.pass(datagram, site.spec.multicast_mbit * 1e6, site.beacons.period))
+    spread(datagram, datagram.position.site);
   return false;
 }
 
@@ -163,19 +196,13 @@ bool Sites::route(Datagram& datagram, std::uint32_t site) {
 }
 
 void Sites::branch_out(const Datagram& datagram, std::uint32_t site) {
-  const auto send_copy = [&](Leg leg, std::uint32_t at_site) {
-    DatagramPtr copy = fork(datagram);
-    copy->position.leg = leg;
-    copy->position.site = at_site;
-    waiting_.push(DatagramHeap::Entry(std::move(copy)));
-  };
   const Leg came_by = datagram.position.leg;
   const Branch& branch = site == kTop ? top_ : branches_[site];
   for (const std::uint32_t inner : branch.sites) {
-    if (inner != datagram.position.just_left) send_copy(Leg::down, inner);
+    if (inner != datagram.position.just_left) send_copy(datagram, Leg::down, inner);
   }
-  if (came_by != Leg::near_medium && !branch.hosts.empty()) send_copy(Leg::far_medium, site);
-  if (came_by != Leg::down && site != kTop) send_copy(Leg::up, site);
+  if (came_by != Leg::near_medium && !branch.hosts.empty()) send_copy(datagram, Leg::far_medium, site);
+  if (came_by != Leg::down && site != kTop) send_copy(datagram, Leg::up, site);
 }
 
 void Sites::spread(const Datagram& datagram, std::uint32_t site) {
@@ -190,9 +217,15 @@ void Sites::spread(const Datagram& datagram, std::uint32_t site) {
     if (host == datagram.from || missed) continue;
     DatagramPtr copy = fork(datagram);
     copy->to = host;
-    if (!converts) copy->at = here.beacons.release(copy->at);
     if (!converts || here.medium.pass(*copy)) arrive_(std::move(copy));
   }
+}
+
+void Sites::send_copy(const Datagram& datagram, Leg leg, std::uint32_t site) {
+  DatagramPtr copy = fork(datagram);
+  copy->position.leg = leg;
+  copy->position.site = site;
+  waiting_.push(DatagramHeap::Entry(std::move(copy)));
 }
 
 DatagramPtr Sites::fork(const Datagram& datagram) {

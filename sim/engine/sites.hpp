@@ -15,6 +15,8 @@ struct Site : Access {
   MeteredQueue medium;
   netem::Loss outbound_loss;
   netem::Slots beacons;
+  Time next_beacon{};
+  std::uint32_t awaiting_beacon = 0;  // packets
 };
 
 class Sites {
@@ -54,9 +56,11 @@ class Sites {
   bool cross_up(Datagram& datagram);
   bool cross_down(Datagram& datagram);
   bool cross_far_medium(DatagramPtr& datagram);
+  bool cross_after_beacon(Datagram& datagram);
   // Chooses the next leg of a datagram that is in `site`, or sends a multicast one's copies on their ways.
   bool route(Datagram& datagram, std::uint32_t site);
   void branch_out(const Datagram& datagram, std::uint32_t site);
+  void send_copy(const Datagram& datagram, Leg leg, std::uint32_t site);
   void spread(const Datagram& datagram, std::uint32_t site);
   bool survives_leaving(Datagram& datagram);
   DatagramPtr fork(const Datagram& datagram);

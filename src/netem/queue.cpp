@@ -24,14 +24,15 @@ void Queue::set(const QueueConfig& config) {
   depth_ = std::max<ExactTime>(config.depth, kDepthPacketsMin * full_packet_time_);
 }
 
-std::optional<Queue::Passage> Queue::admit(Time now, std::uint32_t bytes, double own_bits_per_second) {
+std::optional<Queue::Passage> Queue::admit(Time now, std::uint32_t bytes, double own_bits_per_second,
+                                           Duration own_room) {
   if (config_.bits_per_second <= 0) return Passage{{}, config_.slots.release(now)};
   const ExactTime airtime =
       bytes * (own_bits_per_second > 0 ? byte_time(own_bits_per_second) : byte_time_) + config_.packet_time;
   const ExactTime work_done = work_by(now);
   const ExactTime ahead = std::max(work_done, work_taken_);
   // However slowly a packet is sent, it takes the room of one.
-  if (ahead + std::min(airtime, full_packet_time_) - work_done > depth_) return std::nullopt;
+  if (ahead + std::min(airtime, full_packet_time_) - work_done > depth_ + own_room) return std::nullopt;
   const Time turn = time_of(ahead, now);
   if (config_.codel) {
     const ExactTime target = std::max<ExactTime>(Codel::kTarget, kCodelTargetPacketsMin * full_packet_time_);

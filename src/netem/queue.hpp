@@ -41,8 +41,9 @@ class Queue {
 
   // Packets that are already queued keep their times.
   void set(const QueueConfig& config);
-  // Nothing if the packet is dropped. `now` must not go back. A packet may have a rate of its own, as multicast has.
-  std::optional<Passage> admit(Time now, std::uint32_t bytes, double own_bits_per_second = 0);
+  // Nothing if the packet is dropped. `now` must not go back. A packet may have a rate of its own, as multicast has,
+  // and room of its own, if it has waited in another buffer.
+  std::optional<Passage> admit(Time now, std::uint32_t bytes, double own_bits_per_second = 0, Duration own_room = {});
   // The same, for a caller that only needs to know when it has left.
   std::optional<Time> pass(Time now, std::uint32_t bytes);
   // What is queued, as the time that the mean rate needs for it.

@@ -45,7 +45,7 @@ TEST(Bound, ChargesAMediumForEachPacketAndNotForWiredHosts) {
 TEST(Bound, TakesTheBestSplitOfMulticastAndUnicast) {
   EXPECT_EQ(radio_bound({"multicast=true", "camp.multicast_mbit=5"}), "20.00 s: a site's shared medium");
   EXPECT_EQ(radio_bound({"multicast=true", "camp.multicast_loss_percent=50"}), "20.00 s: a site's shared medium");
-  EXPECT_EQ(radio_bound({"multicast=true", "camp.beacon_ms=100", "camp.multicast_mbit=5"}),
+  EXPECT_EQ(radio_bound({"multicast=true", "camp.dtim_ms=100", "camp.multicast_mbit=5"}),
             "20.00 s: a site's shared medium");
   for (const char* useless :
        {"camp.multicast_mbit=0.5", "camp.multicast_loss_percent=100", "camp.multicast_to_unicast=true"}) {
@@ -57,7 +57,18 @@ TEST(Bound, TakesTheBestSplitOfMulticastAndUnicast) {
 
 TEST(Bound, CastsForThoseWhoHearWellAndSendsTheRestToOneWhoDoesNot) {
   const Channel channel{.unicast_s = 1, .multicast_s = 2, .multicast_survival = 1};
-  EXPECT_DOUBLE_EQ(least_airtime_s(channel, {{1.0, 5}, {0.25, 1}}), 2 + 0.75 / 0.25);
+  EXPECT_NEAR(least_airtime_s(channel, {{1.0, 5}, {0.25, 1}}), 2 + 0.75 / 0.25, 1e-9);
+}
+
+TEST(Bound, GivesUnicastTheAirThatBeaconsLeave) {
+  // Half a copy waits for 100 beacons after the first. Meanwhile the air carries it, and half a copy for each of 19.
+  const Channel channel{.unicast_s = 1, .multicast_s = 1, .multicast_survival = 1, .beacons = 202, .beacon_s = 0.1};
+  EXPECT_NEAR(least_airtime_s(channel, {{1.0, 19}}), 10, 1e-9);
+}
+
+TEST(Bound, ChargesTwiceForWhatStationsSendEachOther) {
+  // In 16 s, four copies come from outside. The other six go twice.
+  EXPECT_NEAR(least_airtime_s({.unicast_s = 1, .outside_copies_per_s = 0.25}, {{1.0, 10}}), 16, 1e-9);
 }
 
 TEST(Bound, LosesARoutedCastAtASiteOnlyWhenAllItsHostsDo) {

@@ -129,7 +129,7 @@ TEST(Multicast, TakesAirtimeAtItsOwnRateEvenWhereItNeverArrives) {
 }
 
 TEST(Multicast, WaitsForTheNextBeaconAndUnicastDoesNot) {
-  Wires wires({"multicast=site", "camp.medium_mbit=100", "camp.beacon_ms=100"});
+  Wires wires({"multicast=site", "camp.medium_mbit=100", "camp.dtim_ms=100"});
   const Duration direct = wires.send(2, 3).at(0);
   EXPECT_LT(direct, 5ms);
   const Duration first = wires.deliver(2, kGroup)[3].at(0).took - direct;
@@ -138,9 +138,27 @@ TEST(Multicast, WaitsForTheNextBeaconAndUnicastDoesNot) {
   EXPECT_EQ(wires.deliver(2, kGroup)[3].at(0).took - direct, (first + 70ms) % 100ms);
 }
 
+TEST(Multicast, BeyondWhatABeaconLetsGoIsDroppedAndTheRestPassesAShortQueue) {
+  Wires wires({"multicast=site", "peer.up_mbit=10000", "camp.medium_mbit=20", "camp.queue_ms=5", "camp.dtim_ms=300"});
+  EXPECT_THAT(cast(wires, 2, 200), ElementsAre(0, 0, 0, 128));
+  const Traffic& traffic = wires.network.site(0).medium.traffic;
+  EXPECT_EQ(traffic.dropped_bytes * 128, traffic.bytes * 72);
+}
+
+TEST(AccessPoint, CarriesAStationsPacketTwiceAndOneFromOutsideOnce) {
+  Wires wires({"multicast=site", "camp.medium_mbit=100", "camp.multicast_mbit=5", "camp.access_point=true"});
+  const Traffic& traffic = wires.network.site(0).medium.traffic;
+  const Duration direct = wires.send(2, 3).at(0);
+  EXPECT_EQ(traffic.packets, 2);
+  EXPECT_EQ(wires.deliver(2, kGroup)[3].at(0).took, direct - 100us + 2ms);
+  EXPECT_EQ(traffic.packets, 4);
+  wires.send(0, 3);
+  EXPECT_EQ(traffic.packets, 5);
+}
+
 TEST(Multicast, ThatIsTurnedIntoUnicastCostsACopyForEachAndHasNoPenaltiesOfItsOwn) {
   Wires wires({"multicast=true", "peer.count=5", "camp.medium_mbit=10", "camp.multicast_to_unicast=true",
-               "camp.multicast_mbit=1", "camp.multicast_loss_percent=100", "camp.beacon_ms=100"});
+               "camp.multicast_mbit=1", "camp.multicast_loss_percent=100", "camp.dtim_ms=100"});
   Duration last{};
   for (const auto& arrivals : wires.deliver(2, kGroup)) {
     for (const Wires::Arrival& arrival : arrivals) last = std::max(last, arrival.took);
