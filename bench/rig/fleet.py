@@ -22,10 +22,27 @@ class Link:
 
 
 @dataclass(frozen=True)
+class Radio:
+    """How a site's medium carries multicast."""
+
+    multicast_mbit: float
+    multicast_loss_percent: float = 0
+    packet_us: float = 0
+    access_point: bool = False
+    dtim_ms: float = 0
+
+    @property
+    def useful_mbit(self) -> float:
+        between_beacons = 128 * 12 / self.dtim_ms if self.dtim_ms else math.inf  # 128 packets of 12 kbit
+        return min(self.multicast_mbit, between_beacons) * (1 - self.multicast_loss_percent / 100)
+
+
+@dataclass(frozen=True)
 class Site:
     name: str
     link: Link = Link()  # shared by its hosts, to all other sites
     medium_mbit: float = math.inf
+    radio: Radio | None = None
 
 
 @dataclass(frozen=True)
@@ -36,11 +53,13 @@ class Group:
     link: Link
     jitter_ms: float = 0
     start_s: float = 0
+    wired: bool = False
+    cpu_percent: float = 0
 
 
 @dataclass
 class Fleet:
-    """The sources have a site to themselves, with no limit. Events only ever make a link worse."""
+    """The sources' site has no limit on its link. Events only ever make a link worse."""
 
     seed: int
     sources: Group
@@ -49,7 +68,10 @@ class Fleet:
     events: list[Json] = field(default_factory=list)
 
     def bound_s(self, served: list[Group]) -> float:
-        """The least time in which all of `served` can finish, if the other peers only help."""
+        """The least time in which all of `served` can finish, if the other peers only help.
+
+        With multicast it is only an estimate, to size a bundle by: a run's result has the true bound.
+        """
         mbit = 8 * self.mb
 
         def copies(groups: list[Group]) -> float:
@@ -61,7 +83,11 @@ class Fleet:
         for site in {group.site for group in served}:
             cleanest = max(group.link.kept for group in self.peers if group.site == site)
             cuts.append(mbit / (site.link.down_mbit * site.link.kept * cleanest))
-            cuts.append(mbit * copies([group for group in served if group.site == site]) / site.medium_mbit)
+            listeners = [group for group in served if group.site == site and not group.wired]
+            airtime_s = mbit * copies(listeners) / site.medium_mbit
+            if site.radio and listeners:
+                airtime_s = min(airtime_s, mbit / site.radio.useful_mbit / min(g.link.kept for g in listeners))
+            cuts.append(min((group.start_s for group in listeners), default=0) + airtime_s)
         return max(cuts)
 
     def allowed_s(self, group: Group) -> float:
@@ -74,14 +100,17 @@ class Fleet:
         tables: list[tuple[str, Json]] = [
             (f"# The bound is {bound_s:.1f} s.", {"name": f"uneven-{self.seed}", "seed": self.seed}),
             ("", {"deadline_s": round(4 * bound_s)}),
+            ("", {"multicast": "site"} if any(group.site.radio for group in self.peers) else {}),
             ("\n[bundle]", {"mb": self.mb}),
         ]
         for site in dict.fromkeys(group.site for group in self.peers):
-            tables.append(("\n[[site]]", {"name": site.name, **asdict(site.link), "medium_mbit": site.medium_mbit}))
+            medium = {"medium_mbit": site.medium_mbit} | (asdict(site.radio) if site.radio else {})
+            tables.append(("\n[[site]]", {"name": site.name, **asdict(site.link), **medium}))
         for group in (self.sources, *self.peers):
             role = "source" if group is self.sources else "peer"
             keys = {"name": group.name, "role": role, "count": group.count, "site": group.site.name}
             keys |= asdict(group.link) | {"jitter_ms": group.jitter_ms, "start_s": group.start_s}
+            keys |= {"wired": group.wired, "cpu_percent": group.cpu_percent}
             tables.append(("\n[[group]]", keys))
         tables += [("\n[[event]]", event) for event in self.events]
         return "".join(f"{line}\n" for head, keys in tables for line in (head, *_pairs(keys)) if line)

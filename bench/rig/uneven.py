@@ -42,39 +42,39 @@ def _fits(fleet: Fleet) -> bool:
     return hosts <= HOSTS_MAX and hosts * fleet.mb <= DISK_MB_MAX and load_mbit <= LOAD_MBIT_MAX
 
 
-def _spread(dice: Random, least: float, most: float) -> float:
+def spread(dice: Random, least: float, most: float) -> float:
     """Each order of magnitude is as likely as the next. Two digits."""
     return float(f"{least * (most / least) ** dice.random():.2g}")
 
 
 def _far_link(dice: Random, least_mbit: float, most_mbit: float) -> Link:
-    down_mbit = _spread(dice, least_mbit, most_mbit)
+    down_mbit = spread(dice, least_mbit, most_mbit)
     return Link(
         up_mbit=round(down_mbit * dice.choice([1, 1, 0.5, 0.1]), 3),
         down_mbit=down_mbit,
         delay_ms=dice.choice([5, 25, 25, 60, 150, 290]),
         loss_percent=dice.choice([0, 5, 20, 25, 30, 30, 35]),
         burst=dice.choice([1, 1, 4, 30]),
-        queue_ms=_spread(dice, 10, 2000),
+        queue_ms=spread(dice, 10, 2000),
     )
 
 
 def _sources(dice: Random, thin: bool) -> Group:
-    mbit = _spread(dice, 2, 20) if thin else _spread(dice, 40, 300)
-    link = Link(mbit, mbit, delay_ms=dice.choice([2, 10, 25]), queue_ms=_spread(dice, 20, 500))
+    mbit = spread(dice, 2, 20) if thin else spread(dice, 40, 300)
+    link = Link(mbit, mbit, delay_ms=dice.choice([2, 10, 25]), queue_ms=spread(dice, 20, 500))
     return Group("origin", 1 if thin else dice.randint(1, 3), Site("hq"), link)
 
 
 def _open_class(dice: Random, name: str, least_mbit: float, most_mbit: float, most_hosts: int) -> Group:
     link = _far_link(dice, least_mbit, most_mbit)
-    return Group(name, round(_spread(dice, 1, most_hosts)), _OPEN, link, jitter_ms=dice.choice([0, 0, 5, 30]))
+    return Group(name, round(spread(dice, 1, most_hosts)), _OPEN, link, jitter_ms=dice.choice([0, 0, 5, 30]))
 
 
 def _camp(dice: Random, name: str, kind: str) -> list[Group]:
-    site = Site(name, _far_link(dice, 2, 100), _spread(dice, 20, 300) if kind == "radio" else math.inf)
-    mbit = _spread(dice, 20, 300)
-    local = Link(mbit, mbit, 1.5, dice.choice([0, 0, 5, 20]), queue_ms=_spread(dice, 10, 200))
-    laptops = Group(f"{name}_laptop", round(_spread(dice, 1, 100)), site, local, jitter_ms=dice.choice([0, 0, 3]))
+    site = Site(name, _far_link(dice, 2, 100), spread(dice, 20, 300) if kind == "radio" else math.inf)
+    mbit = spread(dice, 20, 300)
+    local = Link(mbit, mbit, 1.5, dice.choice([0, 0, 5, 20]), queue_ms=spread(dice, 10, 200))
+    laptops = Group(f"{name}_laptop", round(spread(dice, 1, 100)), site, local, jitter_ms=dice.choice([0, 0, 3]))
     if kind != "relayed":
         return [laptops]
     relays = Group(f"{name}_relay", dice.randint(1, 3), site, Link(300, 300, 0.5))

@@ -4,7 +4,7 @@ import tomllib
 
 import pytest
 
-from rig import uneven
+from rig import crowds, uneven
 from rig.fleet import Fleet, Group, Link, Site
 
 FLEETS = [uneven.generate(seed) for seed in range(1, 301)]
@@ -33,6 +33,21 @@ def test_the_seeds_cover_the_range_of_real_fleets():
     assert max(group.count for group in groups) > 90
     assert any(group.link.burst == 30 for group in groups) and any(group.start_s for group in groups)
     assert {event["do"] for fleet in FLEETS for event in fleet.events} == {"set", "cut"}
+
+
+def test_crowds_cover_every_kind_of_channel_member_and_fault():
+    scenarios = [tomllib.loads(crowds.generate(seed).to_toml()) for seed in range(1, 101)]
+    assert all(scenario["multicast"] == "site" for scenario in scenarios)
+    sites = [site for scenario in scenarios for site in scenario["site"]]
+    assert {(site["access_point"], site["dtim_ms"] > 0) for site in sites} == {
+        (False, False),
+        (True, False),
+        (True, True),
+    }
+    names = {group["name"] for scenario in scenarios for group in scenario["group"]}
+    assert names == {"origin", "box", "laptop", "lossy", "late", "weak", "slow"}
+    actions = {event["do"] for scenario in scenarios for event in scenario.get("event", [])}
+    assert actions == {"kill", "pause", "cut", "set", "publish"}
 
 
 @pytest.mark.parametrize(
