@@ -8,9 +8,9 @@ namespace kestrel::sim {
 class HollowCoder final : public assemble::Coder {
  public:
   [[nodiscard]] std::uint32_t payload_bytes(std::uint32_t /*symbol_bytes*/) const override { return 0; }
-  [[nodiscard]] std::optional<Bytes> decode(const code::Decoder& /*decoder*/,
-                                            const bundle::BlobRef& /*blob*/) const override {
-    return Bytes{};
+  [[nodiscard]] std::optional<assemble::Decoded> decode(const code::Decoder& /*decoder*/,
+                                                        const bundle::BlobRef& /*blob*/) const override {
+    return assemble::Decoded{std::make_shared<const Bytes>()};
   }
 };
 

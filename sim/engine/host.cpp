@@ -10,6 +10,7 @@ namespace kestrel::sim {
 namespace {
 constexpr std::size_t kSocketDatagrams = 2048, kBatchDatagrams = 64;
 constexpr Duration kTimerSlack = 50us;  // as on Linux. It also keeps a deadline in the past from stopping time
+constexpr std::uint32_t kLanGroup = 0xefff0001, kRoutedGroup = 0xef4a0001;
 }  // namespace
 
 Tally& Tally::operator+=(const Tally& other) {
@@ -44,6 +45,10 @@ Host::Host(const Scenario& scenario, std::uint32_t index, Network& network, std:
   config.down_bits_per_second = spec().down_cap_mbit * 1e6;
   config.caps_exempt_site = spec().caps_exempt_site;
   config.recode = scenario.recode;
+  config.casts = {
+      .lan = scenario.casts, .broadcast_bits_per_second = spec().broadcast_mbit * 1e6, .port = Addresses::kPort};
+  if (scenario.casts && scenario.multicast == Multicast::routed)
+    config.casts.group = link::Address::v4(kRoutedGroup, Addresses::kPort);
   clock_.set_ppm(now_, spec().clock_ppm);
 }
 
@@ -105,6 +110,7 @@ void Host::kill(Time now, bool power_cut) {
     if (auto addresses = node_->worth_saving(); !addresses.empty()) saved_addresses_ = std::move(addresses);
   }
   node_.reset();
+  listening_ = false;
   socket_.clear();
   free_at_ = now;
   storage_->halt(power_cut);
@@ -134,7 +140,7 @@ void Host::deliver(DatagramPtr datagram) {
     if (own == flows.end()) return Flow::acknowledge(now_, *datagram, network_);
     return own->on_acknowledged(now_, *datagram->mark);
   }
-  if (!node_) return;
+  if (!node_ || (datagram->destination.ip == kLanGroup && !listening_)) return;
   if (socket_.size() < kSocketDatagrams) return socket_.push_back(std::move(datagram));
   ++tally_.socket_drops;
 }
@@ -171,12 +177,19 @@ void Host::take_turn() {
   const Duration spent{static_cast<Duration::rep>(owed_us_)};
   owed_us_ -= spent.count();
   free_at_ = now_ + spent;
+  node_->add_busy_time(clock(), spent);
   if (datagrams_to_milestone_ <= 0 && reached.last_percent == kNever) note_milestones();
 }
 
-void Host::send(const link::Address& to, ByteView datagram) {
+void Host::multicast(cast::Scope scope, const link::Address& /*towards*/, ByteView datagram) {
+  const bool lan = scope == cast::Scope::lan;
+  send(link::Address::v4(lan ? kLanGroup : kRoutedGroup, Addresses::kPort), datagram, lan ? 1 : 32);
+}
+
+void Host::send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit) {
   const std::uint32_t zeros = scenario_.payloads ? 0 : scenario_.bundle.geometry.symbol_bytes;
   DatagramPtr outgoing = make_datagram(datagram, datagram.size() + netem::kHeaderBytes, zeros);
+  outgoing->hop_limit = hop_limit;
   owed_us_ += slowness_ * scenario_.datagram_cpu_us;
   if (!std::ranges::all_of(taps, [&](Tap* tap) { return tap->on_send(now_, *this, to, outgoing->bytes); })) return;
   network_.send(now_, index_, to, std::move(outgoing));

@@ -82,7 +82,10 @@ class Host final : private node::Ports {
   std::vector<Flow> flows;  // that it sends
 
  private:
-  void send(const link::Address& to, ByteView datagram) override;
+  void send(const link::Address& to, ByteView datagram) override { send(to, datagram, 1); }
+  void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  void listen(const std::optional<link::Address>& towards) override { listening_ = towards.has_value(); }
+  void send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit);
   void submit(store::Request request) override;
   void emit(node::Event event) override;
 
@@ -112,6 +115,7 @@ class Host final : private node::Ports {
   std::vector<link::Address> contacts_;
   std::vector<link::Address> saved_addresses_;  // from one start to the next, as the daemon keeps them
   bool contacts_changed_ = false, unresolved_ = false;
+  bool listening_ = false;  // to the LAN's group
 
   Tally tally_;  // without the running process
   bundle::VersionId expected_{};

@@ -81,8 +81,9 @@ struct HostSpec {
   double disk_read_mb_s = 0;                  // likewise. Only without payloads
   double up_cap_mbit = 0, down_cap_mbit = 0;  // the peer's own --up and --down
   bool caps_exempt_site = false;
-  double clock_ppm = 0;  // by how much its clock is fast
-  NatSpec nat;           // of its own, in a site that has none
+  double broadcast_mbit = 0;  // its --broadcast
+  double clock_ppm = 0;       // by how much its clock is fast
+  NatSpec nat;                // of its own, in a site that has none
   Recording recording;
 };
 
@@ -141,6 +142,7 @@ struct Scenario {
   double datagram_cpu_us = 6, intake_cpu_ms_per_mb = 11;
   bool payloads = false;  // true for real bytes, ciphers and stores
   bool recode = true;
+  bool casts = true;  // false is --no-multicast
   Chain chain = Chain::none;
   Multicast multicast = Multicast::none;
   bool watch = false;     // the first source has the fleet's view open

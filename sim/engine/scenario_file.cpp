@@ -84,6 +84,7 @@ class Expander {
     top.read("datagram_cpu_us", out_.datagram_cpu_us);
     top.read("intake_cpu_ms_per_mb", out_.intake_cpu_ms_per_mb);
     top.read("payloads", out_.payloads);
+    top.read("casts", out_.casts);
     top.read("recode", out_.recode);
     top.choose("chain", kChains, Chain::hosts, out_.chain);
     top.read("labelled", labelled_);
@@ -183,6 +184,7 @@ class Expander {
     read_nat(table, host.nat);
     table.read("cpu_percent", host.cpu_percent);
     table.read("disk_mb_s", host.disk_mb_s);
+    table.read("broadcast_mbit", host.broadcast_mbit);
     table.read("up_cap_mbit", host.up_cap_mbit);
     table.read("down_cap_mbit", host.down_cap_mbit);
     table.read("caps_exempt_site", host.caps_exempt_site);

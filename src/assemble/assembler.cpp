@@ -4,7 +4,7 @@ namespace kestrel::assemble {
 namespace {
 
 constexpr std::uint64_t kOpenBytesMax = 96 << 20, kUnwrittenBytesMax = 32 << 20;
-constexpr std::size_t kPagesOpenMax = 128, kRecalledAheadMax = 64;
+constexpr std::size_t kPagesOpenMax = 256, kRecalledAheadMax = 64;
 // A piece that finishes sooner is written once, decoded. One that takes longer has its packets logged first.
 constexpr Duration kSaveAfter = 3s, kSavePageAfter = 1s;
 constexpr Duration kSetAsideAfter = 10s;  // with no useful packet
@@ -177,14 +177,22 @@ void Assembler::fall_back_to_plain(Time now, Piece& piece) {
   assert(id.segment && !id.plain);
   Assembly& assembly = assemblies_.at(id.slot);
   if (!assembly.blobs || !assembly.is_packed(*id.segment)) return;
+  if (id.page) return do_without(piece);
   close_piece(assembly, piece, SegmentState::wanted);
-  if (id.page) return outputs_.submit(store::PutPage{assembly.head.id(), *id.page, nullptr});
   outputs_.submit(store::DiscardPackets{assembly.head.id(), *id.segment, store::DiscardPackets::Cause::only_plain});
   open_segment(now, id.slot, *id.segment, true);
 }
 
 void Assembler::do_without_list(const Piece& piece) {
   outputs_.submit(store::Recall{assemblies_.at(piece.slot()).head.id(), *piece.segment(), true});
+}
+
+void Assembler::do_without(Piece& list) {
+  const BlobId id = list.blob_id();
+  assert(id.segment && id.page);
+  Assembly& assembly = assemblies_.at(id.slot);
+  close_piece(assembly, list, SegmentState::wanted);
+  outputs_.submit(store::PutPage{assembly.head.id(), *id.page, nullptr});
 }
 
 void Assembler::open_ahead(Time now, wire::Slot slot) {
@@ -244,6 +252,22 @@ void Assembler::offer(const Piece& piece) {
   if (segments[*piece.segment()] == SegmentState::open) segments.set(*piece.segment(), SegmentState::started);
 }
 
+// A cast leaves a member that hears badly short in every segment, and does not wait for it.
+bool Assembler::make_room(Assembly& assembly) {
+  while (!room().for_whole && !disk_behind()) {
+    std::shared_ptr<Piece> oldest;
+    for (const auto& [segment, piece] : assembly.pieces) {
+      const bool idle = piece->senders_ == 0 && !piece->recalling() && piece->failures_ == 0 && !piece->decoder_.full();
+      if (idle && (!oldest || piece->gained_at_ < oldest->gained_at_)) oldest = piece;
+    }
+    if (!oldest) return false;
+    oldest->began_at_ = kLongAgo;
+    save_piece(oldest->gained_at_, assembly, *oldest);
+    close_piece(assembly, *oldest, oldest->decoder_.rank() > 0 ? SegmentState::saved : SegmentState::wanted);
+  }
+  return !disk_behind();
+}
+
 std::shared_ptr<Piece> Assembler::find_or_open(Time now, const BlobId& blob) {
   const Assembly* assembly = assemblies_.find(blob.slot);
   if (assembly == nullptr || !assembly->takes_data()) return nullptr;
@@ -252,7 +276,7 @@ std::shared_ptr<Piece> Assembler::find_or_open(Time now, const BlobId& blob) {
     return found == assembly->pages.end() ? nullptr : *found;
   }
   if (!blob.segment) return nullptr;
-  if (assembly->segments.unopened().test(*blob.segment) && room().for_whole)
+  if (assembly->segments.unopened().test(*blob.segment) && make_room(assemblies_.at(blob.slot)))
     open_segment(now, blob.slot, *blob.segment, blob.plain);
   const auto found = assembly->pieces.find(*blob.segment);
   return found != assembly->pieces.end() && found->second->blob_id() == blob ? found->second : nullptr;
@@ -276,7 +300,8 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
   piece.gained_at_ = assembly.gained_at = now;
   assembly.useful_packets += piece.is_page() ? 0 : 1;
   if (piece.decoder_.full()) {
-    finish(now, assembly, piece);
+    if (!origin || piece.is_page() || !second_core_.start(assembly.pieces.at(*piece.segment()), piece.blob_))
+      finish(now, assembly, piece);
     return Outcome::finished;
   }
   offer(piece);
@@ -284,18 +309,30 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
 }
 
 void Assembler::finish(Time now, Assembly& assembly, Piece& piece) {
-  std::optional<Bytes> decoded = coder().decode(piece.decoder_, piece.blob_);
+  conclude(now, assembly, piece, coder().decode(piece.decoder_, piece.blob_));
+}
+
+bool Assembler::collect(Time now) {
+  bool any = false;
+  for (; const auto job = second_core_.take_done(); any = true) {
+    if (!job->piece->closed()) conclude(now, assemblies_.at(job->piece->slot()), *job->piece, job->decoded);
+  }
+  return any;
+}
+
+void Assembler::conclude(Time now, Assembly& assembly, Piece& piece, const std::optional<Decoded>& decoded) {
   if (!decoded) return start_over(now, assembly, piece);
   reputation_.credit(piece.provenance_);
-  if (piece.evidence_) reputation_.judge(now, piece.blob_id(), *piece.evidence_, *decoded);
-  const auto bytes = std::make_shared<const Bytes>(std::move(*decoded));
+  if (piece.evidence_) reputation_.judge(now, piece.blob_id(), *piece.evidence_, *decoded->bytes);
+  const SharedBytes& bytes = decoded->bytes;
   outputs_.on_decoded(now, piece.blob_, bytes);
   if (piece.is_page()) {
     outputs_.submit(store::PutPage{assembly.head.id(), piece.blob_, bytes});
   } else {
     unwritten_.push_back({assembly.head.id(), *piece.segment(), piece.blob_.bytes, bytes});
     unwritten_bytes_ += piece.blob_.bytes;
-    outputs_.submit(store::PutSegment{assembly.head.id(), *piece.segment(), bytes});
+    assembly.slow_disk = assembly.slow_disk || unwritten_bytes_ >= kUnwrittenBytesMax / 4;
+    outputs_.submit(store::PutSegment{assembly.head.id(), *piece.segment(), bytes, decoded->fingerprint});
   }
   close_piece(assembly, piece, SegmentState::held);
 }
@@ -327,11 +364,15 @@ void Assembler::discard(Assembly& assembly, Piece& piece) {
 }
 
 void Assembler::drop_tainted(const link::PeerId& convict) {
-  const auto convicted = [&](const Origin& origin) { return origin.peer == convict; };
+  drop_tainted([&](const Reputation::Case& packets) { return packets.relay.peer == convict; });
+}
+
+void Assembler::drop_tainted(const std::function<bool(const Reputation::Case&)>& is_tainted) {
   for (Assembly& assembly : assemblies_) {
     std::vector<std::shared_ptr<Piece>> tainted;
     for (const auto& [segment, piece] : assembly.pieces) {
-      if (std::ranges::any_of(piece->provenance_.origins(), convicted)) tainted.push_back(piece);
+      const auto spoils = [&, at = segment](const Origin& origin) { return is_tainted({origin, assembly.slot, at}); };
+      if (std::ranges::any_of(piece->provenance_.origins(), spoils)) tainted.push_back(piece);
     }
     for (const auto& piece : tainted) discard(assembly, *piece);
   }
@@ -345,6 +386,12 @@ std::vector<code::Packet> Assembler::take_unsaved(Time now, Piece& piece) {
   return packets;
 }
 
+void Assembler::save_piece(Time now, const Assembly& assembly, Piece& piece) {
+  if (auto packets = take_unsaved(now, piece); !packets.empty())
+    outputs_.submit(
+        store::SavePackets{assembly.head.id(), *piece.segment(), std::move(packets), piece.blob_id().plain});
+}
+
 void Assembler::save(Time now) {
   for (Assembly& assembly : assemblies_) {
     if (!assembly.takes_data()) continue;
@@ -354,10 +401,7 @@ void Assembler::save(Time now) {
       if (auto packets = take_unsaved(now, *page); !packets.empty())
         outputs_.submit(store::SavePagePackets{version, page->blob_, std::move(packets)});
     }
-    for (const auto& [segment, piece] : assembly.pieces) {
-      if (auto packets = take_unsaved(now, *piece); !packets.empty())
-        outputs_.submit(store::SavePackets{version, segment, std::move(packets), piece->blob_id().plain});
-    }
+    for (const auto& [segment, piece] : assembly.pieces) save_piece(now, assembly, *piece);
     set_aside(now, assembly);
   }
 }

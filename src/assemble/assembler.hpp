@@ -4,6 +4,7 @@
 #include "assemble/assembly.hpp"
 #include "assemble/coder.hpp"
 #include "assemble/reputation.hpp"
+#include "assemble/second_core.hpp"
 #include "base/id_map.hpp"
 
 namespace kestrel::assemble {
@@ -26,6 +27,7 @@ class Assembler {
   struct Settings {
     bool recode = true;  // whether unfinished segments are offered
     std::shared_ptr<const Coder> coder = std::make_shared<Coder>();
+    SecondCore::Offload offload;
   };
   // Whether memory and the disk have room for one more piece.
   struct Room {
@@ -38,7 +40,8 @@ class Assembler {
     malformed,  // it does not fit its blob
     useless,    // it added nothing to those before it
     gained,
-    finished,  // it was the last, and the piece is closed, whether or not it passed its hash
+    // It was the last. The piece is closed, whether or not it passed its hash, or else collect() will close it.
+    finished,
   };
 
   Assembler(Settings settings, Reputation& reputation, Random& random, Outputs& outputs)
@@ -48,6 +51,7 @@ class Assembler {
   // What is held of it stays, to be served.
   void stop_fetching(wire::Slot slot);
   void close(wire::Slot slot);
+  void set_on_cast(wire::Slot slot, const site::Sides<bool>& sides) { assemblies_.at(slot).on_cast = sides; }
 
   // The store's notices.
   void on_pages_wanted(wire::Slot slot, std::span<const store::WantedPage> pages, bool are_lists);
@@ -66,6 +70,12 @@ class Assembler {
   // The same for one attempt at a blob, so that a packet which was on its way to a spoilt one cannot join the next.
   Outcome accept(Time now, Piece& piece, code::PacketView packet, const std::optional<Origin>& origin);
 
+  // The piece for a packet that was not requested. Null if the blob is not being fetched, or there is no room for it.
+  std::shared_ptr<Piece> find_or_open(Time now, const BlobId& blob);
+  // Closes the pieces that another core has decoded, and returns whether there were any. Only a segment whose last
+  // packet had an origin may go there.
+  bool collect(Time now);
+
   // Requires a segment that is wanted or saved. `plain` asks for its plain bytes if it is packed, but packets that the
   // disk has of it decide.
   std::shared_ptr<Piece> open_segment(Time now, wire::Slot slot, std::uint32_t segment, bool plain = false);
@@ -73,17 +83,26 @@ class Assembler {
   void fall_back_to_plain(Time now, Piece& piece);
   // A piece that is being recalled is not to wait for its list of chunks any longer.
   void do_without_list(const Piece& piece);
+  // Nobody can send this list of chunks, so its segment is fetched whole.
+  void do_without(Piece& list);
   // Opens wanted pages, and segments of which the disk has a part, ahead of any sender.
   void open_ahead(Time now, wire::Slot slot);
+  // This peer is a source, and a child has requested the segment, or has left without it.
+  void give(wire::Slot slot, std::uint32_t segment, bool given) { assemblies_.at(slot).segments.give(segment, given); }
   // A piece stays in memory while it has a sender. One from `outside` the site claims its segment.
   void add_sender(Piece& piece, bool outside);
   // A segment that is left with neither sender nor packets is closed.
   void remove_sender(Piece& piece);
+  static void set_overheard(Piece& piece) { piece.overheard_ = true; }
   // Offers an open segment for recoding. That happens by itself with its first packet.
   void offer(const Piece& piece);
 
   // Gives up the pieces to which a convicted peer has added, before they cost more or spread further.
   void drop_tainted(const link::PeerId& convict);
+  // The same for those that have packets of which the test says so.
+  void drop_tainted(const std::function<bool(const Reputation::Case&)>& is_tainted);
+  // Whether it has met wrong data lately.
+  [[nodiscard]] bool wary(Time now) const { return now - failed_at_ < 30s; }
   // Hands the packets of pieces that have been open for a while to the store. If room is short, stuck pieces then
   // leave memory, to be recalled in their turn.
   void save(Time now);
@@ -113,7 +132,6 @@ class Assembler {
 
   // Makes an empty piece, and enters it in the assembly.
   std::shared_ptr<Piece> open_piece(Time now, Assembly& assembly, const BlobId& id, const bundle::BlobRef& blob);
-  std::shared_ptr<Piece> find_or_open(Time now, const BlobId& blob);
   // Takes the piece out of its assembly, which may destroy it. `next` is for its segment, if it is one.
   static void close_piece(Assembly& assembly, Piece& piece, SegmentState next);
   // Puts a segment in a state that has no piece.
@@ -123,13 +141,18 @@ class Assembler {
                std::span<const store::Recalled::Range> known);
   // Those that it has gained since the last call, if it has been open for a while.
   static std::vector<code::Packet> take_unsaved(Time now, Piece& piece);
+  void save_piece(Time now, const Assembly& assembly, Piece& piece);
+  // Puts idle pieces on the disk until one more fits in memory. Returns whether it does.
+  bool make_room(Assembly& assembly);
   void finish(Time now, Assembly& assembly, Piece& piece);
+  void conclude(Time now, Assembly& assembly, Piece& piece, const std::optional<Decoded>& decoded);
   void start_over(Time now, Assembly& assembly, Piece& piece);
   // Closes a spoilt piece, and has the store drop its packets.
   void discard(Assembly& assembly, Piece& piece);
   void set_aside(Time now, Assembly& assembly) const;
 
   Settings settings_;
+  SecondCore second_core_{settings_.offload, settings_.coder};
   Reputation& reputation_;
   Random& random_;
   Outputs& outputs_;

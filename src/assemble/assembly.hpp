@@ -7,6 +7,7 @@
 
 #include "assemble/piece.hpp"
 #include "assemble/segment_table.hpp"
+#include "site/sides.hpp"
 #include "store/messages.hpp"
 
 namespace kestrel::assemble {
@@ -20,7 +21,9 @@ struct Assembly {
   bundle::SignedHead head;
   std::optional<Error> blocked;  // why the store takes no data
   bool hung = false;             // the store does not even say
+  bool slow_disk = false;        // it has fallen behind, so neighbouring segments should come together
   bool fetched = true;           // otherwise it is only served
+  site::Sides<bool> on_cast;     // a cast brings it from that side, so nothing is to be requested there
 
   std::deque<store::WantedPage> pages_wanted;  // and not opened yet
   std::vector<std::shared_ptr<Piece>> pages;
@@ -46,6 +49,13 @@ struct Assembly {
   [[nodiscard]] bool awaits_store() const {
     return !wants_pages() && std::ranges::any_of(pieces, [](const auto& entry) { return entry.second->recalling(); });
   }
+  [[nodiscard]] bool holds_all() const { return blobs && segments.marks()[wire::Mark::held].all(); }
+  // Whether a page that a neighbour names could be one of this version.
+  [[nodiscard]] bool fits_page(const bundle::BlobRef& page) const {
+    return page.bytes > 0 && page.bytes <= head->geometry.segment_bytes_max();
+  }
+  // It holds all of the version, and has fetched none of it.
+  [[nodiscard]] bool is_source() const { return !lacking() && useful_packets == 0; }
   // Both require `blobs`.
   [[nodiscard]] bool is_packed(std::uint32_t segment) const {
     return plain_blobs && plain_blobs->at(segment) != blobs->at(segment);

@@ -3,10 +3,16 @@
 
 #include <optional>
 
-#include "bundle/head.hpp"
+#include "bundle/recogniser.hpp"
 #include "code/decoder.hpp"
 
 namespace kestrel::assemble {
+
+// Bytes that have passed their hash.
+struct Decoded {
+  SharedBytes bytes;
+  std::optional<crypto::Fingerprint> fingerprint;
+};
 
 class Coder {
  public:
@@ -15,11 +21,12 @@ class Coder {
   // The length of a packet's payload.
   [[nodiscard]] virtual std::uint32_t payload_bytes(std::uint32_t symbol_bytes) const { return symbol_bytes; }
   // Requires a full decoder. Nothing if the bytes do not match the blob's hash.
-  [[nodiscard]] virtual std::optional<Bytes> decode(const code::Decoder& decoder, const bundle::BlobRef& blob) const {
+  [[nodiscard]] virtual std::optional<Decoded> decode(const code::Decoder& decoder, const bundle::BlobRef& blob) const {
     Bytes solved = decoder.solve();
     solved.resize(blob.bytes);
-    if (!blob.matches(solved)) return std::nullopt;
-    return solved;
+    const auto fingerprint = bundle::check(blob, solved);
+    if (!fingerprint) return std::nullopt;
+    return Decoded{std::make_shared<const Bytes>(std::move(solved)), fingerprint};
   }
 };
 

@@ -43,6 +43,8 @@ class Piece {
   [[nodiscard]] Time gained_at() const { return gained_at_; }
   // How many earlier attempts at this blob have failed their hash.
   [[nodiscard]] int failures() const { return failures_; }
+  // It has packets from a broadcast. Neighbours then have others of them, however alike their ranks are.
+  [[nodiscard]] bool overheard() const { return overheard_; }
 
  private:
   friend class Assembler;
@@ -54,6 +56,7 @@ class Piece {
   code::Decoder decoder_;
   Provenance provenance_;
   State state_ = State::filling;
+  bool overheard_ = false;
   int senders_ = 0, failures_ = 0;
   Time began_at_ = kNever;  // the first useful packet
   Time gained_at_;

@@ -1,6 +1,8 @@
 // Who supplied each of a decoder's packets.
 #pragma once
 
+#include <cstring>
+
 #include "code/decoder.hpp"
 #include "link/endpoint.hpp"
 
@@ -20,7 +22,7 @@ class Provenance {
   void add(const std::optional<Origin>& origin) {
     if (!origin) return of_packet_.push_back(kNobody);
     const auto same = [&](const Origin& known) {
-      return known.recoded == origin->recoded && known.peer == origin->peer;
+      return known.recoded == origin->recoded && std::memcmp(&known.peer, &origin->peer, sizeof known.peer) == 0;
     };
     const auto index = std::ranges::find_if(origins_, same) - origins_.begin();
     if (index == std::ssize(origins_)) origins_.push_back(*origin);

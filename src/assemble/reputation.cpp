@@ -11,6 +11,7 @@ constexpr std::size_t kRecordsMax = 4096, kCasesMax = 32;
 // A sender can spoil at most one blob for each kSpoiltCost that it delivers, and stay in credit.
 constexpr int kSpoiltCost = 3, kCreditMax = 4 * kSpoiltCost;
 constexpr Duration kShunFirst = 30s, kDoubtFirst = 5s, kRestFirst = 500ms, kRestMax = 30s;
+constexpr Duration kShunStranger = 2min;  // at least, for one that has never delivered a right blob
 constexpr Duration kForgetEvery = 10min;  // one sentence
 constexpr Duration kNameEvery = 1min;
 constexpr int kDoubtsToName = 4;  // for a relay that retracts, truly or not
@@ -43,6 +44,7 @@ void Reputation::credit(const Provenance& provenance) {
     Record& record = record_of(origin.peer);
     (origin.recoded ? record.recoded : record.whole).earn();
     record.spoilt_in_a_row = 0;
+    record.has_delivered = true;
   }
 }
 
@@ -76,7 +78,9 @@ void Reputation::blame(Time now, const BlobId& blob, const Origin& origin) {
   Record& record = record_of(origin.peer);
   if (!origin.recoded) {
     name(now, origin, "sent wrong mixes of data that it holds whole");
+    const bool was_shunned = shuns(now, origin.peer);
     if (record.whole.pay()) convict(now, origin.peer);
+    if (!record.has_delivered && !was_shunned) record.whole.until = std::max(record.whole.until, now + kShunStranger);
     return;
   }
   if (cases_.size() == kCasesMax) cases_.erase(cases_.begin());

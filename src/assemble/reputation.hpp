@@ -71,6 +71,7 @@ class Reputation {
   };
   struct Record {
     Account whole, recoded;
+    bool has_delivered = false;
     int spoilt_in_a_row = 0;  // while it was shunned
     Time rests_until = kLongAgo, named_at = kLongAgo;
   };

@@ -47,6 +47,7 @@ class SegmentTable {
     assert(has_piece(segment));
     mark(wire::Mark::claimed, segment, claimed);
   }
+  void give(std::uint32_t segment, bool given) { mark(wire::Mark::given, segment, given); }
 
   // Those that are wanted or saved.
   [[nodiscard]] const Bitmap& unopened() const { return unopened_; }

@@ -18,7 +18,7 @@ namespace {
 
 constexpr std::uint32_t kMembersMax = 5000;
 constexpr std::size_t kContactsMax = 3;
-constexpr Duration kRedrawEvery = 200ms, kLogEvery = 5s;
+constexpr Duration kRedrawEvery = 200ms, kLogEvery = 5s, kChannelRoundTrip = 8ms;
 
 Result<std::uint32_t> parse_members(std::string_view text) {
   const std::uint32_t count = KESTREL_TRY(parse_count(text));
@@ -36,7 +36,14 @@ class Demo final : public Command {
     options.value("size", "SIZE", sample_bytes_, parse_size, "The size of the random file (default: 40MB)");
     options.value("peers", "N", job_.peers, parse_members, "How many peers start with nothing (default: 12)");
     options.value("sources", "N", job_.sources, parse_members, "How many start with the bundle (default: 1)");
+    const auto share = [this](std::string_view text) -> Status {
+      job_.shared = KESTREL_TRY(parse_switch(text));
+      if (job_.shared) job_.link.round_trip = kChannelRoundTrip;
+      return {};
+    };
+    options.add("shared", "", "Put all on ONE radio channel of that rate, with a round trip of 8 ms", share);
     describe_link(options, "", job_.link);
+    options.flag("no-multicast", no_multicast_, "With --shared: send a copy for each peer, to compare");
     options.value("timeout", "SECONDS", timeout_, parse_seconds,
                   "When to give up (default: 20 times the bound, and 5 minutes)");
     options.path("keep", "DIR", kept_folder_, "Work in this new folder, and leave each peer's copy and log there");
@@ -47,6 +54,9 @@ class Demo final : public Command {
 
   Result<Exit> run() override {
     if (job_.link.loss >= 1) return failure(Error::Kind::bad_input, "--loss: nothing can cross a link that loses all");
+    if (job_.shared &&
+        (job_.link.up_bits_per_second == 0 || job_.link.up_bits_per_second != job_.link.down_bits_per_second))
+      return failure(Error::Kind::bad_input, "--shared: a channel has one rate. Give it with --rate");
     if (!original_.empty()) original_ = KESTREL_TRY(disk_.resolve(original_));
     signals_.emplace();
     screen_.emplace(json_);
@@ -108,7 +118,8 @@ class Demo final : public Command {
   }
 
   Status deliver(const ScratchFolder& folder, DemoFleet& fleet) {
-    deadline_ = host::now() + timeout_.value_or(from_seconds(20 * job_.bound_seconds()) + 5min);
+    const double copies = job_.shared && no_multicast_ ? job_.peers : 1;
+    deadline_ = host::now() + timeout_.value_or(from_seconds(20 * copies * job_.bound_seconds()) + 5min);
     // The time starts once every source has checked its copy.
     KESTREL_TRY(
         start(folder, fleet, "source1", http_.empty() ? std::vector<std::string>{} : std::vector{"--http=" + http_}));
@@ -129,6 +140,11 @@ class Demo final : public Command {
                std::vector<std::string> arguments) {
     host::Impairment link = job_.link;
     link.round_trip /= 2;  // a path has a link at each end
+    if (job_.shared) {
+      arguments.insert(arguments.end(), {"--site=demo", "--link-channel=" + folder / "channel"});
+      link.down_bits_per_second = 0;
+    }
+    if (no_multicast_) arguments.emplace_back("--no-multicast");
     std::ranges::copy(link_arguments(link), std::back_inserter(arguments));
     arguments.insert(arguments.end(), {"--fleet", folder / "fleet.toml"});
     if (no_recode_) arguments.emplace_back("--no-recode");
@@ -198,7 +214,7 @@ class Demo final : public Command {
   std::set<std::string> left_out_;
   std::uint64_t sample_bytes_ = 40'000'000;
   std::optional<Duration> timeout_;
-  bool json_ = false, no_recode_ = false;
+  bool json_ = false, no_recode_ = false, no_multicast_ = false;
 
   host::PosixFileSystem disk_;
   std::optional<host::StopSignals> signals_;

@@ -39,6 +39,7 @@ JsonValue or_null(std::optional<double> number) { return number ? JsonValue{*num
 double DemoJob::bound_seconds() const {
   const double bits = 8.0 * static_cast<double>(std::min(total_bytes, wire_bytes)) / (1 - link.loss);
   const auto at = [&](double bits_per_second) { return bits_per_second > 0 ? bits / bits_per_second : 0; };
+  if (shared) return at(link.down_bits_per_second);  // one packet can serve all
   // Each peer's downlink carries a copy, and so do the sources' uplinks together. All uplinks together carry a copy
   // for each peer.
   return std::max({at(link.down_bits_per_second), at(link.up_bits_per_second * sources),
@@ -52,8 +53,8 @@ std::vector<std::string> DemoJob::description() const {
   }
   return {fmt::format("Delivering {} from {} to {}.", size_text(total_bytes), counted(sources, "source"),
                       counted(peers, "peer")),
-          fmt::format("Each link: {}, {:g}% loss, {:g} ms round trip.", rate, link.loss * 100,
-                      to_seconds(link.round_trip) * 1e3)};
+          fmt::format("{}: {}, {:g}% loss, {:g} ms round trip.", shared ? "One channel for all" : "Each link", rate,
+                      link.loss * 100, to_seconds(link.round_trip) * 1e3)};
 }
 
 std::vector<std::string> demo_picture(const DemoJob& job, std::span<const DemoMember> peers, Time started_at, Time now,

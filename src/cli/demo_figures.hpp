@@ -24,6 +24,7 @@ struct DemoMember {
 struct DemoJob {
   std::uint32_t peers = 12, sources = 1;
   host::Impairment link{.up_bits_per_second = 50e6, .down_bits_per_second = 50e6, .loss = 0.3, .round_trip = 50ms};
+  bool shared = false;  // the link's rate is that of one channel for all
   std::uint64_t total_bytes = 0, wire_bytes = 0;
 
   // The time that the tightest cut needs at (1 - loss) of its rate, with nothing allowed for headers or delay. Zero

@@ -32,6 +32,9 @@ void describe_link(Options& options, const std::string& prefix, host::Impairment
                 help("its round trip", to_seconds(link.round_trip) * 1e3, ""));
   options.value(prefix + "queue", "MS", link.queue, parse_milliseconds,
                 help("how much its queues hold", to_seconds(link.queue) * 1e3, ""));
+  if (prefix.empty()) return;
+  options.flag(prefix + "postdate", link.postdates,
+               "Emulated link: all peers are on this machine and have this option");
 }
 
 std::vector<std::string> link_arguments(const host::Impairment& link) {
@@ -43,7 +46,8 @@ std::vector<std::string> link_arguments(const host::Impairment& link) {
           fmt::format("--link-loss={}", link.loss * 100),
           fmt::format("--link-burst={}", link.burst),
           fmt::format("--link-rtt={}s", to_seconds(link.round_trip)),
-          fmt::format("--link-queue={}s", to_seconds(link.queue))};
+          fmt::format("--link-queue={}s", to_seconds(link.queue)),
+          "--link-postdate"};
 }
 
 }  // namespace kestrel::cli

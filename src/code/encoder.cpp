@@ -9,18 +9,20 @@ void encode(const Layout& layout, ByteView segment, std::uint32_t group, ByteVie
   const std::size_t length = layout.symbol_bytes();
   const auto members = layout.members(group);
 
-  Bytes last;  // the short symbol at the segment's end, padded
-  std::vector<const std::uint8_t*> sources(members.size());
+  thread_local Bytes last;  // the short symbol at the segment's end, padded
+  thread_local std::vector<const std::uint8_t*> sources;
+  thread_local std::vector<std::uint8_t*> targets;
+  sources.resize(members.size());
   for (std::size_t i = 0; i < members.size(); ++i) {
     const ByteView rest = segment.subspan(members[i] * length);
     sources[i] = rest.data();
     if (rest.size() < length) {
-      last.resize(length);
+      last.assign(length, 0);
       std::ranges::copy(rest, last.begin());
       sources[i] = last.data();
     }
   }
-  std::vector<std::uint8_t*> targets(payloads.size() / length);
+  targets.resize(payloads.size() / length);
   for (std::size_t i = 0; i < targets.size(); ++i) targets[i] = &payloads[i * length];
   field::multiply(coefficients.data(), sources, targets, length);
 }

@@ -19,6 +19,15 @@ bool careful(Time now, const Piece& piece, int after_failures) {
   return piece.failures() >= after_failures && now - piece.gained_at() < 10s;
 }
 
+// A word of the segments that follow an open one.
+std::uint64_t after_open(const assemble::Assembly& assembly, std::uint32_t word) {
+  std::uint64_t bits = 0;
+  for (const auto& [segment, piece] : assembly.pieces) {
+    if ((segment + 1) / 64 == word) bits |= std::uint64_t{1} << (segment + 1) % 64;
+  }
+  return bits;
+}
+
 }  // namespace
 
 void BlobChooser::Counts::add(std::uint64_t segments) {
@@ -88,7 +97,13 @@ const std::vector<BlobChooser::Word>& BlobChooser::window() {
        at = wanted.find(true, (at / 64 + 1) * 64)) {
     Word word{at / 64};
     for (const Holder& holder : holders()) {
-      if (holder.parent.reliability.dependable()) word.holders.add(holder.marks.offered(word.index));
+      if (holder.parent.reliability.dependable()) {
+        const std::uint64_t offered = holder.marks.offered(word.index),
+                            given = holder.marks[Mark::given].word(word.index);
+        word.holders.add(offered);
+        word.holders.add(given);  // its child is about to offer it
+        word.spread |= holder.marks[Mark::held].all() ? given : offered;
+      }
       const std::uint64_t in_site = inside(holder, word.index);
       word.inside |= in_site;
       word.held_inside |= in_site & holder.marks[Mark::held].word(word.index);
@@ -110,7 +125,12 @@ std::optional<std::uint32_t> BlobChooser::rarest(const Parent& parent, const wir
     if (view_.reach == Reach::one_copy && !parent.near) bits &= ~word.inside;
     if (view_.reach == Reach::copies && !parent.near) bits &= word.held_inside;
     if (bits == 0) continue;
-    const std::uint32_t count = word.holders.keep_lowest(bits);
+    std::uint32_t count = 2 * word.holders.keep_lowest(bits) + 1;
+    // A slow disk takes as long to begin a write or a read as to do half a megabyte of it.
+    if (const std::uint64_t next = assembly().slow_disk ? bits & after_open(assembly(), word.index) : 0) {
+      bits = next;
+      --count;
+    }
     if (count > fewest) continue;
     // Each of the equally rare segments so far has the same chance to be the chosen one.
     const std::uint64_t here = std::popcount(bits);
@@ -133,19 +153,35 @@ std::optional<Pick> BlobChooser::page(const Parent& parent, const Offer& offer) 
   for (const auto& piece : assembly().pages) {
     if (!idle(*piece, parent)) continue;
     if (early) return Pick{.piece = piece, .mode = Mode::follow};
-    // A list of chunks is with holders of its segment, and perhaps with those who fetched it for the same update.
+    // A list of chunks is with holders of its segment, and perhaps with those who have fetched it for the same update.
     const bool sure = !piece->segment() || offer.holds(*piece->segment());
     if (!sure && view_.attempts.of(*piece).avoid_until.size() >= kGuessesMax) continue;
-    if (sure || offer.stage == Stage::listed) return Pick{piece};
+    if (sure || offer.stage == Stage::listed || offer.marks[Mark::started].test(*piece->segment())) return Pick{piece};
   }
   return std::nullopt;
 }
 
-std::optional<Pick> BlobChooser::orphan(const Parent& parent, const Offer& offer) {
+bool BlobChooser::is_relayed(std::uint32_t segment) {
+  return std::ranges::any_of(holders(), [&](const Holder& holder) {
+    const Bitmap& held = holder.marks[Mark::held];
+    return holder.parent.reliability.dependable() && !held.all() &&
+           (held.test(segment) || holder.marks[Mark::started].test(segment));
+  });
+}
+
+bool BlobChooser::has_fresh(const Offer& offer) {
+  return std::ranges::any_of(window(), [&](const Word& word) {
+    return (unopened().word(word.index) & offer.marks[Mark::held].word(word.index) & ~word.spread) != 0;
+  });
+}
+
+// A source's uplink is better spent on a segment that the fleet lacks than on one that is only late.
+std::optional<Pick> BlobChooser::orphan(const Parent& parent, const Offer& offer, bool may_open) {
   std::optional<Pick> pick;
   std::pair<std::ptrdiff_t, std::uint64_t> fewest{PTRDIFF_MAX, 0};  // holders, and a draw to break ties
   for (const auto& [segment, piece] : assembly().pieces) {
     if (!offer.holds(segment) || !idle(*piece, parent) || !reachable(parent, segment)) continue;
+    if (may_open && offer.marks[Mark::given].test(segment) && is_relayed(segment) && has_fresh(offer)) continue;
     const auto holds = [wanted = segment](const Holder& holder) { return holder.marks[Mark::held].test(wanted); };
     const std::pair rarity{std::ranges::count_if(holders(), holds), random_.below(64)};
     if (rarity >= fewest) continue;
@@ -155,19 +191,9 @@ std::optional<Pick> BlobChooser::orphan(const Parent& parent, const Offer& offer
   return pick;
 }
 
-std::optional<Pick> BlobChooser::whole_piece(const Parent& parent, const Offer& offer) {
+std::optional<Pick> BlobChooser::whole_piece(const Parent& parent, const Offer& offer, bool may_open) {
   const auto pick = page(parent, offer);
-  return pick ? pick : orphan(parent, offer);
-}
-
-bool BlobChooser::takes_suggestion(const Parent& parent, const Offer& offer, std::uint32_t segment) {
-  if (!unopened().test(segment) || !offer.holds(segment)) return false;
-  const bool has_spread = std::ranges::any_of(holders(), [&](const Holder& holder) {
-    const wire::Marks& marks = holder.marks;
-    return !marks[Mark::held].all() && (marks[Mark::held].test(segment) || marks[Mark::started].test(segment));
-  });
-  const bool in_window = !window().empty() && segment / 64 <= window().back().index;
-  return !has_spread && in_window && reachable(parent, segment);
+  return pick ? pick : orphan(parent, offer, may_open);
 }
 
 std::optional<Pick> BlobChooser::whole_segment(const Parent& parent, const Offer& offer) {
@@ -177,6 +203,7 @@ std::optional<Pick> BlobChooser::whole_segment(const Parent& parent, const Offer
 
 // Ranks show all that a holder can add only if it has been the sole parent. With nothing else left, try it and see.
 bool BlobChooser::needs_probe(const Piece& piece, Duration rtt) {
+  if (piece.overheard()) return true;
   // Inside a site that is left to the gateway, since the rest cannot tell a stuck piece from a slow link.
   if (view_.reach == Reach::inside || view_.reach == Reach::copies) return false;
   const Duration patience = 2s + 6 * rtt;

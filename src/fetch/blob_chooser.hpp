@@ -28,9 +28,7 @@ class BlobChooser {
   BlobChooser(Time now, const View& view, Random& random) : now_(now), view_(view), random_(random) {}
 
   // A page, or the rarest open piece that has no sender, that the parent holds whole.
-  std::optional<Pick> whole_piece(const Parent& parent, const Offer& offer);
-  // Whether to open a segment that the parent has suggested, as one that only complete holders have.
-  bool takes_suggestion(const Parent& parent, const Offer& offer, std::uint32_t segment);
+  std::optional<Pick> whole_piece(const Parent& parent, const Offer& offer, bool may_open);
   // The rarest unopened segment in the window that the parent holds whole.
   std::optional<Pick> whole_segment(const Parent& parent, const Offer& offer);
   // A piece or, if `may_open`, a segment that the parent is still receiving.
@@ -68,6 +66,7 @@ class BlobChooser {
   struct Word {
     std::uint32_t index;
     Counts holders;
+    std::uint64_t spread = 0;  // beyond complete holders
     std::uint64_t inside = 0, held_inside = 0;
   };
   enum class Busy { excluded, included };  // holders that take no more children
@@ -80,7 +79,11 @@ class BlobChooser {
   // Whether the piece has no sender, and this parent could be one.
   [[nodiscard]] bool idle(const assemble::Piece& piece, const Parent& parent) const;
   [[nodiscard]] std::optional<Pick> page(const Parent& parent, const Offer& offer) const;
-  std::optional<Pick> orphan(const Parent& parent, const Offer& offer);
+  // Whether a neighbour that is still fetching offers it.
+  bool is_relayed(std::uint32_t segment);
+  // Whether the offer has an unopened segment in the window that has not left the sources.
+  bool has_fresh(const Offer& offer);
+  std::optional<Pick> orphan(const Parent& parent, const Offer& offer, bool may_open);
   std::optional<std::uint32_t> rarest(const Parent& parent, const wire::Marks& marks, wire::Mark mark);
   bool needs_probe(const assemble::Piece& piece, Duration rtt);
   bool has_whole_holder(std::uint32_t segment, Busy busy);

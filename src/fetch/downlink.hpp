@@ -1,6 +1,7 @@
 // Measures what arrives on each side of the site's link, and shares the downlink out among the parents as grants.
 #pragma once
 
+#include "fetch/link_rate.hpp"
 #include "fetch/parent.hpp"
 #include "rate/intake.hpp"
 #include "site/caps.hpp"
@@ -12,6 +13,7 @@ class Downlink {
  public:
   explicit Downlink(const site::Caps& caps) : caps_(caps) {}
 
+  void on_datagram(Time now, std::size_t bytes) { link_rate_.on_datagram(now, bytes); }
   // For each packet, whether or not it is still wanted.
   void on_arrival(Time now, Parent& parent, const wire::DataHeader& header, std::uint32_t packet_bytes);
   // Reports count against a cap too.
@@ -21,6 +23,7 @@ class Downlink {
 
   [[nodiscard]] const rate::Intake& intake(bool near) const { return intakes_[near]; }
   [[nodiscard]] double through() const { return intake(true).through() + intake(false).through(); }
+  [[nodiscard]] const LinkRate& link_rate() const { return link_rate_; }
   // Of the busier side.
   [[nodiscard]] rate::Loss loss() const { return intake(intake(true).through() > intake(false).through()).loss(); }
   // The latest useful packet.
@@ -30,6 +33,7 @@ class Downlink {
  private:
   site::Caps caps_;
   site::Sides<rate::Intake> intakes_;
+  LinkRate link_rate_;
   site::Sides<Time> gained_at_{kLongAgo, kLongAgo};
   std::uint64_t bytes_received_ = 0;
   double report_bytes_ = 0, report_rate_ = 0;  // before loss

@@ -5,13 +5,6 @@ namespace {
 
 using Testimony = assemble::Reputation::Testimony;
 
-constexpr double kPacketsPerReport = 20;  // of a flow, and half as many when round trips set the time
-// Where losses come in runs, a parent misses many reports in a row and meanwhile follows an old grant. They then go
-// up to so many times as often, which ends each run sooner.
-constexpr double kHasteMax = 8, kHastenedSecondsMin = 0.02;
-// Even a few lost in a row starve a flow whose reports are further apart than this. On a lossy link it gets twice as
-// many.
-constexpr double kThinFlowSeconds = 0.1, kLossy = 0.15;
 constexpr std::size_t kEagerPagesMax = 4;
 
 }  // namespace
@@ -33,8 +26,15 @@ void Fetcher::withdraw_from(const link::PeerId& peer) {
   }
 }
 
-void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Report& report) {
+void Fetcher::on_report(Time now, link::ConnectionId connection, const wire::Report& report,
+                        std::uint32_t packet_bytes) {
   Parent& parent = parents_.at(connection);
+  downlink_.on_report(parent.near, packet_bytes);
+  if (parent.path().young(now)) {
+    std::vector<const rate::Path*> others;
+    for (const Parent& other : parents_) others.push_back(&other.path());
+    parent.neighbour->path().compare(now, others);
+  }
   parent.promised_rate = report.child_rate;
   if (report.reading) parent.reading_at = now;
   parent.busy_until = report.busy ? now + 1s + 2 * parent.path().rtt() : kLongAgo;
@@ -64,14 +64,10 @@ void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::M
   if (offer == nullptr) return;
   if (note.mark == wire::Mark::held && !note.value) parent.reliability.forgive();  // it has owned up to a loss
   const catalogue::Version* version = catalogue_.find(offer->version);
-  if (version == nullptr || !note.value) return;
+  if (version == nullptr || !note.value || note.mark == wire::Mark::given) return;
   const auto& pieces = assembler_.at(version->slot).pieces;
   for (auto at = pieces.lower_bound(note.first); at != pieces.end() && at->first < note.first + note.count; ++at)
     requests_.stop_avoiding(at->second, parent);
-}
-
-void Fetcher::on_note(Time /*now*/, link::ConnectionId connection, const wire::SuggestNote& note) {
-  parents_.at(connection).offers.on_suggestion(note);
 }
 
 void Fetcher::on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note) {
@@ -79,6 +75,8 @@ void Fetcher::on_note(Time now, link::ConnectionId connection, const wire::Refus
 }
 
 PlanOutcome Fetcher::plan(Time now, const site::Policy& policy) {
+  // The first blob may come in one batch, which must be measured before its request ends.
+  if (downlink_.through() == 0) downlink_.update_grants(now, parents_);
   watchdog_.review(now, parents_);
   requests_.estimate(now, parents_, downlink_.loss());  // to see who needs work, and which pieces are late
   const PlanOutcome outcome = planner_.plan(now, parents_, transfers_, policy);
@@ -91,14 +89,8 @@ std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
   if (!parent.active()) return std::nullopt;
   const assemble::Piece& first = *parent.requests.front().piece;
   const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
-  const double packets = hurry ? kPacketsPerReport / 2 : kPacketsPerReport;
-  const double seconds = packets * rate::kPacketBytes / std::max(parent.inflow.expected(), 1.0);
-  const rate::Intake& intake = downlink_.intake(parent.near);
-  const double least_haste = intake.loss().share > kLossy ? std::clamp(seconds / kThinFlowSeconds, 1.0, 2.0) : 1;
-  const double haste = std::clamp(1 + kHasteMax * intake.burstiness(), least_haste, kHasteMax);
-  const Duration hastened =
-      from_seconds(std::min(std::max(seconds / haste, std::min(seconds, kHastenedSecondsMin)), 0.25));
-  return std::max<Duration>({hastened, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
+  const Duration interval = parent.inflow.report_interval() / (hurry ? 2 : 1);
+  return std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
 }
 
 bool Fetcher::is_eager(const assemble::Piece& piece) const {
@@ -106,20 +98,34 @@ bool Fetcher::is_eager(const assemble::Piece& piece) const {
   return !piece.segment() && assembler_.at(piece.slot()).pages.size() <= kEagerPagesMax;
 }
 
-void Fetcher::fill(Time now, const Parent& parent, wire::Report& report) const {
+void Fetcher::fill(Time now, link::ConnectionId connection, wire::Report& report) {
+  Parent& parent = parents_.at(connection);
   if (!parent.active()) return;
-  report.feedback = parent.inflow.feedback(now, parent.path());
+  report.relayed = std::ranges::any_of(parents_, [&](const Parent& other) {
+    const Offer* offer = other.active() ? other.offers.find(other.requests.front().version) : nullptr;
+    return offer != nullptr && other.near == parent.near && !offer->marks[wire::Mark::held].all();
+  });
+  report.feedback = parent.inflow.feedback(now);
   for (const OpenRequest& request : parent.requests)
     report.requests.push_back(statement_of(parent, request, is_eager(*request.piece)));
 }
 
-Testimony Fetcher::testimony(const assemble::Reputation::Case& open) const {
+const Offer* Fetcher::offer_of(const assemble::Reputation::Case& open) const {
   // A retraction reaches only the connection that carried the packets.
   const auto relay = std::ranges::find_if(parents_, [&](const Parent& parent) {
     return parent.remote().salt == open.relay.connection_salt && parent.remote().id == open.relay.peer;
   });
   const catalogue::Version* version = catalogue_.versions().find(open.slot);
-  const Offer* offer = relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
+  return relay != parents_.end() && version != nullptr ? relay->offers.find(version->head.id()) : nullptr;
+}
+
+bool Fetcher::is_retracted(const assemble::Reputation::Case& packets) const {
+  const Offer* offer = packets.relay.recoded ? offer_of(packets) : nullptr;
+  return offer != nullptr && offer->retracted.test(packets.segment);
+}
+
+Testimony Fetcher::testimony(const assemble::Reputation::Case& open) const {
+  const Offer* offer = offer_of(open);
   if (offer == nullptr || offer->retracted.test(open.segment)) return Testimony::retracted;
   return offer->holds(open.segment) ? Testimony::held : Testimony::pending;
 }

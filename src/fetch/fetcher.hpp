@@ -25,21 +25,18 @@ class Fetcher {
   // Ends all requests made of that peer.
   void withdraw_from(const link::PeerId& peer);
 
+  void on_datagram(Time now, std::size_t bytes) { downlink_.on_datagram(now, bytes); }
   // What a neighbour sends.
   assemble::Assembler::Outcome on_data(Time now, link::ConnectionId connection, ByteView message) {
     return receiver_.on_data(now, parents_.at(connection), transfers_, message);
   }
-  void on_report_bytes(link::ConnectionId connection, std::uint32_t packet_bytes) {
-    downlink_.on_report(parents_.at(connection).near, packet_bytes);
-  }
-  void on_report(Time now, link::ConnectionId connection, const wire::Report& report);
+  void on_report(Time now, link::ConnectionId connection, const wire::Report& report, std::uint32_t packet_bytes);
   // `first` says that this peer had not heard of the version.
   void on_head(link::ConnectionId connection, wire::Slot its_slot, const bundle::SignedHead& head, bool first,
                bool greeted = false);
   void on_note(Time now, link::ConnectionId connection, const wire::CloseNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::StageNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::MarkNote& note);
-  void on_note(Time now, link::ConnectionId connection, const wire::SuggestNote& note);
   void on_note(Time now, link::ConnectionId connection, const wire::RefuseNote& note);
 
   // One round: ends the requests that are over, makes new ones, and renews the grants.
@@ -47,16 +44,17 @@ class Fetcher {
   // How often the parent needs a report to go on sending. Nothing if it has no requests.
   [[nodiscard]] std::optional<Duration> report_interval(const Parent& parent) const;
   // Adds the requests and the grant.
-  void fill(Time now, const Parent& parent, wire::Report& report) const;
+  void fill(Time now, link::ConnectionId connection, wire::Report& report);
   // What the accused relay has said since.
   [[nodiscard]] assemble::Reputation::Testimony testimony(const assemble::Reputation::Case& open) const;
+  // Whether these were recoded by a relay that has since given up that segment.
+  [[nodiscard]] bool is_retracted(const assemble::Reputation::Case& packets) const;
 
   // Every neighbour, whether or not it has requests.
   [[nodiscard]] const Parents& parents() const { return parents_; }
   [[nodiscard]] std::uint32_t active_parents() const {
     return static_cast<std::uint32_t>(std::ranges::count_if(parents_, &Parent::active));
   }
-  // Whether any neighbour has named that version.
   [[nodiscard]] const Transfer& transfer(wire::Slot slot) const { return transfers_.at(slot); }
   [[nodiscard]] const Downlink& downlink() const { return downlink_; }
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return receiver_.useful_packets(); }
@@ -64,6 +62,7 @@ class Fetcher {
   [[nodiscard]] double unopened_bytes() const;
 
  private:
+  [[nodiscard]] const Offer* offer_of(const assemble::Reputation::Case& open) const;
   [[nodiscard]] bool is_eager(const assemble::Piece& piece) const;
 
   const catalogue::Catalogue& catalogue_;

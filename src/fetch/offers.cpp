@@ -5,7 +5,6 @@ namespace {
 
 using wire::Mark;
 
-constexpr std::size_t kSuggestionsKeptMax = 16;
 constexpr std::ptrdiff_t kVersionsOfNameMax = 12;  // more than an honest peer has open
 
 }  // namespace
@@ -52,19 +51,6 @@ const Offer* Offers::on_marks(const wire::MarkNote& note) {
     offer->retracted.set_range(note.first, note.first + note.count, true);
   }
   return offer;
-}
-
-void Offers::on_suggestion(const wire::SuggestNote& note) {
-  Offer* offer = in_slot(note.slot);
-  if (offer != nullptr && offer->suggested.size() < kSuggestionsKeptMax) offer->suggested.push_back(note.segment);
-}
-
-std::optional<std::uint32_t> Offers::take_suggestion(wire::Slot slot) {
-  Offer* offer = in_slot(slot);
-  if (offer == nullptr || offer->suggested.empty()) return std::nullopt;
-  const std::uint32_t segment = offer->suggested.back();
-  offer->suggested.pop_back();
-  return segment;
 }
 
 bool Offers::hold_anything() const {

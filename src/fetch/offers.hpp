@@ -15,8 +15,7 @@ struct Offer {
   bool first = false;       // this peer learnt of the version from it
   bool greeted = false;     // it has been named only in the greeting, which no CloseNote takes back
   bool only_plain = false;  // it has refused a segment that it cannot pack
-  std::vector<std::uint32_t> suggested;
-  Bitmap retracted;  // segments that it started and then gave up as spoilt. Empty until the first
+  Bitmap retracted;         // segments that it started and then gave up as spoilt. Empty until the first
 
   [[nodiscard]] bool holds(std::uint32_t segment) const { return marks[wire::Mark::held].test(segment); }
   [[nodiscard]] bool whole() const { return stage != wire::Stage::head && marks[wire::Mark::held].all(); }
@@ -31,9 +30,6 @@ class Offers {
   void on_stage(const wire::StageNote& note);
   // Returns the offer, or null if the note fits none.
   const Offer* on_marks(const wire::MarkNote& note);
-  void on_suggestion(const wire::SuggestNote& note);
-  // Removes and returns the latest.
-  std::optional<std::uint32_t> take_suggestion(wire::Slot slot);
 
   [[nodiscard]] const Offer* find(const bundle::VersionId& version) const {
     const auto found = std::ranges::find(offers_, version, &Offer::version);

@@ -4,6 +4,7 @@
 #include "assemble/piece.hpp"
 #include "fetch/offers.hpp"
 #include "fetch/reliability.hpp"
+#include "rate/intake.hpp"
 #include "wire/neighbour.hpp"
 
 namespace kestrel::fetch {
@@ -18,6 +19,7 @@ struct OpenRequest {
   std::shared_ptr<assemble::Piece> piece;
   Mode mode;
   Time made_at;
+  std::uint32_t priority;                                // its version's. All of one parent's requests have the same
   std::array<std::uint8_t, code::kGroupsMax> useless{};  // recoded packets of each group that added nothing
   double seconds_left = 0;                               // were this parent to finish the piece alone
   double share = 1;                                      // its part of the need, when parents split a piece
@@ -54,6 +56,7 @@ struct Parent {
   [[nodiscard]] const link::Remote& remote() const { return neighbour->remote(); }
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
   [[nodiscard]] bool active() const { return !requests.empty(); }
+  [[nodiscard]] bool serves(std::uint32_t priority) const { return active() && requests.front().priority == priority; }
   [[nodiscard]] OpenRequest* request(wire::RequestId id) {
     const auto found = std::ranges::find(requests, id, &OpenRequest::id);
     return found == requests.end() ? nullptr : &*found;

@@ -1,6 +1,8 @@
 // Chooses how many parents to have on one side of the site's link, and which.
 #pragma once
 
+#include <functional>
+
 #include "fetch/parent.hpp"
 #include "rate/intake.hpp"
 
@@ -11,8 +13,10 @@ class ParentChooser {
   struct View {
     const Parents& parents;
     const rate::Intake& intake;  // of this side
-    bool in_site;                // some neighbours are near
-    bool indexing;               // busy neighbours then count too, since they still serve the top page
+    double link_rate;
+    bool in_site;   // some neighbours are near
+    bool indexing;  // busy neighbours then count too, since they still serve the top page
+    std::function<bool(const Parent&)> holds_all;  // that this peer wants
   };
   struct Choice {
     std::vector<link::ConnectionId> kept;  // parents that may be given more, the best first. Others run out of work
@@ -31,12 +35,14 @@ class ParentChooser {
   struct Survey {
     Choice choice;
     std::size_t parents = 0;  // resting ones too
-    Duration closest = 10s;   // round trip to one that has something
+    double supply = 0;        // the rate promised by the complete holders that are delivering
+    Duration closest_supplier = 10s, closest_with_room = 10s;  // round trips to one of those, and to one with room
+    Duration closest = 10s;                                    // round trip to one that has something
   };
 
   void watch(Time now, const rate::Intake& intake);
   [[nodiscard]] Survey survey(Time now, const View& view) const;
-  [[nodiscard]] std::size_t count_recruits(Time now, const rate::Intake& intake, const Survey& found) const;
+  [[nodiscard]] std::size_t count_recruits(Time now, const View& view, const Survey& found) const;
 
   bool near_;
   Time recruited_at_ = kLongAgo, had_room_at_ = kLongAgo, sated_at_ = kLongAgo, full_at_ = kLongAgo;

@@ -42,11 +42,19 @@ class Planner {
     Parents& parents;
     Transfers& transfers;
     const site::Policy& policy;
-    std::vector<BlobChooser> choosers;  // one for each version that is wanted
-    bool helped = false;                // a piece got a further parent
+    std::vector<BlobChooser> choosers;  // one for each version that is wanted, the most urgent first
+    std::span<BlobChooser> tier;        // those that are being planned for, which have this priority
+    std::uint32_t priority = 0;
+    bool helped = false;  // a piece got a further parent
     PlanOutcome outcome;
   };
 
+  struct Pressure {
+    std::uint32_t priority = 0;
+    Time until = kLongAgo;
+  };
+
+  std::vector<const catalogue::Version*> wanted_versions();
   void prepare(Round& round, const catalogue::Version& version);
   void review_lists(const Round& round, const assemble::Assembly& assembly, Transfer& transfer);
   [[nodiscard]] bool is_ending(const assemble::Assembly& assembly, const Parents& parents) const;
@@ -54,12 +62,14 @@ class Planner {
   void release_slow_claims(Parents& parents);
   void plan_side(Round& round, bool near);
   void top_up(Round& round, Parent& parent);
-  void recruit(Round& round, std::span<const link::ConnectionId> idle, std::size_t count);
+  bool presses(const Round& round, bool near);
+  void end_less_urgent(const Round& round, Parent& parent);
+  // Returns how many it found.
+  std::size_t recruit(Round& round, std::span<const link::ConnectionId> idle, std::size_t count);
   [[nodiscard]] bool needs_work(const Parent& parent, Work work) const;
   // Makes one request of that kind. Returns whether there was any to make.
   bool give(Round& round, Parent& parent, Work work);
   std::optional<Pick> pick(Time now, BlobChooser& chooser, Parent& parent, const Offer& offer, Work work);
-  std::optional<Pick> pick_whole(BlobChooser& chooser, Parent& parent, const Offer& offer) const;
   void foretell(Round& round, BlobChooser& chooser, const Parent& parent, const assemble::Piece& piece);
 
   const catalogue::Catalogue& catalogue_;
@@ -69,6 +79,7 @@ class Planner {
   Requests& requests_;
   Random& random_;
   site::Sides<ParentChooser> parent_choosers_{ParentChooser(false), ParentChooser(true)};
+  site::Sides<Pressure> pressures_;
   assemble::Assembler::Room room_;  // as of the latest round or the latest piece opened
 };
 

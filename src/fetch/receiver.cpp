@@ -7,38 +7,41 @@ using Outcome = assemble::Assembler::Outcome;
 
 constexpr int kUselessMax = 200;  // so that the count fits its byte
 
-// Nothing unless the request is open or has ended lately.
-std::optional<Route> route_of(Parent& parent, wire::RequestId id) {
-  if (const OpenRequest* open = parent.request(id)) return Route::of(*open);
-  const auto ended = std::ranges::find(parent.ended, id, &Route::id);
-  return ended == parent.ended.end() ? std::nullopt : std::optional(*ended);
-}
-
 }  // namespace
 
 Outcome Receiver::on_data(Time now, Parent& parent, Transfers& transfers, ByteView message) {
   parent.reliability.on_packet();
   Reader in(message);
   const auto header = wire::DataHeader::read(in);
-  const auto route = route_of(parent, header.request);
-  Transfer* transfer = route && in.ok() ? transfers.find(route->slot) : nullptr;
-  if (transfer == nullptr) return Outcome::unwanted;
+  if (!in.ok()) return Outcome::unwanted;
+  if (OpenRequest* open = parent.request(header.request)) {
+    assemble::Piece& piece = *open->piece;
+    return take({now, parent, header, message.size(), in}, transfers.find(piece.slot()),
+                {piece.is_page(), open->mode != Mode::whole, &piece, open});
+  }
+  const auto ended = std::ranges::find(parent.ended, header.request, &Route::id);
+  if (ended == parent.ended.end()) return Outcome::unwanted;
+  return take({now, parent, header, message.size(), in}, transfers.find(ended->slot),
+              {ended->of_page, ended->takes_recoded, ended->piece.lock().get()});
+}
 
-  downlink_.on_arrival(now, parent, header, parent.neighbour->packet_bytes(message.size()));
-  if (!route->of_page) {
+Outcome Receiver::take(Arrival arrival, Transfer* transfer, const Destination& to) {
+  auto& [now, parent, header, message_bytes, in] = arrival;
+  if (transfer == nullptr) return Outcome::unwanted;
+  downlink_.on_arrival(now, parent, header, parent.neighbour->packet_bytes(message_bytes));
+  if (!to.is_page) {
     ++transfer->received;
     transfer->recoded += header.recoded ? 1 : 0;
   }
 
-  const std::shared_ptr<assemble::Piece> piece = route->piece.lock();
-  if (!piece || piece->closed()) return Outcome::unwanted;
-  if (header.recoded && !route->takes_recoded) return Outcome::malformed;
+  if (to.piece == nullptr || to.piece->closed()) return Outcome::unwanted;
+  if (header.recoded && !to.takes_recoded) return Outcome::malformed;
   const link::Remote& remote = parent.remote();
-  const code::PacketView packet = read_packet(in, header, piece->decoder().layout(), remote.salt);
-  const Outcome outcome =
-      assembler_.accept(now, *piece, packet, assemble::Origin{remote.id, remote.address, remote.salt, header.recoded});
+  const code::PacketView packet = read_packet(in, header, to.piece->decoder().layout(), remote.salt);
+  const Outcome outcome = assembler_.accept(now, *to.piece, packet,
+                                            assemble::Origin{remote.id, remote.address, remote.salt, header.recoded});
 
-  OpenRequest* request = parent.request(header.request);
+  OpenRequest* request = to.request;
   if (outcome == Outcome::gained || outcome == Outcome::finished) {
     if (request != nullptr && request->mode != Mode::probe) transfer->fed_at = now;
     parent.delivered_at = now;

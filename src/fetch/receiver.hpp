@@ -15,6 +15,21 @@ class Receiver {
   [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return useful_packets_; }
 
  private:
+  struct Arrival {
+    Time now;
+    Parent& parent;
+    const wire::DataHeader& header;
+    std::size_t message_bytes;
+    Reader in;  // after the header
+  };
+  // As a Route, but it owns nothing: counting references for each packet would stall on its payload's copy.
+  struct Destination {
+    bool is_page, takes_recoded;
+    assemble::Piece* piece;
+    OpenRequest* request = nullptr;  // if it is still open
+  };
+
+  assemble::Assembler::Outcome take(Arrival arrival, Transfer* transfer, const Destination& to);
   // What follows the header. Valid until the next call. A malformed packet fits no decoder.
   code::PacketView read_packet(Reader& in, const wire::DataHeader& header, const code::Layout& layout,
                                std::uint64_t salt);

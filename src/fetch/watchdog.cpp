@@ -63,6 +63,7 @@ void Watchdog::review_requests(Time now, Parent& parent, const Parents& all) {
   requests_.end(parent, [&](const OpenRequest& request) {
     const Piece& piece = *request.piece;
     if (piece.closed() || !assembler_.at(piece.slot()).takes_data()) return true;
+    if (assembler_.at(piece.slot()).on_cast[parent.near]) return true;
     const Offer* offer = parent.offers.find(request.version);
     if (offer == nullptr || offer->slot != request.parent_slot) return true;
     if (!parent.serves_whole(request))
@@ -89,7 +90,8 @@ void Watchdog::check_for_stall(Time now, Parent& parent, double owed) {
   Reliability& reliability = parent.reliability;
   const Duration eight_runs_of_loss =
       from_seconds(8 * downlink_.loss().run * rate::kPacketBytes / parent.inflow.grant());
-  const Duration lost_reports = from_seconds(rate::lost_report_seconds(downlink_.intake(parent.near).burstiness()));
+  const Duration lost_reports =
+      from_seconds(rate::lost_report_seconds(downlink_.intake(parent.near).loss().burstiness()));
   const Duration patience = 400ms + 2 * parent.path().rtt() + eight_runs_of_loss + lost_reports;
   // An honest parent with a full uplink can be silent for a moment, so one that is about to be named gets longer.
   if (now - parent.delivered_at < (reliability.suspected() ? 4 : 1) * patience) return;

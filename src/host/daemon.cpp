@@ -3,11 +3,14 @@
 
 #include <unistd.h>
 
+#include <malloc.h>
+
 #include <future>
 
 #include "census/census.hpp"
 #include "host/clock.hpp"
 #include "host/lineage_file.hpp"
+#include "host/parallel.hpp"
 #include "host/waiter.hpp"
 
 namespace kestrel::host {
@@ -19,6 +22,8 @@ constexpr Duration kAnnounceTimeMax = 2s;  // a loop that is held up must not st
 }  // namespace
 
 Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& observer) {
+  // Segments pass from thread to thread, and a heap for each would keep its own peak.
+  ::mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): no other thread is running yet
   auto daemon = std::make_unique<Daemon>(KESTREL_TRY(UdpSocket::open(config.listen)), config, observer);
   const auto on_notice = [self = daemon.get()](store::Notice notice) { self->on_notice(std::move(notice)); };
   config.store.fresh_identity = random_secret();
@@ -32,6 +37,11 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   config.node.link.entropy = random_secret();
   config.node.link.draw_secret = random_secret;
   config.node.seed = random_seed();
+  cast::Settings& casts = config.node.casts;
+  casts.lan = casts.lan && (!config.listen.is_loopback() || config.impairment.channel);
+  casts.port = daemon->address().port;
+  daemon->network_.groups().emplace(config.listen, config.node.link.fleet_secret, casts.group, daemon->warner());
+  if (core_count() > 1) config.node.offload = std::bind_front(&Daemon::offload, daemon.get());
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);
   daemon->node_->census().set_lineage_listener([self = daemon.get(), id](const census::Lineage& lineage) {
@@ -49,7 +59,7 @@ Daemon::Daemon(UdpSocket socket, const DaemonConfig& config, Observer& observer)
     : observer_(observer),
       state_(config.store.state),
       network_(std::move(socket), config.impairment, random_seed(), warner()),
-      cadence_(config.impairment),
+      cadence_(config.impairment, network_.socket().buffer_bytes),
       resolver_(config.contacts, mailbox_, warner()),
       reader_(network_, now()) {}
 
@@ -79,12 +89,20 @@ void Daemon::run() {
   Waiter waiter;
   const auto datagrams = waiter.add(socket_fd), mail = waiter.add(mailbox_->fd());
   const auto lan = waiter.add(lan_ ? lan_->fd() : -1), spare = waiter.add(-1);
+  std::array<Waiter::Slot, Groups::kCount> groups{};
+  for (Waiter::Slot& slot : groups) slot = waiter.add(-1);
   Cadence::Rest rest{reader_.now()};
   const auto turn = [&] {
     waiter.set(datagrams, rest.listen ? socket_fd : -1);
     waiter.set(spare, rest.listen ? network_.spare_fd() : -1);
+    for (std::size_t i = 0; i < groups.size(); ++i)
+      waiter.set(groups.at(i), rest.listen ? network_.groups()->fd(i) : -1);
+    waiter.set(mail, rest.takes_mail ? mailbox_->fd() : -1);
+    const Time slept_at = host::now();
     waiter.wait(rest.until);
-    rest = cadence_.after(take_turn({waiter.ready(mail), waiter.ready(lan)}));
+    const Time ready_at = std::min(host::now(), std::max(rest.until, slept_at));
+    rest = cadence_.after(take_turn(waiter.ready(lan)));
+    node_->add_busy_time(reader_.now(), host::now() - ready_at);
   };
   while (!stopping_) turn();
   control_.reset();
@@ -133,26 +151,36 @@ void Daemon::on_notice(store::Notice notice) {
   if (future.wait_for(kAnnounceTimeMax) == std::future_status::ready) observer_.await_output();
 }
 
-Cadence::Turn Daemon::take_turn(Ready ready) {
+Cadence::Turn Daemon::take_turn(bool lan_ready) {
   Cadence::Turn turn{.started_at = host::now()};
   // Datagrams go first: their times lie in the past, and the Node's time never goes back.
   turn.received = reader_.read(turn.started_at, std::bind_front(&node::Node::receive, &*node_));
   const Time now = reader_.now();
 
-  if (ready.mail) mailbox_->run();
-  if (ready.lan) {
+  mailbox_->run();
+  if (lan_ready) {
     for (const link::Address& nearby : lan_->receive(now)) node_->add_nearby(nearby);
   }
   if (resolver_.take_change()) node_->set_contacts(now, resolver_.addresses(), resolver_.has_unresolved());
   const Time lan_due = lan_ ? lan_->poll(now) : kNever;
   if (lan_ && lan_->take_change()) node_->set_own_addresses(lan_->own_addresses());
   const Time node_due = node_->poll(now);
-  const Time link_due = network_.flush(now);
+  turn.next_beat = node_->next_beat();
+  const Time link_due = network_.flush(now, turn.next_beat);
   if (now >= tick_at_ || !events_.empty()) report();
 
   turn.sent = std::exchange(sent_, 0);
   turn.deadline = std::min({node_due <= now + 1us ? turn.started_at : node_due, link_due, lan_due, tick_at_});
   return turn;
+}
+
+bool Daemon::offload(std::function<void()> task) {
+  if (!load_.busy(reader_.now())) return false;
+  second_core_.post([held = std::move(task), mailbox = mailbox_] {
+    held();
+    mailbox->post([] {});
+  });
+  return true;
 }
 
 void Daemon::report() {
@@ -196,6 +224,10 @@ void Daemon::send(const link::Address& to, ByteView datagram) { send_from({}, to
 void Daemon::send_from(const link::Local& from, const link::Address& to, ByteView datagram) {
   ++sent_;
   network_.send(reader_.now(), to, datagram, from);
+}
+
+void Daemon::multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) {
+  send(network_.groups()->aim(scope, towards), datagram);
 }
 
 Warn Daemon::warner() {

@@ -5,6 +5,7 @@
 #include "host/cadence.hpp"
 #include "host/control_service.hpp"
 #include "host/lan.hpp"
+#include "host/load.hpp"
 #include "host/posix_file_system.hpp"
 #include "host/resolver.hpp"
 #include "host/store_threads.hpp"
@@ -63,16 +64,16 @@ class Daemon final : private node::Ports {
  private:
   void send(const link::Address& to, ByteView datagram) override;
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
+  void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  void listen(const std::optional<link::Address>& towards) override { network_.groups()->listen(towards); }
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
   void emit(node::Event event) override { events_.push_back(std::move(event)); }
   [[nodiscard]] std::uint64_t buffer_drops() const override { return network_.socket().drops(); }
 
-  struct Ready {
-    bool mail, lan;
-  };
   void open_lan(const crypto::Secret& fleet_secret);
   void open_control();
-  Cadence::Turn take_turn(Ready ready);
+  Cadence::Turn take_turn(bool lan_ready);
+  bool offload(std::function<void()> task);
   void on_notice(store::Notice notice);
   void shut_down();
   void report();
@@ -94,6 +95,8 @@ class Daemon final : private node::Ports {
   std::unique_ptr<control::Server> control_;  // likewise
   std::optional<node::Node> node_;
   TurnReader reader_;
+  Load load_;
+  Worker second_core_;
   Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
   std::size_t sent_ = 0;

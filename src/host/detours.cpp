@@ -9,20 +9,6 @@ constexpr Duration kRenewEvery = 2s, kKeepTime = 1min;
 constexpr std::size_t kSocketsMax = 32;
 constexpr std::uint16_t kDiscardPort = 9;
 
-// Connecting a UDP socket sends nothing. It has the system choose a route and a source.
-bool connect_to(const Fd& fd, int family, const link::Address& to) {
-  const SocketAddress raw = SocketAddress::of(to, family);
-  return ::connect(fd.get(), &raw.any, raw.size()) == 0;
-}
-
-std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family) {
-  const Fd probe = open_udp(family);
-  SocketAddress source;
-  socklen_t size = sizeof source;
-  if (!connect_to(probe, family, to) || ::getsockname(probe.get(), &source.any, &size) < 0) return std::nullopt;
-  return source.address().ip;
-}
-
 }  // namespace
 
 void Detours::poll(Time now) {

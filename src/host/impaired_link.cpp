@@ -15,16 +15,32 @@ netem::LinkConfig Impairment::down() const {
 }
 
 bool Impairment::changes_anything() const {
-  return up_bits_per_second > 0 || down_bits_per_second > 0 || loss > 0 || round_trip > 0us;
+  return up_bits_per_second > 0 || down_bits_per_second > 0 || loss > 0 || round_trip > 0us || channel;
+}
+
+std::optional<Time> DelayLine::carry(Time now, std::size_t bytes) {
+  const std::uint32_t on_wire = static_cast<std::uint32_t>(bytes) + netem::kHeaderBytes;
+  const std::optional<Time> out = channel_ ? channel_->pass(now, on_wire) : now;
+  return out ? model_.carry(*out, on_wire) : std::nullopt;
 }
 
 void DelayLine::enter(Time now, const link::Address& address, ByteView datagram, const link::Local& local) {
-  const auto due = model_.carry(now, static_cast<std::uint32_t>(datagram.size()) + netem::kHeaderBytes);
-  if (!due) return;
-  if (spare_.empty()) spare_.emplace_back();
-  spare_.back().assign(datagram.begin(), datagram.end());
-  held_.push_back({*due, address, local, std::move(spare_.back())});
+  const auto due = carry(now, datagram.size());
+  if (due) held_.emplace_back(Held{*due, address, local, take_spare()}).bytes.assign(datagram.begin(), datagram.end());
+}
+
+Bytes DelayLine::exchange(Held datagram) {
+  const auto due = carry(datagram.due, datagram.bytes.size());
+  if (!due) return std::move(datagram.bytes);
+  held_.emplace_back(std::move(datagram)).due = *due;
+  return take_spare();
+}
+
+Bytes DelayLine::take_spare() {
+  if (spare_.empty()) return {};
+  Bytes buffer = std::move(spare_.back());
   spare_.pop_back();
+  return buffer;
 }
 
 void DelayLine::release(Time now, const Deliver& deliver) {

@@ -1,11 +1,10 @@
 #include "host/lan.hpp"
 
-#include <ifaddrs.h>
-#include <net/if.h>
 #include <sys/socket.h>
 
-#include <cstring>
 #include <set>
+
+#include "host/interfaces.hpp"
 
 namespace kestrel::host {
 namespace {
@@ -13,13 +12,6 @@ namespace {
 constexpr Duration kLookGap = 2s;
 constexpr int kReadsMax = 64;  // in one call, so that a flood cannot hold up the peer
 constexpr link::Address kAllNodes{{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}, kLanPort};
-
-std::optional<link::Address> ip_of(const sockaddr* raw) {
-  if (raw == nullptr || (raw->sa_family != AF_INET && raw->sa_family != AF_INET6)) return std::nullopt;
-  SocketAddress address;
-  std::memcpy(&address.v6, raw, raw->sa_family == AF_INET ? sizeof address.v4 : sizeof address.v6);
-  return address.address();
-}
 
 link::Address broadcast_of(link::Address address, const link::Address& netmask) {
   for (std::size_t i = address.ip.size() - 4; i < address.ip.size(); ++i) address.ip[i] |= ~netmask.ip[i];
@@ -43,20 +35,16 @@ Result<Lan> Lan::open(const UdpSocket& peer, const crypto::Secret& fleet_secret,
 }
 
 std::vector<Lan::Segment> Lan::find_segments() const {
-  ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) < 0) return segments_;
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
+  const auto interfaces = list_interfaces();
+  if (!interfaces) return segments_;
   std::vector<Segment> segments;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    constexpr unsigned kWanted = IFF_UP | IFF_RUNNING | IFF_BROADCAST;
-    const auto own = ip_of(entry->ifa_addr);
-    const auto netmask = ip_of(entry->ifa_netmask);
-    if ((entry->ifa_flags & kWanted) != kWanted || !own || !netmask) continue;
-    if (is_wildcard(listening_) ? family_ == AF_INET && !own->is_v4() : own->ip != listening_.ip) continue;
-    const Segment segment{.own = {own->ip, listening_.port},
-                          .everyone = own->is_v4() ? broadcast_of(*own, *netmask) : kAllNodes,
-                          .interface = ::if_nametoindex(entry->ifa_name)};
-    if (segment.everyone.ip != own->ip) segments.push_back(segment);
+  for (const auto& [own, netmask, index, broadcasts] : *interfaces) {
+    if (!broadcasts) continue;
+    if (is_wildcard(listening_) ? family_ == AF_INET && !own.is_v4() : own.ip != listening_.ip) continue;
+    const Segment segment{.own = {own.ip, listening_.port},
+                          .everyone = own.is_v4() ? broadcast_of(own, netmask) : kAllNodes,
+                          .interface = index};
+    if (segment.everyone.ip != own.ip) segments.push_back(segment);
   }
   // One IPv6 address stands in where an interface has no IPv4 one, and a link-local one only where it has no other.
   std::ranges::stable_sort(segments, {},

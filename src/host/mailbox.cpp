@@ -11,17 +11,16 @@ Mailbox::Mailbox() : bell_(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
 }
 
 void Mailbox::post(std::function<void()> task) {
-  std::unique_lock lock(mutex_);
-  const bool first = tasks_.empty();
+  const std::scoped_lock lock(mutex_);
+  if (tasks_.empty()) ::eventfd_write(bell_.get(), 1);
   tasks_.push_back(std::move(task));
-  lock.unlock();
-  if (first) ::eventfd_write(bell_.get(), 1);
 }
 
 void Mailbox::run() {
-  eventfd_t rings = 0;
-  ::eventfd_read(bell_.get(), &rings);  // before taking the tasks, so that a later one rings again
   std::unique_lock lock(mutex_);
+  if (tasks_.empty()) return;
+  eventfd_t rings = 0;
+  ::eventfd_read(bell_.get(), &rings);
   const auto tasks = std::exchange(tasks_, {});
   lock.unlock();
   for (const auto& task : tasks) task();

@@ -15,9 +15,9 @@ class Mailbox {
 
   // From any thread.
   void post(std::function<void()> task);
-  // Readable while there may be tasks.
+  // Readable while there are tasks.
   [[nodiscard]] int fd() const { return bell_.get(); }
-  // Runs the tasks that are waiting, in order.
+  // Runs the tasks that are waiting, in order. Cheap when there are none.
   void run();
 
  private:

@@ -4,36 +4,41 @@ namespace kestrel::host {
 
 Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t seed, Warn warn)
     : warn_(std::move(warn)), own_(std::move(socket), false, warn_) {
-  if (impairment.changes_anything()) lines_ = Lines{{impairment.up(), seed}, {impairment.down(), ~seed}};
+  if (impairment.changes_anything())
+    lines_ = Lines{{impairment.up(), seed, impairment.channel}, {impairment.down(), ~seed}};
+  if (lines_ && impairment.postdates) postdates_.emplace();
 }
 
 std::size_t Network::read_sockets(std::size_t datagrams_max, const Deliver& deliver) {
+  // First, since times never go back and a cast is timed by fewer packets.
+  const std::size_t of_casts = groups_ ? groups_->receive(datagrams_max, deliver) : 0;
   const std::size_t at_own = own_.receiver.receive(datagrams_max, deliver);
   const std::size_t at_spare = spare_ ? spare_->receiver.receive(datagrams_max, deliver) : 0;
   spare_heard_ = spare_heard_ || at_spare > 0;
-  return at_own + at_spare;
+  return of_casts + at_own + at_spare;
 }
 
 std::size_t Network::receive(std::size_t datagrams_max, const Deliver& deliver) {
   if (!lines_) return read_sockets(datagrams_max, deliver);
   return read_sockets(datagrams_max, [this](Time at, const link::Address& from, ByteSpan bytes, const link::Local& to) {
-    lines_->down.enter(at, from, bytes, to);
+    postdates_ ? postdates_->hold(at, from, bytes, to) : lines_->down.enter(at, from, bytes, to);
   });
 }
 
 void Network::release(Time now, const Deliver& deliver) {
+  if (postdates_) postdates_->release(now, lines_->down);
   if (lines_) lines_->down.release(now, deliver);
 }
 
 void Network::send(Time now, const link::Address& to, ByteView datagram, const link::Local& from) {
-  if (lines_) {
-    lines_->up.enter(now, to, datagram, from);
-  } else {
-    transmit(now, to, datagram, from);
-  }
+  if (!lines_) return transmit(now, to, datagram, from);
+  if (!postdates_ || !postdates_->understood_at(to)) return lines_->up.enter(now, to, datagram, from);
+  if (const auto due = lines_->up.carry(now, datagram.size()))
+    transmit(now, to, postdates_->mark(datagram, *due), from);
 }
 
 void Network::transmit(Time now, const link::Address& to, ByteView datagram, const link::Local& from) {
+  if (to.is_multicast()) return groups_ ? groups_->send(to, datagram) : void();
   if (!from.spare_port) return own_.sender.send(to, datagram, from);
   if (!spare_) {
     Result<UdpSocket> opened = UdpSocket::open({own_.socket.address.ip, 0});
@@ -44,19 +49,22 @@ void Network::transmit(Time now, const link::Address& to, ByteView datagram, con
   spare_->sender.send(to, datagram, from);
 }
 
-Time Network::flush(Time now) {
+Time Network::flush(Time now, Time next_beat) {
   if (lines_) {
     lines_->up.release(now, [&](Time, const link::Address& to, ByteSpan bytes, const link::Local& from) {
       transmit(now, to, bytes, from);
     });
   }
   own_.sender.flush(now);
+  if (groups_) groups_->poll(now);
   if (spare_) {
     spare_->sender.flush(now);
     if (std::exchange(spare_heard_, false)) spare_closes_at_ = now + kSpareSilenceMax;
     if (now >= spare_closes_at_) spare_.reset();
   }
-  return lines_ ? std::min(lines_->up.next_due(), lines_->down.next_due()) : kNever;
+  if (!lines_) return kNever;
+  const Time arrival = std::min(lines_->down.next_due(), postdates_ ? postdates_->next_due() : kNever);
+  return std::min(lines_->up.next_due(), std::max(arrival, next_beat));
 }
 
 }  // namespace kestrel::host

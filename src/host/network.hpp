@@ -1,8 +1,9 @@
-// The way between a peer and the world: its socket, a spare one at times, and the impaired link in front of them if
-// there is one.
+// The way between a peer and the world: its socket, a spare one at times, those of its casts, and the impaired link in
+// front of them if there is one.
 #pragma once
 
-#include "host/impaired_link.hpp"
+#include "host/groups.hpp"
+#include "host/postdates.hpp"
 #include "host/udp_receiver.hpp"
 #include "host/udp_sender.hpp"
 
@@ -22,10 +23,12 @@ class Network {
   void release(Time now, const Deliver& deliver);
   // `now` must not go back.
   void send(Time now, const link::Address& to, ByteView datagram, const link::Local& from = {});
-  // Sends all that is ready, and returns when to call release and flush again.
-  Time flush(Time now);
+  // Sends all that is ready, and returns when to call release and flush again. Arrivals may wait for `next_beat`.
+  Time flush(Time now, Time next_beat = kLongAgo);
 
   [[nodiscard]] const UdpSocket& socket() const { return own_.socket; }
+  // It has none until it is given them. Datagrams to a multicast address go there.
+  std::optional<Groups>& groups() { return groups_; }
   // Negative if there is none. It may change in send and flush.
   [[nodiscard]] int spare_fd() const { return spare_ ? spare_->socket.fd.get() : -1; }
   std::optional<std::string> take_refusal() { return own_.sender.take_refusal(); }
@@ -51,7 +54,9 @@ class Network {
   std::optional<Port> spare_;
   Time spare_closes_at_ = kNever;
   bool spare_heard_ = false;  // since the last flush
+  std::optional<Groups> groups_;
   std::optional<Lines> lines_;
+  std::optional<Postdates> postdates_;
 };
 
 }  // namespace kestrel::host

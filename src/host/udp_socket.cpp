@@ -62,14 +62,29 @@ Fd open_udp(int family) {
   return fd;
 }
 
-Result<UdpSocket> UdpSocket::open(const link::Address& address) {
+// Connecting a UDP socket sends nothing. It has the system choose a route and a source.
+bool connect_to(const Fd& fd, int family, const link::Address& to) {
+  const SocketAddress raw = SocketAddress::of(to, family);
+  return ::connect(fd.get(), &raw.any, raw.size()) == 0;
+}
+
+std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family) {
+  const Fd probe = open_udp(family);
+  SocketAddress source;
+  socklen_t size = sizeof source;
+  if (!connect_to(probe, family, to) || ::getsockname(probe.get(), &source.any, &size) < 0) return std::nullopt;
+  return source.address().ip;
+}
+
+Result<UdpSocket> UdpSocket::open(const link::Address& address, Sharing sharing) {
   UdpSocket socket{.family = address.is_v4() ? AF_INET : AF_INET6};
   socket.fd = open_udp(socket.family);
   if (!socket.fd && errno == EAFNOSUPPORT && socket.family == AF_INET6 && is_wildcard(address)) {
-    return open(link::Address::v4(INADDR_ANY, address.port));
+    return open(link::Address::v4(INADDR_ANY, address.port), sharing);
   }
   if (!socket.fd) return bind_failure(address, errno);
   tune(socket, is_wildcard(address));
+  if (sharing == Sharing::shared) set_option(socket.fd, SOL_SOCKET, SO_REUSEADDR, 1);
 
   SocketAddress raw = SocketAddress::of(address, socket.family);
   socklen_t size = raw.size();

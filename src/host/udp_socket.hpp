@@ -20,6 +20,11 @@ using Warn = std::function<void(std::string message)>;
 // Non-blocking, not bound, and set up for sending. With AF_INET6 it takes IPv4 too.
 Fd open_udp(int family);
 bool set_option(const Fd& fd, int level, int name, int value);
+bool connect_to(const Fd& fd, int family, const link::Address& to);
+// The address of this machine that the system's routes choose for sending there.
+std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family);
+
+enum class Sharing : std::uint8_t { exclusive, shared };  // of a port, with other programs
 
 // A bound, non-blocking socket.
 struct UdpSocket {
@@ -30,7 +35,7 @@ struct UdpSocket {
   std::size_t buffer_bytes{};  // for receiving, as the system's settings count it
 
   // The address :: takes IPv4 too, or only IPv4 on a system without IPv6.
-  static Result<UdpSocket> open(const link::Address& address);
+  static Result<UdpSocket> open(const link::Address& address, Sharing sharing = Sharing::exclusive);
   // How many arrivals the kernel has dropped, since the buffer was full.
   [[nodiscard]] std::uint64_t drops() const;
   // What to tell the user if the system's limit on buffers may cost speed.

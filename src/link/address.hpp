@@ -31,6 +31,7 @@ struct Address {
   [[nodiscard]] Address heard_from(const Address& teller) const {
     return teller.is_link_local() ? in_zone(teller.zone()) : *this;
   }
+  [[nodiscard]] bool is_multicast() const { return is_v4() ? ip[12] >> 4 == 0xe : ip[0] == 0xff; }
   // Names one port of one machine: not multicast, the all-ones broadcast, unspecified or port zero.
   [[nodiscard]] bool is_unicast() const;
   // Whether it can be passed to or taken from the peer at `other`, and still name the same port of the same machine.

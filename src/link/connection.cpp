@@ -16,10 +16,14 @@ constexpr Duration kPingGapMax = 1s;
 constexpr Duration kDoubtTime = 2s;  // from the first unanswered ping to a dial, in case the other end restarted
 constexpr Duration kDoubtGap = kDialTime + 1s;
 constexpr Duration kSilenceMax = 80s;
+constexpr Duration kKeepaliveSlack = 3s, kQuietSilenceMax = 115s;
+constexpr Duration kWakingTime = 30s;     // for a dormant connection to show that its other end is still there
+constexpr Duration kQuietDoubtTime = 8s;  // and only once, since a dial costs as much as minutes of keepalives
 constexpr Duration kChallengeTime = 3s;
 constexpr Duration kValidationGap = 50ms;
 constexpr Duration kGoodbyeGap = 40ms;  // each gap is four times the last
 constexpr std::uint8_t kGoodbyes = 4;
+constexpr unsigned kValidationRepeats = 7;
 
 constexpr std::uint64_t kSizeToken = 1;  // in a ping that belongs to the SizeCheck
 constexpr std::size_t kPingBytes = kOverheadBytes + 1 + sizeof(std::uint64_t);
@@ -70,8 +74,9 @@ void Connection::send(Time now, ByteView message) {
   if (state_ != State::open) return;
   if (session_.worn_out()) return close(now);
   if (!transmit(local_, remote_.address, message)) return;
+  if (remote_.vigil == Vigil::dormant) return;
   size_check_.on_sent(now, message.size() + kOverheadBytes);
-  if (!passive_) signal_at_ = std::min(signal_at_, now + kOwedTime);
+  if (remote_.vigil != Vigil::passive) signal_at_ = std::min(signal_at_, now + kOwedTime);
 }
 
 std::optional<Connection::Arrival> Connection::receive(Time now, const Address& from, const Local& at,
@@ -97,7 +102,14 @@ std::optional<Connection::Arrival> Connection::receive(Time now, const Address& 
     arrival.trouble = trouble;
   }
   // An address that has not proved itself gets no more bytes than came from it.
-  if (from != remote_.address && opened->newest && datagram.size() >= kPingBytes) validate(now, from, at);
+  if (from == remote_.address || !opened->newest) return arrival;
+  // But a keepalive is too small to pay for a ping, and the next is long in coming. So it buys a few, now and then.
+  const bool repeats = remote_.is_quiet() && now >= repeated_at_ + kKeepaliveGap / 2;
+  if (repeats || datagram.size() >= kPingBytes) validate(now, from, at);
+  if (repeats) {
+    repeated_at_ = now;
+    move_->repeats = kValidationRepeats;
+  }
   return arrival;
 }
 
@@ -116,10 +128,31 @@ void Connection::on_heard(Time now) {
   }
   if (std::exchange(doubting_, false)) handshaker_.cancel_dial(remote_.address);
   ever_heard_ = true;
+  waking_ = false;
   remote_.heard_at = now;
   remote_.unanswered_since = kNever;
-  signal_at_ = passive_ ? kNever : now + (remote_.dialled ? kDiallerIdleTime : kResponderIdleTime);
-  ends_at_ = now + kSilenceMax;
+  expect_from(now);
+}
+
+void Connection::expect_from(Time since) {
+  ends_at_ = since + (remote_.is_quiet() ? kQuietSilenceMax : kSilenceMax);
+  switch (remote_.vigil) {
+    case Vigil::active:
+      signal_at_ = since + (remote_.dialled ? kDiallerIdleTime : kResponderIdleTime);
+      break;
+    case Vigil::quiet:
+      signal_at_ = since + 3 * kKeepaliveGap + kKeepaliveSlack;
+      break;
+    case Vigil::sole:
+      signal_at_ = since + kKeepaliveGap + 1s;
+      break;
+    case Vigil::passive:
+      signal_at_ = kNever;
+      break;
+    case Vigil::dormant:
+      signal_at_ = ends_at_ = kNever;
+      break;
+  }
 }
 
 std::optional<Trouble> Connection::on_signal(Time now, ByteView message) {
@@ -147,8 +180,17 @@ std::optional<Trouble> Connection::on_signal(Time now, ByteView message) {
 void Connection::validate(Time now, const Address& from, const Local& at) {
   if (move_ && now < move_->asked_at + kValidationGap) return;
   if (!move_ || move_->to != from) move_ = std::make_unique<Move>(Move{from, handshaker_.fresh_token()});
+  move_->at = at;
+  ask_new_address(now);
+}
+
+Time Connection::validation_due() const {
+  return move_ && move_->repeats > 0 ? move_->asked_at + kPingGapMin + remote_.rtt : kNever;
+}
+
+void Connection::ask_new_address(Time now) {
   move_->asked_at = now;
-  transmit(at, from, compose(Signal::ping, move_->token));
+  transmit(move_->at, move_->to, compose(Signal::ping, move_->token));
 }
 
 void Connection::close(Time now) {
@@ -167,10 +209,24 @@ void Connection::challenge_identity(Time now) {
 
 void Connection::reassure() { signal_both_ways(Signal::pong); }
 
-void Connection::set_passive(Time now, bool passive) {
-  if (state_ != State::open || std::exchange(passive_, passive) == passive || challenged_) return;
-  signal_at_ = passive ? kNever : std::max(now, remote_.heard_at + kDiallerIdleTime);
-  if (passive) remote_.unanswered_since = kNever;
+void Connection::set_vigil(Time now, Vigil vigil) {
+  if (state_ != State::open || remote_.vigil == vigil) return;
+  const Vigil before = std::exchange(remote_.vigil, vigil);
+  const bool was_resting = keepalive_at_ != kNever || before == Vigil::dormant;
+  // The first comes soon, as the last ping may have been a while ago.
+  keepalive_at_ =
+      remote_.is_quiet() ? std::min(keepalive_at_, std::max(now, remote_.heard_at + kKeepaliveGap / 2)) : kNever;
+  if (challenged_) return;
+  if (vigil == Vigil::passive || vigil == Vigil::dormant) remote_.unanswered_since = kNever;
+  if (vigil == Vigil::dormant) size_check_ = {};
+  if (vigil == Vigil::dormant) waking_ = false;
+  if (remote_.unanswered_since != kNever || waking_ || now >= ends_at_) return;  // it is in doubt already
+  if (was_resting) remote_.woken_at = now;
+  expect_from(std::max(remote_.heard_at, remote_.woken_at));
+  if (before != Vigil::dormant) return;
+  waking_ = true;
+  ends_at_ = now + kWakingTime + remote_.rtt;
+  if (vigil != Vigil::passive) check(now + kPingGapMin + remote_.rtt);
 }
 
 void Connection::start_afresh(std::uint32_t round) {
@@ -180,7 +236,7 @@ void Connection::start_afresh(std::uint32_t round) {
 
 Time Connection::due() const {
   if (state_ == State::closing || state_ == State::ended) return signal_at_;
-  return std::min({signal_at_, ends_at_, size_check_.due(), exemption_.due()});
+  return std::min({signal_at_, ends_at_, keepalive_at_, validation_due(), size_check_.due(), exemption_.due()});
 }
 
 bool Connection::poll(Time now) {
@@ -193,13 +249,21 @@ bool Connection::poll(Time now) {
   }
   if (now >= size_check_.due()) check_size(now);
   if (now >= exemption_.due()) {
-    if (!passive_) signal(Signal::ping);
+    if (remote_.vigil != Vigil::passive && remote_.vigil != Vigil::dormant) signal(Signal::ping);
     exemption_.on_asking(now);
+  }
+  if (now >= validation_due()) {
+    --move_->repeats;
+    ask_new_address(now);
+  }
+  if (now >= keepalive_at_) {
+    keepalive_at_ = now + kKeepaliveGap;
+    signal(Signal::filler, 0, kOverheadBytes + 1);
   }
   if (now < signal_at_) return false;
   ping(now);
   if (now < doubt_at_) return false;
-  doubt_at_ = now + kDoubtGap;
+  doubt_at_ = remote_.vigil == Vigil::quiet || waking_ ? kNever : now + kDoubtGap;
   doubting_ = true;
   return true;
 }
@@ -216,7 +280,7 @@ void Connection::check_size(Time now) {
 void Connection::ping(Time now) {
   if (remote_.unanswered_since == kNever) {
     remote_.unanswered_since = now;
-    doubt_at_ = now + kDoubtTime + remote_.rtt;
+    doubt_at_ = now + (remote_.vigil == Vigil::quiet ? kQuietDoubtTime : kDoubtTime) + remote_.rtt;
   }
   if (local_.spare_port) {
     signal_both_ways(Signal::ping);  // the spare is only for as long as the peer's own port does not work
@@ -224,7 +288,8 @@ void Connection::ping(Time now) {
     signal(Signal::ping);
   }
   const Duration gap_min = ever_heard_ && !challenged_ ? kPingGapMin : kConfirmGapMin;
-  signal_at_ = now + std::clamp((now - remote_.unanswered_since) / 2, gap_min, kPingGapMax);
+  signal_at_ = now + std::clamp((now - remote_.unanswered_since) / 2, gap_min, kPingGapMax) +
+               (remote_.is_quiet() ? remote_.rtt : 0s);
 }
 
 void Connection::say_goodbye(Time now) {

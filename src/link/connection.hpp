@@ -35,7 +35,7 @@ class Connection {
   void challenge_identity(Time now);
   // Shows the other end that this one is alive.
   void reassure();
-  void set_passive(Time now, bool passive);
+  void set_vigil(Time now, Vigil vigil);
   void start_afresh(std::uint32_t round);
 
   [[nodiscard]] Time due() const;
@@ -64,6 +64,8 @@ class Connection {
     Address to;
     std::uint64_t token;
     Time asked_at = kLongAgo;
+    Local at;
+    unsigned repeats = 0;  // that are left
   };
 
   // These return whether --up let it leave.
@@ -74,9 +76,12 @@ class Connection {
   void signal_both_ways(Signal kind);
   static std::optional<std::uint64_t> validation_token(ByteView message);
   void on_heard(Time now);
+  void expect_from(Time since);
   std::optional<Trouble> on_signal(Time now, ByteView message);
   void validate(Time now, const Address& from, const Local& at);
   void check_size(Time now);
+  [[nodiscard]] Time validation_due() const;
+  void ask_new_address(Time now);
   void ping(Time now);
   void say_goodbye(Time now);
 
@@ -92,6 +97,7 @@ class Connection {
   Time signal_at_;          // the next ping or goodbye
   Time ends_at_;            // unless something is heard
   Time doubt_at_ = kNever;  // the next dial that asks whether the other end still knows this connection
+  Time keepalive_at_ = kNever, repeated_at_ = kLongAgo;  // the second is of a validation
   Time armed_at_ = kNever;
   SizeCheck size_check_;
   Exemption exemption_;
@@ -99,7 +105,7 @@ class Connection {
   std::uint16_t largest_arrived_ = 0;  // since the other end last asked
   State state_;
   std::uint8_t goodbyes_ = 0;
-  bool ever_heard_ = false, challenged_ = false, doubting_ = false, passive_ = false, stopping_ = false;
+  bool ever_heard_ = false, challenged_ = false, doubting_ = false, waking_ = false, stopping_ = false;
 };
 
 }  // namespace kestrel::link

@@ -7,7 +7,24 @@ namespace kestrel::link {
 
 // A datagram's first byte. Its top four bits are the format's version. Beacons are still of version 1, so that peers of
 // either wire on one LAN dial each other, and the mismatch shows in the log.
-enum class Kind : std::uint8_t { beacon = 0x14, initiation = kWireVersion << 4 | 1, reply, sealed, deferral };
+enum class Kind : std::uint8_t {
+  beacon = 0x14,
+  initiation = kWireVersion << 4 | 1,
+  reply,
+  sealed,
+  deferral,
+  // These belong to no connection. See docs/formats/cast.md.
+  cast_data = kWireVersion << 4 | 8,
+  cast_tick,
+  cast_probe,
+  cast_report,
+  cast_call,
+  cast_announcement,
+};
+
+constexpr bool is_of_cast(ByteView datagram) {
+  return !datagram.empty() && Kind{datagram[0]} >= Kind::cast_data && Kind{datagram[0]} <= Kind::cast_announcement;
+}
 
 // The part of a connection's id that datagrams carry.
 constexpr std::uint16_t index_of(ConnectionId id) { return static_cast<std::uint16_t>(id); }

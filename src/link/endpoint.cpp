@@ -76,6 +76,8 @@ void Endpoint::dial(Time now, const Address& address, const DialOptions& options
   handshaker_->dial(now, address, fresh_id(), options);
 }
 
+void Endpoint::set_link_rate(double rate) { handshaker_->set_link_rate(rate); }
+
 void Endpoint::send(Time now, ConnectionId connection, ByteView message) {
   if (message.empty() || message.size() > kMessageBytesMax) throw std::length_error("a message must fit a datagram");
   if (Connection* found = find(connection)) {
@@ -103,9 +105,16 @@ void Endpoint::set_exempt(Time now, ConnectionId connection, std::optional<Durat
   }
 }
 
-void Endpoint::set_passive(Time now, ConnectionId connection, bool passive) {
+void Endpoint::check(Time now, ConnectionId connection) {
   if (Connection* found = find(connection)) {
-    found->set_passive(now, passive);
+    found->check(now);
+    schedule(*found);
+  }
+}
+
+void Endpoint::set_vigil(Time now, ConnectionId connection, Vigil vigil) {
+  if (Connection* found = find(connection)) {
+    found->set_vigil(now, vigil);
     schedule(*found);
   }
 }

@@ -22,6 +22,7 @@ constexpr std::size_t kAdviceBytesMax = 256;
 constexpr std::size_t kSiteBytesMax = 64;  // a longer label is cut to this
 constexpr Duration kDialTime = 5s;         // a dial sends copies for so long, and then only listens
 constexpr Duration kRoundTripMax = 8s;     // with queues
+constexpr Duration kKeepaliveGap = 28s;    // NATs forget a quiet port after 30 s or more
 constexpr unsigned kWireVersion = 3;
 
 // Names one connection within one Endpoint. Never reused.
@@ -35,7 +36,7 @@ using Capabilities = std::uint64_t;
 constexpr Capabilities kHasAes = 1;  // in hardware
 
 // The top four bits of a message's first byte say which part of the peer it is for. The rest are that part's.
-enum class Channel : std::uint8_t { link, data, report, membership, site, census, repeats };
+enum class Channel : std::uint8_t { link, data, report, membership, site, census, repeats, cast };
 constexpr Channel channel_of(std::uint8_t first_byte) { return static_cast<Channel>(first_byte >> 4); }
 constexpr std::uint8_t first_byte(Channel channel, std::uint8_t low_bits = 0) {
   return static_cast<std::uint8_t>(static_cast<unsigned>(channel) << 4 | low_bits);
@@ -48,6 +49,15 @@ class Wire {
   virtual void send(const Address& to, ByteView datagram) = 0;
   // For a wire with more than one address or port. It is not called with the default Local.
   virtual void send_from(const Local& /*from*/, const Address& to, ByteView datagram) { send(to, datagram); }
+};
+
+// How closely one end watches a connection. Every end answers pings.
+enum class Vigil : std::uint8_t {
+  active,   // it pings when the other end is silent
+  passive,  // it sends nothing, so the connection lasts only as long as the other end cares for it
+  quiet,    // both ends send a keepalive, which is not answered, and ping only after three have been missed
+  sole,     // the same, but after one
+  dormant,  // nothing is sent or expected, and the connection never times out
 };
 
 struct Remote {
@@ -64,6 +74,10 @@ struct Remote {
   Capabilities capabilities = 0;
   bool stopped = false;            // its goodbye said that it is stopping, and not only closing this connection
   std::optional<Address> seen_as;  // this peer's own port, as the end that it dialled saw it
+  Vigil vigil = Vigil::active;     // this end's
+  Time woken_at = kLongAgo;        // when that last changed. Earlier silence means nothing
+
+  [[nodiscard]] bool is_quiet() const { return vigil == Vigil::quiet || vigil == Vigil::sole; }
 };
 
 // A dial sends spaced copies of one datagram, each gap about twice the last.
@@ -158,6 +172,8 @@ class Endpoint {
 
   // Does nothing if the address is being dialled. A peer never connects to itself.
   void dial(Time now, const Address& address, const DialOptions& options = {});
+  // In bytes a second. The copies of all dials together keep to a share of it.
+  void set_link_rate(double rate);
   // May decrypt in place.
   void receive(Time now, const Address& from, ByteSpan datagram, const Local& at = {});
   // Does what is due, and returns when to call again. Cheap when nothing is due.
@@ -173,8 +189,9 @@ class Endpoint {
   void set_stopping(ConnectionId connection);
   // Its upkeep does not count against --up for as long as pings are answered within `rtt_limit`. With none, it counts.
   void set_exempt(Time now, ConnectionId connection, std::optional<Duration> rtt_limit);
-  // A passive end answers pings but sends none, so the connection lasts only as long as the other end cares for it.
-  void set_passive(Time now, ConnectionId connection, bool passive);
+  // Pings until it is answered.
+  void check(Time now, ConnectionId connection);
+  void set_vigil(Time now, ConnectionId connection, Vigil vigil);
   // From within on_message, to use the connection as if it were new. Whatever the other end sent before this message,
   // and has yet to arrive, is dropped. The salt becomes that of `round`, which both ends must give and never repeat.
   void start_afresh(ConnectionId connection, std::uint32_t round);

@@ -1,6 +1,7 @@
 #include "link/handshaker.hpp"
 
 #include <cassert>
+#include <utility>
 
 #include "crypto/hash.hpp"
 
@@ -10,6 +11,7 @@ namespace {
 constexpr std::size_t kReplyHeaderBytes = 1 + sizeof(Hello::ticket);
 constexpr std::size_t kDeferralHeaderBytes = kReplyHeaderBytes + sizeof(std::uint64_t);
 constexpr Duration kRepeatGapMin = 1ms;  // copies that waited in the socket together get one reply
+constexpr double kCopiesShare = 0.25, kCopiesRateMin = 1200, kCopiesBurst = 9;  // of the link; bytes a second; copies
 constexpr Duration kDeferralMax = 10min;
 constexpr std::size_t kOwnAddressesMax = 32;
 
@@ -54,15 +56,21 @@ void Handshaker::dial(Time now, const Address& to, ConnectionId id, const DialOp
             .gap_max = options.gap_max,
             .last_call = last_call};
   if (!dial.exchange->write(suite_->fresh(), payload, dial.datagram)) return;
-  send_copy(now, dials_.emplace_back(std::move(dial)));
+  send_copy(now, dials_.emplace_back(std::move(dial)), true);
 }
 
-void Handshaker::send_copy(Time now, Dial& dial) {
-  sender_.send(dial.from, dial.to, dial.datagram);
+// On a thin link the copies would make the very queue that delays their replies. So a repeat may be left out.
+void Handshaker::send_copy(Time now, Dial& dial, bool first) {
+  const double paid = std::max(kCopiesRateMin, kCopiesShare * link_rate_) *
+                      to_seconds(std::max<Duration>(now - std::exchange(copied_at_, now), 1us));
+  copies_owed_ = std::clamp(copies_owed_ - paid / kInitiationBytes, 0.0, 2 * kCopiesBurst);
+  const bool sends = first || copies_owed_ < kCopiesBurst;
+  if (sends) sender_.send(dial.from, dial.to, dial.datagram);
+  copies_owed_ += sends ? 1 : 0;
   // The jitter spreads out peers that started together.
   const Duration gap = from_seconds(to_seconds(dial.gap) * (0.75 + random_.uniform() / 2));
   dial.next_at = dial.sends_copies(now + gap) ? now + gap : dial.ends_at();
-  dial.gap = std::min(dial.gap * 2, dial.gap_max);
+  if (sends) dial.gap = std::min(dial.gap * 2, dial.gap_max);
   due_ = std::min(due_, dial.next_at);
 }
 
@@ -76,7 +84,7 @@ void Handshaker::poll(Time now) {
   if (dials_.empty()) dials_.shrink_to_fit();
   due_ = kNever;
   for (Dial& dial : dials_) {
-    if (now >= dial.next_at) send_copy(now, dial);
+    if (now >= dial.next_at) send_copy(now, dial, false);
     due_ = std::min(due_, dial.next_at);
   }
 }

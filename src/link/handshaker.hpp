@@ -56,6 +56,7 @@ class Handshaker {
 
   void dial(Time now, const Address& to, ConnectionId id, const DialOptions& options, Doubt doubt = {});
   void cancel_dial(const Address& to);
+  void set_link_rate(double rate) { link_rate_ = rate; }
   // Empty unless it is the first good reply to a dial.
   std::optional<Agreement> read_reply(Time now, ByteView datagram);
   // Decrypts in place. That dial sends no more copies.
@@ -105,7 +106,7 @@ class Handshaker {
   [[nodiscard]] Agreement agree(Time now, ConnectionId id, const Address& address, Hello hello,
                                 const Exchange& exchange) const;
   [[nodiscard]] std::unique_ptr<Seal> deferral_seal(ByteView ticket) const;
-  void send_copy(Time now, Dial& dial);
+  void send_copy(Time now, Dial& dial, bool first);
   void remember(std::uint64_t ticket);
 
   Sender& sender_;
@@ -114,7 +115,8 @@ class Handshaker {
   Hello own_;
   Random random_;
   std::vector<Dial> dials_;
-  Time due_ = kNever;
+  Time due_ = kNever, copied_at_ = kLongAgo;
+  double link_rate_ = std::numeric_limits<double>::infinity(), copies_owed_ = 0;
   std::map<std::uint64_t, Answer> answers_;  // by ticket
   std::map<ConnectionId, std::uint64_t> answer_tickets_;
   std::unordered_set<std::uint64_t> tickets_;

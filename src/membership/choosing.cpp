@@ -5,7 +5,6 @@ namespace kestrel::membership {
 namespace {
 
 constexpr std::size_t kFirstTarget = 20;  // each of these connections counts at both its ends
-constexpr std::size_t kPlenty = 36;       // above this it offers to part, which keeps room for newcomers everywhere
 constexpr std::size_t kFarOfGateway = 14, kFarOfSheltered = 1;
 constexpr unsigned kRefusalsMax = 8;     // after which a lonely peer insists
 constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near and have not proved so
@@ -30,13 +29,15 @@ void Membership::review(Time now) {
   const Time settled_at = now < settled_at_ ? settled_at_ : kNever;
   explore(now, tally);
   review_at_ =
-      std::min({now + kReviewGap, settled_at, explore_.due(), post_ == Post::gateway ? insist_.due() : kNever});
-  if (allowance_.has_credit(now)) fill(now, tally);
-  thin(now, tally);
+      std::min({now + review_gap(), settled_at, explore_.due(), post_ == Post::gateway ? insist_.due() : kNever});
+  if (!resting_ && allowance_.has_credit(now)) fill(now, tally);
+  if (!resting_) thin(now, tally);
   // A labelled peer that has met no other member may find them only through a first contact.
   dialler_.retry(now, {.alone = tally.total() + others_.live == 0,
                        .lonely = is_lonely(now) || (!site_.empty() && tally.near == 0),
-                       .starved = need_ == Need::starved && post_ != Post::sheltered});
+                       .starved = need_ == Need::starved && post_ != Post::sheltered,
+                       .enquiring = enquiring_,
+                       .resting = resting_});
   review_at_ = std::min(review_at_, dialler_.due(now));
 }
 
@@ -59,13 +60,25 @@ void Membership::keep_gate(Time now) {
   }
 }
 
+// Until a member of its site has proved to be near, a dial of one may cross the link too.
+bool Membership::affords_dial(Time now) const {
+  const Tally tally = neighbours_.tally_by_distance(now), hopeful = dialler_.unanswered(now);
+  return affordable_ == kLimit || tally.far + hopeful.far + (tally.near == 0 ? hopeful.near : 0) < affordable_;
+}
+
+bool Membership::overspent(Time now) const {
+  return affordable_ < kLimit && neighbours_.tally_by_distance(now).far >= 2 * affordable_;
+}
+
 Membership::Aim Membership::aim(Time now) const {
   const bool settled = now >= settled_at_, refused = refusals_ >= kRefusalsMax;
   const std::size_t target = settled ? kTarget : kFirstTarget;
   const std::size_t near = Tally::shares_of(target).near;
   // The few peers that it can dial are full, and it is in enough of their queues.
   if (access() == Access::closed && others_.kept >= kKeptMax) return {.sides = {near, 0}, .total = 0};
-  if (post_ == Post::sheltered) return {.sides = {near, settled ? kFarOfSheltered : 0}, .total = 0};
+  // One that has been turned away stays in touch all the same, and more dials would only load its site's link.
+  if (post_ == Post::sheltered)
+    return {.sides = {near, settled && others_.live == 0 ? kFarOfSheltered : 0}, .total = 0};
   // A site that holds most of the fleet would swamp the peers outside it, and learns so from their refusals.
   if (refused) return {.sides = {near, kFarMin}, .total = target};
   return {.sides = {near, post_ == Post::gateway ? kFarOfGateway : target - near}, .total = target};
@@ -75,8 +88,9 @@ Membership::Aim Membership::aim(Time now) const {
 void Membership::fill(Time now, Tally tally) {
   const Aim wanted = aim(now);
   const Tally expected = dial_spares(now, tally, wanted);
-  const bool too_few = expected.total() < wanted.total || expected.far < wanted.sides.far;
-  const bool too_few_near = tally.near > 0 && expected.near < wanted.sides.near;
+  const bool affords = affords_dial(now), has_site = neighbours_.tally_by_distance(now).near > 0;
+  const bool too_few = affords && (expected.total() < wanted.total || expected.far < wanted.sides.far);
+  const bool too_few_near = (affords || has_site) && tally.near > 0 && expected.near < wanted.sides.near;
   if (!too_few && !too_few_near) return;
   // More long shots are of no use to a peer whose dials all fail.
   const bool in_vain = dialler_.has_spares() && dialler_.fails_often() && access() != Access::closed;
@@ -104,7 +118,9 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   std::size_t unproven =
       std::ranges::count_if(neighbours_.all(), [](const Neighbour& n) { return n.said_near && !n.near(); });
   if (site_.empty()) unproven += hopeful.near;
+  const bool has_site = neighbours_.tally_by_distance(now).near > 0;
   const auto dial = [&](bool near) {
+    if (!(near && has_site) && !affords_dial(now)) return false;
     const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
     if (expected.total() >= limit || !dialler_.dial_spare(now, near, insists ? kInsists : 0)) return false;
     expected.add(near);
@@ -121,6 +137,10 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
 }
 
 void Membership::thin(Time now, Tally tally) {
+  if (overspent(now)) {
+    const auto is_spare = [&](const Neighbour& n) { return n.is_idle(now) && !n.standing.near; };
+    if (const Neighbour* spare = neighbours_.pick(random_, is_spare)) return part(now, *spare->contact);
+  }
   if (tally.total() <= kPlenty) return;
   if (thin_.fire(now, kQuietGap, random_)) {
     const Neighbour* spare = neighbours_.pick(random_, [&](const Neighbour& n) { return can_spare(now, n, tally); });
@@ -139,7 +159,7 @@ void Membership::explore(Time now, Tally tally) {
   if (!explore_.fire(now, kExploreGap, random_)) return;
   const Neighbour* idle = neighbours_.pick(random_, [&](const Neighbour& n) { return can_spare(now, n, tally); });
   if (idle != nullptr && tally.total() > kPlenty) part(now, *idle->contact);
-  for (std::size_t i = 0; i < kExploreDials && tally.total() < kFull; ++i) {
+  for (std::size_t i = 0; i < kExploreDials && tally.total() < kFull && !overspent(now); ++i) {
     if (post_ == Post::sheltered || !dialler_.dial_spare(now, false, 0)) dialler_.dial_spare(now, true, 0);
   }
   // Those who depend on this peer and ask for nothing may be the only holders.

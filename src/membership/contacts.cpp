@@ -7,17 +7,22 @@ namespace kestrel::membership {
 namespace {
 
 constexpr Duration kSilentTime = 5s, kUnheardTime = 35s;
+constexpr Duration kQuietSilentTime = 15s, kQuietUnheardTime = 105s;  // to replace a lifeline costs more than to wait
 // A newcomer can do nothing until it has heard of other peers, so those copies do not wait for a receipt.
 constexpr Duration kPeersGap = 50ms;
 constexpr std::size_t kRepeatedPeersMax = 5;  // of each kind: a crowd makes these copies most of what is sent
 // Eleven copies, which all of 5,000 contacts need at 30% loss, fit in ten seconds.
-constexpr Duration kGapMin = 25ms, kGapMax = 700ms, kSilentGap = 10s;
+constexpr Duration kGapMin = 25ms, kGapMax = 700ms, kLongGapMax = 1500ms, kSilentGap = 10s;
 constexpr Duration kAllowanceWait = 20ms;
 
 }  // namespace
 
 bool is_silent(Time now, const link::Remote& remote) {
-  return remote.unanswered_since < now - kSilentTime - remote.rtt || remote.heard_at < now - kUnheardTime - remote.rtt;
+  if (remote.vigil == link::Vigil::dormant) return false;
+  const Duration unheard = now - std::max(remote.heard_at, remote.woken_at) - remote.rtt;
+  return remote.unanswered_since <
+             now - (remote.vigil == link::Vigil::quiet ? kQuietSilentTime : kSilentTime) - remote.rtt ||
+         unheard > (remote.is_quiet() ? kQuietUnheardTime : kUnheardTime);
 }
 
 Contact& Contacts::add(Time now, link::ConnectionId id) {
@@ -99,6 +104,11 @@ void Contacts::on_receipt(Contact& contact, std::uint32_t serial) {
   offer_news(contact);
 }
 
+bool Contacts::has_heard(const Contact& contact) const {
+  const Entry& entry = entries_.at(contact.id);
+  return entry.serial == entry.serial_confirmed;
+}
+
 bool Contacts::is_owed_news(const Entry& entry) const {
   const Contact& contact = entry.contact;
   return entry.news_confirmed < news_end_ && !contact.neighbour && (contact.own.keeps || contact.theirs.keeps);
@@ -144,7 +154,8 @@ void Contacts::send(Time now, Entry& entry, Gossip gossip) {
   gossip.serial = entry.serial;
   gossip.terms = contact.own;
   endpoint_.send(now, contact.id, gossip.encode());
-  set_timer(entry, now + (is_silent(now, *contact.remote) ? kSilentGap : entry.gap));
+  // A handshake that lost some copies overstates the round trip by seconds.
+  set_timer(entry, now + (is_silent(now, *contact.remote) ? kSilentGap : std::min(entry.gap, kLongGapMax)));
   entry.gap = std::min(2 * entry.gap, std::max(kGapMax, 2 * contact.remote->rtt));
 }
 

@@ -73,6 +73,8 @@ class Contacts {
   // Answers with a receipt. Returns whether the terms are the newest yet, and so are now the contact's.
   bool hear(Time now, Contact& contact, const Gossip& gossip);
   void on_receipt(Contact& contact, std::uint32_t serial);
+  // Whether it has confirmed the latest terms.
+  [[nodiscard]] bool has_heard(const Contact& contact) const;
   // News goes to each contact that one end keeps and that is not a neighbour.
   void set_news_end(std::uint64_t end);
   // Call when a contact's terms have changed other than through this class.

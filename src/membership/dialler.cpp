@@ -9,6 +9,8 @@ constexpr link::DialOptions kContactDial{.note = kFirstContact};
 // A first contact that stays silent may be drowning in dials.
 constexpr link::DialOptions kPatientContactDial{.gap_first = 2s, .gap_max = 2s, .note = kFirstContact};
 constexpr link::DialOptions kQuietDial{.gap_first = 1s, .gap_max = 2s};
+// A copy costs as much as five minutes of a lifeline.
+constexpr link::DialOptions kRestingDial{.gap_first = 2 * link::kDialTime, .gap_max = 2 * link::kDialTime};
 constexpr std::size_t kContactsAtOnce = 4, kNewContactsMax = 40;
 constexpr unsigned kSparePortEvery = 3;  // dials of a silent first contact
 
@@ -208,7 +210,7 @@ void Dialler::follow_up(Time now, Attempt& attempt) {
 
 void Dialler::dial_first_contacts(Time now, std::size_t count, const link::DialOptions& options, bool only_silent) {
   for (const link::Address& address : first_contacts(first_contacts_.size())) {
-    const bool fits = !only_silent || (find_first_contact(address)->unanswered > 0 && !endpoint_.is_own(address));
+    const bool fits = !endpoint_.is_own(address) && (!only_silent || find_first_contact(address)->unanswered > 0);
     if (count > 0 && fits && dial(now, address, options)) --count;
   }
 }
@@ -241,6 +243,10 @@ void Dialler::retry(Time now, Situation situation) {
       dial_missing(now, 1, now - company_at_ < kLongAloneTime ? link::DialOptions{} : kQuietDial);
     return;
   }
+  if (situation.enquiring) dial_first_contacts(now, kNewContactsMax, kContactDial, false);
+  if (std::exchange(woken_, false) && situation.lonely)
+    dial_first_contacts(now, kContactsAtOnce, quick_dial(kFirstContact), false);
+  if (situation.resting) return retry_resting(now);
   // What has been gone for long is unlikely to be back in the next minute.
   const Duration idle_gap = std::clamp((now - missed_at_) / kAgeForGap, kRetryGap, kIdleGap);
   if (retry_.fire(now, situation.starved ? kStarvedRetryGap : idle_gap, random_)) dial_missing(now, 1, kQuietDial);
@@ -254,10 +260,35 @@ void Dialler::retry(Time now, Situation situation) {
   if (situation.starved && complain_.fire(now, kIdleGap, random_)) dial_first_contacts(now, 1, kContactDial, false);
 }
 
+// Its lifelines bring it news, so only a split fleet is left to mend, and any one of its members can do that.
+void Dialler::retry_resting(Time now) {
+  retry_ = Backoff(kRetryGapFirst);
+  const Duration gap = std::clamp(now - missed_at_, kRetryGap, kIdleGap);
+  if (!rested_.fire(now, gap, random_)) return;
+  dial_first_contacts(now, kContactsAtOnce, kRestingDial, true);
+  dial_missing(now, 1, kRestingDial);
+}
+
+// One that has not been answering is left to retry_resting.
+void Dialler::dial_lifeline(Time now, bool all) {
+  for (const link::Address& address : first_contacts(first_contacts_.size())) {
+    if (endpoint_.is_own(address) || (!all && find_first_contact(address)->unanswered > 1)) continue;
+    if (dial(now, address, kQuietDial) && !all) return;
+  }
+}
+
 Tally Dialler::hopeful(Time now) const {
   Tally tally;
   for (const Attempt& attempt : attempts_) {
     if (!attempt.answered && now < attempt.hopeful_until) tally.add(attempt.near);
+  }
+  return tally;
+}
+
+Tally Dialler::unanswered(Time now) const {
+  Tally tally;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.is_fresh(now, attempt.address) && !attempt.answered) tally.add(attempt.near);
   }
   return tally;
 }

@@ -60,10 +60,17 @@ class Dialler {
   bool dial_introduced(Time now, const link::Address& address);
   bool dial_advised(Time now, const link::Address& address);
 
+  // Dials one first contact that it is not connected to, or all.
+  void dial_lifeline(Time now, bool all);
+  // After a rest, a lonely peer needs all its first contacts again.
+  void on_woken() { woken_ = true; }
+
   struct Situation {
-    bool alone = false;    // it has no live contact
-    bool lonely = false;   // it has too few neighbours
-    bool starved = false;  // and may fetch from outside its site
+    bool alone = false;      // it has no live contact
+    bool lonely = false;     // it has too few neighbours
+    bool starved = false;    // and may fetch from outside its site
+    bool enquiring = false;  // it needs a word from every first contact
+    bool resting = false;
   };
   // Asks for introductions, and dials first contacts and missing peers as is due: often when alone or starved, and
   // otherwise seldom.
@@ -73,9 +80,13 @@ class Dialler {
   [[nodiscard]] bool fails_often() const;
   // The dials that may well still succeed.
   [[nodiscard]] Tally hopeful(Time now) const;
+  // Those that still send copies, hopeful or not.
+  [[nodiscard]] Tally unanswered(Time now) const;
   [[nodiscard]] Time due(Time now) const;
 
  private:
+  static constexpr Duration kRetryGapFirst = 200ms;
+
   struct FirstContact {
     link::Address address;
     unsigned unanswered = 0;     // dials in a row
@@ -111,6 +122,7 @@ class Dialler {
   void dial_first_contacts(Time now, std::size_t count, const link::DialOptions& options, bool only_silent);
   void dial_missing(Time now, std::size_t count, const link::DialOptions& options);
   [[nodiscard]] bool may_ask(Time now, link::ConnectionId teller) const;
+  void retry_resting(Time now);
   void follow_up(Time now, Attempt& attempt);
 
   link::Endpoint& endpoint_;
@@ -125,7 +137,9 @@ class Dialler {
   Time allowance_at_ = kLongAgo;   // each dial on hearsay moves it on, and it may not pass the present
   unsigned failures_ = 0;          // of those, since the latest connection
   Duration rtt_{};                 // smoothed over handshakes
-  Backoff retry_{200ms}, reconnect_{1s}, revisit_{10min}, complain_{20s}, long_shot_{2s};
+  Backoff retry_{kRetryGapFirst}, reconnect_{1s}, revisit_{10min}, complain_{20s}, long_shot_{2s};
+  Backoff rested_{10min};
+  bool woken_ = false;
   Time missed_at_ = kLongAgo;  // the latest peer to go missing
   Time company_at_ = kNever;   // when it last had a contact, or started
 };

@@ -29,6 +29,8 @@ bool are_housemates(const Record& record, const link::Remote& asker) {
 Record record_of(const Neighbour& neighbour) {
   Record record = neighbour.contact->record();
   if (neighbour.standing.near && record.access != Access::open) record.access = Access::unknown;
+  if (record.access == Access::filtered && neighbour.remote().vigil == link::Vigil::dormant)
+    record.access = Access::closed;  // it would not hear an introduction
   return record;
 }
 

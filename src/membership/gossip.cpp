@@ -6,7 +6,7 @@ namespace {
 using Kind = Gossip::Kind;
 
 constexpr std::uint32_t kRoundMax = UINT32_MAX / 2;  // so that the next never wraps
-constexpr std::uint8_t kKeeps = 4, kHasInside = 32, kAudienceMax = 20;
+constexpr std::uint8_t kKeeps = 4, kHasInside = 32, kRests = 64, kFull = 128, kAudienceMax = 20;
 
 // One byte has the access and how many addresses follow. This release knows one for each peer, and uses the first.
 void write_record(Writer& out, const Record& record) {
@@ -26,8 +26,10 @@ Record read_record(Reader& in) {
 void write_terms(Writer& out, const Terms& terms) {
   out.varint(terms.round);
   out.u8(static_cast<std::uint8_t>(static_cast<unsigned>(terms.access) | (terms.keeps ? kKeeps : 0U) |
-                                   static_cast<unsigned>(terms.need) << 3 | (terms.inside ? kHasInside : 0U)));
+                                   static_cast<unsigned>(terms.need) << 3 | (terms.inside ? kHasInside : 0U) |
+                                   (terms.rests ? kRests : 0U) | (terms.full ? kFull : 0U)));
   out.u8(terms.audience);
+  out.u8(terms.remaining);
   if (terms.inside) terms.inside->write(out);
 }
 
@@ -39,7 +41,10 @@ Terms read_terms(Reader& in) {
           .keeps = (flags & kKeeps) != 0,
           .need = std::min(static_cast<Need>(flags >> 3 & 3), Need::starved),
           .audience = std::min(in.u8(), kAudienceMax),
-          .inside = (flags & kHasInside) != 0 ? std::optional(link::Address::read(in)) : std::nullopt};
+          .remaining = std::min(in.u8(), Terms::kRemainingMax),
+          .inside = (flags & kHasInside) != 0 ? std::optional(link::Address::read(in)) : std::nullopt,
+          .rests = (flags & kRests) != 0,
+          .full = (flags & kFull) != 0};
 }
 
 }  // namespace

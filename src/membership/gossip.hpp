@@ -35,12 +35,17 @@ enum class Need : std::uint8_t {
 
 // What one end says about a connection.
 struct Terms {
+  static constexpr std::uint8_t kRemainingMax = 32;
+
   std::uint32_t round = 0;  // only rises. In an even one the two are neighbours, once both have said it
   Access access = Access::unknown;
   bool keeps = false;                   // the sender has too few others to do without this connection
   Need need = Need::none;               // anything else asks for a turn as a neighbour
   std::uint8_t audience = 0;            // the bits in the number of peers to which it can pass data on
+  std::uint8_t remaining = 0;           // of what it needs, in 32nds and rounded up. 0 if it does not say
   std::optional<link::Address> inside;  // its address behind its NAT, for others who are behind the same one
+  bool rests = false;  // the sender has no work. If it keeps the connection, that is one of its lifelines
+  bool full = false;   // it has lifelines enough, so the receiver should find another
 
   bool operator==(const Terms&) const = default;
 };

@@ -4,6 +4,7 @@
 #include "link/hello.hpp"
 
 #include <cassert>
+#include <cmath>
 
 #include "membership/limits.hpp"
 
@@ -14,6 +15,9 @@ namespace {
 constexpr Tally kAlwaysTaken{.near = 27, .far = kShares.far};
 constexpr std::size_t kFarMax = 36;
 constexpr std::size_t kBridgeDials = 4, kAdvisedDials = 4;
+// Of a link, for each neighbour. Meeting them all then takes about a second of it.
+constexpr double kNeighbourRate = 3000;
+constexpr std::size_t kAffordableMin = 4;
 constexpr std::size_t kSavedMax = 128;
 
 constexpr Duration kSettleTime = 500ms;  // and three round trips
@@ -97,8 +101,24 @@ void Membership::set_post(Time now, Post post) {
   tend_soon();
 }
 
-void Membership::set_need(Need need) {
+void Membership::set_need(Need need, double remaining_bytes) {
+  needed_bytes_ = need == Need::none ? 0 : std::max(needed_bytes_, remaining_bytes);
+  const double share = needed_bytes_ > 0 ? remaining_bytes / needed_bytes_ : 1;
+  const auto remaining = static_cast<std::uint8_t>(std::max(1.0, std::ceil(share * Terms::kRemainingMax)));
+  if (std::exchange(remaining_, remaining) != remaining && takes_turns_) tend_soon();
   if (std::exchange(need_, need) != need) tend_soon();
+}
+
+void Membership::set_enquiring(Time now, bool enquiring) {
+  if (std::exchange(enquiring_, enquiring) == enquiring) return;
+  review_at_ = now;
+  tend_soon();
+}
+
+void Membership::set_link_rate(double rate) {
+  endpoint_.set_link_rate(rate);
+  const auto affordable = static_cast<std::size_t>(std::clamp<double>(rate / kNeighbourRate, kAffordableMin, kLimit));
+  if (std::exchange(affordable_, affordable) < affordable) review_at_ = kLongAgo;
 }
 
 void Membership::set_upload(Time now, const Upload& upload) {
@@ -119,12 +139,18 @@ void Membership::seek(Time now, const link::PeerId& peer, const link::Address& a
   if (insist_.fire(now, kQuietGap, random_)) insist_on_first_contacts(now);
 }
 
+bool Membership::is_dependent(link::ConnectionId connection) {
+  const Contact* contact = contacts_.find(connection);
+  return contact != nullptr && (contact->theirs.access == Access::closed || contact->theirs.need != Need::none);
+}
+
 void Membership::leave(Time now) {
   for (const Contact* contact : contacts_.all()) endpoint_.close(now, contact->id);
 }
 
 Time Membership::poll(Time now) {
   if (now >= tend_at_) tend(now);
+  if (now >= review_at_ && on_cast_ && neighbours_.all().size() >= kOnCastMin) review_at_ = now + kOnCastGap;
   if (now >= review_at_) review(now);
   const Time contacts_due = contacts_.poll(now);
   return std::min({review_at_, tend_at_, contacts_due, endpoint_.due()});
@@ -190,6 +216,7 @@ bool Membership::on_connected(Time now, link::ConnectionId connection) {
 }
 
 bool Membership::make_room(Time now, const link::Remote& remote, bool pressing) {
+  if (neighbours_.all().size() >= kPlenty) evict_dormant(now);
   const Tally tally = neighbours_.tally(now);
   const bool near = has_own_label(remote);
   const bool crowds_out_site = !site_.empty() && !near && tally.far >= kFarMax;
@@ -197,6 +224,7 @@ bool Membership::make_room(Time now, const link::Remote& remote, bool pressing) 
   const bool full = tally.total() >= kFull || crowds_out_site || crowds_gateway;
   const bool inside = seems_inside(now, remote);
   if (!pressing && !inside && others_.waiting > 0) return false;  // it would jump the queue
+  if (!pressing && !inside && overspent(now)) return false;
   if (!inside && !remote.dialled && tally.total() >= allowance_.neighbours_affordable() && !allowance_.has_credit(now))
     return false;
   if (!pressing && full && tally.side(near) >= kAlwaysTaken.side(near)) return false;
@@ -257,6 +285,7 @@ void Membership::set_round(Time now, Contact& contact, std::uint32_t round) {
   if (contact.neighbour) {
     remove_neighbour(now, contact);
     surroundings_.on_neighbour(now, contact.id, false);
+    set_vigil(now, contact, 0);
   }
   Terms terms = contact.own;
   terms.round = round;
@@ -292,6 +321,7 @@ void Membership::on_terms(Time now, Contact& contact, const Gossip& gossip) {
     endpoint_.send(now, contact.id, peers_for(now, contact).encode());
   if (before.need == Need::none) contact.waiting_since = now;
   if (contact.theirs.keeps) make_lasting(now, contact);
+  if (before.rests && !contact.theirs.rests) set_vigil(now, contact, 0);
   on_round(now, contact);
   learn(now, contact, gossip);
   // Whoever is first with a version probably holds it, and may have no other way into the fleet.
@@ -313,9 +343,10 @@ void Membership::on_round(Time now, Contact& contact) {
   if (round != contact.own.round || !contact.proposed()) return;
   // The other end began this round afresh before it sent these terms.
   endpoint_.start_afresh(contact.id, round);
-  endpoint_.set_passive(now, contact.id, false);
   make_lasting(now, contact);
   add_neighbour(now, contact);
+  set_vigil(now, contact, 0);
+  tend_soon();
   surroundings_.on_neighbour(now, contact.id, true);
 }
 
@@ -336,6 +367,7 @@ void Membership::on_message(Time now, link::ConnectionId connection, ByteView me
     case Gossip::Kind::terms:
       return on_terms(now, *contact, *gossip);
     case Gossip::Kind::receipt:
+      if (resting_ && contact->neighbour) tend_soon();
       return contacts_.on_receipt(*contact, gossip->serial);
     case Gossip::Kind::part: {
       const Tally tally = neighbours_.tally(now);
@@ -406,7 +438,7 @@ void Membership::learn(Time now, const Contact& teller, const Gossip& gossip) {
 // The caller's copies have opened its own NAT, so this dial gets through, and opens this peer's.
 void Membership::meet(Time now, const Contact& teller, const Record& caller) {
   if (!is_dialable(caller.address, teller.remote->address) || contacts_.find(caller.id) != nullptr) return;
-  const bool has_room = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < kFull;
+  const bool has_room = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < kFull && !overspent(now);
   const bool has_chance = access() != Access::closed || caller.access == Access::open;
   if (!has_room || !has_chance || !allowance_.has_credit(now) ||
       !dialler_.dial_introduced(now, caller.address.heard_from(teller.remote->address)))

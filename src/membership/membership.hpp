@@ -15,6 +15,13 @@ enum class Post {
   sheltered,  // it needs only enough to hear of new versions, and to keep the fleet in one piece
 };
 
+// What decides whether a peer rests, and whom it then stays in touch with.
+struct Activity {
+  bool busy = false;                  // it lacks something, or has just heard of a version
+  bool is_first_contact = false;      // of some other peer, so it takes on any number of lifelines
+  std::optional<std::uint32_t> hops;  // to the publisher or a first contact, unless it is cut off
+};
+
 // What Membership needs from the peer around it. Calls come only from on_connected, on_message and poll.
 class Surroundings {
  public:
@@ -22,6 +29,8 @@ class Surroundings {
   // A contact has become a neighbour after it connected, or has stopped being one and stays connected. Whatever the two
   // had traded or agreed as neighbours before must be forgotten, and no message from that time is delivered again.
   virtual void on_neighbour(Time /*now*/, link::ConnectionId /*connection*/, bool /*is_neighbour*/) {}
+  // Both ends rest and neither needs the connection, or that has ended. Nothing should be sent on it meanwhile.
+  virtual void on_dormant(Time /*now*/, link::ConnectionId /*connection*/, bool /*is_dormant*/) {}
   // A contact that was turned away at first is staying in touch.
   virtual void on_staying(Time now, link::ConnectionId connection) = 0;
   // Whether the connection should stay open though it is no neighbour's. This never changes who is served.
@@ -64,7 +73,15 @@ class Membership final : Enclosures {
   void set_standing(Time now, link::ConnectionId connection, Standing standing);
   void set_post(Time now, Post post);
   // While it is starved, it looks for other neighbours.
-  void set_need(Need need);
+  void set_need(Need need, double remaining_bytes = 0);
+  // A cast on a shared channel feeds it, and handshakes take that channel too. So a few neighbours are enough.
+  void set_on_cast(bool on_cast) { on_cast_ = on_cast; }
+  // Meanwhile it dials and keeps all its first contacts.
+  void set_enquiring(Time now, bool enquiring);
+  // Call at least every few seconds. A peer that is never told this never rests.
+  void set_activity(Time now, const Activity& activity);
+  // In bytes a second. A thin link affords fewer neighbours outside the site.
+  void set_link_rate(double rate);
   void set_upload(Time now, const Upload& upload);
   // One past the number of the latest thing that Surroundings::news has to tell.
   void set_news_end(std::uint64_t end) { contacts_.set_news_end(end); }
@@ -76,6 +93,11 @@ class Membership final : Enclosures {
   [[nodiscard]] std::size_t contacts() const { return contacts_.size(); }
   // Whether it is in some contact's queue for a turn.
   [[nodiscard]] bool awaits_turn() const { return others_.asking > 0; }
+  // Whether it rests, and so does every contact.
+  [[nodiscard]] bool is_still() const { return resting_ && others_.working == 0; }
+  // Whether this neighbour can dial few others, and whether any such peer is waiting for a turn here.
+  [[nodiscard]] bool is_dependent(link::ConnectionId connection);
+  [[nodiscard]] bool has_queue() const { return others_.waiting > 0; }
   [[nodiscard]] Access access() const { return reachability_.access(); }
 
  private:
@@ -89,6 +111,21 @@ class Membership final : Enclosures {
   // Of the live contacts that are not neighbours, as of the last time that they were tended.
   struct Counts {
     std::size_t live = 0, kept = 0, asking = 0, waiting = 0;
+    std::size_t awake = 0, working = 0;  // neighbours too: those that are not dormant, and not quiet either
+  };
+
+  struct Lifelines {
+    std::set<link::ConnectionId> own, refused;  // the second are other peers'
+    std::size_t count = 0;                      // of either end's
+    std::size_t welcome = 0;                    // of its own, those that the other end has room for
+    bool to_first_contact = false;
+  };
+  // The search for a better lifeline.
+  struct WayIn {
+    Time at = kNever;
+    Duration gap{};
+    std::optional<link::ConnectionId> detour;  // an outsider that it tries because it is cut off
+    unsigned detours = 0;
   };
 
   News news(std::uint64_t first, std::size_t bytes_max) override { return surroundings_.news(first, bytes_max); }
@@ -121,6 +158,10 @@ class Membership final : Enclosures {
   void review(Time now);
   void keep_gate(Time now);
   void insist_on_first_contacts(Time now);
+  // Whether the link has room for one more outsider, besides the dials under way.
+  [[nodiscard]] bool affords_dial(Time now) const;
+  // Whether it has so many outsiders that it takes no more who merely call.
+  [[nodiscard]] bool overspent(Time now) const;
   [[nodiscard]] Aim aim(Time now) const;
   void fill(Time now, Tally tally);
   // Returns the neighbours that it will have if its dials succeed.
@@ -131,11 +172,19 @@ class Membership final : Enclosures {
 
   // The other contacts, in tending.cpp.
   [[nodiscard]] bool is_lonely(Time now) const;
+  [[nodiscard]] Duration review_gap() const;
   void tend_soon();
   void tend(Time now);
   void state_terms(Time now, Tally tally);
   void close_unneeded(Time now);
   void give_turns(Time now);
+
+  // An idle peer's connections, in resting.cpp.
+  Lifelines choose_lifelines(Time now);
+  void check_lifelines(Time now, const Lifelines& lifelines);
+  void find_way_in(Time now, const Lifelines& lifelines);
+  void set_vigil(Time now, Contact& contact, std::size_t lifelines);
+  void evict_dormant(Time now);
 
   link::Endpoint& endpoint_;
   Surroundings& surroundings_;
@@ -157,7 +206,16 @@ class Membership final : Enclosures {
   Counts others_;
   Post post_ = Post::alone;
   Need need_ = Need::none;
+  bool on_cast_ = false;
+  bool takes_turns_ = false;    // it has waited for one since it last needed nothing
+  double needed_bytes_ = 0;     // the most that remained since it last needed nothing
+  std::uint8_t remaining_ = 0;  // of that, as in Terms
+  bool enquiring_ = false, resting_ = false;
+  Activity activity_;
+  Time busy_at_ = kNever;
+  WayIn way_in_;
   Upload upload_;
+  std::size_t affordable_ = kLimit;  // neighbours outside the site, by the link's rate
 };
 
 }  // namespace kestrel::membership

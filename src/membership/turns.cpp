@@ -11,18 +11,33 @@ constexpr Duration kTurn = 60s;
 constexpr Duration kShortTurn = 5s;     // if one who waits can pass data on to more
 constexpr Duration kReserveTime = 20s;  // for a neighbour to get data from a full uplink
 // The queue is by time of arrival, so that nobody waits for ever, less these head starts.
-constexpr Duration kHeadStartForAudience = 5min, kHeadStartIfStarved = 30s;
+constexpr Duration kHeadStartForAudience = 5min, kHeadStartIfStarved = 30s, kShuffle = 3s;
+// Near the end of the queue, the furthest behind go first. Otherwise the last to start would finish alone, each at the
+// rate of its own link, with the uplink idle.
+constexpr std::size_t kEndingQueueForEachPlace = 2;
+constexpr Duration kHeadStartForRemaining = 5s, kEndingTurn = 2s;
+constexpr int kRemainingLead = 3;
+constexpr std::size_t kPlacesForEachSwap = 16;  // at one time
 // Places for each that is known to be too few. Turns end at any time, and the next takes a second to start.
-constexpr double kPlacesWhenFull = 1.4, kPlacesWithRoom = 1.75, kExtraPlaces = 3;
+constexpr double kPlacesWhenFull = 1.4, kPlacesWithRoom = 1.75, kExtraPlaces = 3, kFewPlaces = 24;
 constexpr std::size_t kLentForEachServedMax = 4;
-constexpr double kPlaceRateMin = 4e3;  // bytes a second: with less, reports take more than data gains
-constexpr double kRise = 1.1, kDip = 0.8, kMemorySeconds = 120, kSmoothingSeconds = 0.7;
-constexpr Duration kRiseLasts = 500ms, kFullLasts = 3s;
+constexpr double kChildrenForEachLink = 3;  // of theirs that the delivered rate would fill. Each has other parents too
+constexpr double kPlaceRateMin = 4e3;       // bytes a second: with less, reports take more than data gains
+constexpr double kMemorySeconds = 120, kSmoothingSeconds = 0.7;
+constexpr Duration kFullLasts = 3s;
 
-Time place_in_queue(const Contact* contact) {
-  const Terms& terms = contact->theirs;
-  return contact->waiting_since - terms.audience * kHeadStartForAudience -
-         (terms.need == Need::starved ? kHeadStartIfStarved : 0s);
+// One that does not say has only just begun to wait.
+int remaining_of(const Contact& contact) {
+  return contact.theirs.remaining == 0 ? Terms::kRemainingMax : contact.theirs.remaining;
+}
+
+Time place_in_queue(const Contact& contact, bool ending) {
+  const Terms& terms = contact.theirs;
+  // Otherwise every source would choose the same peers, whose own links would then be the limit.
+  const Duration shuffle(contact.remote->salt % kShuffle.count());
+  return contact.waiting_since + shuffle - terms.audience * kHeadStartForAudience -
+         (terms.need == Need::starved && (!ending || terms.remaining == 0) ? kHeadStartIfStarved : 0s) -
+         (ending ? remaining_of(contact) * kHeadStartForRemaining : 0s);
 }
 
 // The neighbours that depend on this peer, and so have their places only for a turn.
@@ -48,6 +63,23 @@ Borrowers sort_borrowers(Time now, const Neighbours& neighbours, bool full, bool
   return borrowers;
 }
 
+void let_laggards_in(Time now, std::vector<const Neighbour*> served, std::span<Contact* const> waiting,
+                     Turns::Changes& changes) {
+  // A place stands idle for about a second at each change, which matters where there are few.
+  const Duration turn = std::max(kEndingTurn, kTurn / static_cast<int>(served.size() + 1));
+  std::erase_if(served, [&](const Neighbour* neighbour) { return now < neighbour->since + turn; });
+  std::ranges::stable_sort(served, {}, [](const Neighbour* neighbour) { return remaining_of(*neighbour->contact); });
+  const std::size_t swaps_max = std::min({served.size(), waiting.size(), served.size() / kPlacesForEachSwap + 1});
+  for (std::size_t i = 0; i < swaps_max; ++i) {
+    Contact &leader = *served[i]->contact, &laggard = *waiting[i];
+    if (remaining_of(laggard) < remaining_of(leader) + kRemainingLead ||
+        laggard.theirs.audience < leader.theirs.audience)
+      return;
+    changes.end.push_back(&leader);
+    changes.begin.push_back(&laggard);
+  }
+}
+
 }  // namespace
 
 bool is_waiting(Time now, const Contact& contact) {
@@ -55,20 +87,13 @@ bool is_waiting(Time now, const Contact& contact) {
          !is_silent(now, *contact.remote);
 }
 
-// Rate control can take a full link for one with room, as when many children each hold back. So the uplink also counts
-// as full while it delivers about as much as it ever has, and that has stopped rising.
 bool Turns::measure(Time now, std::size_t lent, const Upload& upload) {
   const double seconds = to_seconds(now - std::exchange(measured_at_, now));
-  const double kept = std::exp(-seconds / kMemorySeconds), gain = 1 - std::exp(-seconds / kSmoothingSeconds);
+  const double kept = std::exp(-seconds / kMemorySeconds);
+  const double gain = 1 - std::exp(-seconds / kSmoothingSeconds);
   too_few_ *= kept;
-  peak_ *= kept;
-  delivered_ = std::lerp(delivered_, upload.delivered, gain);
-  if (delivered_ > kRise * peak_) {
-    peak_ = delivered_;
-    rose_at_ = now;
-  }
-  const bool has_room =
-      !upload.full && !upload.saturated && (now < rose_at_ + kRiseLasts || delivered_ <= kDip * peak_);
+  peak_ = std::max(kept * peak_, upload.delivered);
+  const bool has_room = !upload.full && !upload.saturated;
   if (has_room) too_few_ = std::max(too_few_, std::lerp(too_few_, static_cast<double>(lent), gain));
   return has_room;
 }
@@ -82,7 +107,14 @@ Turns::Changes Turns::plan(Time now, std::vector<Contact*> waiting, std::size_t 
   std::size_t lent = served.size() + reserve.size() + proposed;
   // With a small bundle, most of a turn goes on starting.
   const bool has_room = measure(now, std::min(lent, kLentForEachServedMax * served.size()), upload);
-  const double to_fill = too_few_ * (has_room ? kPlacesWithRoom : kPlacesWhenFull);
+  double to_fill = too_few_ * (has_room ? kPlacesWithRoom : kPlacesWhenFull);
+  if (upload.child_link > 0) {
+    // Hundreds of children that each get a trickle are too much for rate control, and leave no queue to put in order.
+    const double served_max = (upload.starting ? 2 : 1) * kChildrenForEachLink * peak_ / upload.child_link;
+    // With a small bundle, most of those who have a place are still starting.
+    const auto brief = static_cast<double>(std::max(lent, std::size_t{1})) / static_cast<double>(served.size() + 1);
+    to_fill = std::min(to_fill, std::max(kFewPlaces, served_max * std::clamp(brief, 1.0, 1.0 * kLentForEachServedMax)));
+  }
   const auto wanted = static_cast<std::size_t>(std::min(to_fill, peak_ / kPlaceRateMin) + kExtraPlaces);
 
   std::ranges::stable_sort(reserve, {}, [](const Neighbour* neighbour) { return neighbour->contact->theirs.audience; });
@@ -96,9 +128,12 @@ Turns::Changes Turns::plan(Time now, std::vector<Contact*> waiting, std::size_t 
   const std::size_t places = std::min(wanted, kNeighboursMax - std::min(kNeighboursMax, others));
   const std::size_t count = std::min(places - std::min(places, lent), waiting.size());
   const auto first_left = waiting.begin() + static_cast<std::ptrdiff_t>(count);
-  std::ranges::partial_sort(waiting, first_left == waiting.end() ? first_left : first_left + 1, {}, place_in_queue);
+  const bool ending = waiting.size() <= kEndingQueueForEachPlace * places;
+  const auto sorted_end = ending ? waiting.end() : first_left + (first_left == waiting.end() ? 0 : 1);
+  std::ranges::partial_sort(waiting, sorted_end, {}, [&](const Contact* c) { return place_in_queue(*c, ending); });
   changes.begin.assign(waiting.begin(), first_left);
-  if (first_left == waiting.end() || count > 0 || proposed > 0) return changes;
+  if (ending) let_laggards_in(now, served, {first_left, waiting.end()}, changes);
+  if (first_left == waiting.end() || !changes.begin.empty() || proposed > 0) return changes;
 
   // One makes way at a time, so that the uplink stays full.
   const auto is_over = [&](const Neighbour* neighbour) {

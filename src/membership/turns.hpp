@@ -28,10 +28,9 @@ class Turns {
   bool measure(Time now, std::size_t lent, const Upload& upload);
 
   // These two fade, so that they follow a link that changes.
-  double too_few_ = 0;    // the most places that were lent while the uplink had room
-  double peak_ = 0;       // the most that it has delivered, in bytes a second
-  double delivered_ = 0;  // smoothed
-  Time measured_at_ = kLongAgo, rose_at_ = kLongAgo, full_at_ = kLongAgo;
+  double too_few_ = 0;  // the most places that were lent while the uplink had room
+  double peak_ = 0;     // the most that it has delivered, in bytes a second
+  Time measured_at_ = kLongAgo, full_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::membership

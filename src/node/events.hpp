@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "bundle/head.hpp"
+#include "cast/settings.hpp"
 #include "census/status.hpp"
 #include "records/publications.hpp"
 
@@ -45,6 +46,8 @@ struct BundleStatus {
   // The version that programs read, if it has been checked and is still whole. It may be older than `head`.
   std::optional<bundle::SignedHead> sound;
   bool counted = true;  // otherwise the store has not said what is saved, and the two totals mean nothing
+  cast::Part cast = cast::Part::none;
+  std::uint32_t cast_members = 0;  // if it is the caster
 };
 
 struct NodeStatus {

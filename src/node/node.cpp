@@ -21,7 +21,9 @@ Swarm::Settings settings_of(const Config& config) {
           .site = config.link.site.substr(0, link::kSiteBytesMax),
           .seed = Random::mix(config.seed + 1),
           .caps = {cap(config.up_bits_per_second), cap(config.down_bits_per_second), config.caps_exempt_site},
-          .coding = {config.recode, config.coder}};
+          .coding = {config.recode, config.coder, config.offload},
+          .casts = config.casts,
+          .link = config.link};
 }
 
 membership::Post post_of(const site::Site& site, Time now) {
@@ -81,6 +83,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       case link::Channel::data:
       case link::Channel::report:
       case link::Channel::site:
+      case link::Channel::cast:
         return swarm_.on_message(now, connection, message);
       case link::Channel::repeats:
         return relay_.on_message(now, connection, message);
@@ -138,6 +141,19 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   void submit(store::Request request) override { ports_.submit(std::move(request)); }
 
+  void unicast(const link::Address& to, ByteView datagram) override {
+    cast_.control_bytes_sent += link::Sender::ip_bytes(to, datagram);
+    ports_.send(to, datagram);
+  }
+
+  void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override {
+    (link::Kind{datagram[0]} == link::Kind::cast_data ? cast_.data_bytes_sent : cast_.control_bytes_sent) +=
+        link::Sender::ip_bytes(towards, datagram);
+    ports_.multicast(scope, towards, datagram);
+  }
+
+  void listen(const std::optional<link::Address>& towards) override { ports_.listen(towards); }
+
   void accuse(Time /*now*/, const link::PeerId& peer, const link::Address& address, std::string reason) override {
     ports_.emit(CulpritEvent{peer, address, std::move(reason)});
   }
@@ -166,13 +182,16 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       const bool trading = now - traded_at < kTradingLasts + 2 * neighbour->remote().rtt ||
                            swarm_.site().is_candidate(neighbour->remote().id);
       membership_.set_standing(now, connection, {.near = swarm_.site().is_near(connection), .trading = trading});
+      swarm_.uploader().set_dependent(connection, membership_.is_dependent(connection));
     }
+    swarm_.uploader().set_queue(membership_.has_queue());
     fed_at_ = std::max(fed_at_, swarm_.assembler().gained_at());
     if (!swarm_.assembler().wanting() || fed_at_ == kLongAgo) fed_at_ = now;
     using membership::Need;
     membership_.set_need(!swarm_.assembler().wanting()   ? Need::none
                          : now - fed_at_ > kStarvedAfter ? Need::starved
-                                                         : Need::more);
+                                                         : Need::more,
+                         swarm_.fetcher().unopened_bytes());
     membership_.set_upload(now, upload());
     for (const link::Address& contact : census_.witnesses().contacts_to_seek(now)) {
       endpoint_.dial(now, contact, {.gap_first = 200ms, .gap_max = 200ms, .note = link::kLastCall});
@@ -199,14 +218,16 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   [[nodiscard]] membership::Upload upload() const {
     const serve::Admission& admission = swarm_.uploader().admission();
     membership::Upload upload{.serving = admission.children() > 0,
-                              .full = admission.busy(false),
+                              .full = admission.children() > 0 && admission.is_sought_after(false),
                               .saturated = admission.children() > 0 && admission.saturated(false),
+                              .starting = !admission.has_met_limit(false),
+                              .child_link = admission.child_link(false),
                               .delivered = swarm_.uploader().delivered()};
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
       const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);
       const bool is_latest = &swarm_.catalogue().latest_of(version) == &version;
-      if (!is_latest || assembly.lacking() || assembly.useful_packets > 0) continue;
+      if (!is_latest || !assembly.is_source()) continue;
       upload.source_bytes += assembly.head->total_bytes;
       upload.source_edition = assembly.slot + 1;
     }
@@ -223,6 +244,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   RepeatRelay relay_;
   News news_;
   census::Census census_;
+  link::Counters cast_;  // of the datagrams that belong to no connection
   Time fed_at_ = kLongAgo;
   bool parting_ = false;
 };
@@ -264,7 +286,10 @@ void Node::set_publications(const records::PublicationRecords& records) {
 }
 
 void Node::receive(Time now, const link::Address& from, ByteSpan datagram, const link::Local& at) {
-  parts_->endpoint_.receive(now, from, datagram, at);
+  parts_->swarm_.on_datagram(now, datagram.size() + from.header_bytes());
+  if (!link::is_of_cast(datagram)) return parts_->endpoint_.receive(now, from, datagram, at);
+  parts_->cast_.bytes_received += link::Sender::ip_bytes(from, datagram);
+  parts_->swarm_.on_cast_datagram(now, from, datagram);
 }
 
 void Node::notify(Time now, const store::Notice& notice) {
@@ -281,6 +306,8 @@ Time Node::poll(Time now) {
   if (parts.parting_) return parts.poll_parting(now);
   if (timers.repeat(Timer::standing, now, kReviewEvery)) parts.review(now);
   parts.swarm_.poll(now);
+  parts.membership_.set_link_rate(parts.swarm_.fetcher().downlink().link_rate().proven());
+  parts.membership_.set_on_cast(parts.swarm_.casts().fills_channel(now));
   parts.membership_.set_post(now, post_of(parts.swarm_.site(), now));
   timers.set(Timer::membership, parts.membership_.poll(now));
   timers.set(Timer::census, parts.census_.poll(now));
@@ -292,15 +319,20 @@ Time Node::poll(Time now) {
 
 void Node::part(Time now) {
   parts_->parting_ = true;
+  parts_->swarm_.leave(now);
   parts_->census_.part(now);
 }
 
 bool Node::has_parted(Time now) const { return parts_->census_.keepers().has_parted(now); }
 
 void Node::leave(Time now) {
-  parts_->parting_ = false;
+  if (!std::exchange(parts_->parting_, false)) parts_->swarm_.leave(now);
   parts_->membership_.leave(now);
 }
+
+void Node::add_busy_time(Time now, Duration busy) { parts_->swarm_.add_busy_time(now, busy); }
+
+Time Node::next_beat() const { return parts_->swarm_.next_beat(); }
 
 NodeStatus Node::status(Time now) const {
   const Swarm& swarm = parts_->swarm_;
@@ -314,9 +346,9 @@ NodeStatus Node::status(Time now) const {
           .heard_at = parts_->census_.heard_at(),
           .currency = parts_->census_.witnesses().currency(now),
           .loss = downlink.bytes_received() > 0 ? downlink.loss().share : 0,
-          .data_bytes_sent = counters.data_bytes_sent,
-          .control_bytes_sent = counters.control_bytes_sent,
-          .bytes_received = counters.bytes_received,
+          .data_bytes_sent = counters.data_bytes_sent + parts_->cast_.data_bytes_sent,
+          .control_bytes_sent = counters.control_bytes_sent + parts_->cast_.control_bytes_sent,
+          .bytes_received = counters.bytes_received + parts_->cast_.bytes_received,
           .datagrams_dropped = counters.datagrams_dropped + swarm.malformed(),
           .foreign_initiations = counters.foreign_initiations,
           .segments_failed = swarm.assembler().failures(),

@@ -2,7 +2,8 @@
 // deadline come out. The daemon and the simulator drive this same class, from one thread.
 #pragma once
 
-#include "assemble/coder.hpp"
+#include "assemble/second_core.hpp"
+#include "cast/settings.hpp"
 #include "census/witnesses.hpp"
 #include "node/events.hpp"
 #include "store/messages.hpp"
@@ -14,7 +15,7 @@ class Census;
 namespace kestrel::node {
 
 // A peer's outputs. They must not call back into the Node.
-class Ports : public link::Wire {
+class Ports : public link::Wire, public cast::Medium {
  public:
   virtual void submit(store::Request request) = 0;
   virtual void emit(Event event) = 0;
@@ -30,7 +31,9 @@ struct Config {
   bool caps_exempt_site = false;                            // traffic inside the site does not count against them
   bool recode = true;                                       // false only to measure what recoding gains
   std::shared_ptr<const assemble::Coder> coder = std::make_shared<assemble::Coder>();
-  bool has_hook = false;  // a copy counts for a go only after set_hook
+  cast::Settings casts;
+  assemble::SecondCore::Offload offload;  // empty if there is no other core
+  bool has_hook = false;                  // a copy counts for a go only after set_hook
   census::Witnesses::Role witness_role;
   census::Lineage lineage;  // see Census::set_lineage_listener
 };
@@ -59,6 +62,10 @@ class Node {
   void notify(Time now, const store::Notice& notice);
   // Call after each batch of inputs, and at the time that it last returned. Cheap when nothing is due.
   Time poll(Time now);
+  // After each turn: for how long it was at work, or ready to be and kept waiting.
+  void add_busy_time(Time now, Duration busy);
+  // While data flows, inputs may wait until this time, or until poll is due. Otherwise it has come.
+  [[nodiscard]] Time next_beat() const;
 
   // The first step of stopping: it only hands its last status over. Go on receiving and polling until that is done.
   void part(Time now);

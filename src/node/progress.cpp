@@ -142,7 +142,8 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (assembly.blocked) return phase_for(assembly.blocked->kind);
   if (!assembly.lacking()) return Phase::checking;
   const auto silent = [&](const auto& neighbour) { return neighbour->remote().unanswered_since < now - kSilentAfter; };
-  if (std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;
+  const bool on_cast = swarm_.casts().tally(assembly.slot).part == cast::Part::member;
+  if (!on_cast && std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;
   const Phase starved = narrow_path(now) ? Phase::no_peers : Phase::no_holder;
   if (swarm_.catalogue().versions().at(assembly.slot).stage == wire::Stage::head) {
     const Duration quiet = now - std::max(record.opened_at, assembly.gained_at);
@@ -161,15 +162,18 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
 BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
   const fetch::Transfer& fetched = swarm_.fetcher().transfer(assembly.slot);
+  const cast::Casts::Tally cast = swarm_.casts().tally(assembly.slot);
   const store::Progress durable = record.durable.value_or(store::Progress{});
   return {.head = assembly.head,
           .phase = phase(now, assembly),
           .saved_bytes = durable.saved_bytes,
           .decoded_bytes = durable.decoded_bytes,
           .bytes_per_second = record.complete ? 0 : record.bytes_per_second,
-          .packets = {fetched.received, assembly.useful_packets, fetched.recoded,
-                      swarm_.uploader().packets_sent(assembly.slot)},
-          .counted = record.durable.has_value()};
+          .packets = {fetched.received + cast.received, assembly.useful_packets, fetched.recoded,
+                      swarm_.uploader().packets_sent(assembly.slot) + cast.sent},
+          .counted = record.durable.has_value(),
+          .cast = cast.part,
+          .cast_members = cast.members};
 }
 
 // While an older version is fetched first, its phase says what holds the newest up.

@@ -3,10 +3,12 @@
 namespace kestrel::node {
 namespace {
 
-// News of holdings gets this share of the data rate, after a first burst for the start, when it matters most.
-// Once that is plenty, a smaller share will do. Not so inside a site, where late news costs its link a second copy.
-constexpr double kNewsShare = 0.004, kNewsRatePlenty = 10e3, kNewsShareLeast = 0.002;
+// News of holdings gets this share of a link's rate, after a first burst for the start, when it matters most. Above
+// kNewsKnee it grows only as the square root, since news that is already prompt gains little from coming sooner.
+constexpr double kNewsShare = 0.004, kNewsKnee = 1.25e6;
 constexpr double kNewsRateMin = 400, kNewsBurstBytes = 24e3, kNewsReportBytes = 75;
+// On a link under this rate, the least rate and the burst shrink with it.
+constexpr double kThinRate = 100e3, kThinnest = 0.2;
 constexpr Duration kNewsIntervalMin = 25ms, kNewsIntervalMax = 3s;
 constexpr Duration kStarvedReminder = 4s;
 constexpr double kCapBurstSeconds = 0.2;
@@ -34,26 +36,29 @@ Time Reporter::news_due(Time now, const Recipient& to, const fetch::Parent& pare
   return waiting ? std::max(now - kStarvedReminder, last) + kStarvedReminder : kNever;
 }
 
-Duration Reporter::news_interval(Time now) {
-  const double through = std::max(fetcher_.downlink().through(), uploader_.through());
-  double rate = std::max(kNewsRateMin, kNewsShare * through);
-  if (std::ranges::none_of(fetcher_.parents(), &fetch::Parent::near))
-    rate = std::min(rate, std::max(kNewsRatePlenty, kNewsShareLeast * through));
-  news_bucket_.fill(now, rate, kNewsBurstBytes);
-  if (news_bucket_.credit() > 0) return kNewsIntervalMin;
-  const double excess_debt = -kNewsBurstBytes / 4 - news_bucket_.credit();
-  if (excess_debt > 0) news_bucket_.spend(-excess_debt);
+Duration Reporter::news_interval(Time now, bool near) {
+  const rate::Intake& intake = fetcher_.downlink().intake(near);
+  const rate::Outlet& outlet = uploader_.admission().outlet(near);
+  const double link_rate =
+      std::max(intake.through() > 0 ? intake.capacity() : 0, outlet.through(now) > 0 ? outlet.capacity() : 0);
+  const double thinness = near ? 1 : std::min(1.0, fetcher_.downlink().link_rate().by_spacing() / kThinRate);
+  const double rate_min = kNewsRateMin * std::max(thinness, kThinnest), burst = kNewsBurstBytes * thinness;
+  const double rate = std::max(rate_min, kNewsShare * std::min(link_rate, std::sqrt(link_rate * kNewsKnee)));
+  rate::Bucket& bucket = news_buckets_[near];
+  bucket.fill(now, rate, burst);
+  if (bucket.credit() > 0) return kNewsIntervalMin;
+  const double excess_debt = -burst / 4 - bucket.credit();
+  if (excess_debt > 0) bucket.spend(-excess_debt);
   // Parents get their news with the reports that carry requests.
   const auto audience = std::ranges::count_if(recipients_, [&](const Recipient& to) {
-    return (to.neighbour->wants_news() || to.news_requested) &&
-           !fetcher_.parents().at(to.neighbour->connection()).active();
+    return to.parent->near == near && !to.parent->active() && (to.news_requested || to.neighbour->wants_news());
   });
   const Duration affordable = from_seconds(1.1 * static_cast<double>(audience) * kNewsReportBytes / rate);
   return std::clamp(affordable, kNewsIntervalMin, kNewsIntervalMax);
 }
 
-Time Reporter::poll(Time now, const site::Sides<bool>& wants_news) {
-  const Duration interval = news_interval(now);
+Time Reporter::poll(Time now, const site::Sides<bool>& wants_news, Time next) {
+  const site::Sides<Duration> intervals{.far = news_interval(now, false), .near = news_interval(now, true)};
   std::vector<Recipient*> line;
   for (Recipient& to : recipients_) line.push_back(&to);
   if (caps_.up != rate::kUnlimited) {
@@ -61,13 +66,16 @@ Time Reporter::poll(Time now, const site::Sides<bool>& wants_news) {
                      kCapBurstSeconds * caps_.up);
     std::ranges::stable_sort(line, {}, [](const Recipient* to) { return to->neighbour->reported_at(); });
   }
-  Time next = kNever;
   for (Recipient* each : line) {
     Recipient& to = *each;
-    const fetch::Parent& parent = fetcher_.parents().at(to.neighbour->connection());
+    if (to.neighbour->remote().vigil == link::Vigil::dormant) continue;
+    const fetch::Parent& parent = *to.parent;
     const bool wanted = wants_news[parent.near];
     if (!std::exchange(to.news_requested, wanted) && wanted) to.neighbour->report_soon(3);
-    next = std::min(next, attend(now, to, parent, interval));
+    // Most neighbours can be owed nothing before the next call, whatever the news.
+    const bool quiet = !parent.active() && !to.neighbour->urgent() &&
+                       to.neighbour->reported_at() + intervals[parent.near] > std::max(next, now);
+    if (!quiet) next = std::min(next, attend(now, to, parent, intervals[parent.near]));
   }
   return next;
 }
@@ -78,19 +86,19 @@ Time Reporter::attend(Time now, Recipient& to, const fetch::Parent& parent, Dura
   if (due > now) return due;
   const bool capped = caps_.up != rate::kUnlimited && caps_.apply(now, parent.near, parent.path());
   if (capped && cap_bucket_.credit() < 0)
-    return cap_bucket_.reaches(0, up_cap_.report_share(now, fetcher_.active_parents() > 0) * caps_.up);
+    return cap_bucket_.ready_at(up_cap_.report_share(now, fetcher_.active_parents() > 0) * caps_.up);
   if (capped && up_cap_.report_ready_at(now) > now) return up_cap_.report_ready_at(now);
-  const std::uint32_t bytes = send(now, to, parent);
+  const std::uint32_t bytes = send(now, to);
   if (capped) cap_bucket_.spend(bytes), up_cap_.spend(now, bytes);
-  if (for_flow > now) news_bucket_.spend(bytes);
+  if (for_flow > now) news_buckets_[parent.near].spend(bytes);
   return std::min(flow_due(*to.neighbour, parent), news_due(now, to, parent, interval));
 }
 
-std::uint32_t Reporter::send(Time now, Recipient& to, const fetch::Parent& parent) {
+std::uint32_t Reporter::send(Time now, Recipient& to) {
   const link::ConnectionId connection = to.neighbour->connection();
   wire::Report report{.wants_news = to.news_requested};
   uploader_.fill(connection, report);
-  fetcher_.fill(now, parent, report);
+  fetcher_.fill(now, connection, report);
   announcer_.tell_news(connection);
   return to.neighbour->send_report(now, std::move(report));
 }

@@ -25,7 +25,10 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       uploader_(settings.caps, endpoint.up_cap(), catalogue_, assembler_, random_, *this),
       announcer_(catalogue_, assembler_),
       reporter_(settings.caps, endpoint.up_cap(), fetcher_, uploader_, announcer_),
-      targets_(catalogue_, assembler_, fetcher_, uploader_, *this) {
+      beat_(assembler_, fetcher_, uploader_),
+      targets_(catalogue_, assembler_, fetcher_, uploader_, *this),
+      casts_(settings.casts, settings.caps, settings.link, endpoint.id(), {catalogue_, fetcher_, site_}, assembler_,
+             Random::mix(settings.seed), *this) {
   endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);
 }
@@ -68,6 +71,27 @@ void Swarm::on_spoilt(wire::Slot slot, std::uint32_t segment) {
 
 void Swarm::on_paused(wire::Slot slot, std::uint32_t segment) { announcer_.repeat(slot, segment); }
 
+void Swarm::tell(Time now, link::ConnectionId connection, const cast::Notice& notice) {
+  endpoint_.send(now, connection, cast::encode(notice));
+}
+
+void Swarm::multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) {
+  charge_cast(towards, datagram);
+  surroundings_.multicast(scope, towards, datagram);
+}
+
+void Swarm::unicast(const link::Address& to, ByteView datagram) {
+  charge_cast(to, datagram);
+  surroundings_.unicast(to, datagram);
+}
+
+// A cast keeps under --up by itself, and uploads get what it leaves.
+void Swarm::charge_cast(const link::Address& to, ByteView datagram) {
+  const auto envelope = cast::Envelope::of(datagram);
+  if (caps_.apply(envelope && cast::scope_of(envelope->id) == cast::Scope::lan))
+    cast_bytes_ += static_cast<double>(datagram.size() + to.header_bytes());
+}
+
 // ---- Neighbours ----
 
 void Swarm::on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays) {
@@ -93,6 +117,7 @@ void Swarm::on_closed(link::ConnectionId connection) {
   uploader_.remove(connection);
   announcer_.remove(connection);
   reporter_.remove(connection);
+  casts_.remove(connection);
   assert(neighbours_.at(connection).use_count() == 1);  // its link::Remote is about to go
   neighbours_.remove(connection);
   stirred_ = replan_ = true;
@@ -103,21 +128,34 @@ void Swarm::on_message(Time now, link::ConnectionId connection, ByteView message
   if (neighbour == nullptr) return;
   const link::Channel channel = link::channel_of(message[0]);
   if (channel == link::Channel::data) return on_data(now, connection, message);
+  if (channel == link::Channel::cast) {
+    malformed_ += casts_.on_message(now, connection, message) ? 0 : 1;
+    return;
+  }
   stirred_ = true;
   if (channel != link::Channel::site) return on_report(now, **neighbour, message);
   if (!site_.on_message(now, connection, message)) ++malformed_;
+}
+
+void Swarm::on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram) {
+  if (!casts_.receive(now, from, datagram)) ++malformed_;
 }
 
 void Swarm::on_data(Time now, link::ConnectionId connection, ByteView message) {
   using Outcome = assemble::Assembler::Outcome;
   const Outcome outcome = fetcher_.on_data(now, connection, message);
   if (outcome == Outcome::malformed) ++malformed_;
+  if (outcome == Outcome::unwanted && casts_.holds_back() && !fetcher_.parents().at(connection).active()) {
+    // The reports that ended its requests may all have been lost, on a channel that it is helping to fill.
+    wire::Neighbour& neighbour = *neighbours_.at(connection);
+    if (now - neighbour.reported_at() > 10ms + 3 * neighbour.path().rtt_min() / 2)
+      neighbour.report_soon(1), stirred_ = true;
+  }
   if (outcome == Outcome::gained || outcome == Outcome::finished) uploader_.on_holdings_changed();
   if (outcome == Outcome::finished) stirred_ = replan_ = true;
 }
 
 void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
-  fetcher_.on_report_bytes(neighbour.connection(), neighbour.packet_bytes(message.size()));
   auto heard = neighbour.receive_report(now, message);
   if (!heard) {
     if (heard.error() == wire::Neighbour::Rejection::malformed) ++malformed_;
@@ -130,7 +168,7 @@ void Swarm::on_report(Time now, wire::Neighbour& neighbour, ByteView message) {
     const bool local = site_.is_near(connection) && neighbour.path().was_local();
     endpoint_.set_exempt(now, connection, local ? std::optional(neighbour.path().local_rtt_limit()) : std::nullopt);
   }
-  fetcher_.on_report(now, connection, heard->report);
+  fetcher_.on_report(now, connection, heard->report, neighbour.packet_bytes(message.size()));
   for (const wire::Note& note : heard->notes) on_note(now, neighbour, note);
   malformed_ += uploader_.on_report(now, connection, heard->report);
 }
@@ -177,9 +215,9 @@ void Swarm::reject_head(const link::Remote& from, ByteView head) {
 
 void Swarm::open_version(Time now, const store::Opened& opened) {
   const bundle::SignedHead& head = opened.head;
-  if (const catalogue::Version* same = catalogue_.find(head.id())) close_version(same->slot);
+  if (const catalogue::Version* same = catalogue_.find(head.id())) close_version(now, same->slot);
   const catalogue::Version* last = opened.target ? catalogue_.target_of(head->name) : nullptr;
-  if (last != nullptr) close_version(last->slot);
+  if (last != nullptr) close_version(now, last->slot);
   const wire::Slot slot = catalogue_.open(head, opened.target);
   if (opened.whole) catalogue_.set_whole(slot);
   assembler_.open(slot, head);
@@ -191,7 +229,8 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }
 
-void Swarm::close_version(wire::Slot slot) {
+void Swarm::close_version(Time now, wire::Slot slot) {
+  casts_.close(now, slot);
   fetcher_.close(slot);
   uploader_.close(slot);
   announcer_.close(slot);
@@ -230,6 +269,7 @@ void Swarm::notify(Time now, const store::Notice& notice) {
                  },
              },
              notice);
+  casts_.notify(now, notice);
 }
 
 void Swarm::notify_version(Time now, const catalogue::Version& version, const store::Notice& notice) {
@@ -247,7 +287,7 @@ void Swarm::notify_version(Time now, const catalogue::Version& version, const st
                    if (lent.whole) catalogue_.set_whole(slot);
                    assembler_.stop_fetching(slot);
                  },
-                 [&](const store::Closed&) { close_version(slot); },
+                 [&](const store::Closed&) { close_version(now, slot); },
                  [&](const store::Progress& progress) { targets_.on_progress(version, progress.saved_bytes); },
                  [&](const store::Completed&) {
                    catalogue_.set_whole(slot);
@@ -280,18 +320,45 @@ Time Swarm::plan(Time now) {
   return planned_at_ + (replan_ ? kPlanWhileFetching : pace);
 }
 
+site::Sides<std::uint64_t> Swarm::useful_packets() const {
+  const auto &fetched = fetcher_.useful_packets(), &cast = casts_.useful_packets();
+  return {.far = fetched.far + cast.far, .near = fetched.near + cast.near};
+}
+
+bool Swarm::needs_way_in() const {
+  return std::ranges::any_of(assembler_.assemblies(), [&](const assemble::Assembly& assembly) {
+    return assembly.wanting() && !casts_.feeds_inside(assembly.slot);
+  });
+}
+
+// On a shared channel, news of what each member holds would take more of it than a cast's reports do.
+site::Sides<bool> Swarm::wants_news(Time now) const {
+  const auto wants = [&](bool near) {
+    return catalogue_.versions().empty() || std::ranges::any_of(assembler_.assemblies(), [&](const auto& assembly) {
+             return assembly.lacking() && !assembly.on_cast[near];
+           });
+  };
+  const bool outside = site_.may_fetch_outside(now);
+  // Whoever fetches for the site must know what is in it.
+  return {.far = outside && wants(false), .near = wants(true) || (outside && site_.shares_link() && wants(false))};
+}
+
 void Swarm::keep_house(Time now) {
+  site_.add_hearing(casts_.take_hearing());
   timers_.set(Timer::site, site_.poll(now, {.lacking = assembler_.lacking(),
-                                            .wanting = assembler_.wanting(),
+                                            .wanting = needs_way_in(),
                                             .unopened_bytes = fetcher_.unopened_bytes(),
-                                            .useful = fetcher_.useful_packets(),
+                                            .useful = useful_packets(),
                                             .uplink = uploader_.admission().capacity(true),
                                             .loss = fetcher_.downlink().loss().share,
                                             .queue = fetcher_.downlink().intake(true).queue(),
-                                            .uplink_found = uploader_.admission().has_met_limit(true)}));
+                                            .uplink_found = uploader_.admission().has_met_limit(true),
+                                            .cast = casts_.part_inside(now)}));
   if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now);
   timers_.set(Timer::target, targets_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   timers_.set(Timer::plan, plan(now));
+  // The site waits for its gateway, so that serves on.
+  uploader_.set_strained(strain_.strained() && assembler_.wanting() && !site_.represents(now));
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {
     if (assembly.fetches_lists && !assembly.wants_pages())
       set_stage(catalogue_.versions().at(assembly.slot), wire::Stage::listed);
@@ -301,23 +368,35 @@ void Swarm::keep_house(Time now) {
     fetcher_.withdraw_from(convict);
     assembler_.drop_tainted(convict);
   }
+  // A relay retracts for innocent reasons too. But where wrong data is about, its mixes were most likely wrong.
+  if (assembler_.wary(now))
+    assembler_.drop_tainted([&](const auto& packets) { return fetcher_.is_retracted(packets); });
   if (timers_.repeat(Timer::save, now, kSaveEvery)) assembler_.save(now);
   stirred_ = replan_ = false;
   kept_at_ = now;
 
-  const bool wants_news = assembler_.lacking() || catalogue_.versions().empty();
-  timers_.set(Timer::report,
-              reporter_.poll(now, {.far = wants_news && site_.may_fetch_outside(now), .near = wants_news}));
+  timers_.set(Timer::report, reporter_.poll(now, wants_news(now), timers_[Timer::plan]));
   timers_.set(Timer::cache, uploader_.trim_cache(now));
 }
 
 void Swarm::poll(Time now) {
-  timers_.set(Timer::upload, uploader_.poll(now));
+  timers_.set(Timer::cast, casts_.poll(now));
+  if (cast_bytes_ > 0) endpoint_.up_cap().spend(now, std::exchange(cast_bytes_, 0));
+  if (const bool collected = assembler_.collect(now); casts_.take_change() || collected) {
+    uploader_.on_holdings_changed();
+    stirred_ = replan_ = true;
+  }
+  if (now < beat_.next()) return timers_.set(Timer::upload, beat_.next());
   if (stirred_) timers_.set(Timer::upkeep, kept_at_ + kUpkeepSpacing);
-  if (now < timers_[Timer::upkeep]) return;
-  keep_house(now);
-  const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::report, Timer::cache});
-  timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
+  if (now >= timers_[Timer::upkeep]) {
+    keep_house(now);
+    const Time wanted = timers_.earliest({Timer::site, Timer::plan, Timer::target, Timer::report, Timer::cache});
+    timers_.set(Timer::upkeep, std::max(wanted, now + kUpkeepSpacing));
+  }
+  const Time upload_at = uploader_.poll(now);  // after the reports, which must not wait behind a batch
+  beat_.rest(now);
+  timers_.set(Timer::upload, std::max(upload_at, beat_.next()));
+  timers_.set(Timer::upkeep, std::max(timers_[Timer::upkeep], beat_.next()));
 }
 
 }  // namespace kestrel::node

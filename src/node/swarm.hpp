@@ -1,19 +1,23 @@
-// Moves bundles between this peer's store and its neighbours. It joins site, catalogue, assemble, fetch and serve: it
-// hands each input to the parts that it concerns, and each part's events to the others.
+// Moves bundles between this peer's store and its neighbours. It joins site, catalogue, assemble, fetch, serve and
+// cast: it hands each input to the parts that it concerns, and each part's events to the others.
 #pragma once
 
+#include "cast/casts.hpp"
+#include "node/beat.hpp"
 #include "node/reporter.hpp"
+#include "node/strain.hpp"
 #include "node/targets.hpp"
 #include "node/timers.hpp"
 #include "site/site.hpp"
 
 namespace kestrel::node {
 
-class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Outputs {
+class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Outputs, cast::Outputs {
  public:
   // What it needs from the peer around it.
-  class Surroundings : public assemble::Accuser {
+  class Surroundings : public assemble::Accuser, public cast::Medium {
    public:
+    virtual void unicast(const link::Address& /*to*/, ByteView /*datagram*/) {}
     virtual void submit(store::Request request) = 0;
     virtual void seek(Time now, const link::PeerId& peer, const link::Address& address) = 0;
     virtual void warn(std::string message) = 0;
@@ -24,6 +28,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
     std::uint64_t seed = 0;
     site::Caps caps;
     assemble::Assembler::Settings coding;
+    cast::Settings casts{.lan = false};
+    link::EndpointConfig link;
   };
 
   Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers, Surroundings& surroundings);
@@ -31,15 +37,21 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] Bytes greeting() const { return announcer_.greeting(); }
   // A greeting's heads count even if its sender does not stay as a neighbour.
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting, bool stays);
-  void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::data, report and site
+  // Of any kind and from anyone, with its headers.
+  void on_datagram(Time now, std::size_t bytes) { fetcher_.on_datagram(now, bytes); }
+  void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::data, report, site, cast
+  void on_cast_datagram(Time now, const link::Address& from, ByteSpan datagram);
   // A head from a contact that need not be a neighbour. Returns whether it is the newest of its name yet.
   bool on_news(Time now, const link::Remote& from, ByteView head);
   void on_closed(link::ConnectionId connection);
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { site_.add_nearby(address); }
   void notify(Time now, const store::Notice& notice);
-  // Does what is due, and sets Timer::upload and Timer::upkeep. Cheap when nothing is due.
+  void leave(Time now) { casts_.leave(now); }
+  // Does what is due, and sets Timer::upload, cast and upkeep. Cheap when nothing is due.
   void poll(Time now);
+  void add_busy_time(Time now, Duration busy) { strain_.add(now, busy); }
+  [[nodiscard]] Time next_beat() const { return beat_.next(); }
 
   [[nodiscard]] const wire::PerNeighbour<std::shared_ptr<wire::Neighbour>>& neighbours() const { return neighbours_; }
   [[nodiscard]] const site::Site& site() const { return site_; }
@@ -48,6 +60,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   [[nodiscard]] const assemble::Reputation& reputation() const { return reputation_; }
   [[nodiscard]] const fetch::Fetcher& fetcher() const { return fetcher_; }
   [[nodiscard]] const serve::Uploader& uploader() const { return uploader_; }
+  serve::Uploader& uploader() { return uploader_; }
+  [[nodiscard]] const cast::Casts& casts() const { return casts_; }
   // Authentic messages, and parts of them, that made no sense.
   [[nodiscard]] std::uint64_t malformed() const { return malformed_; }
 
@@ -62,6 +76,14 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_decoded(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes) override;
   void on_spoilt(wire::Slot slot, std::uint32_t segment) override;
   void on_paused(wire::Slot slot, std::uint32_t segment) override;
+  void tell(Time now, link::ConnectionId connection, const cast::Notice& notice) override;
+  void unicast(const link::Address& to, ByteView datagram) override;
+  void charge_cast(const link::Address& to, ByteView datagram);
+  void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  void on_announced(Time now, const link::Address& from, ByteView head) override {
+    on_news(now, {.address = from}, head);
+  }
+  void listen(const std::optional<link::Address>& towards) override { surroundings_.listen(towards); }
 
   void on_data(Time now, link::ConnectionId connection, ByteView message);
   void on_report(Time now, wire::Neighbour& neighbour, ByteView message);
@@ -70,9 +92,13 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void reject_head(const link::Remote& from, ByteView head);
   void open_version(Time now, const store::Opened& opened);
   void on_hung(const store::Hung& hung);
-  void close_version(wire::Slot slot);
+  void close_version(Time now, wire::Slot slot);
   void notify_version(Time now, const catalogue::Version& version, const store::Notice& notice);
   void set_stage(const catalogue::Version& version, wire::Stage stage);
+  [[nodiscard]] site::Sides<std::uint64_t> useful_packets() const;
+  // Whether it wants anything that may have to come from outside the site.
+  [[nodiscard]] bool needs_way_in() const;
+  [[nodiscard]] site::Sides<bool> wants_news(Time now) const;
   void keep_house(Time now);
   // Returns when the next plan is due.
   Time plan(Time now);
@@ -91,7 +117,10 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   serve::Uploader uploader_;
   serve::Announcer announcer_;
   Reporter reporter_;
+  Beat beat_;
+  Strain strain_;
   Targets targets_;
+  cast::Casts casts_;
   std::map<std::string, store::Hung> hung_;  // by bundle
 
   // What has happened since the last upkeep.
@@ -99,6 +128,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   bool replan_ = false;   // something that the next upkeep should plan for
   Time kept_at_ = kLongAgo, planned_at_ = kLongAgo, targeted_at_ = kLongAgo;
   bool warned_of_later_head_ = false;
+  double cast_bytes_ = 0;  // that have yet to be counted against --up
   std::uint64_t malformed_ = 0;
 };
 

@@ -18,6 +18,7 @@ enum class Timer : std::uint8_t {
   repeats,     // telling neighbours of repeated publications, until they confirm
   progress,    // the progress events, once a second while a bundle is incomplete
   upload,      // the next burst of data that pacing allows
+  cast,        // the same for casts, and their probes, ticks and reports
   upkeep,      // the earliest of the next five, or just after any input but a data packet. At most every 2 ms
 
   // These set the time of the upkeep, which runs them all.
@@ -52,8 +53,8 @@ class Timers {
     return time;
   }
   [[nodiscard]] Time next_wake() const {
-    return earliest(
-        {Timer::link, Timer::membership, Timer::census, Timer::repeats, Timer::progress, Timer::upload, Timer::upkeep});
+    return earliest({Timer::link, Timer::membership, Timer::census, Timer::repeats, Timer::progress, Timer::upload,
+                     Timer::cast, Timer::upkeep});
   }
 
  private:

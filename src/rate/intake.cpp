@@ -3,112 +3,134 @@
 namespace kestrel::rate {
 namespace {
 
-constexpr std::size_t kFlowsToBeSure = 7, kFlowsToExcuse = 3;
-constexpr double kExcusedShare = 0.75;
+constexpr Duration kMeasureEvery = 10ms, kWaitingReportEvery = 250ms;
 constexpr double kChanceOfNewFlow = 0.5;  // its parent may refuse
-constexpr double kTrendSeconds = 1, kFarBelowFloor = 0.2;
-constexpr double kForeignGrowthMax = 0.03;  // past its slow start, TCP fills a queue by less of the time passing
-constexpr double kRoomToSpeedUp = 1.25;
-constexpr double kSteadyPackets = 12, kSteadyPacketsMax = 80;  // the first where losses do not clump
-
-// A queue at this end delays every flow alike. Where a few flows disagree, even the least may be a sender's.
-double disagreement(std::vector<double>& queues, double noise) {
-  if (queues.empty() || queues.size() >= kFlowsToBeSure) return 0;
-  std::ranges::sort(queues);
-  return std::max(0.0, queues[queues.size() / 2] - queues.front() - noise);
-}
+constexpr double kTrendSeconds = 1;
 
 }  // namespace
 
-void Intake::on_data(Time now, Inflow& flow, const Inflow::Arrival& arrival) {
-  const double bytes = flow.on_data(now, arrival, budget_.empty_below(), loss_);
-  through_.add(bytes);
-  steady_through_.add(bytes);
-  queue_.add(now, arrival.queue);
+void Inflow::on_data(Time now, const Label& label, double bytes) {
+  meter_.add(now, label, bytes);
+  packet_bytes_ += (bytes - packet_bytes_) / 8;
+  spare_ +=
+      ((label.spare ? 1 : 0) - spare_) / std::max(8.0, 2 * std::min(next_.burst, kBurstMax) * through() / kPacketBytes);
+  flowing_ = true;
+  sender_queues_ = label.queued;
+}
+
+void Inflow::restart() {
+  flowing_ = false;
+  spare_ = silence_ = 0;
+  share_ = {};
+}
+
+Feedback Inflow::feedback(Time now) {
+  next_.sample = meter_.take(now, Meter::Reader::sender);
+  next_.patience = meter_.patience();
+  const double lost = std::max(next_.loss.share, 0.1);
+  grant_heard_ = grant() + lost * (grant_heard_ - grant());
+  error_ *= lost;
+  return next_;
+}
+
+double Inflow::watch_queue(const Reading& reading) {
+  const double excess = share_.queue - reading.queue;
+  const double allowed = kFlowQueue + 2 * kPacketBytes / std::max(link_ > 0 ? link_ : through(), kRateMin);
+  queued_for_ =
+      excess > allowed ? std::max(queued_for_, 0.0) + reading.elapsed : std::min(queued_for_, 0.0) - reading.elapsed;
+  const double round = reading.round + std::max(excess, 0.0);
+  if (queued_for_ > std::max(kFlowPatience, 10 * round)) {
+    queued_for_ = -kUnlimited;
+    return excess;
+  }
+  const double idle_rounds = std::min(queued_for_, 0.0) / round;
+  const double gain = 1 + std::max((allowed - excess) / (kDamping * round), -0.5) + kGrowth * idle_rounds * idle_rounds;
+  if (gain >= 2) {
+    limit_ = kUnlimited;
+  } else if (through() > 0) {
+    // A flow may also slow down for want of work.
+    limit_ = excess > allowed / 2 ? gain * through() : std::max(limit_, gain * through());
+  }
+  return 0;
+}
+
+double Inflow::merit() const {
+  constexpr double kHalvingQueue = 0.04;
+  return through() / (1 + std::min(share_.queue, 1.0) / kHalvingQueue) / (held_back() ? 1.5 : 1);
+}
+
+Duration Inflow::report_interval() const {
+  // A flow that is far under its grant may be waiting to hear what is still needed.
+  const Duration usual = std::min(rate::report_interval(expected()),
+                                  std::max<Duration>(kWaitingReportEvery, rate::report_interval(2 * grant())));
+  if (error_ == 0) return usual;
+  const double told_within = std::min(kErrorPackets * kPacketBytes / error_, to_seconds(usual));
+  return std::max(from_seconds(told_within), std::min(usual, rate::report_interval(grant_heard_)) / 8);
 }
 
 void Intake::update(Time now, std::span<const Flow> flows, double cap) {
-  if (now - updated_at_ >= 2ms) measure(now, to_seconds(now - std::exchange(updated_at_, now)), flows);
+  if (now - measured_at_ >= kMeasureEvery || starting()) measure(now, flows);
   cap_ = cap;
-  rate_ = std::min(budget_.rate(), cap);
+  rate_ = std::min(controller_.budget(), cap);
   share_out(flows);
 }
 
-void Intake::measure(Time now, double elapsed, std::span<const Flow> flows) {
-  through_.update(elapsed, rate_);
-  const double steady_packets = std::min(kSteadyPacketsMax, kSteadyPackets * loss().clumping());
-  steady_through_.update(elapsed, std::clamp(steady_packets * kPacketBytes / rate_, 0.03, 1.0));
-  const Loss natural = loss_.natural({});
-  const Inflow::Shared shared{natural, loss_.overflowing(natural), queue_.known(now) ? queue_.value() : 0};
-  Sums sums = measure_flows(now, elapsed, flows, shared);
-  loss_.age(elapsed, sums.lag_times_through / kPacketBytes);
-
-  const double noise = queue_.noise(sums.jitter_times_through / std::max(sums.through, 1.0));
-  const double queue = std::max(0.0, shared.queue - disagreement(sums.queues, noise));
-  const Inflow::Allowance allowance = allow(elapsed, shared.queue, sums.queues.size() >= kFlowsToExcuse ? queue : 0);
-  for (const auto& [in, path] : flows) in->guard(now, elapsed, *path, allowance);
-  track_hunger(elapsed);
-
-  if (sums.through <= 0 || !queue_.fresh(now, rate_)) return;
-  const bool binding = saturated_ && sums.taken > 0.85 * rate_ && rate_ >= budget_.rate();
-  budget_.update(std::min(elapsed, kStepMax), {.through = loss().burstiness() > 0 ? steady_through_.value() : through(),
-                                               .queue = queue,
-                                               .noise = noise,
-                                               .lag = sums.lag_times_through / sums.through,
-                                               .binding = binding,
-                                               .loss = loss().share,
-                                               .overflowing = shared.overflowing,
-                                               .needs_check = loss_.needs_check()});
-  if (const auto delay = budget_.take_lasting_delay()) {
-    for (const Flow& flow : flows) flow.path->accept_as_base(*delay);
+void Intake::measure(Time now, std::span<const Flow> flows) {
+  const double elapsed = to_seconds(now - std::exchange(measured_at_, now));
+  for (const auto& [id, in, path] : flows) {
+    const Sample sample = in->meter_.take(now, Meter::Reader::receiver);
+    if (!sample.anchor) continue;
+    in->silence_ = 0;
+    in->link_ = sample.link;
+    const Counts fresh = sample.totals.since(std::exchange(in->gauged_, sample.totals));
+    in->loss_.add(fresh);
+    loss_.add(fresh);
+    double queue =
+        path->inbound.on_data(now, sample.anchor->transit(), std::max(sample.link, through_), sample.anchor->small);
+    // Yielding to the queue that a busy sender keeps would only leave this share of it to others.
+    if (in->sender_queues_ && gauge_.reading().spaced() && !gauge_.reading().filled())
+      queue = std::max(0.0, queue - kTargetMax);
+    gauge_.add(now, id,
+               {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience()});
   }
-}
-
-Intake::Sums Intake::measure_flows(Time now, double elapsed, std::span<const Flow> flows,
-                                   const Inflow::Shared& shared) {
-  Sums sums;
-  for (const auto& [in, path] : flows) {
-    in->measure(elapsed, *path, shared);
-    budget_.suggest(in->train());
-    if (const auto queue = in->fresh_queue(now)) sums.queues.push_back(*queue);
-    if (in->flowing()) sums.taken += in->taken();
-    sums.through += in->through();
-    sums.lag_times_through += in->through() * (to_seconds(path->rtt_min()) + kFeedbackDelay);
-    sums.jitter_times_through += in->through() * path->jitter();
+  if (const auto reading = gauge_.read(now)) {
+    smooth(queue_trend_, reading->queue, reading->elapsed, kTrendSeconds);
+    if (const auto delay = controller_.update(*reading, saturated_ && rate_ >= controller_.budget())) {
+      gauge_.forget_queue(*delay);
+      for (const Flow& flow : flows) flow.path->lengthen(flow.path->inbound, *delay);
+    }
+    for (const Flow& flow : flows) {
+      flow.inflow->share_ = gauge_.share(flow.id);
+      flow.inflow->silence_ += reading->elapsed;
+      if (const double delay = flow.inflow->watch_queue(*reading)) flow.path->lengthen(flow.path->inbound, delay);
+    }
   }
-  return sums;
-}
-
-Inflow::Allowance Intake::allow(double elapsed, double least_queue, double agreed_queue) {
-  const FairFloor& floor = budget_.floor();
-  double excused = saturated_ ? kExcusedShare * agreed_queue : 0;
-  // Near the floor, it is for the floor to find out whose the queue is. Flows far below it tell it nothing, and it may
-  // rest on a mistimed train, so they stand back only from a queue that grows slowly.
-  smooth(queue_trend_, least_queue, elapsed, kTrendSeconds);
-  const bool testing_floor = through() > kFarBelowFloor * floor.value() && loss().share < kTcpLossMax;
-  const bool slow = least_queue < queue_trend_ + kForeignGrowthMax * kTrendSeconds;
-  if (through() < 1.3 * floor.value()) excused = testing_floor || slow ? least_queue : 0;
-  return {.target = budget_.target(), .excused = excused, .contested = floor.contested()};
-}
-
-void Intake::track_hunger(double elapsed) {
-  const bool room = !saturated_ && (budget_.calm() || through() < 0.9 * budget_.capacity());
+  through_ = gauge_.through(now);
+  const bool room = !saturated_ && (!controller_.queued() || through_ < 0.9 * capacity());
   smooth(hunger_, room ? 1 : 0, elapsed, std::max(0.1, 60 * kPacketBytes / rate_));
 }
 
 // Max-min shares. What a held-back flow leaves goes to the others, but it keeps some room to speed up.
 void Intake::share_out(std::span<const Flow> flows) {
+  // What a flow is taken to need, if that is less than its share.
+  const auto want_of = [&](const Flow& flow) {
+    const Inflow& in = *flow.inflow;
+    const double expected_within =
+        to_seconds(flow.path->rtt()) + kFeedbackDelay + kFilterPackets * kPacketBytes / level_;
+    return in.silence_ > expected_within ? 0 : in.held_back() ? in.through() : kUnlimited;
+  };
   std::vector<std::pair<double, double>> wants;  // rate, and the chance that the flow turns up
   double sharers = 0;
   for (const Flow& flow : flows) {
-    wants.emplace_back(flow.inflow->appetite(), flow.inflow->flowing() ? 1 : kChanceOfNewFlow);
+    const bool sure = flow.inflow->flowing_ || controller_.queued();
+    wants.emplace_back(std::min(want_of(flow), flow.inflow->limit_), sure ? 1 : kChanceOfNewFlow);
     sharers += wants.back().second;
   }
   std::ranges::sort(wants);
-  double left = rate_, level = rate_;
+  double left = level_ = rate_;
   for (const auto& [want, chance] : wants) {
     if (want * sharers >= left) {
-      level = std::exchange(left, 0) / std::max(sharers, 1.0);
+      level_ = std::exchange(left, 0) / std::max(sharers, 1.0);
       break;
     }
     left -= want * chance;
@@ -116,12 +138,21 @@ void Intake::share_out(std::span<const Flow> flows) {
   }
   saturated_ = left < 0.02 * rate_;
 
-  const double room =
-      left * std::min(1.0, 2 / static_cast<double>(std::max<std::size_t>(flows.size(), 1))) + rate_ / 50;
-  const double least = std::min(kGrantMin, cap_ / static_cast<double>(std::max<std::size_t>(flows.size(), 1)));
+  const double count = static_cast<double>(std::max<std::size_t>(flows.size(), 1));
+  const double room = left * std::min(1.0, 2 / count) + rate_ / 50;
+  const bool opening = starting() && !measured();
   for (const Flow& flow : flows) {
     Inflow& in = *flow.inflow;
-    in.set_grant(in.held_back() ? std::min(level, kRoomToSpeedUp * in.through() + room) : level, least);
+    Feedback& next = in.next_;
+    const double want = want_of(flow);
+    next.grant = std::max(std::min(Feedback::kGrantMin, cap_ / count),
+                          std::min({level_, in.limit_, kRoomToSpeedUp * want + room}));
+    const double used = starting() ? kUnlimited : kRoomToSpeedUp * want;
+    in.error_ = std::abs(std::min(next.grant, used) - std::min(in.grant_heard_, used));
+    next.burst = opening ? kOpeningPackets * kPacketBytes / kOpeningDownlink : controller_.burst();
+    next.competing = controller_.state() == Controller::State::compete;
+    next.queue = saturated_ && (gauge_.reading().filled() || !gauge_.reading().spaced()) ? gauge_.reading().queue : 0;
+    next.loss = in.loss_.loss(loss());
   }
 }
 

@@ -1,61 +1,91 @@
-// Shares one inbound bottleneck among the flows that cross it.
+// One inbound bottleneck: measures the flows that cross it, and shares its budget among them as grants.
 #pragma once
 
 #include <span>
-#include <vector>
 
-#include "rate/budget.hpp"
-#include "rate/inflow.hpp"
+#include "rate/controller.hpp"
+#include "rate/meter.hpp"
+#include "rate/tuning.hpp"
 
 namespace kestrel::rate {
+
+// The receiving end of one neighbour's data.
+class Inflow {
+ public:
+  void on_data(Time now, const Label& label, double bytes);
+  // The flow begins again after a rest.
+  void restart();
+  void limit_grant(double rate) { next_.grant = std::min(next_.grant, rate); }
+  // For the next report.
+  Feedback feedback(Time now);
+
+  [[nodiscard]] double grant() const { return next_.grant; }
+  [[nodiscard]] double through() const { return share_.through; }
+  // The rate to plan with: the grant, unless the sender has shown that it cannot fill it.
+  [[nodiscard]] double expected() const { return held_back() ? std::min(grant(), through()) : grant(); }
+  // How good a parent this is: one whose packets queue has little more to give.
+  [[nodiscard]] double merit() const;
+  // How long the sender can do without a report.
+  [[nodiscard]] Duration report_interval() const;
+
+ private:
+  friend class Intake;
+
+  [[nodiscard]] bool held_back() const { return flowing_ && spare_ > 0.5; }
+  // Slows a flow that meets a queue of its own. Returns any delay that has turned out to be the path's.
+  double watch_queue(const Reading& reading);
+
+  Meter meter_;
+  Totals gauged_;  // what the gauge has been given
+  LossMeter loss_;
+  Gauge::Share share_;
+  Feedback next_{.grant = kOpeningDownlink};
+  double packet_bytes_ = kPacketBytes, link_ = 0, spare_ = 0;
+  double grant_heard_ = 0;  // what the sender is likely to have heard
+  double error_ = 0;        // by how much its rate differs for that reason
+  double silence_ = 0;      // while other flows have been heard
+  double limit_ = kUnlimited;
+  double queued_for_ = -kUnlimited;  // at its own queue. Negative: since it has met one
+  bool flowing_ = false, sender_queues_ = false;
+};
 
 class Intake {
  public:
   struct Flow {
+    FlowId id;
     Inflow* inflow;
     Path* path;
   };
 
-  void on_data(Time now, Inflow& flow, const Inflow::Arrival& arrival);
-  // Measures, then sets the grant of each of `flows`, which are all that have asks open. Call every few milliseconds.
+  // Measures, then sets the grant of each of `flows`, which are all that have requests. Call every few milliseconds.
   void update(Time now, std::span<const Flow> flows, double cap);
 
+  [[nodiscard]] double rate() const { return rate_; }
+  // A parent sends at least a packet a second, so the cap has room for only so many.
+  [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
+  [[nodiscard]] double through() const { return through_; }
+  // The delay that all its flows have had in common lately.
+  [[nodiscard]] double queue() const { return queue_trend_; }
+  [[nodiscard]] double capacity() const { return controller_.capacity(); }
+  [[nodiscard]] double burst() const { return controller_.burst(); }
+  [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
+  [[nodiscard]] bool measured() const { return gauge_.reading().link > 0; }
+  [[nodiscard]] Loss loss() const { return loss_.loss(); }
   // Whether the flows would fill the budget. If not, more parents would help.
   [[nodiscard]] bool saturated() const { return saturated_; }
   // From 0 to 1: how much of the time lately the link has had room that the flows did not use.
   [[nodiscard]] double hunger() const { return hunger_; }
-  [[nodiscard]] double rate() const { return rate_; }
-  // A parent sends at least a packet a second, so the cap has room for only so many.
-  [[nodiscard]] double flows_max() const { return std::max(1.0, std::floor(cap_ / (1.5 * kPacketBytes))); }
-  [[nodiscard]] double through() const { return through_.value(); }
-  // The delay that all its flows have had in common lately.
-  [[nodiscard]] double queue() const { return queue_trend_; }
-  [[nodiscard]] const Budget& budget() const { return budget_; }
-  // Of the link's own loss. A full queue drops in runs too.
-  [[nodiscard]] double burstiness() const { return loss_.burstiness(); }
-  [[nodiscard]] Loss loss() const { return loss_.expected(loss_.natural({})); }
 
  private:
-  struct Sums {
-    std::vector<double> queues;  // of the flows that are running
-    double taken = 0, through = 0, lag_times_through = 0, jitter_times_through = 0;
-  };
-
-  void measure(Time now, double elapsed, std::span<const Flow> flows);
-  Sums measure_flows(Time now, double elapsed, std::span<const Flow> flows, const Inflow::Shared& shared);
-  // `agreed_queue` is what enough flows show to be at this end.
-  Inflow::Allowance allow(double elapsed, double least_queue, double agreed_queue);
-  void track_hunger(double elapsed);
+  void measure(Time now, std::span<const Flow> flows);
   void share_out(std::span<const Flow> flows);
 
-  Budget budget_;
-  Throughput through_;
-  SteadyThroughput steady_through_;
-  RecentMinimum queue_;
+  Gauge gauge_;
+  Controller controller_{End::downlink, kOpeningDownlink};
   LossMeter loss_;
-  Time updated_at_ = kLongAgo;
-  double rate_ = budget_.rate(), cap_ = kUnlimited;
-  double hunger_ = 1, queue_trend_ = 0;
+  Time measured_at_ = kLongAgo;
+  double rate_ = controller_.budget(), level_ = rate_, through_ = 0, hunger_ = 1;
+  double cap_ = kUnlimited, queue_trend_ = 0;
   bool saturated_ = false;
 };
 

@@ -1,42 +1,66 @@
-// Paces all that leaves through one outbound bottleneck, from what its receivers report.
+// One outbound bottleneck: finds its budget from what the receivers report, and paces the flows that cross it in
+// batches.
 #pragma once
 
-#include "rate/budget.hpp"
-#include "rate/inflow.hpp"
+#include "base/random.hpp"
+#include "rate/controller.hpp"
 
 namespace kestrel::rate {
 
-class Outlet {
+// The sending end of the data for one neighbour.
+class Outflow {
  public:
-  // The sums over the flows that are running.
-  struct Flows {
-    double through = 0, rtt_times_through = 0, noise_times_through = 0, loss_times_through = 0, through_overflowing = 0;
-    void add(const Feedback& feedback, Duration rtt);
-  };
-
-  void on_feedback(Time now, const Feedback& feedback);
-  // Call every few milliseconds while sending.
-  void update(Time now, const Flows& flows);
-
-  // When the next burst may leave, which is `now` or earlier if it may leave at once.
-  Time ready_at(Time now);
-  void spend(double bytes) { bucket_.spend(bytes), sent_.add(bytes); }
-
-  // Bursts make sending cheap. This many packets take about a millisecond.
-  [[nodiscard]] int burst_packets() const;
-  // Whether flows have lately been kept waiting for the budget.
-  [[nodiscard]] bool saturated() const { return waiting_ > 0.5; }
-  [[nodiscard]] double rate() const { return budget_.rate(); }
-  [[nodiscard]] const Budget& budget() const { return budget_; }
+  [[nodiscard]] const Feedback& feedback() const { return feedback_; }
+  // Whether the grant is not what limits it.
+  [[nodiscard]] bool spare() const { return spare_; }
+  // Whether its packets meet a queue that this peer keeps.
+  [[nodiscard]] bool queued() const { return queued_; }
+  // How seldom it may be attended to, and still get its grant in batches that its path can bear.
+  [[nodiscard]] Duration rest() const { return from_seconds(rest_); }
 
  private:
-  Budget budget_;
+  friend class Outlet;
+
+  Feedback feedback_;
+  Totals gauged_;  // what the gauge has been given
   Bucket bucket_;
-  RecentMinimum queue_;
-  Time updated_at_ = kLongAgo;
-  bool spilled_ = true;  // since the last update
-  Throughput sent_;
-  double sent_peak_ = 0, waiting_ = 0, excess_ = 0;
+  double rest_ = 0;
+  bool spare_ = false, queued_ = false;
+  double packet_bytes_ = kPacketBytes, unsettled_ = 0;
+  Time heard_at_ = kLongAgo;
+};
+
+class Outlet {
+ public:
+  struct Batch {
+    Time ready_at;
+    int packets;
+  };
+
+  void on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const Feedback& feedback);
+  // When the flow may next send, and how much at once: half a batch if asked at that time, and all that is due if
+  // later.
+  Batch next_batch(Time now, Outflow& flow);
+  void on_sent(Outflow& flow, int packets, double bytes, Random& random);
+
+  [[nodiscard]] double rate() const;
+  [[nodiscard]] double capacity() const { return controller_.capacity(); }
+  [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
+  [[nodiscard]] double through(Time now) const { return gauge_.through(now); }
+  [[nodiscard]] double delivered(Time now) const { return through(now) * (1 - loss_.loss().share); }
+  // Whether flows have lately been kept waiting for the budget.
+  [[nodiscard]] bool saturated() const { return waiting_ > 0.5; }
+
+ private:
+  Gauge gauge_;
+  Controller controller_{End::uplink, kOpeningUplink};
+  LossMeter loss_;
+  Bucket bucket_;
+  bool spilled_ = true;  // since the last reading
+  double waiting_ = 0, packets_sent_ = 0;
+  // The latest delay that turned out to be the paths' own. Each flow that was running takes it with its next report.
+  double longer_by_ = 0;
+  Time longer_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::rate

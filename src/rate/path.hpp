@@ -1,8 +1,9 @@
-// The round trip to one neighbour, and the queueing delay on the way from it, from the stamps on its messages.
+// The round trip to one neighbour, and the queueing delay each way, from the stamps on messages.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "rate/filters.hpp"
 
@@ -13,10 +14,34 @@ using Stamp = std::uint16_t;
 constexpr Duration kStampUnit = 250us;
 
 constexpr Stamp stamp_of(Time time) { return static_cast<Stamp>(time.time_since_epoch() / kStampUnit); }
+// How far `later` is ahead of `earlier`, for stamps and counters that wrap.
+constexpr int ahead(std::uint16_t later, std::uint16_t earlier) { return static_cast<std::int16_t>(later - earlier); }
+constexpr double seconds_between(Stamp earlier, Stamp later) { return ahead(later, earlier) * to_seconds(kStampUnit); }
 // How long ago this machine's clock showed `stamp`.
-constexpr Duration age_of(Stamp stamp, Time now) {
-  return std::max<std::int16_t>(0, static_cast<std::int16_t>(stamp_of(now) - stamp)) * kStampUnit;
-}
+constexpr Duration age_of(Stamp stamp, Time now) { return std::max(0, ahead(stamp_of(now), stamp)) * kStampUnit; }
+
+// One direction of a path. A transit is a message's arrival less its stamp, so it includes the offset between two
+// clocks, and only its height above the least one means anything.
+class Direction {
+ public:
+  // `queue_max` is the most queue that the message can have met. Any more is the two clocks drifting apart.
+  void on_report(Time now, Stamp transit, double queue_max);
+  // Returns the time that a data packet spent in queues. `link` is the rate of the tightest link on its way.
+  double on_data(Time now, Stamp transit, double link, bool small = false);
+
+ private:
+  friend class Path;
+
+  void raise_base(double seconds) { over_any_ -= seconds, over_data_ -= seconds; }
+  void move_to(Time now, Stamp transit);
+
+  Time heard_at_ = kLongAgo;
+  Stamp transit_ = 0;
+  double over_any_ = 0, over_data_ = 0;  // of transit_, over the least of any message and of any data packet
+  double borrowed_ = 0;                  // the same, going by other paths
+  Time borrowed_until_ = kLongAgo;
+  double hidden_ = 0;  // queue that even the least has met
+};
 
 class Path {
  public:
@@ -24,10 +49,14 @@ class Path {
 
   // A report came. `echo` is this end's clock as the neighbour reckoned it, by its echo().
   void on_report(Time now, Stamp stamp, std::optional<Stamp> echo);
-  // A data packet came. Returns the seconds that it spent in queues. `rate` is a rate that the path is known to carry.
-  double on_data(Time now, Stamp stamp, double rate);
-  // The queue has not gone for so long that the path itself must have changed, or someone else keeps it full.
-  void accept_as_base(double seconds);
+  // A path that was first timed through a full queue takes that queue for its own length. So while it is young, it is
+  // taken to meet at least the queue that the nearest of `others` do. Call after on_report.
+  void compare(Time now, std::span<const Path* const> others);
+  [[nodiscard]] bool young(Time now) const;
+  // Any message came.
+  void on_stamp(Time now, Stamp stamp) { heard_at_ = now, transit_ = static_cast<Stamp>(stamp_of(now) - stamp); }
+  // What seemed a queue in that direction has not answered to the rate, so the path itself has become longer.
+  void lengthen(Direction& direction, double seconds);
 
   // The stamp that a message arriving just now would carry: all that was sent earlier has arrived or is lost.
   [[nodiscard]] std::optional<Stamp> echo(Time now) const;
@@ -38,7 +67,7 @@ class Path {
   [[nodiscard]] bool is_local(Time now) const { return now - earlier_local_at_ < kLocalLasts; }
   // The seconds that the latest report spent in queues on its way here, if that was lately.
   [[nodiscard]] std::optional<double> report_queue(Time now) const {
-    return now - heard_at_ < 2s ? std::optional(report_excess_ * to_seconds(kStampUnit)) : std::nullopt;
+    return now - heard_at_ < 2s ? std::optional(inbound.over_any_) : std::nullopt;
   }
   // Whether the latest round trip was that of a local network.
   [[nodiscard]] bool was_local() const { return was_local_; }
@@ -46,25 +75,17 @@ class Path {
   [[nodiscard]] Duration local_rtt_limit() const;
   // Whether is_local needs another round trip soon, if it is to hold.
   [[nodiscard]] bool needs_local_proof(Time now) const { return now - earlier_local_at_ > kLocalLasts / 3; }
-  // Typical difference in delay between one data packet and the next, in seconds.
-  [[nodiscard]] double jitter() const { return jitter_; }
+
+  Direction inbound, outbound;
 
  private:
-  // Clocks drift apart, so what a stamp showed of the neighbour's clock is forgotten after this long.
-  static constexpr Duration kClockLife = 10s;
   static constexpr Duration kLocalLasts = 3s;
 
-  [[nodiscard]] bool knows_clock(Time now) const { return now - heard_at_ < kClockLife; }
-  int note_transit(Time now, Stamp stamp);
-
   Duration rtt_, rtt_min_;
-  Time heard_at_ = kLongAgo;
-  Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;                 // the latest two short round trips
-  Stamp transit_ = 0;                                                      // arrival less stamp, of the latest message
-  Stamp transit_base_ = 0;                                                 // the least since the clock has been known
-  int data_excess_min_ = INT16_MAX, data_excess_ = 0, report_excess_ = 0;  // over the base, in stamp units
-  double jitter_ = 0;
-  int samples_ = 0;
+  Duration rtt_latest_ = rtt_;
+  Time first_timed_at_ = kNever, timed_at_ = kLongAgo, heard_at_ = kLongAgo;
+  Stamp transit_ = 0;                                       // of the latest message
+  Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;  // the latest two short round trips
   bool was_local_ = false;
 };
 

@@ -63,7 +63,7 @@ void Announcer::tell_news(link::ConnectionId connection) {
     const assemble::Assembly& assembly = assembler_.at(version.slot);
     if (!owes_marks(listener, told, assembly)) continue;
     const auto tells = [&](Mark mark) { return tell_marks(neighbour, told, assembly, mark); };
-    if (tells(Mark::held) && tells(Mark::started) && (!listener.near || tells(Mark::claimed)))
+    if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))
       told.revision = assembly.segments.revision();
   }
 }

@@ -1,4 +1,5 @@
-// Checked blobs in memory, by hash: those that anyone still holds, and the latest few megabytes.
+// Checked blobs in memory, by hash: those that anyone still holds, and the latest ones. Packed blobs stay longer,
+// since packing one again costs as much as relaying it.
 #pragma once
 
 #include <deque>
@@ -14,7 +15,7 @@ class BlobCache {
   void put(Time now, const bundle::BlobRef& blob, const SharedBytes& bytes);
   [[nodiscard]] SharedBytes get(const bundle::BlobRef& blob) const;
   // Lets go of what is old. Returns when to call again.
-  Time trim(Time now);
+  Time trim(Time now) { return std::min(plain_.trim(now), packed_.trim(now)); }
 
  private:
   struct Recent {
@@ -22,9 +23,18 @@ class BlobCache {
     std::uint32_t size;
     SharedBytes bytes;
   };
+  struct Shelf {
+    std::size_t bytes_max;
+    Duration keep_for;
+    std::deque<Recent> recent;
+    std::size_t bytes = 0;
+
+    Time trim(Time now);
+  };
+
   std::map<bundle::BlobRef, std::weak_ptr<const Bytes>> all_;
-  std::deque<Recent> recent_;
-  std::size_t recent_bytes_ = 0, sweep_at_size_ = 64;
+  Shelf plain_{12 << 20, 5s}, packed_{64 << 20, 1min};
+  std::size_t sweep_at_size_ = 64;
 };
 
 }  // namespace kestrel::serve

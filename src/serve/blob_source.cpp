@@ -8,10 +8,7 @@ using assemble::SegmentState;
 constexpr std::size_t kChildReadsMax = 32;  // however fast it changes its requests
 
 std::optional<bundle::BlobRef> blob_of(const assemble::Assembly& assembly, const wire::Request& request) {
-  if (request.page) {
-    const bool fits = request.page->bytes > 0 && request.page->bytes <= assembly.head->geometry.segment_bytes_max();
-    return fits ? request.page : std::nullopt;
-  }
+  if (request.page) return assembly.fits_page(*request.page) ? request.page : std::nullopt;
   if (!assembly.blobs || !request.segment || *request.segment >= assembly.blobs->size()) return std::nullopt;
   return assembly.blob_of(*request.segment, request.plain);
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "code/geometry.hpp"
-#include "rate/train_schedule.hpp"
+#include "rate/outlet.hpp"
 #include "wire/neighbour.hpp"
 
 namespace kestrel::serve {
@@ -17,6 +17,7 @@ struct Upload {
   std::shared_ptr<const code::Layout> layout;
   SharedBytes bytes;  // null until read, and while the segment is unfinished
   bool reading = false;
+  bool first_copy = false;  // to leave this source
   wire::GroupCounts in_flight;
   std::uint32_t in_flight_total = 0, need_total = 0;
 
@@ -32,20 +33,21 @@ struct Child {
   };
   std::shared_ptr<wire::Neighbour> neighbour;
   bool near = false;            // in this peer's site
+  bool relayed = false;         // as in its latest report
+  bool dependent = false;       // it has few other peers to fetch from
   std::vector<Upload> uploads;  // by rising id
   std::vector<Sent> in_flight;
   std::vector<bundle::BlobRef> reads;  // submitted to the store for this child, and not answered yet
   std::uint16_t next_sequence = 0;
   int highest_request = -1;
-  rate::TrainSchedule trains;
-  rate::Feedback feedback;
-  rate::Bucket bucket;
-  Time requested_at = kLongAgo, sent_at = kLongAgo, spilled_at = kLongAgo, admitted_at = kLongAgo;
+  rate::Outflow outflow;
+  Time requested_at = kLongAgo, sent_at = kLongAgo, admitted_at = kLongAgo;
   Time reading_since = kNever;  // some upload has awaited its read since
   bool awaits_disk = false;     // and it has been sent nothing for a while
   bool drained = false;         // nothing to send until a report, a read or a new packet changes that
 
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
+  [[nodiscard]] const rate::Feedback& feedback() const { return outflow.feedback(); }
   [[nodiscard]] bool admitted() const { return admitted_at != kLongAgo; }
   [[nodiscard]] Upload* upload(wire::RequestId id) {
     const auto found = std::ranges::find(uploads, id, [](const Upload& known) { return known.request.id; });

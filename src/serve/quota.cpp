@@ -7,7 +7,9 @@ namespace {
 constexpr double kCaution = 1.0, kEagerness = 1.2, kRecodingCaution = 1.5;
 // One packet too many costs less than one more round trip.
 constexpr double kSurplus = 0.4;
-constexpr int kRowsMax = 16;  // of one group, mixed in one pass over it
+// Of what a group is likely to take. The rest is left for a second pass, which evens the groups out.
+constexpr double kFirstPass = 0.95;
+constexpr int kRowsMax = 48;  // of one group, mixed in one pass over it
 
 // Packets to send before the arrivals are likely to cover the need.
 int packets_short(const Upload& upload, const rate::Loss& loss) {
@@ -44,9 +46,9 @@ Quota next_quota(const Upload& upload, const rate::Loss& loss, const code::Decod
                                   : upload.request.need[group] - upload.in_flight[group] * (1 - loss.share);
     if (left <= most) continue;
     most = left;
-    // Several rows of one group are cheaper to mix. Without a known lead, even the second recoded one may be useless.
-    const bool sure = following || unfinished == nullptr;
-    best = {group, sure ? std::clamp(static_cast<int>(left), 1, std::min(total, kRowsMax)) : 1};
+    // A pass costs more in cache misses than in rows. Without a known lead, even the second recoded one may be useless.
+    const double rows = following ? left : unfinished == nullptr ? kFirstPass * left / (1 - loss.share) : 1;
+    best = {group, std::clamp(static_cast<int>(rows), 1, std::min(total, kRowsMax))};
   }
   return best;
 }

@@ -3,48 +3,46 @@
 #include "code/encoder.hpp"
 
 namespace kestrel::serve {
-namespace {
 
-constexpr double kBurstSecondsMax = 0.012;  // at the child's grant
-// Of its grant. That is enough to ride out the loop's rest and waiting for a turn.
-constexpr double kChildBucketSeconds = 0.006;
-constexpr Duration kSpareLasts = 20ms;
-
-}  // namespace
-
-Transmitter::Burst Transmitter::next_burst(Time now, Child& child) {
-  rate::Outlet& outlet = admission_.outlet(child.near);
-  const double grant = child.feedback.grant, cap = caps_.up;
-  int packets = std::clamp(static_cast<int>(kBurstSecondsMax * grant / rate::kPacketBytes), 1, outlet.burst_packets());
-  if (child.trains.due(now, child.feedback, outlet.rate())) packets = std::max(packets, rate::kTrainPackets);
-  const bool capped = cap != rate::kUnlimited && caps_.apply(now, child.near, child.path());
-  if (capped)
-    packets =
-        static_cast<int>(std::clamp<double>(link::UpCap::kBurstSecondsMax * cap / rate::kPacketBytes, 1, packets));
-
-  // If the bucket spills, the grant is not what limits this flow.
-  const double depth = std::max(kChildBucketSeconds * grant, 2 * packets * rate::kPacketBytes);
-  if (child.bucket.fill(now, grant, depth)) child.spilled_at = now;
-  Time ready_at = outlet.ready_at(now);
-  if (child.bucket.credit() < 0) ready_at = std::max(ready_at, child.bucket.reaches(0, grant));
-  if (capped) ready_at = std::max(ready_at, up_cap_.data_ready_at(now));
-  return {ready_at, packets};
+rate::Outlet::Batch Transmitter::next_batch(Time now, Child& child) {
+  const rate::Outlet::Batch batch = admission_.outlet(child.near).next_batch(now, child.outflow);
+  if (caps_.up == rate::kUnlimited || !caps_.apply(now, child.near, child.path())) return batch;
+  const double most = link::UpCap::kBurstSecondsMax * caps_.up / rate::kPacketBytes;
+  return {std::max(batch.ready_at, up_cap_.data_ready_at(now)),
+          static_cast<int>(std::clamp<double>(most, 1, batch.packets))};
 }
 
-int Transmitter::send(Time now, Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {
+int Transmitter::add(const Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max) {
   if (!upload.bytes && unfinished == nullptr) return 0;
-  int sent = 0;
-  while (sent < packets_max) {
-    Quota quota = next_quota(upload, child.feedback.loss, unfinished);
+  int added = 0;
+  while (added < packets_max) {
+    Quota quota = next_quota(upload, child.feedback().loss, unfinished);
     if (quota.packets == 0) break;
-    quota.packets = std::min(quota.packets, packets_max - sent);
-    sent += quota.packets;
-    send_mixes(now, child, upload, quota, unfinished);
+    quota.packets = std::min(quota.packets, packets_max - added);
+    added += quota.packets;
+    upload.in_flight[quota.group] += quota.packets;
+    upload.in_flight_total += quota.packets;
+    batch_.push_back({upload.request.id, quota, unfinished});
   }
-  return sent;
+  batch_packets_ += added;
+  return added;
 }
 
-void Transmitter::send_mixes(Time now, Child& child, Upload& upload, Quota quota, const code::Decoder* unfinished) {
+void Transmitter::send(Time now, Child& child) {
+  if (batch_.empty()) return;
+  for (const Run& run : batch_) send_mixes(now, child, run);
+  assert(packets_sent_ == batch_packets_);
+  child.sent_at = now;
+  admission_.outlet(child.near).on_sent(child.outflow, packets_sent_, bytes_sent_, random_);
+  if (caps_.apply(now, child.near, child.path())) up_cap_.spend(now, bytes_sent_);
+  bytes_sent_ = 0;
+  batch_.clear();
+  batch_packets_ = packets_sent_ = 0;
+}
+
+void Transmitter::send_mixes(Time now, Child& child, const Run& run) {
+  const auto& [request, quota, unfinished] = run;
+  const Upload& upload = *child.upload(request);
   const std::size_t width = upload.layout->members(quota.group).size();
   const std::size_t length = coder_.payload_bytes(upload.layout->symbol_bytes());
   coefficients_.resize(quota.packets * width);
@@ -65,13 +63,15 @@ void Transmitter::send_mixes(Time now, Child& child, Upload& upload, Quota quota
   }
 }
 
-void Transmitter::transmit(Time now, Child& child, Upload& upload, code::PacketView packet) {
+void Transmitter::transmit(Time now, Child& child, const Upload& upload, code::PacketView packet) {
   const wire::DataHeader header{.recoded = !packet.coefficients.empty(),
-                                .spare = now - child.spilled_at < kSpareLasts,
+                                .spare = child.outflow.spare(),
+                                .queued = child.outflow.queued(),
                                 .request = upload.request.id,
                                 .group = static_cast<std::uint8_t>(packet.group),
                                 .sequence = child.next_sequence++,
-                                .stamp = rate::stamp_of(now)};
+                                .stamp = rate::stamp_of(now),
+                                .half = rate::half_of(packets_sent_++, batch_packets_)};
   message_.clear();
   Writer out(message_);
   header.write(out);
@@ -79,16 +79,9 @@ void Transmitter::transmit(Time now, Child& child, Upload& upload, code::PacketV
   const std::size_t message_bytes = message_.size() + upload.layout->symbol_bytes();
   out.raw(packet.payload);
   message_.resize(message_bytes);  // whatever the Coder puts in it
-  const std::uint32_t bytes = child.neighbour->packet_bytes(message_bytes);
+  bytes_sent_ += child.neighbour->packet_bytes(message_bytes);
   child.neighbour->send(now, message_);
-
   child.in_flight.push_back({now, header.request, header.group});
-  child.sent_at = now;
-  ++upload.in_flight[packet.group];
-  ++upload.in_flight_total;
-  child.bucket.spend(bytes);
-  admission_.outlet(child.near).spend(bytes);
-  if (caps_.apply(now, child.near, child.path())) up_cap_.spend(now, bytes);
 }
 
 }  // namespace kestrel::serve

@@ -1,4 +1,5 @@
-// Mixes and sends an upload's packets, within the child's grant, the outlet's rate and --up.
+// Gathers a child's next packets into a batch, then mixes and sends it, within the child's grant, the outlet's rate and
+// --up.
 #pragma once
 
 #include "assemble/coder.hpp"
@@ -10,30 +11,36 @@ namespace kestrel::serve {
 
 class Transmitter {
  public:
-  struct Burst {
-    Time ready_at;
-    int packets;
-  };
-
   Transmitter(const site::Caps& caps, link::UpCap& up_cap, const assemble::Coder& coder, Admission& admission,
               Random& random)
       : caps_(caps), up_cap_(up_cap), coder_(coder), admission_(admission), random_(random) {}
 
   // When this child may next be sent something, and how much at once.
-  Burst next_burst(Time now, Child& child);
-  // Sends what the upload calls for, up to `packets_max`, and returns how many that was. It recodes from `unfinished`,
-  // or else mixes the upload's bytes.
-  int send(Time now, Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max);
+  rate::Outlet::Batch next_batch(Time now, Child& child);
+  // Adds what the upload calls for to the batch, up to `packets_max`, and returns how many that was. They will be
+  // recoded from `unfinished`, or else mixed from the upload's bytes.
+  int add(const Child& child, Upload& upload, const code::Decoder* unfinished, int packets_max);
+  // Sends the batch. Its uploads must still be the child's.
+  void send(Time now, Child& child);
 
  private:
-  void send_mixes(Time now, Child& child, Upload& upload, Quota quota, const code::Decoder* unfinished);
-  void transmit(Time now, Child& child, Upload& upload, code::PacketView packet);
+  struct Run {
+    wire::RequestId request;
+    Quota quota;
+    const code::Decoder* unfinished;
+  };
+
+  void send_mixes(Time now, Child& child, const Run& run);
+  void transmit(Time now, Child& child, const Upload& upload, code::PacketView packet);
 
   site::Caps caps_;
   link::UpCap& up_cap_;
   const assemble::Coder& coder_;
   Admission& admission_;
   Random& random_;
+  std::vector<Run> batch_;
+  int batch_packets_ = 0, packets_sent_ = 0;  // of the batch
+  double bytes_sent_ = 0;
   Bytes coefficients_, payloads_, message_;
 };
 

@@ -1,5 +1,9 @@
 #include "serve/uploader.hpp"
 
+#include <ranges>
+
+#include "rate/tuning.hpp"
+
 namespace kestrel::serve {
 namespace {
 
@@ -9,13 +13,17 @@ constexpr Duration kAbandonAfter = 5s, kHungAfter = 5s;
 constexpr Duration kExplainEvery = 100ms;     // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;  // under half of the sequence numbers
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
-constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;      // however little it needs of each blob
-constexpr std::uint32_t kSuggestWithinBytes = 256'000'000;  // inside a child's window, or it would pass it over
-constexpr int kRoundsMax = 4;                               // in one poll, so that input is read between them
+constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
+constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
+
+// A thin flow is reported on seldom.
+Duration silence_of(const Child& child, Time now) {
+  return now - child.requested_at - 2 * rate::report_interval(child.feedback().grant);
+}
 
 bool listening(const Child& child, Time now) {
-  const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback.loss.burstiness()));
-  return now - child.requested_at < 1s + child.path().rtt() + lost_reports;
+  const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback().loss.burstiness()));
+  return silence_of(child, now) < 1s + child.path().rtt() + lost_reports;
 }
 
 // A request ends by being left out, unless the report had no room for it.
@@ -34,6 +42,7 @@ void refuse(Child& child, wire::RequestId id, Reason reason) {
 }  // namespace
 
 void Uploader::remove(link::ConnectionId connection) {
+  end_uploads(children_.at(connection), [](const Upload&) { return true; });
   std::erase(turns_, connection);
   children_.remove(connection);
 }
@@ -53,7 +62,8 @@ void Uploader::fill(link::ConnectionId connection, wire::Report& report) const {
 
 int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& report) {
   Child& child = children_.at(connection);
-  std::erase_if(child.uploads, [&](const Upload& upload) { return !still_requests(report, upload.request.id); });
+  child.relayed = report.relayed;
+  end_uploads(child, [&](const Upload& upload) { return !still_requests(report, upload.request.id); });
   if (!report.feedback) {
     child.in_flight.clear();
     return 0;
@@ -74,14 +84,15 @@ int Uploader::on_report(Time now, link::ConnectionId connection, wire::Report& r
 }
 
 void Uploader::take_feedback(Time now, Child& child, const wire::Report& report) {
-  child.feedback = *report.feedback;
+  const rate::Feedback& feedback = *report.feedback;
+  wire::Neighbour& neighbour = *child.neighbour;
+  admission_.outlet(child.near)
+      .on_feedback(now, static_cast<rate::FlowId>(neighbour.connection()), child.outflow, neighbour.path(), feedback);
   child.requested_at = now;
   child.drained = false;
   // Packets can overtake each other, and a queue can grow: only those well before the echo are surely lost.
-  const Duration doubt = 10ms + child.path().rtt() / 16 + from_seconds(3 * child.feedback.noise);
-  child.settle(child.feedback.sequence, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
-  const bool flowing = now - child.sent_at < child.path().rtt() + 100ms;
-  if (flowing) admission_.outlet(child.near).on_feedback(now, child.feedback);
+  const Duration doubt = 10ms + child.path().rtt() / 16 + feedback.patience;
+  child.settle(feedback.sample.totals.settled, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
 }
 
 void Uploader::take_request(Time now, Child& child, wire::Request request) {
@@ -93,25 +104,53 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
   // The top page is small, and nobody can do anything without it.
   if (upload->blob != assembly.head->root) {
     if (!child.admitted()) take_stock(now);
-    if (!admission_.admit(now, child)) return refuse(child, id, Reason::busy);
+    if (is_outranked(child, *upload) || !admission_.admit(now, child)) return refuse(child, id, Reason::busy);
   }
 
   const link::ConnectionId connection = child.neighbour->connection();
   if (std::ranges::find(turns_, connection) == turns_.end()) turns_.push_back(connection);
   serving_ = true;
-  if (!upload->request.page) served_.at(assembly.slot).handed_out.set(*upload->request.segment);
+  if (!upload->request.page && assembly.is_source()) {
+    upload->first_copy = !assembly.segments.marks()[wire::Mark::given].test(*upload->request.segment);
+    assembler_.give(assembly.slot, *upload->request.segment, true);
+  }
   child.uploads.push_back(std::move(*upload));
-  if (!assembly.lacking() && child.neighbour->notes().has_room()) suggest_segment(child, assembly);
 }
 
-// Children choose the rarest segments that they can see, but only the holder knows what it has given to others.
-void Uploader::suggest_segment(Child& child, const assemble::Assembly& assembly) {
-  Bitmap& handed_out = served_.at(assembly.slot).handed_out;
-  if (handed_out.all()) return;
-  const std::uint32_t segment =
-      handed_out.draw(false, random_, kSuggestWithinBytes / assembly.segment_bytes_mean() + 1);
-  handed_out.set(segment);
-  child.neighbour->tell(wire::SuggestNote{assembly.slot, segment});
+// A full uplink is kept for the most urgent bundle that any child wants.
+bool Uploader::is_outranked(const Child& child, const Upload& upload) const {
+  const auto priority_of = [&](const Upload& of) { return assembler_.at(of.request.slot).head->priority; };
+  return admission_.saturated(child.near) && std::ranges::any_of(turns_, [&](link::ConnectionId connection) {
+           const Child& other = children_.at(connection);
+           return &other != &child && other.near == child.near && !other.drained && !other.uploads.empty() &&
+                  priority_of(other.uploads.back()) > priority_of(upload);
+         });
+}
+
+void Uploader::end_uploads(Child& child, const Selector& ends) {
+  std::erase_if(child.uploads, [&](const Upload& upload) {
+    if (!ends(upload)) return false;
+    if (upload.first_copy && upload.need_total > upload.in_flight_total)
+      assembler_.give(upload.request.slot, *upload.request.segment, false);
+    return true;
+  });
+}
+
+void Uploader::refuse_uploads(Child& child, const Selector& ends) {
+  for (const Upload& upload : child.uploads | std::views::filter(ends)) refuse(child, upload.request.id, Reason::busy);
+  end_uploads(child, ends);
+}
+
+// Children choose before they have heard of each other's choices, and ask again for what is merely late. One
+// that has only sources for parents has no other way to get a segment.
+void Uploader::refuse_second_copies(bool near) {
+  for (const link::ConnectionId connection : turns_) {
+    Child& child = children_.at(connection);
+    if (child.near != near || !child.relayed) continue;
+    refuse_uploads(child, [&](const Upload& upload) {
+      return !upload.first_copy && !upload.request.page && assembler_.at(upload.request.slot).is_source();
+    });
+  }
 }
 
 // A child takes silence for a dead parent. It would ask for something else, which the disk must then read too. But a
@@ -131,10 +170,8 @@ void Uploader::take_stock(Time now) {
   site::Sides<Admission::Load> loads;
   std::erase_if(turns_, [&](link::ConnectionId connection) {
     Child& child = children_.at(connection);
-    if (now - child.requested_at > kAbandonAfter) {
-      for (const Upload& upload : child.uploads) refuse(child, upload.request.id, Reason::busy);
-      child.uploads.clear();
-    }
+    if (silence_of(child, now) > kAbandonAfter || admission_.overstays(now, child))
+      refuse_uploads(child, [](const Upload&) { return true; });
     explain_slow_disk(now, child);
     if (child.uploads.empty()) {
       child.admitted_at = kLongAgo;
@@ -145,6 +182,9 @@ void Uploader::take_stock(Time now) {
   });
   serving_ = !turns_.empty();
   admission_.update(now, loads);
+  for (const bool near : {false, true}) {
+    if (admission_.is_scarce(near)) refuse_second_copies(near);
+  }
 }
 
 void Uploader::on_read(Time now, const store::BlobRead& read) {
@@ -201,21 +241,23 @@ void Uploader::serve_round(Time now) {
       std::rotate(turn, turn + 1, turns_.end());
     }
   }
+  // One that was always served last would take the others' batches for a standing queue.
+  if (turn != turns_.end()) std::rotate(turn, turn + 1, turns_.end());
 }
 
 Time Uploader::serve(Time now, Child& child) {
   if (child.drained || !listening(child, now) || child.in_flight.size() > kInFlightMax) return kNever;
-  const Transmitter::Burst burst = transmitter_.next_burst(now, child);
-  if (burst.ready_at > now) return burst.ready_at;
-  const int sent = work_through(now, child, burst.packets);
-  child.trains.on_burst(now, sent, child.next_sequence);
-  child.drained = sent < burst.packets;
+  const rate::Outlet::Batch batch = transmitter_.next_batch(now, child);
+  if (batch.ready_at > now) return batch.ready_at;
+  child.drained = work_through(child, batch.packets) < batch.packets;
+  transmitter_.send(now, child);
   any_awaits_holdings_ |= child.drained && !std::ranges::all_of(child.uploads, has_blob);
   return child.drained ? kNever : now;
 }
 
-int Uploader::work_through(Time now, Child& child, int packets_max) {
-  const double read_ahead = std::min(kReadAheadSeconds * child.feedback.grant, kReadAheadBytesMax) + rate::kPacketBytes;
+int Uploader::work_through(Child& child, int packets_max) {
+  const double read_ahead =
+      std::min(kReadAheadSeconds * child.feedback().grant, kReadAheadBytesMax) + rate::kPacketBytes;
   int sent = 0;
   double bytes_ahead = 0;        // still to send, of the blobs so far
   std::uint64_t blob_bytes = 0;  // their whole size
@@ -225,7 +267,7 @@ int Uploader::work_through(Time now, Child& child, int packets_max) {
       return true;
     }
     if (sent < packets_max) {
-      const int packets = transmitter_.send(now, child, upload, source_.unfinished(upload), packets_max - sent);
+      const int packets = transmitter_.add(child, upload, source_.unfinished(upload), packets_max - sent);
       served_.at(upload.request.slot).packets += packets;
       sent += packets;
     }

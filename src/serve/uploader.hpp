@@ -9,9 +9,8 @@ namespace kestrel::serve {
 class Uploader {
  public:
   Uploader(const site::Caps& caps, link::UpCap& up_cap, const catalogue::Catalogue& catalogue,
-           const assemble::Assembler& assembler, Random& random, Outputs& outputs)
+           assemble::Assembler& assembler, Random& random, Outputs& outputs)
       : assembler_(assembler),
-        random_(random),
         source_(catalogue, assembler, outputs),
         admission_(caps),
         transmitter_(caps, up_cap, assembler.coder(), admission_, random) {}
@@ -19,10 +18,10 @@ class Uploader {
   void add(const std::shared_ptr<wire::Neighbour>& neighbour) { children_.add(neighbour->connection(), {neighbour}); }
   void remove(link::ConnectionId connection);
   void set_near(link::ConnectionId connection, bool near) { children_.at(connection).near = near; }
-  void open(wire::Slot slot, const bundle::SignedHead& head) {
-    served_.add(slot, {head.id(), Bitmap(head->segment_count)});
-  }
+  void open(wire::Slot slot, const bundle::SignedHead& head) { served_.add(slot, {head.id()}); }
   void close(wire::Slot slot);
+  void set_dependent(link::ConnectionId connection, bool dependent) { children_.at(connection).dependent = dependent; }
+  void set_queue(bool any_wait) { admission_.set_queue(any_wait); }
 
   // Takes the requests out of `report`. Returns how many of them were malformed.
   int on_report(Time now, link::ConnectionId connection, wire::Report& report);
@@ -32,6 +31,7 @@ class Uploader {
   }
   // An unfinished segment gained a packet, or a segment was finished or lost.
   void on_holdings_changed();
+  void set_strained(bool strained) { admission_.set_strained(strained); }
   // Says whether there is room for the neighbour as a child, and whether it waits for the disk.
   void fill(link::ConnectionId connection, wire::Report& report) const;
 
@@ -44,15 +44,18 @@ class Uploader {
   [[nodiscard]] std::uint64_t packets_sent(wire::Slot slot) const { return served_.at(slot).packets; }
   // The latest report that requested anything of that version.
   [[nodiscard]] Time requested_at(wire::Slot slot) const { return served_.at(slot).requested_at; }
+  void for_each_served(const std::invocable<const Child&> auto& visit) const {
+    for (const link::ConnectionId connection : turns_) visit(children_.at(connection));
+  }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] double through() const { return serving_ ? admission_.through() : 0; }
   [[nodiscard]] double delivered() const { return serving_ ? admission_.delivered() : 0; }
 
  private:
+  using Selector = std::function<bool(const Upload&)>;
   // Of one version.
   struct Served {
     bundle::VersionId version;
-    Bitmap handed_out;  // segments that a child has requested, or that were suggested to one
     std::uint64_t packets = 0;
     Time requested_at = kLongAgo;
     Time read_at = kLongAgo;  // the disk last gave a blob of it
@@ -60,18 +63,21 @@ class Uploader {
 
   void take_feedback(Time now, Child& child, const wire::Report& report);
   void take_request(Time now, Child& child, wire::Request request);
-  void suggest_segment(Child& child, const assemble::Assembly& assembly);
+  [[nodiscard]] bool is_outranked(const Child& child, const Upload& upload) const;
+  void end_uploads(Child& child, const Selector& ends);
+  void refuse_uploads(Child& child, const Selector& ends);
+  void refuse_second_copies(bool near);
   void explain_slow_disk(Time now, Child& child) const;
   // Drops the children that want nothing more, and tells Admission of the rest.
   void take_stock(Time now);
   void serve_round(Time now);
-  // Sends one burst if it may. Returns when it could next send.
+  // Sends one batch if it may. Returns when it could next send.
   Time serve(Time now, Child& child);
-  // Goes through the child's uploads in order, and has the next blobs read. Returns how many packets it sent.
-  int work_through(Time now, Child& child, int packets_max);
+  // Goes through the child's uploads in order, and has the next blobs read. Returns how many packets it added to the
+  // batch.
+  int work_through(Child& child, int packets_max);
 
-  const assemble::Assembler& assembler_;
-  Random& random_;
+  assemble::Assembler& assembler_;
   BlobSource source_;
   Admission admission_;
   Transmitter transmitter_;

@@ -14,6 +14,9 @@ constexpr Duration kElectionTime = 120ms, kDisplaceAfter = 1s;  // the second fo
 constexpr double kScoreSteps = 4, kGatewayBonus = 8, kCandidateBonus = 3;
 constexpr double kDefeatCost = 6;  // so that the next challenge is another member's
 constexpr int kDefeatsMax = 2;
+// One that loses packets inside the site is on its radio, where all that it fetches takes airtime from the others.
+// The bonus is given only on proof, since a score that falls leaves a leader on the lists that is not one.
+constexpr double kHearingBonus = 12, kHearingProved = 0.85, kHearingKept = 0.78, kDoubt = 0.8;
 constexpr double kIntakeMin = 100;  // of a gateway that is bringing something in
 
 }  // namespace
@@ -60,8 +63,11 @@ void Election::lose() {
   defeats_ = std::min(defeats_ + 1, kDefeatsMax);
 }
 
-std::uint8_t Election::score(double uplink) const {
-  const double bonus = gateway_ ? kGatewayBonus : is_candidate(own_id_) ? kCandidateBonus : 0;
+std::uint8_t Election::score(double uplink, bool hears_well) const {
+  const double bonus = (gateway_                ? kGatewayBonus
+                        : is_candidate(own_id_) ? kCandidateBonus
+                                                : 0) +
+                       (hears_well ? kHearingBonus : 0);
   return static_cast<std::uint8_t>(
       std::max(0.0, kScoreSteps * std::log2(1 + uplink / 1e3) + bonus - kDefeatCost * defeats_));
 }
@@ -73,7 +79,11 @@ void Election::stand(Time now, const Standing& standing, const IsNeighbour& is_n
   std::erase_if(best_, [&](const Candidate& c) {
     return now - c.alive_at > kForgetAfter || (c.id == own_id_ && !standing.eligible);
   });
-  if (standing.eligible) consider({own_id_, {}, score(standing.uplink), now, wins_});
+  const auto [sent, heard] = standing.hearing;
+  const double hearing = heard / (sent + 1), doubt = kDoubt / std::sqrt(sent + 1);
+  hears_well_ = hears_well_ ? hearing > kHearingKept : hearing - doubt > kHearingProved;
+  if (standing.eligible)
+    consider({own_id_, {}, score(standing.uplink, hears_well_ || (gateway_ && hearing > kHearingProved)), now, wins_});
   candidate_since_ = is_candidate(own_id_) ? std::min(candidate_since_, now) : kNever;
 
   const auto first = std::ranges::find_if(best_, [&](const Candidate& c) {

@@ -1,6 +1,7 @@
 // Chooses a site's gateway.
 //
-// Members that could fetch from outside are candidates, ranked by how fast they can send. One that has proved a better
+// Members that could fetch from outside are candidates, ranked by how fast they can send and how well they
+// hear. One that has proved a better
 // way in than the gateway goes before them all. Everyone passes on the best few that it has lately heard of, so all
 // agree on them. The first is the gateway, and the others watch it.
 #pragma once
@@ -8,6 +9,7 @@
 #include <functional>
 #include <utility>
 
+#include "wire/neighbour.hpp"
 #include "wire/site_message.hpp"
 
 namespace kestrel::site {
@@ -20,6 +22,7 @@ class Election {
     double uplink;       // the rate at which it can send inside the site
     double intake;       // and at which it is fetching from outside
     Time fed_inside_at;  // its latest useful packet from a member
+    wire::Neighbour::Hearing hearing{};
   };
   using IsNeighbour = std::function<bool(const link::PeerId&)>;
 
@@ -45,12 +48,13 @@ class Election {
 
  private:
   void consider(const wire::Candidate& candidate);
-  [[nodiscard]] std::uint8_t score(double uplink) const;
+  [[nodiscard]] std::uint8_t score(double uplink, bool hears_well) const;
 
   link::PeerId own_id_;
   std::vector<wire::Candidate> best_;  // the best first
   bool gateway_ = false, changed_ = false;
   Time candidate_since_ = kNever, first_since_ = kNever;
+  bool hears_well_ = false;
   std::uint8_t wins_ = 0;
   int defeats_ = 0;
   Time overtaken_at_ = kNever;  // as the gateway

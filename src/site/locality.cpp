@@ -1,11 +1,13 @@
 #include "site/locality.hpp"
 
 #include <algorithm>
+#include <vector>
 
 namespace kestrel::site {
 namespace {
 
 constexpr Duration kNearRtt = 25ms, kLanRtt = 10ms;
+constexpr int kEdgeRatio = 2;  // of the closest outsider's round trip to a typical member's
 constexpr std::size_t kNearbyMax = 4096;
 // With a shared label, the limit lies between these.
 constexpr Duration kLabelledRttMin = 50ms, kLabelledRttMax = 150ms;
@@ -28,6 +30,24 @@ bool Locality::is_near(const std::string& label, Duration rtt_min, bool vouched_
   // A queue on either's uplink can hide how close they are, so another member's word counts too. It can add to a site
   // but not found one, or one peer's bad measurement would bind all its neighbours for good.
   return rtt_min < close || (vouched_for && member_rtt_ && *member_rtt_ < close);
+}
+
+void Locality::find_edge(std::span<const Sample> neighbours) {
+  has_edge_ = true;
+  if (labelled() && outside_rtt_) return;
+  std::vector<Duration> inside;
+  Duration outside = Duration::max();
+  for (const auto& [label, rtt_min] : neighbours) {
+    if (is_near(label, rtt_min, false)) {
+      inside.push_back(rtt_min);
+    } else {
+      outside = std::min(outside, rtt_min);
+    }
+  }
+  if (inside.empty()) return;
+  const auto median = inside.begin() + std::ssize(inside) / 2;
+  std::ranges::nth_element(inside, median);
+  has_edge_ = outside / kEdgeRatio > *median;
 }
 
 void Locality::add_nearby(const link::Address& address) {

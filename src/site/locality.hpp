@@ -7,6 +7,7 @@
 
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "base/time.hpp"
@@ -16,6 +17,11 @@ namespace kestrel::site {
 
 class Locality {
  public:
+  struct Sample {
+    const std::string& label;
+    Duration rtt_min;
+  };
+
   explicit Locality(std::string label) : label_(std::move(label)) {}
 
   [[nodiscard]] bool labelled() const { return !label_.empty(); }
@@ -25,6 +31,10 @@ class Locality {
   void add_sample(const std::string& label, Duration rtt_min);
   // `vouched_for` says that the peer takes this one for a member, or that members take it for one.
   [[nodiscard]] bool is_near(const std::string& label, Duration rtt_min, bool vouched_for) const;
+  // Takes all the neighbours. In a town whose peers are at all distances, the closest share no link with this one.
+  void find_edge(std::span<const Sample> neighbours);
+  // Whether anything sets the near ones apart: another label, a gap in round trips, or that nobody is further.
+  [[nodiscard]] bool has_edge() const { return has_edge_; }
   // A beacon has come from that address.
   void add_nearby(const link::Address& address);
   // Whether it is on this LAN, whatever its label. A bridge over a long link carries beacons too, but more slowly.
@@ -37,7 +47,7 @@ class Locality {
   std::set<link::Address> nearby_;
   std::optional<Duration> outside_rtt_;  // to the closest peer with another label that it has met
   std::optional<Duration> member_rtt_;   // and to the closest with its own
-  bool met_distant_namesake_ = false;
+  bool met_distant_namesake_ = false, has_edge_ = true;
 };
 
 }  // namespace kestrel::site

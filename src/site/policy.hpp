@@ -11,6 +11,14 @@ enum class Reach {
   anywhere,
 };
 
+// A peer's part in a cast inside its site.
+enum class InCast {
+  none,
+  follows,
+  behind,  // it follows one that has had more to send than the channel could carry
+  casts,
+};
+
 struct Policy {
   Reach reach = Reach::one_copy;
   bool has_inside = false;   // some neighbours are in the site

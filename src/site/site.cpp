@@ -17,12 +17,14 @@ constexpr double kPatiencesWorthChallenge = 6;  // still to go. With fewer it wo
 constexpr double kFetchingRate = 2 * rate::kPacketBytes;  // more than the first page of an index brings
 constexpr double kAmpleUplink = 8;  // times the rate of what comes in. More is no reason to change the gateway
 constexpr int kUplinkProbePackets = 4, kUplinkProbesMax = 8, kGatewayProbePackets = 16;
+constexpr double kThinUplink = 250e3;                      // under what is guessed of an uplink that is not yet in use
 constexpr double kProbedRateMax = 2e6;                     // so few packets cannot tell faster uplinks apart
 constexpr double kSoundShare = 0.85, kSoundRateRatio = 2;  // of a probe of the gateway; to the rate of what comes in
+constexpr double kHearingMemory = 1000;                    // packets
 constexpr int kPatiencesAfterLagging = 4;
 // A peer counts as behind once it has had the time to measure its rate inside the site.
 constexpr Duration kBehindAfter = 1s, kBehindLasts = 250ms;
-constexpr double kTrialsPerSecond = 2, kStarvedPerSecond = 0.25;  // among a member and its neighbours inside
+constexpr double kTrialsPerSecond = 6, kStarvedPerSecond = 0.25;  // among a member and its neighbours inside
 constexpr double kCrowdedSeconds = 0.02, kCrowdedRatio = 1.5;
 constexpr Duration kCrowdedLasts = 2min;
 
@@ -60,7 +62,8 @@ void Site::on_claimed() {
 
 bool Site::seems_near(const Member& member) const {
   const wire::Neighbour& neighbour = *member.neighbour;
-  return locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for) ||
+  return (locality_.has_edge() &&
+          locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for)) ||
          locality_.is_on_lan(neighbour.remote().address, neighbour.path().rtt_min());
 }
 
@@ -155,8 +158,22 @@ void Site::gossip(Time now) {
   gossiped_at_ = now;
 }
 
+void Site::find_edge() {
+  std::vector<Locality::Sample> samples;
+  samples.reserve(members_.size());
+  for (const Member& member : members_)
+    samples.push_back({member.neighbour->remote().site, member.neighbour->path().rtt_min()});
+  locality_.find_edge(samples);
+}
+
+void Site::add_hearing(const wire::Neighbour::Hearing& more) {
+  const double kept = kHearingMemory / (kHearingMemory + more.sent);
+  hearing_ = {kept * hearing_.sent + more.sent, kept * hearing_.heard + more.heard};
+}
+
 void Site::survey(Time now) {
   for (const Member& member : members_) measure(member);
+  find_edge();
   const bool was_alone = inside_ == 0 && now >= alone_from_ && wanting_ && intake_.far > kFetchingRate;
   Duration closest = 1s;
   inside_ = 0;
@@ -165,6 +182,7 @@ void Site::survey(Time now) {
     member.vouched_for |= is_candidate(neighbour.remote().id);
     place(member);
     inside_ += member.near ? 1 : 0;
+    if (const auto hearing = neighbour.take_hearing(); member.near) add_hearing(hearing);
     if (member.near) continue;
     met_outside_ |= is_outsider(member);
     closest = std::min(closest, neighbour.path().rtt_min());
@@ -185,7 +203,7 @@ void Site::take_demand(Time now, const Demand& demand, double elapsed) {
     if (packets > 0 && near) fed_inside_at_ = now;
   }
   fed_inside_since_ = now - fed_inside_at_ < kBehindAfter ? std::min(fed_inside_since_, now) : kNever;
-  if (!wanting_ || content_at_ == kLongAgo) content_at_ = now;
+  if (!wanting_ || content_at_ == kLongAgo || demand.cast == InCast::behind) content_at_ = now;
 }
 
 void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
@@ -193,7 +211,8 @@ void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
   rate::smooth(uplink_, std::min(demand.uplink, cap), elapsed, 1);
   if (demand.uplink_found) return;
   uplink_probed_ = std::max(uplink_probed_, std::min(probes_.result().rate, kProbedRateMax));
-  uplink_ = std::max(uplink_, std::min(uplink_probed_, cap));
+  const bool thin = uplink_probed_ > 0 && uplink_probed_ < kThinUplink;
+  uplink_ = std::max(thin ? 0 : uplink_, std::min(uplink_probed_, cap));
   const bool unknown = uplink_probed_ == 0 && uplink_probes_ < kUplinkProbesMax && uplink_ < cap / 2;
   if (!unknown || !wanting_ || !shares_link() || probes_.running(now) || checking_gateway_) return;
   ++uplink_probes_;
@@ -229,9 +248,11 @@ void Site::challenge(Time now, const Demand& demand, double elapsed) {
   runner_up_since_ = election_.is_runner_up() ? std::min(runner_up_since_, now) : kNever;
   const bool ending = demand.unopened_bytes < kPatiencesWorthChallenge * to_seconds(patience_) * reading.total();
   const Challenges::Due when = challenges_.due(now, reading);
-  const bool worthwhile = election_.is_runner_up() && !ending && Challenges::could_win(reading);
-  const bool due = suspects_gateway(now, worthwhile && when == Challenges::Due::if_suspect, demand.loss) ||
-                   (worthwhile && when == Challenges::Due::yes);
+  const bool worthwhile =
+      election_.is_runner_up() && !ending && demand.cast != InCast::behind && Challenges::could_win(reading);
+  // A cast leaves a probe of the gateway no rate to spare.
+  const bool check = worthwhile && when == Challenges::Due::if_suspect && demand.cast == InCast::none;
+  const bool due = suspects_gateway(now, check, demand.loss) || (worthwhile && when == Challenges::Due::yes);
   if (may_fetch_outside(now) || challenges_.running()) return;
   const Duration quiet = now - content_at_;
   const bool in_turn =
@@ -272,10 +293,13 @@ bool Site::is_held_by_channel(Time now, double queue) {
 
 void Site::try_outside(Time now, double queue, double elapsed) {
   const bool held_by_channel = is_held_by_channel(now, queue);
-  const Trials::Reading reading{.behind = !held_by_channel && now - behind_at_ < kBehindLasts &&
+  // One that loses most of what it is sent would waste as much of the site's link.
+  const bool deaf = hearing_.heard < hearing_.sent / 2;
+  const Trials::Reading reading{.behind = !deaf && !held_by_channel && now - behind_at_ < kBehindLasts &&
                                           now - std::min(behind_since_, fed_inside_since_) >= kBehindAfter,
                                 .gateway = election_.is_gateway(),
                                 .through = intake_.far + intake_.near,
+                                .inside = intake_.near,
                                 .patience = patience_};
   if (trials_.review(now, reading) && steps_forward(now, kTrialsPerSecond * elapsed)) trials_.start(now, reading);
 }
@@ -288,8 +312,10 @@ Time Site::poll(Time now, const Demand& demand) {
   measure_uplink(now, demand, elapsed);
   challenge(now, demand, elapsed);
   const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
-  const double useful_uplink = std::min(uplink_, ample);
-  election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_},
+  // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
+  const bool could_cast = demand.cast == InCast::casts || (demand.cast != InCast::none && uplink_ > intake_.near / 2);
+  const double useful_uplink = could_cast ? ample : std::min(uplink_, ample);
+  election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_, hearing_},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand.queue, elapsed);
   redirect(now);

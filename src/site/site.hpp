@@ -37,6 +37,7 @@ class Site {
     double loss = 0;                   // the share of what is sent to it
     double queue = 0;                  // the seconds that all data from inside the site has lately waited
     bool uplink_found = false;         // its uploads have met that limit, so it is more than a guess
+    InCast cast = InCast::none;
   };
 
   Site(const link::PeerId& own_id, std::string label, const Caps& caps, Random& random, Outputs& outputs)
@@ -48,6 +49,8 @@ class Site {
   void add_nearby(const link::Address& address) { locality_.add_nearby(address); }
   // A report has measured the round trip again.
   void on_report(link::ConnectionId connection) { place(members_.at(connection)); }
+  // How many packets that were sent inside the site have reached this peer.
+  void add_hearing(const wire::Neighbour::Hearing& more);
   // Returns false if the message is malformed.
   [[nodiscard]] bool on_message(Time now, link::ConnectionId connection, ByteView message);
   // The site holds much that this peer has not got round to, so the shared link is not what holds it back.
@@ -62,6 +65,8 @@ class Site {
   // Whether it fetches from outside on behalf of other members.
   [[nodiscard]] bool represents(Time now) const { return wanting_ && shares_link() && may_fetch_outside(now); }
   [[nodiscard]] bool is_candidate(const link::PeerId& peer) const { return election_.is_candidate(peer); }
+  // Also true of a namesake that only a queue may make seem far away.
+  [[nodiscard]] bool may_be_near(link::ConnectionId connection) const { return !is_outsider(members_.at(connection)); }
   [[nodiscard]] bool is_near(link::ConnectionId connection) const { return members_.at(connection).near; }
 
  private:
@@ -93,6 +98,7 @@ class Site {
   [[nodiscard]] bool needs_outsiders(Time now) const;
   void measure(const Member& member);
   void place(Member& member);
+  void find_edge();
   void survey(Time now);
   void take_demand(Time now, const Demand& demand, double elapsed);
   void measure_uplink(Time now, const Demand& demand, double elapsed);
@@ -125,7 +131,8 @@ class Site {
   bool met_outside_ = false, wanting_ = false;
   Duration patience_{};  // with getting nothing
   Sides<std::uint64_t> useful_;
-  Sides<double> intake_;  // the rates of those
+  Sides<double> intake_;              // the rates of those
+  wire::Neighbour::Hearing hearing_;  // of the members, lately
   double uplink_ = 0, uplink_probed_ = 0;
   int uplink_probes_ = 0;
   bool checking_gateway_ = false;

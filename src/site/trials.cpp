@@ -5,7 +5,8 @@
 namespace kestrel::site {
 namespace {
 
-constexpr double kGainMin = 1.4;  // in rate, that is worth a second copy across the link
+constexpr double kGainMin = 1.4;          // in rate, that is worth a second copy across the link
+constexpr double kInsideShareMin = 0.25;  // a site that gives less is not about to feed this peer
 constexpr Duration kPauseFirst = 10s;
 constexpr int kPatiencesAfterRelapse = 4;
 
@@ -39,6 +40,8 @@ void Trials::start(Time now, const Reading& reading) {
 // only slow the gateway.
 void Trials::judge(Time now, const Reading& reading) {
   helped_ = reading.through > kGainMin * through_before_;
+  if (helped_ && reading.inside < kInsideShareMin * reading.through)
+    keeps_on_until_ = std::max(keeps_on_until_, now + reading.patience);
   trying_ = helped_ && (reading.behind || (now < keeps_on_until_ && !reading.gateway));
   if (reading.behind) pause_ = helped_ || reading.gateway ? 0s : std::max(kPauseFirst, 2 * pause_);
   due_ = now + (trying_ ? reading.patience : reading.behind ? pause_ : 0s);

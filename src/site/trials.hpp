@@ -13,6 +13,7 @@ class Trials {
     bool behind;
     bool gateway;
     double through;     // the rate at which this peer receives
+    double inside;      // the part of that from its site
     Duration patience;  // how long a rate takes to settle
   };
 

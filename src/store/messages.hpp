@@ -9,6 +9,7 @@
 #include "base/bitmap.hpp"
 #include "bundle/head.hpp"
 #include "code/packet.hpp"
+#include "crypto/fingerprint.hpp"
 
 namespace kestrel::store {
 
@@ -55,6 +56,7 @@ struct PutSegment {
   VersionId version;
   std::uint32_t segment;
   SharedBytes bytes;
+  std::optional<crypto::Fingerprint> fingerprint;  // of `bytes`, if bundle::check was what hashed them
 };
 // More packets of an unfinished segment, each of which raised its joint rank. A packed segment's plain bytes are
 // another blob, and only one of the two has saved packets.

@@ -3,51 +3,56 @@
 #include "base/overloaded.hpp"
 #include "base/random.hpp"
 #include "link/endpoint.hpp"
+#include "wire/fields.hpp"
 
 namespace kestrel::wire {
 namespace {
 
-constexpr std::uint8_t bit(bool value, int position) { return value ? static_cast<std::uint8_t>(1U << position) : 0; }
-constexpr bool has(std::uint8_t bits, int position) { return (bits >> position & 1) != 0; }
+constexpr double kShareUnit = 1.0 / 256, kShareMax = 240, kRunUnit = 0.25, kRunMax = 1023;
+constexpr double kQueueUnit = 1.0 / 128;
+constexpr double kBurstUnit = 0.001, kBurstStep = 0.27;
+constexpr std::uint8_t kBurstMax = 31;
+constexpr Duration kPatienceUnit = 500us;
 
-// Rates go as 2048 * log2(1 + bytes a second), which is exact to 0.04%.
-void write_rate(Writer& out, double rate) {
-  out.fixed(static_cast<std::uint16_t>(std::clamp(2048 * std::log2(1 + rate), 0.0, 65535.0)));
-}
-double read_rate(Reader& in) { return std::exp2(in.fixed<std::uint16_t>() / 2048.0) - 1; }
-
-void write_scaled(Writer& out, double value, double unit, double max) {
-  out.varint(static_cast<std::uint64_t>(std::clamp(value / unit + 0.5, 0.0, max)));
+std::uint32_t scaled(double value, double unit, double max) {
+  return static_cast<std::uint32_t>(std::clamp(value / unit + 0.5, 0.0, max));
 }
 
-constexpr double kDelayUnit = 250e-6, kDelayMax = 65535, kShareUnit = 1.0 / 128, kShareMax = 120, kRunUnit = 0.25;
+constexpr std::array kTotals{&rate::Totals::settled, &rate::Totals::received, &rate::Totals::gaps, &rate::Totals::skew,
+                             &rate::Totals::skew_squared};
 
 void write_feedback(Writer& out, const rate::Feedback& feedback) {
-  out.fixed(feedback.sequence);
+  const rate::Sample& sample = feedback.sample;
+  out.u8(scaled(std::log2(1 + feedback.burst / kBurstUnit), kBurstStep, kBurstMax) |
+         bit(sample.anchor && sample.anchor->small, 5) | bit(feedback.competing, 6) |
+         bit(sample.anchor.has_value(), 7));
   write_rate(out, feedback.grant);
-  write_rate(out, feedback.through);
-  write_rate(out, feedback.train);
-  write_scaled(out, feedback.queue ? std::max(0.0, *feedback.queue) + kDelayUnit : 0, kDelayUnit, kDelayMax);
-  write_scaled(out, feedback.excess, kDelayUnit, kDelayMax);
-  write_scaled(out, feedback.noise, kDelayUnit, kDelayMax);
-  out.u8(static_cast<std::uint8_t>(std::clamp(feedback.loss.share / kShareUnit + 0.5, 0.0, kShareMax)) |
-         bit(feedback.overflowing, 7));
-  write_scaled(out, feedback.loss.run, kRunUnit, 1023);
+  out.u8(scaled(std::sqrt(feedback.queue), kQueueUnit, UINT8_MAX));
+  out.u8(scaled(feedback.loss.share, kShareUnit, kShareMax));
+  out.varint(scaled(feedback.loss.run, kRunUnit, kRunMax));
+  out.u8(scaled(to_seconds(feedback.patience), to_seconds(kPatienceUnit), UINT8_MAX));
+  for (const auto total : kTotals) out.fixed(sample.totals.*total);
+  if (!sample.anchor) return;
+  out.fixed(sample.anchor->sequence);
+  out.fixed(sample.anchor->sent);
+  out.fixed(sample.anchor->arrived);
+  write_rate(out, sample.link);
 }
 
 rate::Feedback read_feedback(Reader& in) {
-  rate::Feedback feedback;
-  feedback.sequence = in.fixed<std::uint16_t>();
-  feedback.grant = std::max(read_rate(in), rate::kPacketBytes);
-  feedback.through = read_rate(in);
-  feedback.train = read_rate(in);
-  if (const std::uint32_t queue = in.varint32(kDelayMax)) feedback.queue = (queue - 1) * kDelayUnit;
-  feedback.excess = in.varint32(kDelayMax) * kDelayUnit;
-  feedback.noise = in.varint32(kDelayMax) * kDelayUnit;
-  const std::uint8_t share = in.u8();
-  feedback.loss.share = std::min<double>(share & 0x7f, kShareMax) * kShareUnit;
-  feedback.overflowing = has(share, 7);
-  feedback.loss.run = in.varint32(1023) * kRunUnit;
+  const std::uint8_t flags = in.u8();
+  rate::Feedback feedback{.grant = std::max(read_rate(in), rate::Feedback::kGrantMin),
+                          .burst = kBurstUnit * (std::exp2((flags & kBurstMax) * kBurstStep) - 1),
+                          .competing = has(flags, 6),
+                          .queue = std::pow(in.u8() * kQueueUnit, 2),
+                          .loss = {std::min<double>(in.u8(), kShareMax) * kShareUnit, in.varint32(kRunMax) * kRunUnit},
+                          .patience = in.u8() * kPatienceUnit};
+  rate::Sample& sample = feedback.sample;
+  for (const auto total : kTotals) sample.totals.*total = in.fixed<std::uint16_t>();
+  if (!has(flags, 7)) return feedback;
+  sample.anchor =
+      rate::Anchor{in.fixed<std::uint16_t>(), in.fixed<rate::Stamp>(), in.fixed<rate::Stamp>(), has(flags, 5)};
+  sample.link = read_rate(in);
   return feedback;
 }
 
@@ -63,6 +68,11 @@ GroupCounts read_counts(Reader& in) {
   return counts;
 }
 
+// A list of chunks has a short hash.
+std::size_t hash_bytes_of(const Request& request) {
+  return request.segment ? bundle::kShortHashBytes : sizeof(crypto::Hash);
+}
+
 void write_request(Writer& out, const Request& request, int previous_id) {
   out.u8(static_cast<std::uint8_t>(request.mode) | bit(request.eager, 2) | bit(request.segment.has_value(), 3) |
          bit(request.page.has_value(), 4) | bit(!request.need.empty(), 5) | bit(!request.ranks.empty(), 6) |
@@ -71,7 +81,7 @@ void write_request(Writer& out, const Request& request, int previous_id) {
   out.varint(request.slot);
   if (request.segment) out.varint(*request.segment);
   if (request.page) {
-    out.raw(request.page->hash);
+    out.raw(ByteView(request.page->hash).first(hash_bytes_of(request)));
     out.varint(request.page->bytes);
   }
   write_counts(out, request.need);
@@ -89,7 +99,10 @@ Request read_request(Reader& in, int previous_id) {
   request.id = static_cast<RequestId>(id);
   request.slot = in.varint32();
   if (has(flags, 3)) request.segment = in.varint32();
-  if (has(flags, 4)) request.page = bundle::BlobRef{in.array<32>(), in.varint32()};
+  if (has(flags, 4)) {
+    std::ranges::copy(in.raw(hash_bytes_of(request)), request.page.emplace().hash.begin());
+    request.page->bytes = in.varint32();
+  }
   if (has(flags, 5)) request.need = read_counts(in);
   if (has(flags, 6)) request.ranks = read_counts(in);
   return request;
@@ -99,7 +112,7 @@ Request read_request(Reader& in, int previous_id) {
 Note read_note(Reader& in) {
   const std::uint8_t first = in.u8(), detail = first & 3;
   const std::uint32_t subject = in.varint32();
-  if (detail == 3) in.fail();
+  if (detail == 3 && first >> 4 != 2) in.fail();
   switch (first >> 4) {
     case 0:
       return HeadNote{subject, to_bytes(in.sized())};
@@ -109,15 +122,13 @@ Note read_note(Reader& in) {
       return MarkNote{subject, static_cast<Mark>(detail), has(first, 2), in.varint32(),
                       has(first, 3) ? in.varint32() : 1};
     case 3:
-      return SuggestNote{subject, in.varint32()};
+      return CloseNote{subject};
     case 4:
       if (subject > UINT16_MAX) in.fail();
       return RefuseNote{static_cast<RequestId>(subject), static_cast<RefuseNote::Reason>(detail)};
-    case 5:
-      return PingNote{};
     default:
-      if (first >> 4 != 6) in.fail();
-      return CloseNote{subject};
+      if (first >> 4 != 5) in.fail();
+      return PingNote{};
   }
 }
 
@@ -128,17 +139,26 @@ std::uint64_t DataHeader::seed(std::uint64_t connection_salt) const {
 }
 
 void DataHeader::write(Writer& out) const {
-  out.u8(link::first_byte(link::Channel::data, bit(recoded, 0) | bit(spare, 1)));
+  out.u8(link::first_byte(link::Channel::data, bit(recoded, 0) | bit(spare, 1) | static_cast<std::uint8_t>(half) << 2));
   out.fixed(request);
-  out.u8(group);
+  out.u8(group | bit(queued, 7));
   out.fixed(sequence);
   out.fixed(stamp);
 }
 
 DataHeader DataHeader::read(Reader& in) {
   const std::uint8_t first = in.u8();
-  return {has(first, 0),          has(first, 1), in.fixed<RequestId>(), in.u8(), in.fixed<std::uint16_t>(),
-          in.fixed<rate::Stamp>()};
+  const auto half = static_cast<rate::Half>((first >> 2 & 3) % 3);
+  const auto request = in.fixed<RequestId>();
+  const std::uint8_t group = in.u8();
+  return {.recoded = has(first, 0),
+          .spare = has(first, 1),
+          .queued = has(group, 7),
+          .request = request,
+          .group = static_cast<std::uint8_t>(group & 0x7f),
+          .sequence = in.fixed<std::uint16_t>(),
+          .stamp = in.fixed<rate::Stamp>(),
+          .half = half};
 }
 
 void write_note(Writer& out, const Note& note) {
@@ -154,7 +174,6 @@ void write_note(Writer& out, const Note& note) {
                    out.varint(n.first);
                    if (n.count != 1) out.varint(n.count);
                  },
-                 [&](const SuggestNote& n) { begin(0, n.slot), out.varint(n.segment); },
                  [&](const RefuseNote& n) { begin(n.reason, n.request); },
                  [&](const PingNote&) { begin(0, 0); },
                  [&](const CloseNote& n) { begin(0, n.slot); },
@@ -175,7 +194,7 @@ Bytes Report::encode(std::size_t bytes_max) const {
   Writer out(message);
   out.u8(link::first_byte(link::Channel::report));
   out.u8(bit(echo.has_value(), 0) | bit(busy, 1) | bit(wants_news, 2) | bit(!notes.empty(), 3) |
-         bit(feedback.has_value(), 4) | bit(reading, 6));
+         bit(feedback.has_value(), 4) | bit(reading, 6) | bit(relayed, 7));
   out.fixed(serial);
   out.fixed(stamp);
   if (echo) out.fixed(*echo);
@@ -209,6 +228,7 @@ std::optional<Report> Report::parse(ByteView message) {
   report.wants_news = has(flags, 2);
   report.more_requests = has(flags, 5);
   report.reading = has(flags, 6);
+  report.relayed = has(flags, 7);
   report.serial = in.fixed<std::uint16_t>();
   report.stamp = in.fixed<rate::Stamp>();
   if (has(flags, 0)) report.echo = in.fixed<rate::Stamp>();

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "bundle/head.hpp"
-#include "rate/inflow.hpp"
+#include "rate/feedback.hpp"
 
 namespace kestrel::wire {
 
@@ -19,11 +19,14 @@ using GroupCounts = std::vector<std::uint16_t>;
 struct DataHeader {
   bool recoded = false;  // coefficients follow the header. Otherwise they come from seed()
   bool spare = false;    // the sender is not using all of its grant
+  bool queued = false;   // it keeps a queue at its uplink
   RequestId request = 0;
   std::uint8_t group = 0;
   std::uint16_t sequence = 0;
   rate::Stamp stamp = 0;
+  rate::Half half = rate::Half::neither;
 
+  [[nodiscard]] rate::Label label() const { return {sequence, stamp, half, spare, queued}; }
   [[nodiscard]] std::uint64_t seed(std::uint64_t connection_salt) const;
   void write(Writer& out) const;
   static DataHeader read(Reader& in);
@@ -59,8 +62,9 @@ enum class Mark : std::uint8_t {
   held,
   started,  // it has or expects some packets, and recodes them
   claimed,  // it is fetching it from outside the site
+  given,    // it is a source, and some child has requested it
 };
-constexpr std::size_t kMarkKinds = 3;
+constexpr std::size_t kMarkKinds = 4;
 
 // Notes are the few things that must arrive, in order.
 struct HeadNote {
@@ -77,11 +81,6 @@ struct MarkNote {
   bool value;
   std::uint32_t first, count;
 };
-// A complete holder has given this segment to nobody yet.
-struct SuggestNote {
-  Slot slot;
-  std::uint32_t segment;
-};
 struct RefuseNote {
   enum class Reason : std::uint8_t {
     busy,
@@ -97,7 +96,7 @@ struct PingNote {};
 struct CloseNote {
   Slot slot;
 };
-using Note = std::variant<HeadNote, StageNote, MarkNote, SuggestNote, RefuseNote, PingNote, CloseNote>;
+using Note = std::variant<HeadNote, StageNote, MarkNote, CloseNote, RefuseNote, PingNote>;
 
 void write_note(Writer& out, const Note& note);
 std::optional<std::vector<Note>> parse_notes(ByteView bytes);
@@ -111,6 +110,7 @@ struct Report {
   bool busy = false;                                // it takes no more children
   bool reading = false;                             // what was requested of it waits for its disk
   double child_rate = 0;                            // roughly what one more child would get
+  bool relayed = false;                             // some of its parents are still fetching too
   bool wants_news = false;                          // send it MarkNotes
   std::uint8_t notes_received = 0, first_note = 0;  // counts, modulo 256
   Bytes notes;                                      // all that are not known to have arrived

@@ -1,6 +1,11 @@
 #include "wire/neighbour.hpp"
 
 namespace kestrel::wire {
+namespace {
+
+constexpr int kRunMax = 8;  // of lost reports. A longer one is an outage
+
+}  // namespace
 
 std::uint32_t Neighbour::send_report(Time now, Report report) {
   report.serial = serial_sent_++;
@@ -18,8 +23,10 @@ std::uint32_t Neighbour::send_report(Time now, Report report) {
 tl::expected<Neighbour::Heard, Neighbour::Rejection> Neighbour::receive_report(Time now, ByteView message) {
   auto report = Report::parse(message);
   if (!report) return tl::unexpected(Rejection::malformed);
-  if (serial_heard_ && static_cast<std::int16_t>(report->serial - *serial_heard_) <= 0)
-    return tl::unexpected(Rejection::outdated);
+  const int ahead = rate::ahead(report->serial, serial_heard_.value_or(UINT16_MAX));
+  hearing_.sent += std::clamp(ahead, 0, kRunMax);
+  ++hearing_.heard;
+  if (serial_heard_ && ahead <= 0) return tl::unexpected(Rejection::outdated);
   auto notes = notes_.accept(*report);
   if (!notes) return tl::unexpected(Rejection::malformed);
   serial_heard_ = report->serial;

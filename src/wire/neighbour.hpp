@@ -23,6 +23,9 @@ class Neighbour {
     Report report;
     std::vector<Note> notes;
   };
+  struct Hearing {
+    double sent = 0, heard = 0;
+  };
   enum class Rejection { outdated, malformed };
 
   Neighbour(link::ConnectionId connection, const link::Remote& remote, Transport& transport)
@@ -53,6 +56,8 @@ class Neighbour {
 
   tl::expected<Heard, Rejection> receive_report(Time now, ByteView message);
   [[nodiscard]] Time report_heard_at() const { return report_heard_at_; }
+  // Of its reports, since the last call.
+  Hearing take_hearing() { return std::exchange(hearing_, {}); }
   // Whether its latest report asked for MarkNotes.
   [[nodiscard]] bool wants_news() const { return wants_news_; }
 
@@ -65,6 +70,7 @@ class Neighbour {
   std::uint16_t serial_sent_ = 0;
   std::optional<std::uint16_t> serial_heard_;
   Time reported_at_ = kLongAgo, report_heard_at_ = kLongAgo;
+  Hearing hearing_;
   int urgent_reports_ = 0;
   bool wants_news_ = true;
 };

@@ -55,7 +55,14 @@ TEST_F(Blaming, LeavesALiarEverLongerAloneButNeverForOverHalfAMinute) {
   EXPECT_LT(tries, 140);
 }
 
+TEST_F(Blaming, LastsLongerForOneThatHasNeverDelivered) {
+  spoils();
+  EXPECT_TRUE(shunned_after(119s));
+  EXPECT_FALSE(shunned_after(2min));
+}
+
 TEST_F(Blaming, GrowsWithEachRepeatAndFadesWithTime) {
+  delivers(1);
   spoils();
   now += 30s;
   spoils();

@@ -19,6 +19,11 @@ struct Version {
       segments.push_back({bundle::BlobRef::of(content(i, hollow ? 32 : segment_bytes)).hash, segment_bytes});
     }
   }
+  void set_priority(std::uint32_t priority) {
+    bundle::Head changed = *head;
+    changed.priority = priority;
+    head = *bundle::SignedHead::sign(changed, kPublisherKey);
+  }
   static Bytes root() { return content(UINT32_MAX, 40); }
   static Bytes content(std::uint32_t segment, std::uint32_t bytes) {
     Random random(segment);

@@ -13,8 +13,11 @@ class Workbench : public Outputs, public Accuser {
  public:
   static constexpr std::uint32_t kSegmentBytes = 8000, kSymbols = 7;
 
-  explicit Workbench(std::uint32_t segments, std::uint32_t segment_bytes = kSegmentBytes)
-      : version(segments, segment_bytes), slot(catalogue.open(version.head, true)) {
+  explicit Workbench(std::uint32_t segments, std::uint32_t segment_bytes = kSegmentBytes,
+                     SecondCore::Offload offload = {})
+      : version(segments, segment_bytes),
+        slot(catalogue.open(version.head, true)),
+        assembler({.offload = std::move(offload)}, reputation, random, *this) {
     catalogue.set_stage(slot, wire::Stage::indexed);
     assembler.open(slot, version.head);
     assembler.on_planned(slot, version.plan());
@@ -55,7 +58,7 @@ class Workbench : public Outputs, public Accuser {
   catalogue::Catalogue catalogue{crypto::public_key(kPublisherKey)};
   wire::Slot slot;
   Reputation reputation{*this};
-  Assembler assembler{{}, reputation, random, *this};
+  Assembler assembler;
   std::vector<std::uint32_t> spoilt, paused;
   std::vector<link::PeerId> accused;
 

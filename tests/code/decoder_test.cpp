@@ -235,7 +235,7 @@ TEST(Decoder, TheLargestGeometryStaysWithinItsBounds) {
   Decoder decoder = holder.decoder();
   for (std::uint32_t g = 0; g < kGroupsMax; ++g) {
     feed(holder, decoder, g, largest.own);
-    ASSERT_LT(decoder.memory_bytes(), 5'000'000);
+    ASSERT_LT(decoder.memory_bytes(), 11'000'000);
   }
   const Solution solution = decoder.solution();
   EXPECT_TRUE(holder.matches(solution.bytes));

@@ -59,7 +59,7 @@ class FetchingInASite : public Fetching,
 // The member holds segment 0 but is too busy to send it, and has claimed segment 1.
 TEST_P(FetchingInASite, RequestsOfAnOutsiderWhatTheReachAllows) {
   fetcher.set_near(a.id, true);
-  fetcher.on_report(now, a.id, {.busy = true});
+  fetcher.on_report(now, a.id, {.busy = true}, 60);
   says(a, Mark::held, 0, 1);
   says(a, Mark::claimed, 1, 1);
   says(b, Mark::held, 0, 3);
@@ -72,15 +72,21 @@ INSTANTIATE_TEST_SUITE_P(
     testing::ValuesIn(std::vector<FetchingInASite::ParamType>{
         {Reach::inside, {}}, {Reach::one_copy, {2}}, {Reach::copies, {0}}, {Reach::anywhere, {0, 1, 2}}}));
 
-TEST_F(Fetching, BeginsWithTheSegmentsThatAHolderSuggestsTheLatestFirst) {
+TEST_F(Fetching, BeginsWithWhatASourceHasGivenToNobody) {
   says(a, Mark::held, 0, 4);
-  for (const std::uint32_t segment : {0, 1, 2, 3, 99})
-    fetcher.on_note(now, a.id, wire::SuggestNote{kTheirSlot, segment});
+  says(a, Mark::given, 0, 2);
+  says(a, Mark::given, 3, 1);
   plan();
-  std::vector<std::uint32_t> order;
-  for (const wire::Request& request : requests_of(a)) order.push_back(*request.segment);
-  order.resize(3);
-  EXPECT_THAT(order, ElementsAre(3, 2, 1));
+  EXPECT_EQ(requests_of(a).at(0).segment, 2);
+}
+
+TEST_F(Fetching, AsksASourceForWhatTheFleetLacksBeforeWhatIsOnlyLate) {
+  feed(0, 2);
+  says(a, Mark::held, 0, 4);
+  says(a, Mark::given, 0, 3);
+  says(b, Mark::started, 0, 1);
+  plan();
+  EXPECT_EQ(requests_of(a).at(0).segment, 3);
 }
 
 TEST_F(Fetching, TellsWhatARelayHasSinceSaidOfASegment) {

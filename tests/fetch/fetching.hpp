@@ -44,18 +44,19 @@ class Fetching : public ::testing::Test, protected assemble::testing::Workbench 
       fetcher.plan(now, {.reach = reach});
     }
   }
-  [[nodiscard]] std::vector<wire::Request> requests_of(const StubNeighbour& stub) const {
+  [[nodiscard]] std::vector<wire::Request> requests_of(const StubNeighbour& stub) {
     wire::Report report;
-    fetcher.fill(now, fetcher.parents().at(stub.id), report);
+    fetcher.fill(now, stub.id, report);
     return report.requests;
   }
-  [[nodiscard]] std::set<std::uint32_t> segments_of(const StubNeighbour& stub) const {
+  [[nodiscard]] std::set<std::uint32_t> segments_of(const StubNeighbour& stub) {
     std::set<std::uint32_t> segments;
     for (const wire::Request& request : requests_of(stub)) segments.insert(request.segment.value());
     return segments;
   }
   Outcome answer(const StubNeighbour& stub, const wire::Request& request, bool recoded) {
-    const wire::DataHeader header{.recoded = recoded, .request = request.id, .sequence = sequence++};
+    const wire::DataHeader header{
+        .recoded = recoded, .request = request.id, .sequence = sequences[stub.id]++, .stamp = rate::stamp_of(now)};
     code::Packet packet = mix(*request.segment);
     if (!recoded) {
       code::coefficients_from_seed(header.seed(stub.remote.salt), packet.coefficients);
@@ -72,7 +73,7 @@ class Fetching : public ::testing::Test, protected assemble::testing::Workbench 
 
   StubNeighbour a{1, 100ms}, b{2, 100ms};
   Fetcher fetcher{{}, catalogue, assembler, reputation, random, *this};
-  std::uint16_t sequence = 0;
+  std::map<link::ConnectionId, std::uint16_t> sequences;
 };
 
 }  // namespace kestrel::fetch

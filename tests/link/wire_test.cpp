@@ -176,7 +176,7 @@ TEST_F(Wire2, AConnectionFromTheSparePortAlsoTriesThePeersOwn) {
 TEST_F(Wire2, APassiveEndAnswersPingsAndSendsNothingToTheDead) {
   a.dial(b);
   net.run(1s);
-  b.endpoint.set_passive(net.now, *b.open.begin(), true);
+  b.endpoint.set_vigil(net.now, *b.open.begin(), Vigil::passive);
   net.run(1h);
   ASSERT_TRUE(joined(a, b));
   a.asleep = true;

@@ -161,6 +161,19 @@ TEST_F(Waiting, ATurnEndsWithTheNeedOrAfterAMinuteOrForAGateway) {
 }
 
 // Member aborts if it is told of a change that is none.
+TEST_F(Waiting, NearTheEndOfTheQueueOneWhoIsAheadMakesWayForOneWhoIsBehind) {
+  Contact &ahead = serve(30s), &level = serve(30s), &just_begun = serve(1s), &next = add(1s, Need::more, 0);
+  ahead.theirs.remaining = just_begun.theirs.remaining = 8;
+  level.theirs.remaining = 20;
+  next.theirs.remaining = 9;
+  EXPECT_THAT(plan().end, IsEmpty());
+  next.theirs.remaining = 20;
+  EXPECT_THAT(plan().end, ElementsAre(&ahead));
+  EXPECT_THAT(plan().begin, ElementsAre(&next));
+  for (int i = 0; i < 20; ++i) add(1s, Need::more, 0);
+  EXPECT_THAT(plan().end, IsEmpty()) << "in a long queue, those who have begun finish first";
+}
+
 TEST(Rounds, BothEndsAgreeAfterTurnsUnderLossAndReordering) {
   Fleet fleet(1, {.delay = {.fixed = 5ms, .jitter = 150ms}, .loss = 0.35});
   fleet.net.filter = [](const Datagram& d) { return number_of(d.from) == 0 || number_of(d.to) == 0; };

@@ -21,6 +21,7 @@ inline link::EndpointConfig config_for(std::uint32_t number, const std::string& 
 
 inline Swarm::Settings settings_for(bool payloads, const std::string& site) {
   Swarm::Settings settings{.publisher = crypto::public_key(kPublisherKey), .site = site};
+  settings.casts.lan = !site.empty();
   if (!payloads) settings.coding.coder = std::make_shared<sim::HollowCoder>();
   return settings;
 }
@@ -56,7 +57,7 @@ class Subject : public link::testing::Station, Swarm::Surroundings {
   Time poll() override {
     endpoint.poll(net.now);
     swarm.poll(net.now);
-    return std::min(timers.earliest({Timer::upload, Timer::upkeep}), endpoint.due());
+    return std::min(timers.earliest({Timer::upload, Timer::cast, Timer::upkeep}), endpoint.due());
   }
   Bytes greeting() override { return swarm.greeting(); }
   void on_connected(Time now, link::ConnectionId connection, ByteView greeting) override {
@@ -120,7 +121,8 @@ class Puppet : public link::testing::Recorder {
 };
 
 struct Rig {
-  explicit Rig(bool payloads = false) : subject(net, payloads) {}
+  explicit Rig(bool payloads = false, const std::string& site = "")
+      : subject(net, payloads, site), a(subject, 1, site), b(subject, 2, site) {}
 
   // Of the version that was opened first, among those that are still open.
   [[nodiscard]] const assemble::Assembly& assembly() const { return *subject.swarm.assembler().assemblies().begin(); }
@@ -128,7 +130,7 @@ struct Rig {
 
   link::testing::Network net{{.delay = {.fixed = 2ms}}};
   Subject subject;
-  Puppet a{subject, 1}, b{subject, 2};
+  Puppet a, b;
 };
 
 }  // namespace kestrel::node::testing

@@ -145,6 +145,20 @@ TEST(Admission, PromisesAChildInAnExemptSiteMoreThanTheCap) {
   EXPECT_GT(admission.child_rate(true), 100 * caps.up);
 }
 
+TEST(Admission, GivesAQuarterOfItsPlacesToThoseWithOtherParentsWhileACrowdWaits) {
+  Admission admission({.up = 1e3});
+  const Time start{1h};
+  Child independent, dependent{.dependent = true};
+  independent.admitted_at = dependent.admitted_at = start;
+  admission.update(start, {.far = {.children = 8, .independent = 3}});
+  EXPECT_TRUE(admission.admit(start, independent));
+  admission.set_queue(true);
+  EXPECT_FALSE(admission.admit(start, independent));
+  EXPECT_TRUE(admission.admit(start, dependent));
+  admission.update(start, {.far = {.children = 8, .independent = 2}});
+  EXPECT_TRUE(admission.admit(start, independent));
+}
+
 TEST(Admission, RefusesAChildTooManyAndLaterEndsAnEarlierOnesTurnForIt) {
   Admission admission({.up = 1e5});
   const Time start{1h};

@@ -80,14 +80,24 @@ TEST(Trials, GoOnOnlyIfTheyRaiseTheRateEnough) {
   for (const double through : {130.0, 150.0}) {
     Trials trials;
     const Time start{1h};
-    const Trials::Reading before{.behind = true, .gateway = false, .through = 100, .patience = 3s};
+    const Trials::Reading before{.behind = true, .gateway = false, .through = 100, .inside = 100, .patience = 3s};
     ASSERT_TRUE(trials.review(start, before));
     trials.start(start, before);
-    trials.review(start + 3s, {.behind = true, .gateway = false, .through = through, .patience = 3s});
+    trials.review(start + 3s, {.behind = true, .gateway = false, .through = through, .inside = 100, .patience = 3s});
     EXPECT_EQ(trials.trying(), through > 140);
     if (trials.trying()) continue;
     EXPECT_FALSE(trials.review(start + 12s, before));
     EXPECT_TRUE(trials.review(start + 13s, before));
+  }
+}
+
+TEST(Trials, OutlastCatchingUpWhileTheSiteGivesLittle) {
+  for (const double inside : {100.0, 500.0}) {
+    Trials trials;
+    const Time start{1h};
+    trials.start(start, {.behind = true, .gateway = false, .through = 100, .inside = 100, .patience = 3s});
+    trials.review(start + 3s, {.behind = false, .gateway = false, .through = 1000, .inside = inside, .patience = 3s});
+    EXPECT_EQ(trials.trying(), inside < 250);
   }
 }
 

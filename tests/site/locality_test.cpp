@@ -37,6 +37,23 @@ TEST(Locality, IgnoresALabelThatTheOnlyOutsidersShare) {
   EXPECT_EQ(limit_ms(locality, "image"), 149);
 }
 
+bool has_edge(Locality locality, const std::string& label, std::initializer_list<Duration> rtts) {
+  std::vector<Locality::Sample> samples;
+  for (const Duration rtt : rtts) samples.push_back({label, rtt});
+  locality.find_edge(samples);
+  return locality.has_edge();
+}
+
+TEST(Locality, FindsNoSiteAmongPeersAtAllDistances) {
+  EXPECT_FALSE(has_edge(Locality(""), "", {12ms, 20ms, 22ms, 30ms, 70ms}));
+  EXPECT_FALSE(has_edge(Locality("town"), "town", {12ms, 32ms, 46ms, 60ms}));
+  EXPECT_TRUE(has_edge(Locality(""), "", {3ms, 4ms, 22ms, 30ms}));
+  EXPECT_TRUE(has_edge(Locality(""), "", {20ms, 22ms}));
+  Locality camp("camp");
+  camp.add_sample("hq", 60ms);
+  EXPECT_TRUE(has_edge(camp, "camp", {12ms, 32ms, 46ms, 60ms}));
+}
+
 TEST(Locality, TakesAMembersWordOnlyWithinASiteThatItHasMeasuredAndOnlySoFar) {
   Locality locality("camp");
   locality.add_sample("camp", 100ms);

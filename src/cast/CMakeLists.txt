@@ -1,0 +1,1 @@
+kestrel_library(cast kestrel_fetch)

@@ -1,0 +1,38 @@
+#include "cast/broadcaster.hpp"
+
+namespace kestrel::cast {
+
+void Broadcaster::close(wire::Slot slot) {
+  if (pass_ && pass_->slot() == slot) pass_.reset();
+  passed_at_.erase(slot);
+}
+
+// Those that have had no pass go first, by priority, and then the one that has waited longest.
+const catalogue::Version* Broadcaster::next_version() const {
+  const auto rank = [&](const catalogue::Version& version) {
+    const auto passed = passed_at_.find(version.slot);
+    return std::pair(passed == passed_at_.end() ? kLongAgo : passed->second, ~version.head->priority);
+  };
+  const catalogue::Version* next = nullptr;
+  for (const catalogue::Version& version : catalogue_.versions()) {
+    const bool fit = &catalogue_.latest_of(version) == &version && assembler_.at(version.slot).holds_all();
+    if (fit && (next == nullptr || rank(version) < rank(*next))) next = &version;
+  }
+  return next;
+}
+
+Time Broadcaster::poll(Time now) {
+  if (pass_) {
+    if (const Time due = pass_->poll(now); due != kNever) return due;
+    passed_at_[pass_->slot()] = now;
+    pass_.reset();
+  }
+  const catalogue::Version* version = next_version();
+  if (version == nullptr) return kNever;
+  pass_.emplace(now,
+                Broadcast::Settings{medium_, invite_(version->slot), version->slot, link::first_word(suite_.fresh())},
+                suite_, assembler_, outputs_);
+  return now;
+}
+
+}  // namespace kestrel::cast

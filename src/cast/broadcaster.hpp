@@ -1,0 +1,44 @@
+// Broadcasts the versions that this peer holds whole, a pass of each in turn, for as long as it runs.
+#pragma once
+
+#include "cast/broadcast.hpp"
+#include "catalogue/catalogue.hpp"
+
+namespace kestrel::cast {
+
+class Broadcaster {
+ public:
+  // Gives the id and key of a new pass of that version.
+  using Invite = std::function<Invitation(wire::Slot)>;
+
+  Broadcaster(const Broadcast::Medium& medium, const catalogue::Catalogue& catalogue,
+              const assemble::Assembler& assembler, link::Suite& suite, Invite invite, Outputs& outputs)
+      : medium_(medium),
+        catalogue_(catalogue),
+        assembler_(assembler),
+        suite_(suite),
+        invite_(std::move(invite)),
+        outputs_(outputs) {}
+
+  void close(wire::Slot slot);
+  // Returns when to call again.
+  Time poll(Time now);
+
+  // Null between passes.
+  [[nodiscard]] Broadcast* pass() { return pass_ ? &*pass_ : nullptr; }
+  [[nodiscard]] const Broadcast* pass() const { return pass_ ? &*pass_ : nullptr; }
+
+ private:
+  [[nodiscard]] const catalogue::Version* next_version() const;
+
+  Broadcast::Medium medium_;
+  const catalogue::Catalogue& catalogue_;
+  const assemble::Assembler& assembler_;
+  link::Suite& suite_;
+  Invite invite_;
+  Outputs& outputs_;
+  std::optional<Broadcast> pass_;
+  std::map<wire::Slot, Time> passed_at_;
+};
+
+}  // namespace kestrel::cast

@@ -1,0 +1,60 @@
+// Seals and opens the datagrams of one cast. Only the caster seals under the cast's key, and each member under one that
+// derives from it, so no nonce is used twice. Any member could forge either: a datagram proves membership, no more.
+#pragma once
+
+#include "cast/messages.hpp"
+#include "link/datagram.hpp"
+#include "link/exchange.hpp"
+
+namespace kestrel::cast {
+
+// The part of a datagram that is in the clear.
+struct Envelope {
+  link::Kind kind = link::Kind::cast_data;
+  CastId id = 0;
+  Counter counter = 0;
+  MemberId member = 0;  // of a report. An announcement has its salt here
+
+  // Nothing unless the datagram is of a cast, and has a message.
+  static std::optional<Envelope> of(ByteView datagram);
+  void write(Writer& out) const;
+  // A call is a tick that can be told from the others without the key: the caster is probing.
+  [[nodiscard]] bool is_tick() const { return kind == link::Kind::cast_tick || kind == link::Kind::cast_call; }
+  [[nodiscard]] bool has_member() const {
+    return kind == link::Kind::cast_report || kind == link::Kind::cast_announcement;
+  }
+  [[nodiscard]] std::size_t bytes() const { return has_member() ? 15 : 7; }
+  [[nodiscard]] std::size_t message_bytes_max() const { return link::kDatagramBytesMax - bytes() - crypto::kTagBytes; }
+};
+
+class Cipher {
+ public:
+  // Not every member has AES in hardware.
+  Cipher(const link::Suite& suite, const crypto::Secret& key)
+      : seal_(suite.seal(crypto::Cipher::chacha20_poly1305, key)) {}
+  static Cipher of_member(const link::Suite& suite, const crypto::Secret& cast_key, MemberId member);
+
+  // Valid until the next call.
+  ByteView seal(const Envelope& envelope, ByteView message);
+  // Decrypts in place. Empty for a forgery.
+  ByteView open(const Envelope& envelope, ByteSpan datagram);
+
+ private:
+  std::unique_ptr<link::Seal> seal_;
+  Bytes datagram_;
+};
+
+// The coefficients of a cast's data packets, which follow from its key and their counters.
+class Coefficients {
+ public:
+  explicit Coefficients(const crypto::Secret& cast_key);
+
+  // Valid until the next call.
+  ByteView of(Counter counter, const code::Layout& layout, std::uint32_t group);
+
+ private:
+  std::uint64_t salt_;
+  Bytes row_;
+};
+
+}  // namespace kestrel::cast

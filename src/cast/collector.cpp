@@ -1,0 +1,127 @@
+#include "cast/collector.hpp"
+
+namespace kestrel::cast {
+namespace {
+
+using assemble::Piece;
+using Outcome = assemble::Assembler::Outcome;
+
+constexpr std::size_t kEarlyMax = 16384;
+constexpr Duration kEarlyLasts = 10s, kListPatience = 200ms;
+constexpr Counter kLeftAfter = 160;  // packets with none of a blob
+
+Blob blob_of(const Piece& piece) { return {piece.segment(), piece.blob_id().page}; }
+
+}  // namespace
+
+void Collector::add(Time now, Counter counter, const DataHeader& header, ByteView payload) {
+  if (payload.size() != assembly_.head->geometry.symbol_bytes) return;
+  payload = payload.first(assembler_.coder().payload_bytes(assembly_.head->geometry.symbol_bytes));
+  if (deliver(now, counter, header, payload)) return;
+  if (early_.size() == kEarlyMax) early_.pop_front();
+  early_.push_back({now, counter, header, to_bytes(payload)});
+}
+
+void Collector::retry(Time now) {
+  if (early_.empty()) return;
+  if (assembly_.wanting()) assembler_.open_ahead(now, assembly_.slot);
+  std::erase_if(early_, [&](const Early& early) {
+    return deliver(now, early.counter, early.header, early.payload) || now - early.at > kEarlyLasts;
+  });
+}
+
+std::shared_ptr<Piece> Collector::find_page(const Name& name) const {
+  const auto found =
+      std::ranges::find(assembly_.pages, name, [](const auto& page) { return Name::of(blob_of(*page)); });
+  return found == assembly_.pages.end() ? nullptr : *found;
+}
+
+bool Collector::deliver(Time now, Counter counter, const DataHeader& header, ByteView payload) {
+  if (!assembly_.wanting()) return !assembly_.fetched || assembly_.holds_all();
+  const Name& name = header.name;
+  const bool of_segment = name.kind == Name::Kind::segment;
+  const std::shared_ptr<Piece> piece =
+      of_segment ? assembler_.find_or_open(now, {assembly_.slot, static_cast<std::uint32_t>(name.number)})
+                 : find_page(name);
+  if (!piece) {
+    const bool unsettled = of_segment ? assembly_.segments[name.number] == assemble::SegmentState::absent
+                                      : !assembly_.pages_wanted.empty();
+    return assembly_.blobs && !unsettled;
+  }
+  if (piece->recalling()) return false;
+  const code::Layout& layout = piece->decoder().layout();
+  if (header.group >= layout.groups()) return true;
+
+  Track& track = tracks_[piece->id()];
+  track.piece = piece;
+  track.latest = std::max(track.latest, counter);
+  if (!std::exchange(track.arriving, true)) assembler_.add_sender(*piece, false);
+  const std::uint64_t failures = assembler_.failures();
+  const Outcome outcome = assembler_.accept(
+      now, *piece, {header.group, coefficients_.of(counter, layout, header.group), payload}, std::nullopt);
+  if (outcome != Outcome::gained && outcome != Outcome::finished) return true;
+  gained_at_ = now;
+  ++useful_packets_;
+  finished_ |= outcome == Outcome::finished;
+  spoilt_ |= assembler_.failures() != failures;
+  if (piece->closed()) tracks_.erase(piece->id());
+  return true;
+}
+
+void Collector::settle(Counter end, bool idle) {
+  for (auto& [id, track] : tracks_) {
+    const bool left = idle || end - track.latest > kLeftAfter;
+    if (left && std::exchange(track.arriving, false)) assembler_.remove_sender(*track.piece);
+  }
+  std::erase_if(tracks_, [](const auto& entry) { return entry.second.piece->closed(); });
+}
+
+void Collector::on_broadcast(Time now) {
+  for (const auto& [id, track] : tracks_) assemble::Assembler::set_overheard(*track.piece);
+  if (!assembly_.fetches_lists) return;
+  for (const auto& page : std::vector(assembly_.pages)) {
+    if (page->segment() && page->senders() == 0 && now - page->gained_at() > kListPatience)
+      assembler_.do_without(*page);
+  }
+}
+
+bool Collector::is_needed(const Piece& piece) const {
+  const auto track = tracks_.find(piece.id());
+  return !piece.closed() && !piece.recalling() && !piece.blob_id().plain && piece.missing() > 0 &&
+         (track == tracks_.end() || !track->second.arriving);
+}
+
+bool Collector::is_short() const {
+  return std::ranges::any_of(tracks_, [&](const auto& entry) { return is_needed(*entry.second.piece); }) ||
+         std::ranges::any_of(assembly_.pages, [&](const auto& page) { return is_needed(*page); });
+}
+
+void Collector::fill(Report& report, bool untouched) const {
+  if (!assembly_.wanting()) return;
+  const auto add = [&](const Piece& piece) {
+    if (!is_needed(piece)) return;
+    Need& need = report.needs.emplace_back(Need{blob_of(piece)});
+    if (piece.decoder().rank() == 0) return;
+    need.counts.resize(piece.decoder().layout().groups());
+    piece.decoder().shortfall(need.counts);
+  };
+  for (const auto& page : assembly_.pages) add(*page);
+  // A report has room for a few dozen. Those that lack least go first, since the rest may have to wait anyway.
+  std::vector<const Piece*> pieces;
+  pieces.reserve(assembly_.pieces.size());
+  for (const auto& [segment, piece] : assembly_.pieces) pieces.push_back(piece.get());
+  std::ranges::stable_sort(pieces, {}, &Piece::missing);
+  for (const Piece* piece : pieces) add(*piece);
+  if (!untouched || !assembly_.blobs || assembler_.disk_behind()) return;
+
+  const Bitmap &unopened = assembly_.segments.unopened(), &saved = assembly_.segments.saved();
+  std::uint32_t left = Report::kSegmentsMax, first = unopened.find(true);
+  for (std::uint32_t steps = 0; first < unopened.size() && left > 0 && steps < Report::kSegmentsMax; ++steps) {
+    const std::uint32_t end = std::min({unopened.find(false, first), saved.find(true, first), first + left});
+    if (end > first) report.runs.push_back({first, end - first});
+    left -= end - first;
+    first = unopened.find(true, end > first ? end : saved.find(false, first));
+  }
+}
+
+}  // namespace kestrel::cast

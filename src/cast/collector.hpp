@@ -1,0 +1,71 @@
+// Hands a cast's packets to the Assembler, and says what is still needed.
+//
+// Any member can forge a packet, so none has an origin, and a failed hash is held against nobody.
+#pragma once
+
+#include "assemble/assembler.hpp"
+#include "cast/cipher.hpp"
+
+namespace kestrel::cast {
+
+class Collector {
+ public:
+  Collector(const Invitation& invitation, assemble::Assembler& assembler, wire::Slot slot)
+      : assembler_(assembler), assembly_(assembler.at(slot)), coefficients_(invitation.key) {}
+  Collector(const Collector&) = delete;
+  Collector& operator=(const Collector&) = delete;
+  ~Collector() { release(); }
+
+  // A packet that comes before the index, or while the disk is being asked, is kept for a while.
+  void add(Time now, Counter counter, const DataHeader& header, ByteView payload);
+  // Tries those again.
+  void retry(Time now);
+  // Lets go of the blobs that the cast has left, as of that counter. Until then no other sender is sought for them.
+  void settle(Counter end, bool idle);
+  void release() { settle(0, true); }
+
+  // Call often if the caster takes no reports. What is short must then come from neighbours, and the lists of chunks
+  // that none of them sends are given up, so that their segments are taken whole.
+  void on_broadcast(Time now);
+
+  // Whether it is short of something that the caster may not know of.
+  [[nodiscard]] bool is_short() const;
+  // Adds the needs and, with `untouched`, the runs.
+  void fill(Report& report, bool untouched) const;
+
+  [[nodiscard]] Time gained_at() const { return gained_at_; }
+  // Since the last call: its useful packets, whether a blob has been finished, and whether one has failed its hash.
+  std::uint64_t take_useful_packets() { return std::exchange(useful_packets_, 0); }
+  bool take_finished() { return std::exchange(finished_, false); }
+  bool take_spoilt() { return std::exchange(spoilt_, false); }
+
+ private:
+  struct Early {
+    Time at;
+    Counter counter;
+    DataHeader header;
+    Bytes payload;
+  };
+  // A piece that the cast has added to.
+  struct Track {
+    std::shared_ptr<assemble::Piece> piece;
+    Counter latest = 0;
+    bool arriving = false;
+  };
+
+  // Returns false if it is too early for it.
+  bool deliver(Time now, Counter counter, const DataHeader& header, ByteView payload);
+  [[nodiscard]] std::shared_ptr<assemble::Piece> find_page(const Name& name) const;
+  [[nodiscard]] bool is_needed(const assemble::Piece& piece) const;
+
+  assemble::Assembler& assembler_;
+  const assemble::Assembly& assembly_;
+  Coefficients coefficients_;
+  std::deque<Early> early_;
+  std::map<assemble::PieceId, Track> tracks_;
+  Time gained_at_ = kLongAgo;
+  std::uint64_t useful_packets_ = 0;
+  bool finished_ = false, spoilt_ = false;
+};
+
+}  // namespace kestrel::cast

@@ -1,0 +1,50 @@
+#include "cast/emitter.hpp"
+
+#include "code/encoder.hpp"
+
+namespace kestrel::cast {
+
+std::uint32_t Emitter::multicast(link::Kind kind, Counter& counter, ByteView message) {
+  return send(cipher_.seal({kind, id_, counter++}, message));
+}
+
+std::uint32_t Emitter::send(ByteView datagram) {
+  outputs_.multicast(scope_of(id_), towards_, datagram);
+  return static_cast<std::uint32_t>(datagram.size()) + towards_.header_bytes();
+}
+
+ByteSpan Emitter::begin(const DataHeader& header, std::size_t symbol_bytes) {
+  message_.clear();
+  Writer out(message_);
+  header.write(out);
+  message_.resize(message_.size() + symbol_bytes);
+  return ByteSpan(message_).last(symbol_bytes);
+}
+
+std::uint32_t Emitter::send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) {
+  const auto& [which, layout, group] = choice;
+  const ByteSpan payload =
+      begin({Name::of(which), static_cast<std::uint8_t>(group), rate::stamp_of(now), half}, layout.symbol_bytes());
+  code::encode(layout, blob, group, coefficients_.of(data_, layout, group),
+               payload.first(coder_.payload_bytes(layout.symbol_bytes())));
+  return multicast(link::Kind::cast_data, data_, message_);
+}
+
+std::uint32_t Emitter::send_tick(Tick tick) {
+  tick.end = data_;
+  return multicast(tick.stage == Tick::Stage::probing ? link::Kind::cast_call : link::Kind::cast_tick, ticks_,
+                   tick.encode());
+}
+
+void Emitter::send_train(Time now, const std::optional<link::Address>& to) {
+  begin({.stamp = rate::stamp_of(now)}, code::Geometry{}.symbol_bytes);
+  for (std::uint32_t i = 0; i < kTrainPackets; ++i) {
+    if (to) {
+      outputs_.unicast(*to, cipher_.seal({link::Kind::cast_probe, id_, probes_++}, message_));
+    } else {
+      multicast(link::Kind::cast_data, data_, message_);
+    }
+  }
+}
+
+}  // namespace kestrel::cast

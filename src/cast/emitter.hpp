@@ -1,0 +1,54 @@
+// Makes, seals and sends the datagrams of one cast.
+#pragma once
+
+#include "assemble/coder.hpp"
+#include "cast/cipher.hpp"
+#include "cast/outputs.hpp"
+#include "cast/plan.hpp"
+#include "link/session.hpp"
+
+namespace kestrel::cast {
+
+class Emitter {
+ public:
+  static constexpr std::uint32_t kTrainPackets = 16;
+
+  // `towards` is any member's address.
+  Emitter(const link::Suite& suite, const Invitation& invitation, const link::Address& towards,
+          const assemble::Coder& coder, Outputs& outputs)
+      : id_(invitation.id),
+        towards_(towards),
+        cipher_(suite, invitation.key),
+        coefficients_(invitation.key),
+        coder_(coder),
+        outputs_(outputs) {}
+
+  // Each returns the size of the IP packet.
+  std::uint32_t send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
+  std::uint32_t send(ByteView datagram);
+  // Its `end` is filled in here.
+  std::uint32_t send_tick(Tick tick);
+  // A train of empty packets, for members to time: to the group, or to one of them.
+  void send_train(Time now, const std::optional<link::Address>& to);
+
+  // That of the next data packet.
+  [[nodiscard]] Counter counter() const { return data_; }
+  // The key has done all that it safely can, and the cast must end.
+  [[nodiscard]] bool worn_out() const { return data_ >= link::Session::kSealedMax; }
+
+ private:
+  std::uint32_t multicast(link::Kind kind, Counter& counter, ByteView message);
+  // Returns the room for the payload, which is zeros.
+  ByteSpan begin(const DataHeader& header, std::size_t symbol_bytes);
+
+  CastId id_;
+  link::Address towards_;
+  Cipher cipher_;
+  Coefficients coefficients_;
+  const assemble::Coder& coder_;
+  Outputs& outputs_;
+  Counter data_ = 0, ticks_ = 0, probes_ = 0;
+  Bytes message_;
+};
+
+}  // namespace kestrel::cast

@@ -1,0 +1,91 @@
+// The receiving end of one cast: decides whether to rely on it, and reports in its turn.
+#pragma once
+
+#include "cast/collector.hpp"
+#include "cast/outputs.hpp"
+#include "cast/sensor.hpp"
+#include "wire/neighbour.hpp"
+
+namespace kestrel::cast {
+
+// What unicast gives this peer from one side, in useful bytes a second.
+struct Unicast {
+  double goodput = 0;
+  double bar = 0;  // what a cast must promise, given how far that can be trusted yet
+};
+
+class Member {
+ public:
+  // This peer's circumstances.
+  struct Role {
+    Unicast unicast;
+    double cap = rate::kUnlimited;
+    bool reports = true;    // otherwise its site's gateway speaks for it
+    bool untouched = true;  // it reports the segments of which it has nothing. Not so if another cast brings those
+    bool trusts = true;     // casts of this version have not lately spoilt anything
+  };
+
+  Member(Time now, const Invitation& invitation, const link::Suite& suite, assemble::Assembler& assembler,
+         wire::Slot slot, Random& random, Outputs& outputs);
+
+  // An authentic message from the caster, or from a member that forges one. Returns false if it is malformed.
+  bool receive(Time now, const link::Address& from, const Envelope& envelope, ByteView message);
+  // Returns when to call again.
+  Time poll(Time now, const Role& role);
+  // Tells the caster that it needs no more.
+  void leave(Time now);
+
+  [[nodiscard]] const Invitation& invitation() const { return invitation_; }
+  [[nodiscard]] wire::Slot slot() const { return assembly_.slot; }
+  // Whether this peer leaves it to the cast to bring the version from that side.
+  [[nodiscard]] bool follows() const { return follows_; }
+  [[nodiscard]] bool has_whole_caster() const { return tick_.whole; }
+  // Whether the caster has had something to send all the time lately.
+  [[nodiscard]] bool is_busy(Time now) const { return now - idle_at_ > 2s && now - heard_at_ < 300ms; }
+  [[nodiscard]] bool one_way() const { return tick_.one_way; }
+  // Whether the caster is deciding, so that no other need be asked.
+  [[nodiscard]] bool is_probed() const { return tick_.stage == Tick::Stage::probing; }
+  // The cast has ended, or its caster has fallen silent.
+  [[nodiscard]] bool ended() const { return tick_.stage == Tick::Stage::ended; }
+  [[nodiscard]] bool silent(Time now) const;
+  [[nodiscard]] Collector& collector() { return collector_; }
+  wire::Neighbour::Hearing take_hearing() { return std::exchange(hearing_, {}); }
+  // Data packets of segments since the last call.
+  std::uint64_t take_packets() { return std::exchange(packets_, 0); }
+
+ private:
+  bool on_tick(Time now, const link::Address& from, Counter counter, ByteView message);
+  [[nodiscard]] bool idle() const { return tick_.idle && sensor_.end() == tick_.end; }
+  void decide(Time now, const Role& role);
+  [[nodiscard]] bool stalled(Time now) const;
+  Time report_due(Time now, const Role& role);
+  void send(Time now, Report report);
+
+  Invitation invitation_;
+  const assemble::Assembly& assembly_;
+  Random& random_;
+  Outputs& outputs_;
+  MemberId id_;
+  Cipher cipher_;
+  Collector collector_;
+  Sensor sensor_, direct_;
+
+  Tick tick_;
+  Counter next_tick_ = 0;
+  std::optional<link::Address> caster_;
+  Time joined_at_, heard_at_, probed_at_ = kLongAgo;
+  std::optional<Unicast> unicast_;  // before the cast took the channel
+
+  bool follows_ = false, takes_ = true, enrolled_ = false;
+  Time followed_at_ = kLongAgo, busy_at_, idle_at_ = kLongAgo, rests_until_ = kLongAgo;
+  Duration rest_;
+
+  Counter serial_ = 0;
+  Time reported_at_ = kLongAgo, urgent_at_ = kNever;
+  Time waited_at_ = kLongAgo;
+  double wait_ = 0;  // until its next turn, as a share of the gap
+  std::uint64_t packets_ = 0;
+  wire::Neighbour::Hearing hearing_;
+};
+
+}  // namespace kestrel::cast

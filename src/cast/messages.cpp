@@ -1,0 +1,247 @@
+#include "cast/messages.hpp"
+
+#include "base/overloaded.hpp"
+#include "wire/fields.hpp"
+
+namespace kestrel::cast {
+namespace {
+
+using wire::bit;
+using wire::has;
+using wire::read_rate;
+using wire::write_rate;
+
+constexpr std::uint32_t kGapMillisecondsMax = 3'600'000;
+constexpr std::size_t kRunsMax = 64;
+
+void write_gap(Writer& out, Duration gap) { out.varint(std::min<std::uint64_t>(gap / 1ms, kGapMillisecondsMax)); }
+Duration read_gap(Reader& in) { return in.varint32(kGapMillisecondsMax) * 1ms; }
+
+void write_count(Writer& out, double count) { out.varint(std::llround(std::clamp<double>(count, 0, UINT16_MAX))); }
+double read_count(Reader& in) { return in.varint32(UINT16_MAX); }
+
+void write_timing(Writer& out, const Timing& timing) {
+  out.varint(timing.sent);
+  out.varint(timing.heard);
+  write_rate(out, timing.link);
+}
+
+Timing read_timing(Reader& in) { return {in.varint32(), in.varint32(), read_rate(in)}; }
+
+constexpr std::array kSeconds{&Stretch::sending, &Stretch::arriving, &Stretch::queue};
+constexpr std::array kCounts{&rate::Counts::settled, &rate::Counts::received, &rate::Counts::gaps,
+                             &rate::Counts::skew_squared};
+
+void write_stretch(Writer& out, const Stretch& stretch) {
+  out.fixed(stretch.first);
+  out.fixed(stretch.packets);
+  for (const auto seconds : kSeconds) write_count(out, stretch.*seconds / to_seconds(rate::kStampUnit));
+  for (const auto count : kCounts) write_count(out, stretch.counts.*count);
+  out.fixed(static_cast<std::uint16_t>(std::llround(stretch.counts.skew)));
+}
+
+Stretch read_stretch(Reader& in) {
+  Stretch stretch{.first = in.fixed<std::uint16_t>(), .packets = in.fixed<std::uint16_t>()};
+  for (const auto seconds : kSeconds) stretch.*seconds = read_count(in) * to_seconds(rate::kStampUnit);
+  for (const auto count : kCounts) stretch.counts.*count = read_count(in);
+  stretch.counts.skew = static_cast<std::int16_t>(in.fixed<std::uint16_t>());
+  if (stretch.counts.received > stretch.counts.settled) stretch.counts.received = stretch.counts.settled;
+  return stretch;
+}
+
+// Most groups of a nearly finished blob need nothing, so a bit for each says whether a count follows.
+void write_need(Writer& out, const Need& need) {
+  const auto& [segment, page] = need.blob;
+  out.u8(bit(segment.has_value(), 0) | bit(page.has_value(), 1));
+  if (segment) out.varint(*segment);
+  if (page) {
+    out.raw(ByteView(page->hash).first(segment ? bundle::kShortHashBytes : page->hash.size()));
+    out.varint(page->bytes);
+  }
+  out.varint(need.counts.size());
+  Bytes present(divide_up<std::size_t>(need.counts.size(), 8));
+  for (std::size_t group = 0; group < need.counts.size(); ++group)
+    present[group / 8] |= bit(need.counts[group] > 0, static_cast<int>(group % 8));
+  out.raw(present);
+  for (const std::uint16_t count : need.counts) {
+    if (count > 0) out.varint(count);
+  }
+}
+
+Need read_need(Reader& in) {
+  Need need;
+  auto& [segment, page] = need.blob;
+  const std::uint8_t flags = in.u8();
+  if (flags == 0 || flags > 3) in.fail();
+  if (has(flags, 0)) segment = in.varint32(bundle::kSegmentsMax);
+  if (has(flags, 1)) {
+    page.emplace();
+    std::ranges::copy(in.raw(segment ? bundle::kShortHashBytes : page->hash.size()), page->hash.begin());
+    page->bytes = in.varint32(bundle::kPageBytesMax);
+  }
+  need.counts.resize(in.varint(code::kGroupsMax));
+  const ByteView present = in.raw(divide_up<std::size_t>(need.counts.size(), 8));
+  for (std::size_t group = 0; group < need.counts.size() && in.ok(); ++group) {
+    if (has(present[group / 8], static_cast<int>(group % 8)))
+      need.counts[group] = static_cast<std::uint16_t>(in.varint(code::kMembersMax));
+  }
+  return need;
+}
+
+}  // namespace
+
+Bytes encode(const Notice& notice) {
+  Bytes message;
+  Writer out(message);
+  out.u8(link::first_byte(link::Channel::cast, static_cast<std::uint8_t>(notice.index())));
+  std::visit(Overloaded{
+                 [&](const Wish& wish) {
+                   out.u8(static_cast<std::uint8_t>(wish.scope));
+                   out.raw(wish.version);
+                   write_rate(out, wish.bar);
+                 },
+                 [&](const Query& query) { out.fixed(query.id); },
+                 [&](const Invitation& invitation) {
+                   out.fixed(invitation.id);
+                   out.raw(invitation.key);
+                   out.raw(invitation.version);
+                   out.raw(invitation.caster);
+                 },
+             },
+             notice);
+  return message;
+}
+
+std::optional<Notice> parse_notice(ByteView message) {
+  Reader in(message);
+  const auto whole = [&](const Notice& notice) { return in.done() ? std::optional(notice) : std::nullopt; };
+  switch (in.u8() & 0xf) {
+    case 0:
+      return whole(Wish{static_cast<Scope>(in.varint(1)), in.array<32>(), read_rate(in)});
+    case 1:
+      return whole(Query{in.fixed<CastId>()});
+    case 2:
+      return whole(Invitation{in.fixed<CastId>(), in.array<32>(), in.array<32>(), in.array<32>()});
+    default:
+      return std::nullopt;
+  }
+}
+
+Bytes Announcement::encode() const {
+  Bytes message;
+  Writer out(message);
+  out.sized(cast::encode(invitation));
+  out.raw(head);
+  return message;
+}
+
+std::optional<Announcement> Announcement::parse(ByteView message) {
+  Reader in(message);
+  const auto notice = parse_notice(in.sized());
+  if (!notice || !std::holds_alternative<Invitation>(*notice)) return std::nullopt;
+  return Announcement{std::get<Invitation>(*notice), in.rest()};
+}
+
+Name Name::of(const Blob& blob) {
+  if (blob.segment) return {blob.page ? Kind::list : Kind::segment, *blob.segment};
+  return {Kind::page, Reader(blob.page->hash).fixed<std::uint64_t>()};
+}
+
+void DataHeader::write(Writer& out) const {
+  out.u8(static_cast<std::uint8_t>(static_cast<unsigned>(name.kind) | static_cast<unsigned>(half) << 2));
+  out.fixed(stamp);
+  static_assert(bundle::kSegmentsMax < 1 << 24);
+  const bool is_page = name.kind == Name::Kind::page;
+  out.fixed(static_cast<std::uint32_t>(group | (is_page ? 0 : name.number << 8)));
+  if (is_page) out.fixed(name.number);
+}
+
+DataHeader DataHeader::read(Reader& in) {
+  const std::uint8_t flags = in.u8();
+  if (flags >> 2 > static_cast<int>(rate::Half::second)) in.fail();
+  DataHeader header{.name = {static_cast<Name::Kind>(flags & 3)},
+                    .stamp = in.fixed<rate::Stamp>(),
+                    .half = static_cast<rate::Half>(flags >> 2)};
+  const auto word = in.fixed<std::uint32_t>();
+  header.group = static_cast<std::uint8_t>(word);
+  header.name.number = header.name.kind == Name::Kind::page ? in.fixed<std::uint64_t>() : word >> 8;
+  return header;
+}
+
+Bytes Tick::encode() const {
+  Bytes message;
+  Writer out(message);
+  out.u8(static_cast<std::uint8_t>(stage) | bit(idle, 2) | bit(asking, 3) | bit(whole, 4) | bit(one_way, 5));
+  out.fixed(end);
+  out.fixed(port);
+  write_rate(out, rate);
+  for (const Duration each : {gap, urgent_gap, spread}) write_gap(out, each);
+  return message;
+}
+
+std::optional<Tick> Tick::parse(ByteView message) {
+  Reader in(message);
+  const std::uint8_t flags = in.u8();
+  const Tick tick{.stage = static_cast<Stage>(flags & 3),
+                  .idle = has(flags, 2),
+                  .asking = has(flags, 3),
+                  .whole = has(flags, 4),
+                  .one_way = has(flags, 5),
+                  .end = in.fixed<Counter>(),
+                  .port = in.fixed<std::uint16_t>(),
+                  .rate = read_rate(in),
+                  .gap = read_gap(in),
+                  .urgent_gap = read_gap(in),
+                  .spread = read_gap(in)};
+  return in.done() && tick.stage <= Stage::ended ? std::optional(tick) : std::nullopt;
+}
+
+Bytes Report::encode(std::size_t bytes_max) const {
+  Bytes message;
+  Writer out(message);
+  out.u8(bit(leaving, 0) | bit(urgent, 1) | bit(stretch.has_value(), 2));
+  out.varint(end);
+  out.fixed(echo);
+  write_rate(out, bar);
+  write_timing(out, cast);
+  write_timing(out, direct);
+  if (stretch) write_stretch(out, *stretch);
+  const auto listed = std::span(runs).first(std::min(runs.size(), kRunsMax));
+  out.varint(listed.size());
+  for (std::uint32_t after = 0; const Run& run : listed) {
+    out.varint(run.first - std::exchange(after, run.first + run.count));
+    out.varint(run.count);
+  }
+  assert(message.size() <= bytes_max);
+  for (const Need& need : needs) {
+    const std::size_t size_before = message.size();
+    write_need(out, need);
+    if (message.size() <= bytes_max) continue;
+    message.resize(size_before);
+    break;
+  }
+  return message;
+}
+
+std::optional<Report> Report::parse(ByteView message) {
+  Reader in(message);
+  const std::uint8_t flags = in.u8();
+  Report report{.leaving = has(flags, 0),
+                .urgent = has(flags, 1),
+                .end = in.varint32(),
+                .echo = in.fixed<rate::Stamp>(),
+                .bar = read_rate(in),
+                .cast = read_timing(in),
+                .direct = read_timing(in)};
+  if (has(flags, 2)) report.stretch = read_stretch(in);
+  report.runs.resize(in.varint(kRunsMax));
+  for (std::uint32_t after = 0, left = kSegmentsMax; Run & run : report.runs) {
+    run = {after + in.varint32(bundle::kSegmentsMax), in.varint32(left)};
+    after = run.first + run.count;
+    left -= run.count;
+  }
+  while (in.left() > 0) report.needs.push_back(read_need(in));
+  return in.done() ? std::optional(std::move(report)) : std::nullopt;
+}
+
+}  // namespace kestrel::cast

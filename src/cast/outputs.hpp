@@ -1,0 +1,19 @@
+// What casting needs from the peer around it.
+#pragma once
+
+#include "cast/messages.hpp"
+#include "store/messages.hpp"
+
+namespace kestrel::cast {
+
+// They must not call back into the part.
+class Outputs : public Medium {
+ public:
+  virtual void tell(Time now, link::ConnectionId connection, const Notice& notice) = 0;
+  virtual void unicast(const link::Address& to, ByteView datagram) = 0;
+  // A broadcast has announced these bytes as a head.
+  virtual void on_announced(Time now, const link::Address& from, ByteView head) = 0;
+  virtual void submit(store::Request request) = 0;
+};
+
+}  // namespace kestrel::cast

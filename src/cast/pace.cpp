@@ -1,0 +1,70 @@
+#include "cast/pace.hpp"
+
+#include "cast/audience.hpp"
+
+namespace kestrel::cast {
+namespace {
+
+// A policer lets a train through at the next link's rate, so a faster one is not believed at once.
+constexpr double kOpeningMax = 6000 * rate::kPacketBytes;
+constexpr double kBucketSeconds = 0.008;
+constexpr double kBatchSeconds = 0.004;  // for which everyone else on the channel must wait
+constexpr double kBatchMax = 64;
+constexpr double kMemoryPackets = 600;
+constexpr double kFilterSeconds = 0.06;  // by which a member's measure lags
+constexpr double kQueueMax = 0.016;      // since everything else on the channel waits behind it
+
+}  // namespace
+
+Pace::Pace(Time now, double link, double cap)
+    : Pace(now, rate::Controller(rate::End::downlink, std::min(link, kOpeningMax), kQueueMax), cap) {}
+
+// Members behind one dish lose the same packets, which must count once.
+std::optional<rate::Counts> Pace::take_counts() {
+  std::vector<Witness> sorted(witnesses_.begin(), witnesses_.end());
+  std::ranges::stable_sort(sorted, {},
+                           [](const Witness& w) { return w.stretch.counts.received / (w.stretch.counts.settled + 1); });
+  const Stretch& middling = sorted[sorted.size() / 2].stretch;
+  if (counted_ && rate::ahead(middling.first, *counted_) <= -middling.packets / 2) return std::nullopt;
+  counted_ = middling.first + middling.packets;
+  lately_.add(middling.counts, kMemoryPackets / (kMemoryPackets + middling.counts.settled));
+  return middling.counts;
+}
+
+void Pace::on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration gap) {
+  const Stretch stretch = report.stretch.value_or(Stretch{});
+  if (stretch.packets == 0 || stretch.sending == 0 || stretch.arriving == 0) return;
+  std::erase_if(witnesses_, [&](const Witness& witness) { return witness.member == member; });
+  witnesses_.push_back({member, stretch, report.cast.link});
+  while (witnesses_.size() > (gap < 30ms ? 5 : 3)) witnesses_.pop_front();
+  const auto median = [&](auto value_of) {
+    std::vector<double> values(witnesses_.size());
+    std::ranges::transform(witnesses_, values.begin(), value_of);
+    return quantile(std::move(values), 0.5);
+  };
+  const auto rate_over = [&](double Stretch::*seconds) {
+    return median([&](const Witness& w) { return w.stretch.packets * rate::kPacketBytes / w.stretch.*seconds; });
+  };
+  rate::Reading reading{.through = rate_over(&Stretch::arriving),
+                        .sent = rate_over(&Stretch::sending),
+                        .queue = median([](const Witness& w) { return w.stretch.queue; }),
+                        .round_trip = to_seconds(round_trip),
+                        .link = median(&Witness::link)};
+  reading.round = reading.round_trip + reading.queue + kFilterSeconds + 2 * to_seconds(gap);
+  reading.elapsed = std::min(to_seconds(now - std::exchange(read_at_, now)), reading.round / 2);
+  if (const auto counts = take_counts()) reading.fresh.add(0, *counts);
+  rate::smooth(busy_, std::exchange(spilled_, false) ? 0 : 1, reading.elapsed, 0.1);
+  controller_.update(reading, busy_ > 0.5 && controller_.budget() < cap_);
+}
+
+int Pace::batch() const {
+  const double packets = std::min(kBatchSeconds, controller_.burst()) * rate() / rate::kPacketBytes;
+  return 2 * static_cast<int>(std::clamp(packets / 2, 1.0, kBatchMax / 2));
+}
+
+Time Pace::ready_at(Time now) {
+  spilled_ |= bucket_.fill(now, rate(), std::max(kBucketSeconds * rate(), rate::kPacketBytes));
+  return bucket_.ready_at(rate());
+}
+
+}  // namespace kestrel::cast

@@ -1,0 +1,34 @@
+// What the program around a peer sees of casts.
+#pragma once
+
+#include <optional>
+
+#include "link/address.hpp"
+
+namespace kestrel::cast {
+
+// How far a cast goes: one hop, or wherever the operator's network routes its group.
+enum class Scope : std::uint8_t { lan, routed };
+inline constexpr std::array kScopes{Scope::lan, Scope::routed};
+
+struct Settings {
+  bool lan = true;
+  std::optional<link::Address> group;    // that goes beyond the LAN
+  double broadcast_bits_per_second = 0;  // to that group. Zero is none
+  std::uint16_t port = 0;                // this peer's own, for members to report to
+};
+
+// This peer's part in casts of one version.
+enum class Part : std::uint8_t { none, member, caster };
+
+// Where a cast's datagrams leave and arrive. The default has no multicast.
+class Medium {
+ public:
+  virtual ~Medium() = default;
+  // To the scope's group, on the network by which `towards` is reached.
+  virtual void multicast(Scope /*scope*/, const link::Address& /*towards*/, ByteView /*datagram*/) {}
+  // From now on this peer must hear the LAN's group on that network too. With no address, it need hear it on none.
+  virtual void listen(const std::optional<link::Address>& /*towards*/) {}
+};
+
+}  // namespace kestrel::cast

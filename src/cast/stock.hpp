@@ -1,0 +1,41 @@
+// The blobs of one version that a cast is sending, read from the store and kept for a while.
+#pragma once
+
+#include "assemble/assembler.hpp"
+#include "cast/outputs.hpp"
+#include "cast/plan.hpp"
+
+namespace kestrel::cast {
+
+class Stock final : public Supply {
+ public:
+  Stock(const assemble::Assembler& assembler, wire::Slot slot, Outputs& outputs)
+      : assembler_(assembler), assembly_(assembler.at(slot)), outputs_(outputs) {}
+
+  [[nodiscard]] const Bitmap& held() const override { return assembly_.segments.marks()[wire::Mark::held]; }
+  [[nodiscard]] std::shared_ptr<const code::Layout> layout(const Blob& blob) const override;
+  State prepare(Time now, const Blob& blob) override;
+  // Requires that it is ready.
+  [[nodiscard]] ByteView bytes(const Blob& blob) const { return *entries_.at(blob).bytes; }
+
+  void on_read(const store::BlobRead& read);
+  // Lets go of what has not been used lately.
+  void trim(Time now);
+
+ private:
+  struct Entry {
+    bundle::BlobRef ref;
+    State state = State::coming;
+    SharedBytes bytes;
+    Time used_at;
+  };
+
+  [[nodiscard]] std::optional<bundle::BlobRef> ref_of(const Blob& blob) const;
+
+  const assemble::Assembler& assembler_;
+  const assemble::Assembly& assembly_;
+  Outputs& outputs_;
+  std::map<Blob, Entry> entries_;
+};
+
+}  // namespace kestrel::cast

@@ -1,0 +1,26 @@
+#include "rate/path.hpp"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::rate {
+namespace {
+
+// A paused peer stamps, or reads, a message seconds late. An error under a second is left to the controller.
+TEST(Path, SeesNoQueueAfterADelayThatWrapsItsStamps) {
+  for (Duration late = 0s; late <= 15s; late += 500ms) {
+    Path here(1s), there(1s);
+    Time now{};
+    const auto trade = [&] {
+      there.on_report(now + 50ms, stamp_of(now), here.echo(now));
+      here.on_report(now + 100ms, stamp_of(now + 50ms), there.echo(now + 50ms));
+      now += 200ms;
+    };
+    trade(), trade(), trade();
+    here.inbound.on_data(now, stamp_of(Time{50ms + late}), kUnlimited);
+    trade(), trade();
+    EXPECT_NEAR(here.inbound.on_data(now, stamp_of(Time{50ms}), kUnlimited), 0, 0.002) << to_seconds(late);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::rate

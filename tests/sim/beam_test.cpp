@@ -1,0 +1,91 @@
+// Casts beyond the LAN: camps under one satellite beam, with a way back or with none. All times are virtual.
+#include "tests/sim/channel.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr double kBeamMbit = 8;
+
+// The source is host 0. Each camp loses 30% at its dish.
+Scenario beam(std::uint32_t camps, std::uint32_t laptops, double mb) {
+  Scenario scenario{.multicast = Multicast::routed, .bundle = {.bytes = static_cast<std::uint64_t>(mb * 1e6)}};
+  scenario.sites[0] = {.name = "hq", .link = {.up_mbit = kBeamMbit, .down_mbit = kBeamMbit}};
+  const LinkSpec lan{.up_mbit = 100, .down_mbit = 100, .delay_ms = 1};
+  scenario.add_hosts(1, {.group = "source", .role = Role::source, .link = lan});
+  for (std::uint32_t camp = 1; camp <= camps; ++camp) {
+    scenario.sites.push_back({.name = "camp" + std::to_string(camp),
+                              .link = {.up_mbit = 0.3, .down_mbit = 20, .delay_ms = 300, .loss_percent = 30}});
+    scenario.add_hosts(laptops, {.group = "laptop" + std::to_string(camp), .site = camp, .link = lan});
+  }
+  return scenario;
+}
+
+// With real bytes, since the broadcaster reads the index.
+Scenario one_way(std::uint32_t camps, std::uint32_t laptops, double mb) {
+  Scenario scenario = beam(camps, laptops, mb);
+  scenario.payloads = true;
+  scenario.hosts[0].broadcast_mbit = kBeamMbit;
+  for (SiteSpec& site : std::span(scenario.sites).subspan(1)) site.link.one_way = site.lan = true;
+  return scenario;
+}
+
+double beam_s(const Scenario& scenario) { return static_cast<double>(scenario.bundle.bytes) * 8e-6 / kBeamMbit / 0.7; }
+
+TEST(Beam, IsUsedOnceAndOnlyGatewaysReport) {
+  const Scenario scenario = beam(6, 3, 20);
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(20s);
+  EXPECT_THAT(fleet.host(0).status().bundles.at(0).cast_members, testing::AllOf(testing::Ge(6), testing::Le(12)));
+  ASSERT_TRUE(fleet.finish());
+  EXPECT_LT(summarise(fleet)["last_s"], 1.45 * beam_s(scenario));
+}
+
+TEST(Beam, ThatIsNotDeliveredCostsLittle) {
+  Scenario scenario = beam(2, 2, 10);
+  for (SiteSpec& site : scenario.sites) site.link.multicast_loss_percent = 100;
+  const double with = last_s(scenario);
+  scenario.casts = false;
+  EXPECT_LT(with, last_s(scenario) + 5);
+}
+
+TEST(Broadcast, GivesSitesThatCannotAnswerTheHeadTheIndexAndTheData) {
+  Scenario scenario = one_way(3, 1, 6);
+  scenario.bundle.files = 3000;  // so that the index has several pages
+  scenario.bundle.compressible_percent = 30;
+  const Json result = run_to_end(scenario);
+  EXPECT_EQ(result["segments_failed"], 0);
+  EXPECT_LT(result["last_s"], 3.5 * beam_s(scenario));
+}
+
+TEST(Broadcast, IsResumedAfterARestart) {
+  Simulation fleet(one_way(1, 1, 12));
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(14s);
+  const std::uint64_t before = fleet.host(1).status().bundles.at(0).decoded_bytes;
+  EXPECT_GT(before, 4e6);
+  fleet.apply({.action = Action::kill, .for_s = 1, .hosts = {1}});
+  fleet.run_for(2s);
+  EXPECT_GE(fleet.host(1).status().bundles.at(0).decoded_bytes, before);
+  EXPECT_EQ(fleet.host(1).status().bundles.at(0).cast, cast::Part::member);
+  ASSERT_TRUE(fleet.finish());
+  EXPECT_LT(fleet.host(1).tally().packets.innovative, 1.25 * 12e6 / 1152);
+}
+
+// One pass gives each laptop 60% of what it needs, and one alone takes two passes.
+TEST(Broadcast, IsMendedAmongTheLaptopsOfASite) {
+  Scenario scenario = one_way(1, 4, 10);
+  for (const std::uint32_t laptop : scenario.hosts_with(Role::peer)) scenario.hosts[laptop].link.loss_percent = 50;
+  const double pass_s = 1.75 * 1.05 * 0.7 * beam_s(scenario);
+  EXPECT_LT(last_s(scenario), 1.5 * pass_s);
+}
+
+TEST(Broadcast, BringsAnUpdateWithoutListsOrPatches) {
+  Scenario scenario = one_way(2, 1, 4);
+  scenario.bundle.files = 5;
+  scenario.bundle.changed_percent = 10;
+  EXPECT_LT(last_s(scenario), 5 * beam_s(scenario));
+}
+
+}  // namespace
+}  // namespace kestrel::sim

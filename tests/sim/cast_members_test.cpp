@@ -1,0 +1,114 @@
+// What one odd member, or the loss of the caster, costs the rest of a cast. All times are virtual.
+#include "tests/sim/channel.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr std::uint32_t kLaptops = 10;
+constexpr double kMegabytes = 24;
+
+// When all but the last host had finished. That one must finish too.
+double others_s(const Scenario& scenario) {
+  Simulation fleet(scenario);
+  EXPECT_TRUE(fleet.prime() && fleet.finish());
+  double last = 0;
+  for (const std::uint32_t peer : scenario.hosts_with(Role::peer)) {
+    if (peer + 1 < scenario.hosts.size()) last = std::max(last, fleet.seconds(fleet.host(peer).reached.completed));
+  }
+  return last;
+}
+
+TEST(CastMember, ThatIsLateRestartedLossyOrSlowCostsTheRestUnderATenth) {
+  const Scenario plain = one_channel(kLaptops, kMegabytes);
+  const double usual = others_s(plain);
+  const std::map<std::string, std::function<void(Scenario&)>> oddities{
+      {"late", [](Scenario& s) { s.hosts.back().start_s = 7; }},
+      {"restarted", [](Scenario& s) { s.events.push_back({.at_s = 5, .for_s = 3, .hosts = {kLaptops}}); }},
+      {"lossy", [](Scenario& s) { s.hosts.back().link.loss_percent = 70; }},
+      {"a little lossy", [](Scenario& s) { s.hosts.back().link.loss_percent = 42; }},
+      {"slow link", [](Scenario& s) { s.hosts.back().link.down_mbit = 8; }},
+      {"slow disk", [](Scenario& s) { s.hosts.back().disk_mb_s = 0.5; }},
+  };
+  for (const auto& [name, change] : oddities) {
+    Scenario scenario = plain;
+    change(scenario);
+    EXPECT_LT(others_s(scenario), 1.1 * usual) << name;
+  }
+}
+
+std::vector<std::uint32_t> casters(Simulation& fleet) {
+  std::vector<std::uint32_t> found;
+  for (const Host& host : fleet.hosts()) {
+    const auto bundles = host.status().bundles;
+    if (!bundles.empty() && bundles[0].cast == cast::Part::caster) found.push_back(host.index());
+  }
+  return found;
+}
+
+void expect_take_over(const Scenario& scenario, double dies_at_s, Duration within, double cost_s) {
+  const double usual = last_s(scenario);
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(from_seconds(dies_at_s));
+  const std::vector<std::uint32_t> first = casters(fleet);
+  ASSERT_EQ(first.size(), 1);
+  fleet.apply({.action = Action::kill, .hosts = first});
+  fleet.run_for(within);
+  EXPECT_EQ(casters(fleet).size(), 1);
+  const auto done = [&](const Host& host) {
+    return !host.running() || host.spec().role == Role::source || host.reached.completed != kNever;
+  };
+  EXPECT_TRUE(fleet.run_until(fleet.zero() + from_seconds(usual + cost_s),
+                              [&] { return std::ranges::all_of(fleet.hosts(), done); }));
+}
+
+TEST(CastTakeOver, ByAnotherHolderTakesUnderThreeSeconds) {
+  expect_take_over(one_channel(kLaptops, kMegabytes, 30, 3), 6, 3s, 3);
+}
+
+TEST(CastTakeOver, ByTheNextGatewayTakesUnderThreeSeconds) {
+  Scenario scenario = one_channel(kLaptops, kMegabytes, 20);
+  scenario.sites[0].link.medium_mbit = 30;
+  scenario.sites.push_back({.name = "hq", .link = {.up_mbit = 10, .down_mbit = 10, .delay_ms = 40}});
+  scenario.hosts[0].site = 1;
+  expect_take_over(scenario, 10, 3s, 4);
+}
+
+// Bytes that all hosts have sent since the clock started, in copies of what is new.
+double copies_sent(Simulation& fleet, double fresh_bytes) {
+  double bytes = 0;
+  for (const Host& host : fleet.hosts())
+    bytes += host.tally().data_bytes_sent - fleet.tally_at_zero(host.index()).data_bytes_sent;
+  return bytes / fresh_bytes;
+}
+
+TEST(CastUpdate, CrossesTheChannelOnce) {
+  Scenario scenario = one_channel(8, 16);
+  scenario.payloads = true;
+  scenario.bundle.files = 20;
+  scenario.bundle.changed_percent = 30;
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(copies_sent(fleet, 0.3 * 16e6), 3);  // loss alone makes it 1.43, and unicast 11
+}
+
+TEST(CastUpdate, ThatIsPublishedInMidTransferIsCastToo) {
+  Scenario scenario = one_channel(8, 12);
+  scenario.payloads = true;
+  scenario.bundle.files = 20;
+  scenario.events.push_back({.at_s = 3, .action = Action::publish});
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(copies_sent(fleet, 12e6), 3);  // with the part of the first version. Unicast would make it over 11
+}
+
+TEST(CastIndex, ThatIsLargeCrossesTheChannelOnce) {
+  Scenario scenario = one_channel(kLaptops, 1);
+  scenario.bundle.files = 250'000;  // 4 MB of pages
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(copies_sent(fleet, 5e6), 3.5);  // unicast would make it 15
+}
+
+}  // namespace
+}  // namespace kestrel::sim

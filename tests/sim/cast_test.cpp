@@ -1,0 +1,87 @@
+// Casts inside a LAN. All times are virtual, and the matrix has the close figures.
+#include "tests/sim/channel.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+TEST(Cast, UsesASharedChannelOnceWithLittleFeedback) {
+  const Scenario scenario = one_channel(12, 20);
+  Simulation fleet(scenario);
+  CastCounter counter;
+  counter.watch(fleet);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(3s);
+  EXPECT_EQ(fleet.host(0).status().bundles.at(0).cast, cast::Part::caster);
+  EXPECT_EQ(fleet.host(0).status().bundles.at(0).cast_members, 12);
+  EXPECT_EQ(fleet.host(5).status().bundles.at(0).cast, cast::Part::member);
+  ASSERT_TRUE(fleet.finish());
+  const Json result = summarise(fleet);
+  EXPECT_LT(result["last_s"], 1.4 * one_copy_s(scenario));
+  EXPECT_LT(result["dropped_percent"], 3);
+  EXPECT_LT(result["worst_median_wait_ms"], 30);
+  EXPECT_LT(counter.sent[link::Kind::cast_report], 0.02 * counter.sent[link::Kind::cast_data]);
+
+  fleet.run_for(10s);
+  const auto sent = counter.sent;
+  fleet.run_for(60s);
+  EXPECT_EQ(counter.sent, sent);
+}
+
+TEST(Cast, CarriesRealBytesUnderRealKeys) {
+  Scenario scenario = one_channel(5, 4);
+  scenario.payloads = true;
+  scenario.bundle.files = 10;
+  scenario.bundle.compressible_percent = 40;
+  const Json result = run_to_end(scenario);
+  EXPECT_EQ(result["segments_failed"], 0);
+  EXPECT_LT(result["source_copies_out"], 2.2);
+}
+
+TEST(Cast, LeavesOneCasterAmongSeveralHolders) {
+  Simulation fleet(one_channel(12, 20, 30, 3));
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(3s);
+  int casters = 0;
+  for (const Host& host : fleet.hosts()) casters += host.status().bundles.at(0).cast == cast::Part::caster ? 1 : 0;
+  EXPECT_EQ(casters, 1);
+}
+
+TEST(Cast, IsNotChosenWhereMulticastIsAbsentSlowOrTurnedIntoUnicast) {
+  for (const LinkSpec& kind : {LinkSpec{.multicast_loss_percent = 100}, LinkSpec{.multicast_mbit = 1},
+                               LinkSpec{.multicast_to_unicast = true}}) {
+    Scenario scenario = one_channel(5, 5, 20);
+    LinkSpec& channel = scenario.sites[0].link = kind;
+    channel.medium_mbit = kChannelMbit;
+    channel.queue_ms = 100;
+    Simulation fleet(scenario);
+    CastCounter counter;
+    counter.watch(fleet);
+    ASSERT_TRUE(fleet.prime() && fleet.finish());
+    EXPECT_LE(counter.sent[link::Kind::cast_data], 256);  // probes alone: a copy has 4,300
+  }
+}
+
+TEST(Cast, MakesNoProbeWhereUnicastKeepsUp) {
+  Scenario scenario = one_channel(6, 10, 0);
+  scenario.sites[0].link.medium_mbit = 0;
+  scenario.sites.push_back({.name = "hq", .link = {.up_mbit = 8, .down_mbit = 8, .delay_ms = 40}});
+  scenario.hosts[0].site = 1;
+  Simulation fleet(scenario);
+  CastCounter counter;
+  counter.watch(fleet);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_THAT(counter.sent, testing::IsEmpty());
+}
+
+TEST(Cast, SendsNothingWhenItIsTurnedOff) {
+  Scenario scenario = one_channel(4, 2);
+  scenario.casts = false;
+  Simulation fleet(scenario);
+  CastCounter counter;
+  counter.watch(fleet);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_THAT(counter.sent, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::sim

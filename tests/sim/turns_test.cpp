@@ -1,0 +1,39 @@
+// A crowd that only its source can serve.
+#include <gtest/gtest.h>
+
+#include "sim/engine/fleets.hpp"
+#include "sim/engine/summary.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+Scenario crowd(std::uint32_t sources, std::uint32_t peers, double mb) {
+  Scenario scenario = flat_fleet(sources, peers, 10, mb);
+  scenario.sites[0].labelled = false;
+  for (const std::uint32_t source : scenario.hosts_with(Role::source))
+    scenario.hosts[source].link.up_mbit = scenario.hosts[source].link.down_mbit = 300;
+  for (const std::uint32_t peer : scenario.hosts_with(Role::peer))
+    scenario.hosts[peer].nat.kind = NatKind::port_changing;
+  return scenario;
+}
+
+TEST(Turns, AFastSourceLendsPlacesUntilItsUplinkIsFull) {
+  Simulation fleet(crowd(1, 400, 0.5));
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  EXPECT_LT(summarise(fleet)["last_over_bound"], 4);
+}
+
+TEST(Turns, ARestingCrowdWhoseNatsAllRebindHearsOfAnUpdate) {
+  const Scenario scenario = crowd(2, 100, 0.02);
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime() && fleet.finish());
+  fleet.run_for(5min);
+  fleet.apply({.action = Action::rebind, .hosts = scenario.hosts_with(Role::peer)});
+  fleet.run_for(30s);
+  fleet.publish();
+  fleet.run_for(20s);
+  for (const Host& host : fleet.hosts()) EXPECT_NE(host.reached.heard, kNever) << host.index();
+}
+
+}  // namespace
+}  // namespace kestrel::sim
