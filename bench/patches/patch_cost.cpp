@@ -30,9 +30,8 @@ Status measure(const std::vector<std::string>& words) {
                               std::bind_front(bundle::read_stream, std::ref(disk), words[2], std::cref(after.tree))};
 
   Bytes records;
-  patch::MakeOptions options{.parallel = host::parallel_for, .cores = host::core_count(), .write = [&](ByteView bytes) {
-                               return Writer(records).raw(bytes), Status{};
-                             }};
+  patch::MakeOptions options{.parallel = host::parallel_for,
+                             .write = [&](ByteView bytes) { return Writer(records).raw(bytes), Status{}; }};
   if (words.size() > 3) {
     const auto with = [&](const char* coding) {
       return words.size() < 5 || words[4].find(coding) == std::string::npos;

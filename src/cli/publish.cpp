@@ -6,6 +6,7 @@
 
 #include "bundle/names.hpp"
 #include "cli/commands.hpp"
+#include "cli/cost.hpp"
 #include "cli/signing.hpp"
 #include "cli/text.hpp"
 #include "host/boot.hpp"
@@ -53,6 +54,10 @@ class Publish final : public Command {
     request_.snapshot = true;
     request_.build.compress = !no_compress_;
     request_.build.progress = screen.progress_bar("Reading");
+    request_.patch_progress = [&screen, bar = bundle::OnProgress()](std::uint64_t done, std::uint64_t total) mutable {
+      if (!bar) bar = screen.progress_bar("Making the patch");  // so that its rate leaves out the reading
+      bar(done, total);
+    };
     const publish::Published published = KESTREL_TRY(publish::publish(signing_.disk, request_, std::move(input)));
 
     const bundle::Head& head = published.head;
@@ -64,6 +69,8 @@ class Publish final : public Command {
                                    {"new_bytes", published.new_bytes},
                                    {"private", head.is_private},
                                    {"snapshot", published.has_snapshot}});
+    std::ranges::move(cost_fields(published), std::back_inserter(fields));
+    std::ranges::move(remarks_on_patch(published), std::back_inserter(sentences));
     if (!request_.dry_run) sentences.push_back(remark_on_snapshot(published));
     return signing_.report(screen, "published", published, fields, sentences);
   }
@@ -161,9 +168,8 @@ class Publish final : public Command {
   [[nodiscard]] std::string headline(const publish::Published& published) const {
     const bundle::Head& head = published.head;
     if (published.unchanged) return fmt::format("Nothing has changed: {} has these very files.", version_text(head));
-    return fmt::format("{} {}: {}, {} ({} to send).", request_.dry_run ? "Would publish" : "Published",
-                       version_text(head), counted(published.files, "file"), size_text(head.total_bytes),
-                       size_text(published.wire_bytes));
+    return fmt::format("{} {}: {}, {} ({}).", request_.dry_run ? "Would publish" : "Published", version_text(head),
+                       counted(published.files, "file"), size_text(head.total_bytes), cost_text(published));
   }
 
   Signing signing_;

@@ -5,6 +5,7 @@
 
 #include "bundle/chunk_list.hpp"
 #include "patch/members.hpp"
+#include "patch/meter.hpp"
 #include "patch/record.hpp"
 #include "patch/resemblance.hpp"
 
@@ -25,10 +26,7 @@ constexpr std::uint64_t kListExtraBytes = 2 << 10;
 // Bytes that are new and do not shrink travel as well in their own segments. But those come in a second round, so a
 // patch takes in up to this many, if they are the lesser part of the change.
 constexpr std::uint64_t kNoiseBytesMax = 128 << 20;
-// A change that the cores get through in about a second has zstd's strongest level, which takes 100 MB for each block.
-constexpr std::uint64_t kStrongBytesPerCore = 3 << 20;
-constexpr std::size_t kStrongBlocksPerBatch = 12;
-constexpr int kStrongLevel = 19;
+constexpr double kPassShare = 0.04;  // of the time, for each pass before the blocks are coded
 static_assert(kBlockBytes * 3 / 2 <= kBlockBytesMax && kDictionaryBytes <= kDictionaryBytesMax);
 
 std::size_t number_of(const auto& element, const auto& all) { return &element - all.data(); }
@@ -109,26 +107,27 @@ class Maker {
         in_base_(offsets_of(base.index)),
         base_(side_of(base, base_stream_, offsets_of(target.index))),
         target_(side_of(target, target_stream_, in_base_)),
-        members_(options.effort.value_or(Effort{}).members ? find_changed_members(base_, target_, options.parallel)
-                                                           : ChangedMembers{}),
-        effort_(options.effort.value_or(suited_effort())),
+        meter_(options.parallel, options.progress, std::max(bytes_of(base_), bytes_of(target_))),
+        each_(meter_.pass(kPassShare)),
+        members_(options.effort.members ? find_changed_members(base_, target_, each_) : ChangedMembers{}),
         old_(base_.read, base.index.tree.total_bytes(), members_.base),
         new_(target_.read, target.index.tree.total_bytes(), members_.target),
         resemblance_(old_.size(), bytes_of(base_) + old_.size() - base.index.tree.total_bytes()) {}
 
   Result<Table> run() {
     table_ = {.base_bytes = base_.index.tree.total_bytes(), .deflater = Deflater::fingerprint()};
+    meter_.add_work(new_.size() - target_.index.tree.total_bytes());
+    if (options_.note_foreign) std::ranges::for_each(members_.foreign, options_.note_foreign);
     price_segments(survey_base());
     slack_ = price_of({0, target_.index.tree.total_bytes()}) / kSlackShare;
     takes_noise_ = noise_bytes() <= std::min(kNoiseBytesMax, bytes_of(target_) / 2);
-    const std::size_t per_batch = effort_.level == kStrongLevel ? kStrongBlocksPerBatch : kBlocksPerBatch;
     std::vector<Block> blocks = cut_blocks();
-    for (std::size_t done = 0; done < blocks.size();) {
-      const std::span batch = std::span(blocks).subspan(done, std::min(per_batch, blocks.size() - done));
-      each(batch.size(), [&](std::size_t i) { code(batch[i]); });
+    const double block_share = meter_.share_left() / static_cast<double>(std::max<std::size_t>(blocks.size(), 1));
+    for (std::size_t done = 0; done < blocks.size(); done += kBlocksPerBatch) {
+      const std::span batch = std::span(blocks).subspan(done, std::min(kBlocksPerBatch, blocks.size() - done));
+      meter_.pass(block_share * static_cast<double>(batch.size()))(batch.size(),
+                                                                   [&](std::size_t i) { code(batch[i]); });
       for (Block& block : batch) KESTREL_TRY(gather(std::move(block)));
-      done += batch.size();
-      if (options_.progress) options_.progress(bytes_of(target_) * done / blocks.size(), bytes_of(target_));
     }
     add_copies(target_.index.tree.total_bytes());
     table_.members = std::move(members_.base);
@@ -139,24 +138,12 @@ class Maker {
  private:
   static std::uint64_t bytes_of(const Side& side) { return side.changed.bytes_within({0, UINT64_MAX}); }
 
-  [[nodiscard]] Effort suited_effort() const {
-    Effort effort;
-    if (bytes_of(target_) <= kStrongBytesPerCore * std::min(options_.cores, kStrongBlocksPerBatch) &&
-        members_.target.empty())
-      effort.level = kStrongLevel;
-    return effort;
-  }
-
-  void each(std::size_t count, const std::function<void(std::size_t)>& task) const {
-    std::ignore = bundle::for_each(options_.parallel, count, [&](std::size_t i) { return task(i), Status{}; });
-  }
-
   // Samples what the target has dropped, and returns the sorted hashes of its chunks.
   std::vector<std::uint32_t> survey_base() {
     const std::vector<const bundle::Segment*> dropped = changed_segments(base_);
     std::vector<std::uint32_t> chunks;
     std::mutex mutex;
-    each(dropped.size(), [&](std::size_t i) {
+    each_(dropped.size(), [&](std::size_t i) {
       const Result<Bytes> plain = base_stream_.segment(*dropped[i]);
       if (!plain) return;
       resemblance_.add(dropped[i]->offset, *plain);
@@ -165,11 +152,11 @@ class Maker {
       for (const auto& [hash, bytes] : its_chunks) chunks.push_back(hash);
     });
     const Range inflated = Range::between(table_.base_bytes, old_.size());
-    each(divide_up(inflated.size, kBlockBytes), [&](std::size_t i) {
+    each_(divide_up(inflated.size, kBlockBytes), [&](std::size_t i) {
       const Range range = inflated.within({inflated.offset + i * kBlockBytes, kBlockBytes});
       if (const Result<Bytes> plain = old_.read({&range, 1})) resemblance_.add(range.offset, *plain);
     });
-    each(Resemblance::kBuckets, [&](std::size_t bucket) { resemblance_.sort(bucket); });
+    each_(Resemblance::kBuckets, [&](std::size_t bucket) { resemblance_.sort(bucket); });
     std::ranges::sort(chunks);
     return chunks;
   }
@@ -180,7 +167,7 @@ class Maker {
     prices_.resize(target_.index.segments.size());
     std::set<std::uint32_t> probes;  // the lowest hashes, which are as good as a random sample
     std::mutex mutex;
-    each(changed.size(), [&](std::size_t i) {
+    each_(changed.size(), [&](std::size_t i) {
       const bundle::Segment& segment = *changed[i];
       const Result<Bytes> plain = target_stream_.segment(segment);
       if (!plain) return;
@@ -333,7 +320,7 @@ class Maker {
       return;
     const Result<Bytes> dictionary = old_.read(ranges);
     if (!dictionary) return;
-    append_block(block.coded.emplace(), *plain, ranges, *dictionary, effort_);
+    append_block(block.coded.emplace(), *plain, ranges, *dictionary, options_.effort);
     block.needs = old_.origins(ranges);
   }
 
@@ -390,8 +377,9 @@ class Maker {
   CheckedStream base_stream_, target_stream_;
   Offsets in_base_;
   Side base_, target_;
+  Meter meter_;
+  bundle::ParallelFor each_;
   ChangedMembers members_;
-  Effort effort_;
   Expansion old_, new_;
   Resemblance resemblance_;
   std::vector<std::uint64_t> prices_;  // by segment of the target

@@ -14,13 +14,15 @@ struct Version {
 };
 
 struct MakeOptions {
-  std::optional<Effort> effort;  // if not the one that suits the size of the change
-  bool compress = true;          // also make records of bytes that resemble nothing
+  Effort effort;
+  bool compress = true;  // also make records of bytes that resemble nothing
   bundle::ParallelFor parallel;
-  std::size_t cores = 1;  // that it runs on
+  // First told before any work is done. The total grows by what turns out to need inflating.
   bundle::OnProgress progress;
   // Given the records' bytes in order, on the calling thread.
   std::function<Status(ByteView)> write;
+  // Told of each changed member of the target that zlib did not make. May be empty.
+  std::function<void(const Range& packed)> note_foreign;
 };
 
 // Its absent parts have `spared_bytes` too, though no encoded table does.

@@ -171,8 +171,12 @@ ChangedMembers find_changed_members(const Side& base, const Side& target, const 
     find_settings(target.read, rest.first(std::min(rest.size(), kMembersPerTask)));
     return Status{};
   });
+  for (const Member& member : changed.target) {
+    if (member.setting == kSettings) changed.foreign.push_back(member.packed);
+  }
   std::erase_if(changed.target, [](const Member& member) { return member.setting == kSettings; });
-  return changed.target.empty() ? ChangedMembers{} : changed;
+  if (changed.target.empty()) changed.base.clear();
+  return changed;
 }
 
 }  // namespace kestrel::patch

@@ -38,8 +38,11 @@ void Novelty::add(const bundle::Segment& segment, ByteView chunk_list) {
   for (const bundle::Chunk& chunk : chunks) {
     if (chunks_.size() < kChunksMax) chunks_.push_back(chunk.hash);
     if (meet(old_chunks_, chunks_met_, chunk.hash) || kept_segment) kept_bytes_ += chunk.plain_bytes;
-    if (!old_segment && !std::ranges::binary_search(old_chunks_, chunk.hash)) new_bytes_ += chunk.plain_bytes;
+    if (old_segment || std::ranges::binary_search(old_chunks_, chunk.hash)) continue;
+    new_bytes_ += chunk.plain_bytes;
+    wire_bytes_ += chunk.blob_bytes;
   }
+  if (!old_segment) wire_bytes_ += chunk_list.size();
 }
 
 Status Novelty::write_memo(disk::File& file, const bundle::VersionId& id) const {

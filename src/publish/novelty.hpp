@@ -19,6 +19,8 @@ class Novelty {
   void add(const bundle::Segment& segment, ByteView chunk_list);
 
   [[nodiscard]] std::uint64_t new_bytes() const { return new_bytes_; }
+  // What those cost as they travel, with the lists that show which they are.
+  [[nodiscard]] std::uint64_t wire_bytes() const { return wire_bytes_; }
   // Of the previous version, wherever they lie now. What is repeated counts only as often as it was there.
   [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
   // For the next version, into an empty file.
@@ -32,7 +34,7 @@ class Novelty {
   std::vector<std::uint64_t> old_chunks_;      // sorted
   std::vector<std::uint64_t> chunks_;
   std::vector<bool> segments_met_, chunks_met_;  // for each of the old ones
-  std::uint64_t new_bytes_ = 0, kept_bytes_ = 0;
+  std::uint64_t new_bytes_ = 0, wire_bytes_ = 0, kept_bytes_ = 0;
 };
 
 }  // namespace kestrel::publish

@@ -4,9 +4,11 @@
 #include "disk/files.hpp"
 #include "publish/lineage.hpp"
 #include "publish/novelty.hpp"
+#include "publish/patching.hpp"
 #include "publish/secrets.hpp"
 #include "publish/snapshot_draft.hpp"
 #include "publish/spare_room.hpp"
+#include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
 
@@ -59,7 +61,10 @@ Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request
   Published published;
   published.files = std::ranges::count(index.tree.entries(), bundle::Entry::Kind::file, &bundle::Entry::kind);
   for (const bundle::Segment& segment : index.segments) published.wire_bytes += segment.blob.bytes;
-  for (const auto& [page, bytes] : index.pages) published.wire_bytes += page.bytes;
+  for (const auto& [page, bytes] : index.pages) {
+    published.wire_bytes += page.bytes;
+    if (old && !old->index.pages.contains(page)) published.new_index_bytes += page.bytes;
+  }
   const bundle::Index none;
   published.changes = KESTREL_TRY(find_changes(disk, top, index, old ? old->index : none, request.build.parallel));
   if (old) published.compared_number = old->head->number;
@@ -153,6 +158,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
 
   Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
   published.new_bytes = novelty.new_bytes();
+  published.new_wire_bytes = novelty.wire_bytes();
   published.snapshot_room = fits ? 0 : room;
   KESTREL_TRY(lineage.refresh());
   published.head = KESTREL_TRY(lineage.as_next(built.head));
@@ -173,12 +179,18 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                    "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
                    bundle::shown(top), request.name);
   }
-  if (request.dry_run) return published;
+  const PatchRequest patch{request, lineage, old, built.index};
+  if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
-  KESTREL_TRY(sign_and_record(lineage, request, built.index, top, published));
-  // A running peer removes each with its version, once nobody fetches that.
-  if (lineage.peer() == nullptr) records::drop_snapshots(disk, request.state, request.name);
-  published.has_snapshot = keep_snapshot(disk, request, *published.signed_head, draft);
+  published.signed_head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  const auto release = [&]() -> Status {
+    KESTREL_TRY(lineage.record(*published.signed_head, built.index, top));
+    // A running peer removes each with its version, once nobody fetches that.
+    if (lineage.peer() == nullptr) records::drop_snapshots(disk, request.state, request.name);
+    published.has_snapshot = keep_snapshot(disk, request, *published.signed_head, draft);
+    return {};
+  };
+  KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : nullptr, release, published));
   const bundle::VersionId id = published.signed_head->id();
   std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
   set_room_aside(disk, lineage.own_file(""), request.name);
@@ -206,6 +218,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
 
   SnapshotDraft::sweep(disk, lineage.own_file(""));
   records::drop_snapshots(disk, request.state, request.name);  // first, since that makes room for the record
+  drop_patch_draft(disk, lineage, request.name);
   const auto record = [&] {
     return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
   };
@@ -215,6 +228,8 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
     recorded = record();
   }
   KESTREL_TRY(recorded);
+  records::drop_outdated_patches(disk, request.state, crypto::public_key(request.key),
+                                 unchanged ? **newest : published.head);
   std::ignore = disk.remove(memo_path(lineage, request.name));
   give_own_room_up(disk, lineage.own_file(""), request.name);
   return unchanged ? as_unchanged(std::move(published), *newest) : published;

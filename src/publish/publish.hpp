@@ -34,12 +34,25 @@ struct PublishRequest {
   // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
   std::optional<crypto::Secret> fleet_secret;
   bundle::BuildOptions build;  // `previous_target` and the calls after `progress` are set by publish()
-  bool allow_shrink = false;   // signs even a version that drops most of the one before
-  bool snapshot = false;       // keeps one if it fits. See records/snapshot.hpp
-  bool dry_run = false;        // finds out all that can be said of the version, but signs and writes nothing
+  bundle::OnProgress patch_progress;
+  bool allow_shrink = false;  // signs even a version that drops most of the one before
+  bool snapshot = false;      // keeps one if it fits. See records/snapshot.hpp
+  bool dry_run = false;       // finds out all that can be said of the version, but signs and writes nothing
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
   std::uint64_t salt = 0, date_ms = 0;      // for the head, or the repeat
+};
+
+struct PatchCost {
+  std::uint64_t bytes = 0;         // with its index
+  std::uint64_t spared_bytes = 0;  // what a holder of the last version would fetch in its place
+  std::uint64_t left_bytes = 0;    // what that one must fetch besides
+  // Changed deflate streams that zlib did not make, and the file that has the first of them.
+  std::uint64_t foreign_bytes = 0;
+  std::string foreign_file;
+  std::string problem;  // why none could be made
+
+  [[nodiscard]] bool pays() const { return bytes < spared_bytes; }
 };
 
 struct Published {
@@ -58,6 +71,16 @@ struct Published {
   std::uint64_t new_bytes = 0;
   bool has_snapshot = false;        // so the files may be edited while the fleet fetches this version
   std::uint64_t snapshot_room = 0;  // what a snapshot would have needed free, if there was less
+  // What a holder of the compared version lacks of the index, and of the segments as they travel.
+  std::uint64_t new_index_bytes = 0, new_wire_bytes = 0;
+  PatchCost patch;
+
+  // All that such a holder fetches, without the packets' headers.
+  [[nodiscard]] std::optional<std::uint64_t> update_bytes() const {
+    if (!compared_number || unchanged) return std::nullopt;
+    const std::uint64_t patched = patch.pays() ? patch.bytes + patch.left_bytes : UINT64_MAX;
+    return std::min(wire_bytes, new_index_bytes + std::min(patched, new_wire_bytes));
+  }
 };
 
 // All three are safe while a peer runs on the same state folder. A failure records nothing. On success, the files and

@@ -1,0 +1,84 @@
+// A new version comes with its patch, which never costs it its publication.
+#include <set>
+
+#include "records/patch_folder.hpp"
+#include "records/snapshot.hpp"
+#include "records/state_folder.hpp"
+#include "tests/publish/office.hpp"
+
+namespace kestrel::publish {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Patching : public Office {
+ protected:
+  Patching() {
+    next.snapshot = true;
+    first = must(publish(disk, next)).signed_head;
+    for (std::uint64_t at = 0; at < 500'000; at += 5000) disk.edit("/in/maps/north", at, noise(2, at));
+  }
+
+  std::vector<records::PatchIndex> patches() { return records::read_patch_indexes(disk, "/office", "kit", publisher); }
+  std::uint64_t newest() { return must(records::read_bundles(disk, "/office")).at(0).newest.head->number; }
+  void lose_snapshot() { must(disk.remove(records::snapshot_path("/office", first.value().id()))); }
+
+  PublishRequest next = request();
+  std::optional<bundle::SignedHead> first;
+};
+
+TEST_F(Patching, ThePatchNamesBothVersionsAndADryRunForetellsItsSize) {
+  next.dry_run = true;
+  const Published foretold = must(publish(disk, next));
+  EXPECT_THAT(patches(), IsEmpty());
+  next.dry_run = false;
+  const Published second = must(publish(disk, next));
+  EXPECT_EQ(second.update_bytes(), foretold.update_bytes());
+  EXPECT_LT(second.update_bytes().value(), 2000);
+  EXPECT_GT(second.patch.spared_bytes, 300'000);
+  const bundle::PatchHead head = patches().at(0).head->patch.value();
+  EXPECT_EQ(head.base, first.value().id());
+  EXPECT_EQ(head.target, second.signed_head.value().id());
+}
+
+TEST_F(Patching, OnlyASmallChangeWaitsForItsPatch) {
+  std::set<std::uint64_t> on_record;
+  next.patch_progress = [&](std::uint64_t, std::uint64_t) { on_record.insert(newest()); };
+  must(publish(disk, next));
+  EXPECT_THAT(std::exchange(on_record, {}), ElementsAre(1));
+  disk.put("/in/large", noise(34 << 20, 3));
+  must(publish(disk, next));
+  EXPECT_THAT(on_record, ElementsAre(3));
+}
+
+TEST_F(Patching, WithoutTheLastFilesThereIsAVersionAndAReason) {
+  lose_snapshot();
+  const Published second = must(publish(disk, next));
+  EXPECT_THAT(second.patch.problem, HasSubstr("files of v1"));
+  EXPECT_GT(second.update_bytes(), 300'000);
+  EXPECT_EQ(newest(), 2);
+  EXPECT_THAT(patches(), IsEmpty());
+  EXPECT_FALSE(disk.stat("/office/publisher/kit.patch"));
+}
+
+TEST_F(Patching, TheLastVersionsOwnFolderStandsInForItsSnapshot) {
+  first = must(publish(disk, next)).signed_head;
+  lose_snapshot();
+  Bytes north = must(disk::read_file(disk, "/in/maps/north", 1 << 20));
+  for (std::size_t at = 0; at < north.size(); at += 3000) ++north[at];
+  disk.put(next.path = "/other", north);
+  next.allow_shrink = true;
+  EXPECT_LT(must(publish(disk, next)).update_bytes().value(), 2000);
+}
+
+TEST_F(Patching, AWithdrawalTakesThePatchesAndAnUnfinishedOne) {
+  must(publish(disk, next));
+  disk.put("/office/publisher/kit.patch/data", noise(10, 1));
+  must(withdraw(disk, next));
+  EXPECT_THAT(patches(), IsEmpty());
+  EXPECT_FALSE(disk.stat("/office/publisher/kit.patch"));
+}
+
+}  // namespace
+}  // namespace kestrel::publish
