@@ -9,10 +9,6 @@ constexpr double kMemoryPackets = 10'000, kPriorPackets = 600;
 // do is served after the rest. So no one member can cost the others more than that.
 constexpr double kPacedFor = 0.25, kLaggingShare = 0.93;
 constexpr double kSurvivalMin = 0.1;
-// A train that seems faster was held up and let go at once.
-constexpr double kTrainRateMax = 250e6 / 8;
-
-double goodput(const Timing& timing, double survival) { return std::min(timing.link, kTrainRateMax) * survival; }
 
 }  // namespace
 
@@ -38,10 +34,7 @@ std::optional<Audience::Heard> Audience::receive(Time now, const Envelope& envel
   member.heard_at = now;
   size_ = size_ + (std::exchange(member.left, report->leaving) ? 1 : 0) - (report->leaving ? 1 : 0);
   member.urgent = report->urgent;
-  member.bar = report->bar;
-  member.direct = report->direct;
-  const Timing before =
-      report->end - report->cast.sent >= first_ ? std::exchange(member.cast, report->cast) : member.cast;
+  const Timing before = std::exchange(member.cast, report->cast);
   if (member.cast.sent > before.sent) {
     const double sent = member.cast.sent - before.sent, kept = std::exp(-sent / kMemoryPackets);
     member.sent = kept * member.sent + sent;
@@ -65,32 +58,13 @@ void Audience::review(Time now, Duration patience) {
     sent += member.sent;
     heard += member.heard;
   }
-  if (sent == 0) return;
+  if (sent < kPriorPackets / 4) return;
   mean_survival_ = heard / sent;
   std::vector<double> survivals;
   for (const auto& [id, member] : members_) {
     if (!member.left) survivals.push_back(survival_of(member));
   }
   survival_ = std::max(quantile(std::move(survivals), kPacedFor), kSurvivalMin);
-}
-
-void Audience::start_afresh(Counter first) {
-  first_ = first;
-  for (auto& [id, member] : members_) member.cast = {}, member.sent = member.heard = 0;
-}
-
-Audience::Finding Audience::finding() const {
-  std::vector<double> links, casts, directs, bars;
-  for (const auto& [id, member] : members_) {
-    if (member.left) continue;
-    if (member.direct.link > 0)
-      directs.push_back(goodput(member.direct, std::min(1.0, member.direct.heard / (member.direct.sent + 1e-9))));
-    if (member.cast.link == 0) continue;
-    links.push_back(member.cast.link);
-    casts.push_back(goodput(member.cast, mean_survival_));
-    bars.push_back(member.bar);
-  }
-  return {links.size(), quantile(links, 0.5), quantile(casts, 0.5), quantile(directs, 0.5), quantile(bars, 0.5)};
 }
 
 }  // namespace kestrel::cast

@@ -16,23 +16,15 @@ class Audience {
     Report report;
     bool lagging;  // the member hears so much less than the rest that they do not wait for it
   };
-  // What the probes have shown, for the middling member. Rates are zero if unknown.
-  struct Finding {
-    std::size_t members = 0;  // that have timed the multicast
-    double link = 0;
-    double cast = 0, direct = 0;  // useful bytes a second, with the channel to itself
-    double bar = 0;
-  };
 
-  Audience(const link::Suite& suite, const crypto::Secret& key) : suite_(suite), key_(key) {}
+  // `survival` stands until members have reported theirs.
+  Audience(const link::Suite& suite, const crypto::Secret& key, double survival)
+      : suite_(suite), key_(key), mean_survival_(survival), survival_(survival) {}
 
   // Decrypts in place. Nothing unless it is a member's newest report.
   std::optional<Heard> receive(Time now, const Envelope& envelope, ByteSpan datagram);
   // Drops those that have been silent for that long, and takes stock of the rest.
   void review(Time now, Duration patience);
-  // A new train begins with that counter, and what earlier ones showed no longer counts.
-  void start_afresh(Counter first);
-  [[nodiscard]] Finding finding() const;
 
   [[nodiscard]] std::size_t size() const { return size_; }
   // These are as of the last review.
@@ -48,8 +40,7 @@ class Audience {
     Counter next_serial = 0;
     Time heard_at{};
     bool left = false, urgent = false;
-    Timing cast, direct;
-    double bar = 0;
+    Timing cast;
     double sent = 0, heard = 0;  // lately
   };
 
@@ -59,7 +50,6 @@ class Audience {
   crypto::Secret key_;
   std::map<MemberId, Member> members_;
   std::size_t size_ = 0, urgent_ = 0;
-  Counter first_ = 0;
   double mean_survival_ = 1, survival_ = 1;
 };
 

@@ -1,7 +1,5 @@
-// The sending end of one cast: probes whether multicast pays, and then sends what the Plan chooses at the Pace.
+// The sending end of one cast: sends what the Plan chooses at the Pace.
 #pragma once
-
-#include <set>
 
 #include "cast/audience.hpp"
 #include "cast/emitter.hpp"
@@ -15,17 +13,15 @@ class Caster {
   struct Settings {
     Invitation invitation;
     wire::Slot slot;
-    std::vector<link::Address> witnesses;  // a few peers that wished for it, to time unicast by
-    std::size_t wishers;
-    Duration round_trip;  // to them
-    std::uint16_t port;   // this peer's
+    link::Address towards;  // any member
+    // As the probe found them.
+    std::size_t members;
+    double link, survival;
+    double direct;  // useful bytes a second by unicast, or zero
+    Duration round_trip;
+    bool fresh;          // most members have nothing, so the first pass need not wait for their reports
+    std::uint16_t port;  // this peer's
     double cap;
-  };
-  // Why it has ended.
-  enum class End : std::uint8_t {
-    unheard,  // multicast does not arrive, or is too slow for so few
-    beaten,   // unicast is doing as well
-    served,   // or it has made way for another
   };
 
   Caster(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
@@ -39,41 +35,31 @@ class Caster {
   void on_read(const store::BlobRead& read) { stock_.on_read(read); }
   // Returns when to call again: kNever once it has ended and said so.
   Time poll(Time now);
-  // One more peer wishes for it.
-  void on_wish(link::ConnectionId from) { wishers_.insert(from); }
-  void stop(Time now) { end(now, End::served); }
-  // Whether this peer is one that should cast. It stops once it has not been for a moment.
-  void set_eligible(Time now, bool eligible);
+  void stop(Time now);
   // While it yields to a more urgent version it sends no data, and its members stay.
   void set_yielding(bool yielding) { yielding_ = yielding; }
-  // Once it runs, it goes at the pace of this running cast, which yields to it.
-  void take_over_from(const Caster& other) { learnt_ = other.pace_->controller(); }
+  // It goes on at the pace of that cast, which yields to it.
+  void take_over_from(const Caster& other) { pace_ = Pace(began_at_, other.pace_.controller(), settings_.cap); }
 
   [[nodiscard]] const Invitation& invitation() const { return settings_.invitation; }
   [[nodiscard]] wire::Slot slot() const { return settings_.slot; }
-  [[nodiscard]] bool on_lan() const { return scope_of(invitation().id) == Scope::lan; }
   [[nodiscard]] Tick tick() const;
-  [[nodiscard]] bool running() const { return stage_ == Tick::Stage::running; }
-  [[nodiscard]] const std::optional<End>& ended() const { return end_; }
-  // True once, when it has ended.
-  bool take_end() { return end_ && !std::exchange(end_taken_, true); }
-  // The useful bytes a second that the probes promised.
-  [[nodiscard]] double promise() const { return promise_; }
+  [[nodiscard]] bool ended() const { return ended_; }
+  // The useful bytes a second that its pace gives a member, and whether that pace is what holds it back.
+  [[nodiscard]] double goodput() const { return pace_.rate() * audience_.survival(); }
+  [[nodiscard]] bool is_busy() const { return !idle_ && !yielding_; }
   [[nodiscard]] std::size_t members() const { return audience_.size(); }
   [[nodiscard]] std::uint64_t packets_sent() const { return packets_sent_; }
 
  private:
-  [[nodiscard]] int trains_max() const;
-  Time probe(Time now);
-  // Starts the cast if the probes so far say that it pays. Otherwise returns why not.
-  std::optional<End> judge(Time now);
+  // Those that have yet to report count too.
+  [[nodiscard]] std::size_t crowd() const { return std::max(audience_.size(), expected_); }
   Time run(Time now);
   void review(Time now);
   // Returns whether it sent a whole batch.
   bool send_batch(Time now);
   Time send_ticks(Time now);
   void tick_soon(Time now);
-  void end(Time now, End why);
   // Between any two reports that members send in their turn.
   [[nodiscard]] Duration report_gap() const;
   [[nodiscard]] Duration packet_times(double count) const;
@@ -83,30 +69,20 @@ class Caster {
   Stock stock_;
   Plan plan_{stock_};
   Audience audience_;
-  std::optional<Pace> pace_;
-  Tick::Stage stage_ = Tick::Stage::probing;
-  std::optional<End> end_;
-  bool end_taken_ = false;
+  Pace pace_;
+  std::size_t expected_;
+  bool ended_ = false;
   Duration round_trip_;
   std::deque<double> round_trips_;  // the latest few
-
-  std::set<link::ConnectionId> wishers_;  // since it began
-  int trains_ = 0;
-  Time train_due_, train_sent_at_ = kLongAgo;
-  Time answered_at_ = kNever;  // the first report that it has not judged
-  bool conclusive_ = false;    // another train would show nothing more
-  double promise_ = 0;
-  std::size_t members_min_ = 0;  // for whom multicast takes less of the channel than unicast
 
   bool idle_ = false;
   bool ending_ = false;  // the first passes have just ended, so most members lack only their last repairs
   Time first_pass_at_ = kLongAgo;
-  Time reviewed_at_ = kLongAgo, worthwhile_at_, eligible_at_;
+  Time reviewed_at_ = kLongAgo, began_at_, worthwhile_at_;
   Time tick_due_;
   Duration tick_gap_{};
   std::uint64_t packets_sent_ = 0;
   bool yielding_ = false;
-  std::optional<rate::Controller> learnt_;
 };
 
 }  // namespace kestrel::cast

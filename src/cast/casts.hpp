@@ -1,15 +1,11 @@
 // All the casts that this peer sends or hears. Joins the classes of this folder. See docs/casts.md.
 #pragma once
 
-#include <list>
-
 #include "cast/broadcaster.hpp"
-#include "cast/demand.hpp"
-#include "cast/hush.hpp"
+#include "cast/following.hpp"
 #include "cast/keyring.hpp"
-#include "cast/settings.hpp"
-#include "cast/wishes.hpp"
-#include "fetch/fetcher.hpp"
+#include "cast/sending.hpp"
+#include "cast/tuner.hpp"
 
 namespace kestrel::cast {
 
@@ -21,12 +17,6 @@ class Casts {
     const fetch::Fetcher& fetcher;
     const site::Site& site;
   };
-  // Of one version, in this process.
-  struct Tally {
-    Part part = Part::none;
-    std::uint32_t members = 0;             // of the casts that this peer sends
-    std::uint64_t received = 0, sent = 0;  // packets of segments
-  };
 
   Casts(const Settings& settings, const site::Caps& caps, const link::EndpointConfig& link, const link::PeerId& own_id,
         const View& view, assemble::Assembler& assembler, std::uint64_t seed, Outputs& outputs);
@@ -35,7 +25,7 @@ class Casts {
   bool receive(Time now, const link::Address& from, ByteSpan datagram);
   // Channel::cast, from a neighbour. Returns false if it is malformed.
   bool on_message(Time now, link::ConnectionId connection, ByteView message);
-  void remove(link::ConnectionId connection);
+  void remove(link::ConnectionId connection) { sending_.remove(connection); }
   void close(Time now, wire::Slot slot);
   // Call after the Assembler has had it.
   void notify(Time now, const store::Notice& notice);
@@ -45,88 +35,43 @@ class Casts {
   void leave(Time now);
 
   // Whether a blob has been finished, or Assembly::on_cast has changed, since the last call.
-  bool take_change() { return std::exchange(changed_, false); }
-  [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return useful_packets_; }
+  bool take_change() { return following_.take_change(); }
+  [[nodiscard]] const site::Sides<std::uint64_t>& useful_packets() const { return following_.useful_packets(); }
   // Whether unicast has been stopped for any version.
   [[nodiscard]] bool holds_back() const;
-  // Whether a cast inside the site is being set up, or brings this peer a whole version.
-  [[nodiscard]] bool fills_channel(Time now) const;
+  // Whether a cast inside the site is being set up, serves a crowd, or brings this peer a whole version.
+  [[nodiscard]] bool fills_channel(Time now) const { return following_.fills_channel(now); }
   // Whether a cast from inside the site brings all of that version.
-  [[nodiscard]] bool feeds_inside(wire::Slot slot) const;
+  [[nodiscard]] bool feeds_inside(wire::Slot slot) const { return following_.is_held_inside(polled_at_, slot); }
   [[nodiscard]] site::InCast part_inside(Time now) const;
   // Of casts inside the site, since the last call.
-  wire::Neighbour::Hearing take_hearing() { return std::exchange(hearing_, {}); }
+  wire::Neighbour::Hearing take_hearing() { return following_.take_hearing(); }
   [[nodiscard]] Tally tally(wire::Slot slot) const;
 
  private:
-  // What there is for each scope.
-  struct Side {
-    Wishes wishes;
-    Hush hush;
-    Demand demand;
-  };
-  struct Version {
-    std::uint64_t received = 0, sent = 0;
-    Time distrusted_until = kLongAgo;
-    Duration distrust{};
-    Time active_at = kLongAgo;  // when it was opened, or last cast by this peer or another
-  };
-
-  [[nodiscard]] bool is_on(Scope scope) const {
-    return scope == Scope::lan ? settings_.lan : settings_.group.has_value();
-  }
-  Side& side(Scope scope) { return sides_.at(static_cast<std::size_t>(scope)); }
   Keyring::Deliver deliverer(Time now);
-  void deliver(Time now, Time at, const Invitation& invitation, const link::Address& from, const Envelope& envelope,
-               ByteView message);
-  void hush(Time now, Scope scope, Duration by);
   bool on_announcement(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
-  Caster* find_caster(CastId id);
+  bool on_probing(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
+  void on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call);
+  void on_outlook(Time now, link::ConnectionId connection, const Outlook& outlook);
   // Null unless this peer sends that cast.
   [[nodiscard]] const Invitation* own_invitation(CastId id);
-
-  // As a holder.
-  [[nodiscard]] bool is_eligible(Time now, Scope scope, wire::Slot slot) const;
-  // The highest priority of the versions that are new, are arriving here, or are being cast.
-  [[nodiscard]] std::uint32_t priority_under_way(Time now) const;
   Invitation invite(Scope scope, wire::Slot slot);
-  void on_wish(Time now, link::ConnectionId connection, const Wish& wish);
-  void start(Time now, Scope scope, wire::Slot slot, std::vector<link::ConnectionId> wishers);
-  void on_rival(Time now, const Invitation& rival, const Tick& tick);
-  Time poll_casters(Time now);
-
-  // As a member.
-  // Also while the store is still looking for segments in local files, since it may not find them.
-  [[nodiscard]] static bool may_lack(const assemble::Assembly& one) { return one.fetched && !one.holds_all(); }
-  [[nodiscard]] bool may_lack() const;
-  [[nodiscard]] bool is_sheltered(Time now) const;
-  [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
-  [[nodiscard]] Member::Role role(Time now, const Member& member);
-  void gather(Time now, Member& member);
-  Time poll_members(Time now);
-  void review(Time now);
-  void tune();
+  [[nodiscard]] bool lacks_any() const { return std::ranges::any_of(peer_.assembler.assemblies(), may_lack); }
 
   Settings settings_;
-  site::Caps caps_;
   link::PeerId own_id_;
   crypto::Secret fleet_secret_;
-  View view_;
-  assemble::Assembler& assembler_;
-  Outputs& outputs_;
   Random random_;
   std::unique_ptr<link::Suite> suite_;
+  CallCipher calls_;
+  Peer peer_;
   Keyring keyring_;
-  std::array<Side, kScopes.size()> sides_;
-  std::map<wire::Slot, Version> versions_;
-  std::list<Caster> casters_;
+  Sending sending_;
+  Following following_{peer_};
+  Tuner tuner_{peer_};
   std::optional<Broadcaster> broadcaster_;
-  std::map<CastId, Member> members_;
-  std::optional<link::Address> listening_;
-  site::Sides<std::uint64_t> useful_packets_;
-  wire::Neighbour::Hearing hearing_;
-  Time keyring_due_ = kNever, members_due_ = kNever, reviewed_at_ = kLongAgo;
-  bool changed_ = false;
+  Time keyring_due_ = kNever, reviewed_at_ = kLongAgo, polled_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::cast

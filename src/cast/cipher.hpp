@@ -13,16 +13,16 @@ struct Envelope {
   link::Kind kind = link::Kind::cast_data;
   CastId id = 0;
   Counter counter = 0;
-  MemberId member = 0;  // of a report. An announcement has its salt here
+  MemberId member = 0;  // the sender's random number, unless it seals under the cast's own key
 
   // Nothing unless the datagram is of a cast, and has a message.
   static std::optional<Envelope> of(ByteView datagram);
   void write(Writer& out) const;
-  // A call is a tick that can be told from the others without the key: the caster is probing.
-  [[nodiscard]] bool is_tick() const { return kind == link::Kind::cast_tick || kind == link::Kind::cast_call; }
-  [[nodiscard]] bool has_member() const {
-    return kind == link::Kind::cast_report || kind == link::Kind::cast_announcement;
+  [[nodiscard]] bool is_tick() const { return kind == link::Kind::cast_tick; }
+  [[nodiscard]] bool is_of_probe() const {
+    return kind == link::Kind::cast_call || kind == link::Kind::cast_probe || kind == link::Kind::cast_answer;
   }
+  [[nodiscard]] bool has_member() const { return kind != link::Kind::cast_data && !is_tick(); }
   [[nodiscard]] std::size_t bytes() const { return has_member() ? 15 : 7; }
   [[nodiscard]] std::size_t message_bytes_max() const { return link::kDatagramBytesMax - bytes() - crypto::kTagBytes; }
 };

@@ -32,19 +32,7 @@ std::uint32_t Emitter::send_data(Time now, const Plan::Choice& choice, ByteView 
 
 std::uint32_t Emitter::send_tick(Tick tick) {
   tick.end = data_;
-  return multicast(tick.stage == Tick::Stage::probing ? link::Kind::cast_call : link::Kind::cast_tick, ticks_,
-                   tick.encode());
-}
-
-void Emitter::send_train(Time now, const std::optional<link::Address>& to) {
-  begin({.stamp = rate::stamp_of(now)}, code::Geometry{}.symbol_bytes);
-  for (std::uint32_t i = 0; i < kTrainPackets; ++i) {
-    if (to) {
-      outputs_.unicast(*to, cipher_.seal({link::Kind::cast_probe, id_, probes_++}, message_));
-    } else {
-      multicast(link::Kind::cast_data, data_, message_);
-    }
-  }
+  return multicast(link::Kind::cast_tick, ticks_, tick.encode());
 }
 
 }  // namespace kestrel::cast

@@ -11,8 +11,6 @@ namespace kestrel::cast {
 
 class Emitter {
  public:
-  static constexpr std::uint32_t kTrainPackets = 16;
-
   // `towards` is any member's address.
   Emitter(const link::Suite& suite, const Invitation& invitation, const link::Address& towards,
           const assemble::Coder& coder, Outputs& outputs)
@@ -28,8 +26,6 @@ class Emitter {
   std::uint32_t send(ByteView datagram);
   // Its `end` is filled in here.
   std::uint32_t send_tick(Tick tick);
-  // A train of empty packets, for members to time: to the group, or to one of them.
-  void send_train(Time now, const std::optional<link::Address>& to);
 
   // That of the next data packet.
   [[nodiscard]] Counter counter() const { return data_; }
@@ -47,7 +43,7 @@ class Emitter {
   Coefficients coefficients_;
   const assemble::Coder& coder_;
   Outputs& outputs_;
-  Counter data_ = 0, ticks_ = 0, probes_ = 0;
+  Counter data_ = 0, ticks_ = 0;
   Bytes message_;
 };
 

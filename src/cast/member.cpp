@@ -4,7 +4,7 @@ namespace kestrel::cast {
 namespace {
 
 constexpr Duration kSilenceOnLan = 1s, kSilenceBeyond = 4s;
-constexpr Duration kTrainEndsAfter = 10ms, kLookEvery = 20ms;
+constexpr Duration kLookEvery = 20ms;
 // A cast that brings nothing is left for a while: soon if the caster has everything and yet sends nothing, later if it
 // may be waiting for its own source, and last if it is busy with others.
 constexpr Duration kIdlePatience = 2s, kSupplyPatience = 6s, kBusyPatience = 30s;
@@ -28,7 +28,8 @@ Member::Member(Time now, const Invitation& invitation, const link::Suite& suite,
       joined_at_(now),
       heard_at_(now),
       busy_at_(now),
-      rest_(kRestFirst) {}
+      rest_(kRestFirst),
+      wait_(random.uniform()) {}
 
 bool Member::receive(Time now, const link::Address& from, const Envelope& envelope, ByteView message) {
   if (envelope.is_tick()) return on_tick(now, from, envelope.counter, message);
@@ -36,14 +37,12 @@ bool Member::receive(Time now, const link::Address& from, const Envelope& envelo
   const DataHeader header = DataHeader::read(in);
   if (!in.ok()) return false;
   const auto bytes = static_cast<double>(envelope.bytes() + message.size() + crypto::kTagBytes + from.header_bytes());
-  const bool direct = envelope.kind == link::Kind::cast_probe;
-  if (!direct && envelope.counter >= sensor_.end()) heard_at_ = std::max(heard_at_, now);
-  if (!direct && follows_) {
+  if (envelope.counter >= sensor_.end()) heard_at_ = std::max(heard_at_, now);
+  if (follows_) {
     hearing_.sent += std::clamp(envelope.counter + 1.0 - sensor_.end(), 0.0, kRunMax);
     ++hearing_.heard;
   }
-  (direct ? direct_ : sensor_).add(now, envelope.counter, header, bytes);
-  if (direct || header.name.kind == Name::Kind::nothing) return probed_at_ = now, true;
+  sensor_.add(now, envelope.counter, header, bytes);
   packets_ += header.name.kind == Name::Kind::segment ? 1 : 0;
   if (takes_) collector_.add(now, envelope.counter, header, in.rest());
   return true;
@@ -57,7 +56,7 @@ bool Member::on_tick(Time now, const link::Address& from, Counter counter, ByteV
   caster_ = {from.ip, tick_.port};
   heard_at_ = std::max(heard_at_, now);
   if (tick_.idle) idle_at_ = now;
-  if (!is_probed()) sensor_.on_end(tick_.end);
+  sensor_.on_end(tick_.end);
   return true;
 }
 
@@ -72,7 +71,6 @@ bool Member::stalled(Time now) const {
 }
 
 void Member::decide(Time now, const Role& role) {
-  if (is_probed() || !unicast_) unicast_ = role.unicast;
   const bool awaits_disk = !assembly_.wanting() || (!assembly_.blobs && assembly_.pages.empty());
   if (!idle() || awaits_disk) busy_at_ = now;
   if (awaits_disk) followed_at_ = now;
@@ -82,9 +80,9 @@ void Member::decide(Time now, const Role& role) {
   }
   // The cast's own rate would be no measure, since it gives way to this peer's unicast.
   const double link = std::max(tick_.rate, sensor_.timing(now).link);
-  const bool faster = link * sensor_.survival() > (follows_ ? 0.5 : 1) * unicast_->goodput || tick_.one_way;
-  const bool sound = sensor_.has_heard() && (sensor_.survival() > kSurvivalMin || now < joined_at_ + kSettleTime) &&
-                     tick_.rate <= role.cap;
+  const bool faster = link * sensor_.survival() > (follows_ ? 0.5 : 1) * role.unicast || tick_.one_way;
+  const bool sound =
+      (sensor_.survival() > kSurvivalMin || now < joined_at_ + kSettleTime) && fits_under(tick_.rate, role.cap);
   const bool follows =
       tick_.stage == Tick::Stage::running && !silent(now) && now >= rests_until_ && role.trusts && faster && sound;
   if (follows && !follows_) followed_at_ = now;
@@ -93,7 +91,6 @@ void Member::decide(Time now, const Role& role) {
 }
 
 Time Member::report_due(Time now, const Role& role) {
-  if (is_probed()) return waited_at_ = now, std::max(probed_at_ + kTrainEndsAfter, reported_at_ + tick_.gap);
   const bool may_hurry = now - reported_at_ >= tick_.urgent_gap;
   const bool unknown = (tick_.asking || serial_ < kFirstReports) && role.untouched && assembly_.blobs;
   if (!may_hurry || !(unknown || collector_.is_short() || (idle() && tick_.whole))) {
@@ -111,18 +108,16 @@ Time Member::poll(Time now, const Role& role) {
   decide(now, role);
   collector_.settle(sensor_.end(), idle() || !follows_);
   if (follows_ && tick_.one_way) collector_.on_broadcast(now);
-  const bool answers = is_probed() ? role.trusts && sensor_.has_heard() && !silent(now) : follows_;
-  if (!answers || !role.reports || !caster_ || tick_.one_way) {
+  if (!follows_ || !role.reports || !caster_ || tick_.one_way) {
     leave(now);
     return now + kLookEvery;
   }
   const Time due = report_due(now, role);
   if (now < due) return std::min(due, now + kLookEvery);
-  Report report{.urgent = now >= urgent_at_, .bar = unicast_->bar, .stretch = sensor_.stretch(now)};
+  Report report{.urgent = now >= urgent_at_, .stretch = sensor_.stretch(now)};
   collector_.fill(report, role.untouched);
   send(now, std::move(report));
-  // Members that were probed together must not go on reporting together.
-  if (is_probed() || wait_ <= 0) wait_ = random_.uniform() * (is_probed() ? 1.3 : 2);
+  if (wait_ <= 0) wait_ = 2 * random_.uniform();
   reported_at_ = now;
   urgent_at_ = kNever;
   enrolled_ = true;
@@ -138,7 +133,6 @@ void Member::send(Time now, Report report) {
   report.end = sensor_.end();
   report.echo = sensor_.echo(now);
   report.cast = sensor_.timing(now);
-  report.direct = direct_.timing(now);
   const Envelope envelope{link::Kind::cast_report, invitation_.id, serial_++, id_};
   outputs_.unicast(*caster_, cipher_.seal(envelope, report.encode(envelope.message_bytes_max())));
 }

@@ -8,17 +8,11 @@
 
 namespace kestrel::cast {
 
-// What unicast gives this peer from one side, in useful bytes a second.
-struct Unicast {
-  double goodput = 0;
-  double bar = 0;  // what a cast must promise, given how far that can be trusted yet
-};
-
 class Member {
  public:
   // This peer's circumstances.
   struct Role {
-    Unicast unicast;
+    double unicast = 0;  // the useful bytes a second that it gave, when it last ran
     double cap = rate::kUnlimited;
     bool reports = true;    // otherwise its site's gateway speaks for it
     bool untouched = true;  // it reports the segments of which it has nothing. Not so if another cast brings those
@@ -43,8 +37,6 @@ class Member {
   // Whether the caster has had something to send all the time lately.
   [[nodiscard]] bool is_busy(Time now) const { return now - idle_at_ > 2s && now - heard_at_ < 300ms; }
   [[nodiscard]] bool one_way() const { return tick_.one_way; }
-  // Whether the caster is deciding, so that no other need be asked.
-  [[nodiscard]] bool is_probed() const { return tick_.stage == Tick::Stage::probing; }
   // The cast has ended, or its caster has fallen silent.
   [[nodiscard]] bool ended() const { return tick_.stage == Tick::Stage::ended; }
   [[nodiscard]] bool silent(Time now) const;
@@ -68,13 +60,12 @@ class Member {
   MemberId id_;
   Cipher cipher_;
   Collector collector_;
-  Sensor sensor_, direct_;
+  Sensor sensor_;
 
   Tick tick_;
   Counter next_tick_ = 0;
   std::optional<link::Address> caster_;
-  Time joined_at_, heard_at_, probed_at_ = kLongAgo;
-  std::optional<Unicast> unicast_;  // before the cast took the channel
+  Time joined_at_, heard_at_;
 
   bool follows_ = false, takes_ = true, enrolled_ = false;
   Time followed_at_ = kLongAgo, busy_at_, idle_at_ = kLongAgo, rests_until_ = kLongAgo;

@@ -90,6 +90,18 @@ Need read_need(Reader& in) {
 
 }  // namespace
 
+void Outlook::write(Writer& out) const {
+  out.u8(static_cast<std::uint8_t>(scope));
+  out.raw(version);
+  out.u8(static_cast<std::uint8_t>(obstacle));
+  write_rate(out, rate_max);
+}
+
+Outlook Outlook::read(Reader& in) {
+  return {static_cast<Scope>(in.varint(1)), in.array<32>(),
+          static_cast<Obstacle>(in.varint(static_cast<unsigned>(Obstacle::needless))), read_rate(in)};
+}
+
 Bytes encode(const Notice& notice) {
   Bytes message;
   Writer out(message);
@@ -98,8 +110,10 @@ Bytes encode(const Notice& notice) {
                  [&](const Wish& wish) {
                    out.u8(static_cast<std::uint8_t>(wish.scope));
                    out.raw(wish.version);
-                   write_rate(out, wish.bar);
+                   write_rate(out, wish.rival);
+                   write_rate(out, wish.cap);
                  },
+                 [&](const Outlook& outlook) { outlook.write(out); },
                  [&](const Query& query) { out.fixed(query.id); },
                  [&](const Invitation& invitation) {
                    out.fixed(invitation.id);
@@ -117,11 +131,13 @@ std::optional<Notice> parse_notice(ByteView message) {
   const auto whole = [&](const Notice& notice) { return in.done() ? std::optional(notice) : std::nullopt; };
   switch (in.u8() & 0xf) {
     case 0:
-      return whole(Wish{static_cast<Scope>(in.varint(1)), in.array<32>(), read_rate(in)});
+      return whole(Wish{static_cast<Scope>(in.varint(1)), in.array<32>(), read_rate(in), read_rate(in)});
     case 1:
       return whole(Query{in.fixed<CastId>()});
     case 2:
       return whole(Invitation{in.fixed<CastId>(), in.array<32>(), in.array<32>(), in.array<32>()});
+    case 3:
+      return whole(Outlook::read(in));
     default:
       return std::nullopt;
   }
@@ -202,9 +218,7 @@ Bytes Report::encode(std::size_t bytes_max) const {
   out.u8(bit(leaving, 0) | bit(urgent, 1) | bit(stretch.has_value(), 2));
   out.varint(end);
   out.fixed(echo);
-  write_rate(out, bar);
   write_timing(out, cast);
-  write_timing(out, direct);
   if (stretch) write_stretch(out, *stretch);
   const auto listed = std::span(runs).first(std::min(runs.size(), kRunsMax));
   out.varint(listed.size());
@@ -230,9 +244,7 @@ std::optional<Report> Report::parse(ByteView message) {
                 .urgent = has(flags, 1),
                 .end = in.varint32(),
                 .echo = in.fixed<rate::Stamp>(),
-                .bar = read_rate(in),
-                .cast = read_timing(in),
-                .direct = read_timing(in)};
+                .cast = read_timing(in)};
   if (has(flags, 2)) report.stretch = read_stretch(in);
   report.runs.resize(in.varint(kRunsMax));
   for (std::uint32_t after = 0, left = kSegmentsMax; Run & run : report.runs) {

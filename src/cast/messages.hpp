@@ -6,6 +6,7 @@
 
 #include "cast/settings.hpp"
 #include "link/endpoint.hpp"
+#include "rate/filters.hpp"
 #include "wire/messages.hpp"
 
 namespace kestrel::cast {
@@ -32,8 +33,21 @@ struct Blob {
 struct Wish {
   Scope scope = Scope::lan;
   bundle::VersionId version{};
-  double bar = 0;  // the useful bytes a second that it would have to beat
+  double rival = 0;               // the strength of a cast that the wisher hears already
+  double cap = rate::kUnlimited;  // its --down
 };
+// The reply to a wish, and a part of each call.
+struct Outlook {
+  Scope scope = Scope::lan;
+  bundle::VersionId version{};
+  Obstacle obstacle = Obstacle::none;  // with none, the holder is sending to the group
+  double rate_max = rate::kUnlimited;  // of its cast
+
+  void write(Writer& out) const;
+  static Outlook read(Reader& in);
+};
+// Rates are rounded on the wire, and none is unlimited there.
+inline bool fits_under(double rate, double cap) { return std::min(rate, 4e9) <= 1.002 * cap; }
 // "I hear this cast, and lack its key."
 struct Query {
   CastId id = 0;
@@ -45,7 +59,7 @@ struct Invitation {
   bundle::VersionId version{};
   link::PeerId caster{};
 };
-using Notice = std::variant<Wish, Query, Invitation>;
+using Notice = std::variant<Wish, Query, Invitation, Outlook>;
 
 Bytes encode(const Notice& notice);
 std::optional<Notice> parse_notice(ByteView message);
@@ -84,8 +98,8 @@ struct DataHeader {
 
 // The caster's whole present state. A later one replaces it.
 struct Tick {
-  enum class Stage : std::uint8_t { probing, running, ended };
-  Stage stage = Stage::probing;
+  enum class Stage : std::uint8_t { unknown, running, ended };
+  Stage stage = Stage::unknown;
   bool idle = false;       // it has sent all that it can
   bool asking = false;     // it knows of little more that anyone needs
   bool whole = false;      // it holds the whole version
@@ -132,8 +146,7 @@ struct Report {
   bool urgent = false;   // it was sent ahead of the member's turn
   Counter end = 0;       // all before it has arrived or is lost
   rate::Stamp echo = 0;  // the caster's clock, as the member reckons it
-  double bar = 0;        // as in Wish
-  Timing cast, direct;   // of all that was multicast since the member joined, and of probes to it alone
+  Timing cast;           // of all that was multicast since the member joined
   std::optional<Stretch> stretch;
   std::vector<Run> runs;  // rising
   std::vector<Need> needs;

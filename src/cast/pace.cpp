@@ -33,7 +33,7 @@ std::optional<rate::Counts> Pace::take_counts() {
 
 void Pace::on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration gap) {
   const Stretch stretch = report.stretch.value_or(Stretch{});
-  if (stretch.packets == 0 || stretch.sending == 0 || stretch.arriving == 0) return;
+  if (now < held_until_ || stretch.packets == 0 || stretch.sending == 0 || stretch.arriving == 0) return;
   std::erase_if(witnesses_, [&](const Witness& witness) { return witness.member == member; });
   witnesses_.push_back({member, stretch, report.cast.link});
   while (witnesses_.size() > (gap < 30ms ? 5 : 3)) witnesses_.pop_front();

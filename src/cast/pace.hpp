@@ -18,6 +18,8 @@ class Pace {
     bucket_.fill(now, rate(), 0);
   }
 
+  // Until then it keeps to most of its opening rate, whatever queue the members report.
+  void hold_until(Time until) { held_until_ = until; }
   // `gap` is the mean time between any two reports.
   void on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration gap);
 
@@ -26,7 +28,9 @@ class Pace {
   [[nodiscard]] int batch() const;
   void on_sent(double bytes) { bucket_.spend(bytes); }
 
-  [[nodiscard]] double rate() const { return std::min(controller_.budget(), cap_); }
+  [[nodiscard]] double rate() const {
+    return std::min((read_at_ < held_until_ ? 0.75 : 1) * controller_.budget(), cap_);
+  }
   [[nodiscard]] const rate::Controller& controller() const { return controller_; }
   [[nodiscard]] bool starting() const { return controller_.state() == rate::Controller::State::start; }
   // The share of the latest packets that has reached the middling member. Zero if unknown.
@@ -48,7 +52,7 @@ class Pace {
   std::deque<Witness> witnesses_;
   std::optional<std::uint16_t> counted_;  // the end of the packets that have been counted
   rate::Counts lately_;
-  Time read_at_;
+  Time read_at_, held_until_ = kLongAgo;
   double busy_ = 1;  // the share of the time that there has been enough to send
   bool spilled_ = false;
 };

@@ -11,17 +11,13 @@ constexpr Counter kOvertakingMax = 4096;
 }  // namespace
 
 void Sensor::add(Time now, Counter counter, const DataHeader& header, double bytes) {
-  // Each train stands alone, since the last may have met a full queue.
-  if (header.name.kind == Name::Kind::nothing && has_heard() && counter >= end_ && header.stamp != train_) *this = {};
-  train_ = header.stamp;
   const auto transit = static_cast<rate::Stamp>(rate::stamp_of(now) - header.stamp);
   if (heard_ == 0) first_ = end_ = counter, least_ = {transit, transit}, sampled_at_ = now;
   if (counter < first_ || end_ - std::min(end_, counter) > kOvertakingMax) return;  // a replay
   if (now - period_began_ >= kBasePeriod) least_ = {transit, least_[0]}, period_began_ = now;
   if (rate::ahead(transit, least_[0]) < 0) least_[0] = transit;
 
-  const bool after_train = std::exchange(in_train_, header.name.kind == Name::Kind::nothing);
-  if (after_train || now - heard_at_ > kFlowLasts) {
+  if (now - heard_at_ > kFlowLasts) {
     samples_.clear();
     meter_.take(now, rate::Meter::Reader::sender);
     sampled_at_ = now;

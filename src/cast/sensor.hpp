@@ -27,8 +27,6 @@ class Sensor {
   [[nodiscard]] rate::Stamp base() const { return rate::ahead(least_[0], least_[1]) < 0 ? least_[0] : least_[1]; }
 
   rate::Meter meter_;
-  rate::Stamp train_ = 0;  // of the latest packet
-  bool in_train_ = false;
   Counter first_ = 0, end_ = 0;
   std::uint32_t heard_ = 0, heard_when_sampled_ = 0;
   std::deque<rate::Sample> samples_;

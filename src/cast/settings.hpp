@@ -21,6 +21,25 @@ struct Settings {
 // This peer's part in casts of one version.
 enum class Part : std::uint8_t { none, member, caster };
 
+// Why there is no cast.
+enum class Obstacle : std::uint8_t {
+  none,
+  unheard,   // a holder sends to the group, and that does not arrive
+  alone,     // nobody else who hears the holder lacks the version
+  slower,    // than a copy for each
+  needless,  // unicast keeps up, or each machine has a link of its own
+  capped,    // it is faster than this peer's --down
+  spoilt,    // a cast has brought forged data
+};
+
+// Of one version, in this process.
+struct Tally {
+  Part part = Part::none;
+  Obstacle obstacle = Obstacle::none;
+  std::uint32_t members = 0;             // of the casts that this peer sends
+  std::uint64_t received = 0, sent = 0;  // packets of segments
+};
+
 // Where a cast's datagrams leave and arrive. The default has no multicast.
 class Medium {
  public:

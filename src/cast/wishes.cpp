@@ -1,66 +1,103 @@
 #include "cast/wishes.hpp"
 
+#include "cast/keyring.hpp"
+
 namespace kestrel::cast {
 namespace {
 
 // Unicast keeps up if it is this fast, or would fetch all that the holder has within that many seconds.
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
-// A cast must beat unicast by this factor, and by more while that may still be speeding up.
-constexpr double kGain = 1.4, kDoubtSeconds = 1;
-constexpr double kTestSeconds = 0.15;
-constexpr Duration kProofLasts = 10min;  // that a cast is the faster, unless unicast has since been tested for longer
-constexpr double kRetestSeconds = 2;
-constexpr Duration kGapFirst = 40ms, kGapMax = 2s;
-constexpr int kWishesToBest = 4;  // after which another holder is asked as well
-constexpr std::size_t kGuessesMax = 3;
+constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
+constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms;
+constexpr int kWishesToBest = 2;  // after which another holder is asked as well
 
 }  // namespace
 
-void Wishes::measure(Time now, std::uint64_t useful) {
-  const double elapsed = to_seconds(now - std::exchange(measured_at_, now));
+void Wishes::measure(Time now, bool held) {
+  const std::uint64_t useful = peer_.fetcher.useful_packets()[scope_ == Scope::lan];
+  const Duration elapsed = now - std::exchange(measured_at_, now);
   const double bytes = static_cast<double>(useful - std::exchange(useful_, useful)) * rate::kPacketBytes;
-  if (elapsed > 0) rate::smooth(goodput_, bytes / elapsed, elapsed, std::clamp(seconds_tested(now) / 4, 0.1, 2.0));
+  if (held || elapsed <= 0s) return;
+  const bool behind = std::ranges::any_of(series_, [](const auto& entry) { return entry.second.behind; });
+  tested_ = behind ? tested_ + std::min<Duration>(elapsed, 200ms) : 0s;
+  const double seconds = to_seconds(elapsed);
+  rate::smooth(goodput_, bytes / seconds, seconds, std::clamp(to_seconds(tested_) / 4, 0.05, 2.0));
 }
 
-double Wishes::seconds_tested(Time now) const {
-  Time since = now;
-  for (const auto& [slot, series] : series_) since = std::min(since, series.behind_since);
-  return to_seconds(now - since);
+Unicast Wishes::unicast(wire::Slot slot) const {
+  const auto found = series_.find(slot);
+  return {goodput_, tested_, found != series_.end() && found->second.keeps_up};
 }
 
-bool Wishes::is_proven(Time now) const {
-  return now - followed_at_ < kProofLasts && seconds_tested(now) < kRetestSeconds;
+double Wishes::rival(Time now, wire::Slot slot) const {
+  const auto found = series_.find(slot);
+  return found != series_.end() && now - found->second.cast_at < kCallLasts ? found->second.strength : 0;
 }
 
-Unicast Wishes::unicast(Time now) const {
-  if (is_proven(now)) return before_cast_;
-  // An operator who gives a group has said that the link is shared.
-  if (scope_ == Scope::routed) return {goodput_, kGain * goodput_};
-  return {goodput_, goodput_ * (kGain + kDoubtSeconds / std::max(seconds_tested(now), kTestSeconds))};
+Obstacle Wishes::obstacle(Time now, wire::Slot slot) const {
+  const auto found = series_.find(slot);
+  if (found == series_.end()) return Obstacle::none;
+  const Series& series = found->second;
+  if (series.awaited_since < now - kCallAwaited) return Obstacle::unheard;
+  return series.told == Obstacle::none && series.keeps_up ? Obstacle::needless : series.told;
 }
 
-void Wishes::on_followed(Time now, wire::Slot slot) {
-  const double goodput = unicast(now).goodput;
-  before_cast_ = {goodput, kGain * goodput};
-  followed_at_ = now;
-  series_.erase(slot);
+void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const Call& call) {
+  Series& series = series_[slot];
+  series.awaited_since = kNever;
+  series.told = call.outlook.obstacle;
+  series.called_at = call.stage == Call::Stage::over ? kLongAgo : now;
+  const link::Address caller{from.ip, call.port};
+  if (call.stage != Call::Stage::casting) {
+    if (caller == series.caster) series.cast_at = kLongAgo;
+    return;
+  }
+  if (std::exchange(series.caster, caller) != caller) series.cast_since = now;
+  const Duration elapsed = std::min(now - std::exchange(series.cast_at, now), kCallLasts);
+  series.strength = call.strength;
+  series.keeps_up = false;
+  series.sent = 0;
+  series.due = now;
+  // The whole crowd asks about once a second at first, and ever more seldom.
+  const Duration gap = std::max<Duration>(1s, (now - series.cast_since) / 4) * std::max(call.members, 1U);
+  if (peer_.random.chance(to_seconds(elapsed) / to_seconds(gap))) seek_stronger(now, slot, series);
+}
+
+void Wishes::seek_stronger(Time now, wire::Slot slot, const Series& series) {
+  if (scope_ != Scope::lan) return;
+  std::vector<Holder> others = holders(peer_.assembler.at(slot));
+  std::erase_if(others, [&](const Holder& holder) {
+    return !holder.offer->whole() || holder.parent->remote().address == series.caster;
+  });
+  if (!others.empty()) send(now, others[peer_.random.below(others.size())], series.strength);
+}
+
+void Wishes::on_outlook(Time now, wire::Slot slot, link::ConnectionId from, Obstacle obstacle) {
+  const auto found = series_.find(slot);
+  // Nothing is amiss if a holder that may be far away is not heard.
+  if (found == series_.end() || (scope_ == Scope::lan && !peer_.site.is_near(from))) return;
+  Series& series = found->second;
+  series.awaited_since = obstacle == Obstacle::none ? std::min(series.awaited_since, now) : kNever;
+  if (obstacle != Obstacle::none) series.told = obstacle;
 }
 
 std::vector<Wishes::Holder> Wishes::holders(const assemble::Assembly& assembly) const {
-  const bool near = scope_ == Scope::lan;
+  const bool on_lan = scope_ == Scope::lan;
+  const bool any_near = std::ranges::any_of(peer_.fetcher.parents(), &fetch::Parent::near);
   std::vector<Holder> all;
-  for (const fetch::Parent& parent : neighbours_) {
-    const bool on_side = parent.near == near;
+  for (const fetch::Parent& parent : peer_.fetcher.parents()) {
+    const bool on_side =
+        on_lan ? may_share_lan(parent, any_near) || peer_.site.may_be_near(parent.connection()) : !parent.near;
     const fetch::Offer* offer = on_side ? parent.packed_offer(assembly.head.id()) : nullptr;
     const link::Remote& remote = parent.remote();
     if (offer == nullptr || offer->stage == wire::Stage::head) continue;
     if (remote.id == silent_ && remote.heard_at < silent_at_) continue;
-    // An outsider's holdings are known only a round trip after its greeting, which is too long to wait.
-    const bool may_cast = near ? site_.is_candidate(remote.id) : !assembly.blobs;
+    // A neighbour's holdings are known only a round trip after its greeting, which is too long to wait.
+    const bool may_cast = !assembly.blobs || (on_lan && peer_.site.is_candidate(remote.id));
     if (offer->whole() || may_cast) all.push_back({&parent, offer});
   }
   std::ranges::sort(all, std::greater{}, [](const Holder& holder) {
-    return std::pair(holder.offer->marks[wire::Mark::held].count(), holder.parent->remote().id);
+    return std::tuple(holder.parent->near, holder.offer->marks[wire::Mark::held].count(), holder.parent->remote().id);
   });
   return all;
 }
@@ -80,21 +117,20 @@ bool Wishes::is_behind(const assemble::Assembly& assembly, const fetch::Offer& o
   return bytes > enough;
 }
 
+void Wishes::send(Time now, const Holder& holder, double rival) {
+  peer_.outputs.tell(now, holder.parent->connection(),
+                     Wish{scope_, holder.offer->version, rival, peer_.down_cap(scope_)});
+}
+
 std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& assembly) {
   const std::vector<Holder> all = holders(assembly);
-  if (all.empty() || goodput_ > kAmpleRate || !is_behind(assembly, *all.front().offer))
-    return close(assembly.slot), std::nullopt;
-  Series& series = series_.try_emplace(assembly.slot, Series{now, now}).first->second;
-  const bool tested = scope_ == Scope::routed || is_proven(now) || seconds_tested(now) >= kTestSeconds;
-  if (!tested || now < series.due) return std::nullopt;
+  Series& series = series_[assembly.slot];
+  series.behind = !all.empty() && goodput_ < kAmpleRate && is_behind(assembly, *all.front().offer);
+  series.keeps_up = !all.empty() && !series.behind && assembly.blobs;
+  if (all.empty() || series.keeps_up || now < std::max(series.due, series.called_at + kCallLasts)) return std::nullopt;
 
-  const auto send = [&](const Holder& holder) {
-    outputs_.tell(now, holder.parent->connection(), Wish{scope_, assembly.head.id(), unicast(now).bar});
-  };
-  // Only those that do hold it all, or fetch for the site, will listen.
-  const std::size_t asked = all.front().offer->whole() ? 1 : std::min(all.size(), kGuessesMax);
-  std::ranges::for_each(std::span(all).first(asked), send);
-  if (series.sent >= kWishesToBest && all.size() > asked) send(all[asked + random_.below(all.size() - asked)]);
+  send(now, all.front(), 0);
+  if (series.sent >= kWishesToBest && all.size() > 1) send(now, all[1 + peer_.random.below(all.size() - 1)], 0);
   series.due = now + std::min(kGapFirst * (1 << std::min(series.sent++, 8)), kGapMax);
   return series.sent == 1 ? std::optional(all.front().parent->path().rtt_min()) : std::nullopt;
 }

@@ -1,39 +1,46 @@
 // Notices when unicast does not keep up with what one side holds, and asks a holder there for a cast.
 //
-// All members prefer the same holder, which is all the election that a caster needs.
+// A peer that hears a call need not wish, so a crowd sends few more wishes than a handful would.
 #pragma once
 
-#include "assemble/assembly.hpp"
-#include "cast/member.hpp"
-#include "fetch/parent.hpp"
-#include "site/site.hpp"
+#include "cast/peer.hpp"
 
 namespace kestrel::cast {
 
 class Wishes {
  public:
-  Wishes(Scope scope, const fetch::Parents& neighbours, const site::Site& site, Random& random, Outputs& outputs)
-      : scope_(scope), neighbours_(neighbours), site_(site), random_(random), outputs_(outputs) {}
+  Wishes(Scope scope, const Peer& peer) : scope_(scope), peer_(peer) {}
 
-  // Call often while anything is wanted, and first in each round. `useful` is the packets that unicast has brought.
-  void measure(Time now, std::uint64_t useful);
-  // In its place while unicast is held back.
-  void skip(Time now, std::uint64_t useful) { measured_at_ = now, useful_ = useful; }
-  // Then call one of these for each version that is wanted.
-  // This returns the round trip to the holder if it has just sent a first wish.
+  // Call often while anything is wanted, and first in each round. Time in which unicast is `held` back does not count.
+  void measure(Time now, bool held);
+  // Then call this for each version of which a cast would be welcome.
+  // It returns the round trip to the holder if it has just sent a first wish.
   std::optional<Duration> consider(Time now, const assemble::Assembly& assembly);
-  void on_followed(Time now, wire::Slot slot);
-
   void close(wire::Slot slot) { series_.erase(slot); }
+
+  void on_call(Time now, wire::Slot slot, const link::Address& from, const Call& call);
+  void on_outlook(Time now, wire::Slot slot, link::ConnectionId from, Obstacle obstacle);
   // A caster has fallen silent, so others go before it until it is heard from again.
   void on_silent(Time now, const link::PeerId& caster) { silent_ = caster, silent_at_ = now; }
-  [[nodiscard]] Unicast unicast(Time now) const;
+
+  [[nodiscard]] Unicast unicast(wire::Slot slot) const;
+  // The strength of the cast of that version which this peer hears, or zero.
+  [[nodiscard]] double rival(Time now, wire::Slot slot) const;
+  [[nodiscard]] Obstacle obstacle(Time now, wire::Slot slot) const;
 
  private:
   // The wishes for one version.
   struct Series {
-    Time behind_since, due;
+    bool behind = false, keeps_up = false;  // neither, if no neighbour is a holder
+    Time due = kLongAgo;
     int sent = 0;
+    Obstacle told = Obstacle::none;
+    Time called_at = kLongAgo;
+    Time awaited_since = kNever;  // a holder has said that it calls
+    // Of the cast that it hears.
+    link::Address caster;
+    double strength = 0;
+    Time cast_since = kLongAgo, cast_at = kLongAgo;
   };
   struct Holder {
     const fetch::Parent* parent;
@@ -43,20 +50,16 @@ class Wishes {
   // The best first.
   [[nodiscard]] std::vector<Holder> holders(const assemble::Assembly& assembly) const;
   [[nodiscard]] bool is_behind(const assemble::Assembly& assembly, const fetch::Offer& offer) const;
-  [[nodiscard]] bool is_proven(Time now) const;
-  // For how long unicast has had work enough to show what it can do.
-  [[nodiscard]] double seconds_tested(Time now) const;
+  void send(Time now, const Holder& holder, double rival);
+  void seek_stronger(Time now, wire::Slot slot, const Series& series);
 
   Scope scope_;
-  const fetch::Parents& neighbours_;
-  const site::Site& site_;
-  Random& random_;
-  Outputs& outputs_;
+  const Peer& peer_;
   std::map<wire::Slot, Series> series_;
   std::uint64_t useful_ = 0;
   double goodput_ = 0;
-  Time measured_at_ = kLongAgo, followed_at_ = kLongAgo;
-  Unicast before_cast_;
+  Duration tested_{};
+  Time measured_at_ = kLongAgo;
   link::PeerId silent_{};
   Time silent_at_ = kLongAgo;
 };

@@ -19,6 +19,7 @@ enum class Kind : std::uint8_t {
   cast_probe,
   cast_report,
   cast_call,
+  cast_answer,
   cast_announcement,
 };
 

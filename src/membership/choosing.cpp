@@ -8,6 +8,8 @@ constexpr std::size_t kFirstTarget = 20;  // each of these connections counts at
 constexpr std::size_t kFarOfGateway = 14, kFarOfSheltered = 1;
 constexpr unsigned kRefusalsMax = 8;     // after which a lonely peer insists
 constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near and have not proved so
+// Under way at once. A site may be one channel, which all its members would otherwise fill with handshakes.
+constexpr std::size_t kNearDialsMax = 3;
 constexpr std::size_t kExploreDials = 2, kInsistAtOnce = 4;
 
 constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour
@@ -120,6 +122,7 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   if (site_.empty()) unproven += hopeful.near;
   const bool has_site = neighbours_.tally_by_distance(now).near > 0;
   const auto dial = [&](bool near) {
+    if (near && expected.near >= tally.near + kNearDialsMax) return false;
     if (!(near && has_site) && !affords_dial(now)) return false;
     const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
     if (expected.total() >= limit || !dialler_.dial_spare(now, near, insists ? kInsists : 0)) return false;

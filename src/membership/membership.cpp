@@ -116,9 +116,16 @@ void Membership::set_enquiring(Time now, bool enquiring) {
 }
 
 void Membership::set_link_rate(double rate) {
-  endpoint_.set_link_rate(rate);
+  endpoint_.set_link_rate(on_cast_ ? 0 : rate);
+  link_rate_ = rate;
   const auto affordable = static_cast<std::size_t>(std::clamp<double>(rate / kNeighbourRate, kAffordableMin, kLimit));
   if (std::exchange(affordable_, affordable) < affordable) review_at_ = kLongAgo;
+}
+
+// A crowd's handshakes would take the channel from the cast. So each member repeats them slowly, and only until it has
+// a few neighbours.
+void Membership::set_on_cast(bool on_cast) {
+  if (std::exchange(on_cast_, on_cast) != on_cast) set_link_rate(link_rate_);
 }
 
 void Membership::set_upload(Time now, const Upload& upload) {

@@ -162,7 +162,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
 BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
   const Record& record = records_.at(assembly.slot);
   const fetch::Transfer& fetched = swarm_.fetcher().transfer(assembly.slot);
-  const cast::Casts::Tally cast = swarm_.casts().tally(assembly.slot);
+  const cast::Tally cast = swarm_.casts().tally(assembly.slot);
   const store::Progress durable = record.durable.value_or(store::Progress{});
   return {.head = assembly.head,
           .phase = phase(now, assembly),

@@ -57,11 +57,12 @@ TEST(Cast, IsNotChosenWhereMulticastIsAbsentSlowOrTurnedIntoUnicast) {
     CastCounter counter;
     counter.watch(fleet);
     ASSERT_TRUE(fleet.prime() && fleet.finish());
-    EXPECT_LE(counter.sent[link::Kind::cast_data], 256);  // probes alone: a copy has 4,300
+    EXPECT_EQ(counter.sent[link::Kind::cast_data], 0);
+    EXPECT_LE(counter.sent[link::Kind::cast_probe], 256);  // a copy has 4,300
   }
 }
 
-TEST(Cast, MakesNoProbeWhereUnicastKeepsUp) {
+TEST(Cast, SendsNoTrainWhereUnicastKeepsUp) {
   Scenario scenario = one_channel(6, 10, 0);
   scenario.sites[0].link.medium_mbit = 0;
   scenario.sites.push_back({.name = "hq", .link = {.up_mbit = 8, .down_mbit = 8, .delay_ms = 40}});
@@ -70,7 +71,8 @@ TEST(Cast, MakesNoProbeWhereUnicastKeepsUp) {
   CastCounter counter;
   counter.watch(fleet);
   ASSERT_TRUE(fleet.prime() && fleet.finish());
-  EXPECT_THAT(counter.sent, testing::IsEmpty());
+  EXPECT_EQ(counter.sent[link::Kind::cast_probe], 0);
+  EXPECT_EQ(counter.sent[link::Kind::cast_data], 0);
 }
 
 TEST(Cast, SendsNothingWhenItIsTurnedOff) {

@@ -1,0 +1,73 @@
+#include "cast/answers.hpp"
+
+namespace kestrel::cast {
+namespace {
+
+constexpr std::size_t kCallersMax = 32;
+constexpr Duration kSpread = 20ms, kTrainEndsAfter = 5ms, kForgetAfter = 2s;
+constexpr Duration kSpacingMin = 1us;
+constexpr int kTimedMin = 3;
+
+}  // namespace
+
+void TrainTimer::add(Time at, const TrainPacket& packet) {
+  if (std::exchange(train_, packet.train) != packet.train) heard_ = 0;
+  // Packets that waited while this peer was busy all bear one time, which says nothing of the channel.
+  if (heard_++ == 0 || at - first_at_ < kSpacingMin) {
+    first_at_ = at;
+    timed_ = 0;
+  } else if (++timed_ >= std::min(kTimedMin, packet.length / 2)) {
+    rate_ = timed_ * rate::kPacketBytes / to_seconds(at - first_at_);
+    survival_ = 1.0 * heard_ / packet.length;
+  }
+}
+
+Answers::Caller* Answers::find(Time now, const Envelope& envelope) {
+  const std::pair key(envelope.member, envelope.id);
+  if (callers_.size() == kCallersMax && !callers_.contains(key)) return nullptr;
+  Caller& caller = callers_[key];
+  caller.heard_at = now;
+  return &caller;
+}
+
+void Answers::on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call,
+                      const Answer& answer) {
+  Caller* caller = find(now, envelope);
+  if (caller == nullptr) return;
+  if (caller->serial != 0 && call.serial > caller->serial + 1) caller->missed = call.serial - 1;
+  caller->serial = call.serial;
+  caller->address.reset();
+  if (!call.asks() || CallCipher::lot_of(peer_.calls.own()) > call.limit) return;
+  caller->address = {from.ip, call.port};
+  caller->answer = answer;
+  caller->due = std::min(caller->due, now + from_seconds(to_seconds(kSpread) * peer_.random.uniform()));
+}
+
+void Answers::on_train(Time now, const Envelope& envelope, const TrainPacket& packet) {
+  Caller* caller = find(now, envelope);
+  if (caller == nullptr) return;
+  (packet.direct ? caller->direct : caller->cast).add(now, packet);
+  caller->due = now + kTrainEndsAfter;
+}
+
+Time Answers::poll(Time now) {
+  std::erase_if(callers_, [&](const auto& entry) { return now - entry.second.heard_at > kForgetAfter; });
+  Time due = kNever;
+  for (auto& [key, caller] : callers_) {
+    if (!caller.address) continue;
+    if (now >= caller.due) {
+      Answer& answer = caller.answer;
+      answer.caller = key.first;
+      answer.missed = caller.missed;
+      answer.cast = caller.cast.rate();
+      answer.direct = caller.direct.rate();
+      answer.survival = caller.cast.survival();
+      peer_.outputs.unicast(*caller.address, peer_.calls.seal(link::Kind::cast_answer, key.second, answer.encode()));
+      caller.due = kNever;
+    }
+    due = std::min(due, caller.due);
+  }
+  return due;
+}
+
+}  // namespace kestrel::cast

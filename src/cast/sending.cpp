@@ -1,0 +1,124 @@
+#include "cast/sending.hpp"
+
+namespace kestrel::cast {
+namespace {
+
+constexpr std::size_t kActiveMax = 8;
+constexpr Duration kLinger = 1s;  // since a gateway may be out of office for a moment
+
+}  // namespace
+
+bool Sending::is_eligible(Time now, Scope scope, wire::Slot slot) const {
+  const assemble::Assembly& assembly = peer_.assembler.at(slot);
+  if (assembly.holds_all()) return scope == Scope::lan || peer_.settings.broadcast_bits_per_second == 0;
+  return scope == Scope::lan && assembly.fetched && (peer_.site.policy(now).gateway || !assembly.lacking()) &&
+         peer_.catalogue.versions().at(slot).stage != wire::Stage::head;
+}
+
+void Sending::on_wish(Time now, link::ConnectionId connection, const Wish& wish) {
+  const catalogue::Version* version = peer_.catalogue.find(wish.version);
+  if (version == nullptr || !peer_.is_on(wish.scope) || !is_eligible(now, wish.scope, version->slot)) return;
+  if (wish.scope == Scope::routed && peer_.site.is_near(connection)) return;
+  Channel& channel = channels_.at(static_cast<std::size_t>(wish.scope));
+  Entry& entry =
+      bids_.try_emplace({wish.scope, version->slot}, wish.scope, version->slot, peer_, channel, invite_).first->second;
+  entry.bid.on_wish(now, connection, wish, active() < kActiveMax);
+}
+
+void Sending::on_rival(Time now, wire::Slot slot, MemberId rival, const Call& call) {
+  if (const auto found = bids_.find({call.outlook.scope, slot}); found != bids_.end())
+    found->second.bid.on_rival(now, rival, call);
+}
+
+void Sending::on_read(const store::BlobRead& read) {
+  for (auto& [key, entry] : bids_) {
+    if (Caster* caster = entry.bid.caster()) caster->on_read(read);
+  }
+}
+
+void Sending::remove(link::ConnectionId connection) {
+  for (auto& [key, entry] : bids_) entry.bid.remove(connection);
+}
+
+void Sending::close(Time now, wire::Slot slot) {
+  for (const Scope scope : kScopes) {
+    auto closed = bids_.extract({scope, slot});
+    if (closed) closed.mapped().bid.stop(now), closed.mapped().bid.poll(now);
+  }
+  versions_.erase(slot);
+}
+
+std::uint32_t Sending::priority_under_way(Time now) const {
+  std::uint32_t highest = 0;
+  for (const assemble::Assembly& assembly : peer_.assembler.assemblies()) {
+    if (assembly.head->priority <= highest) continue;
+    const auto version = versions_.find(assembly.slot);
+    const Time active_at = version == versions_.end() ? kLongAgo : version->second.active_at;
+    if (now - kUnderWayLasts < std::max(assembly.gained_at, active_at)) highest = assembly.head->priority;
+  }
+  return highest;
+}
+
+void Sending::inherit_pace(Scope scope, Caster& caster) const {
+  for (const auto& [key, entry] : bids_) {
+    const Caster* other = entry.bid.running();
+    if (other != nullptr && key.first == scope && priority_of(other->slot()) < priority_of(caster.slot()))
+      caster.take_over_from(*other);
+  }
+}
+
+Time Sending::poll(Time now) {
+  if (active() == 0) return kNever;
+  Time due = kNever;
+  const std::uint32_t urgent = priority_under_way(now);
+  const bool trains_due = std::ranges::any_of(
+      bids_, [](const auto& one) { return one.first.first == Scope::lan && one.second.bid.is_timing(); });
+  for (auto& [key, entry] : bids_) {
+    const auto [scope, slot] = key;
+    Bid& bid = entry.bid;
+    if (bid.invitation() == nullptr) continue;
+    if (is_eligible(now, scope, slot)) entry.eligible_at = now;
+    if (now - entry.eligible_at > kLinger) bid.stop(now);
+    const bool was_casting = bid.caster() != nullptr;
+    const std::uint64_t sent_before = was_casting ? bid.caster()->packets_sent() : 0;
+    if (was_casting) bid.caster()->set_yielding((scope == Scope::lan && trains_due) || priority_of(slot) < urgent);
+    due = std::min(due, bid.poll(now));
+    Caster* caster = bid.caster();
+    if (caster == nullptr) continue;
+    if (!was_casting) inherit_pace(scope, *caster);
+    count_sent(slot, caster->packets_sent() - sent_before);
+    if (caster->packets_sent() > sent_before) on_active(now, slot);
+  }
+  return due;
+}
+
+Bid* Sending::find(CastId id) {
+  for (auto& [key, entry] : bids_) {
+    if (const Invitation* own = entry.bid.invitation(); own != nullptr && own->id == id) return &entry.bid;
+  }
+  return nullptr;
+}
+
+std::size_t Sending::active() const {
+  return std::ranges::count_if(bids_, [](const auto& one) { return one.second.bid.invitation() != nullptr; });
+}
+
+bool Sending::casts_inside() const {
+  return std::ranges::any_of(bids_, [](const auto& one) {
+    return one.first.first == Scope::lan && (one.second.bid.running() != nullptr || one.second.bid.is_timing());
+  });
+}
+
+void Sending::add_to(Time now, wire::Slot slot, Tally& tally) const {
+  if (const auto found = versions_.find(slot); found != versions_.end()) tally.sent = found->second.sent;
+  for (const auto& [key, entry] : bids_) {
+    if (key.second != slot) continue;
+    if (tally.obstacle == Obstacle::none) tally.obstacle = entry.bid.obstacle(now);
+    if (const Caster* caster = entry.bid.running()) {
+      tally.part = Part::caster;
+      tally.members += static_cast<std::uint32_t>(caster->members());
+    }
+  }
+}
+
+}  // namespace kestrel::cast

@@ -1,0 +1,54 @@
+// This peer as a holder: its bids, who may make one, and which cast goes first.
+#pragma once
+
+#include "cast/bid.hpp"
+
+namespace kestrel::cast {
+
+class Sending {
+ public:
+  Sending(const Peer& peer, Bid::Invite invite) : peer_(peer), invite_(std::move(invite)) {}
+
+  void on_wish(Time now, link::ConnectionId connection, const Wish& wish);
+  void on_rival(Time now, wire::Slot slot, MemberId rival, const Call& call);
+  void on_read(const store::BlobRead& read);
+  // That version has been opened, or is being cast by another.
+  void on_active(Time now, wire::Slot slot) { versions_[slot].active_at = now; }
+  void remove(link::ConnectionId connection);
+  void close(Time now, wire::Slot slot);
+  // Returns when to call again.
+  Time poll(Time now);
+
+  // Null unless this peer probes or casts under that id.
+  Bid* find(CastId id);
+  [[nodiscard]] std::size_t active() const;
+  [[nodiscard]] bool casts_inside() const;
+  void add_to(Time now, wire::Slot slot, Tally& tally) const;
+  void count_sent(wire::Slot slot, std::uint64_t packets) { versions_[slot].sent += packets; }
+
+ private:
+  struct Version {
+    std::uint64_t sent = 0;
+    Time active_at = kLongAgo;
+  };
+  struct Entry {
+    template <class... Arguments>
+    explicit Entry(Arguments&... arguments) : bid(arguments...) {}
+    Bid bid;
+    Time eligible_at = kLongAgo;
+  };
+
+  [[nodiscard]] bool is_eligible(Time now, Scope scope, wire::Slot slot) const;
+  [[nodiscard]] std::uint32_t priority_of(wire::Slot slot) const { return peer_.assembler.at(slot).head->priority; }
+  // The highest priority of the versions that are new, are arriving here, or are being cast.
+  [[nodiscard]] std::uint32_t priority_under_way(Time now) const;
+  void inherit_pace(Scope scope, Caster& caster) const;
+
+  const Peer& peer_;
+  Bid::Invite invite_;
+  std::array<Channel, kScopes.size()> channels_;
+  std::map<std::pair<Scope, wire::Slot>, Entry> bids_;
+  std::map<wire::Slot, Version> versions_;
+};
+
+}  // namespace kestrel::cast
