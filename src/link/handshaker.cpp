@@ -12,6 +12,8 @@ constexpr std::size_t kReplyHeaderBytes = 1 + sizeof(Hello::ticket);
 constexpr std::size_t kDeferralHeaderBytes = kReplyHeaderBytes + sizeof(std::uint64_t);
 constexpr Duration kRepeatGapMin = 1ms;  // copies that waited in the socket together get one reply
 constexpr double kCopiesShare = 0.25, kCopiesRateMin = 1200, kCopiesBurst = 9;  // of the link; bytes a second; copies
+// A peer that has heard nothing yet has nothing else to send, and its first contacts may not be there for long.
+constexpr double kBlindCopiesRate = 6000, kUnknownRateMax = 1;
 constexpr Duration kDeferralMax = 10min;
 constexpr std::size_t kOwnAddressesMax = 32;
 
@@ -59,12 +61,14 @@ void Handshaker::dial(Time now, const Address& to, ConnectionId id, const DialOp
   send_copy(now, dials_.emplace_back(std::move(dial)), true);
 }
 
-// On a thin link the copies would make the very queue that delays their replies. So a repeat may be left out.
+// On a thin link the copies would make the very queue that delays their replies. So a repeat may be left out, unless
+// an answer depends on it.
 void Handshaker::send_copy(Time now, Dial& dial, bool first) {
-  const double paid = std::max(kCopiesRateMin, kCopiesShare * link_rate_) *
-                      to_seconds(std::max<Duration>(now - std::exchange(copied_at_, now), 1us));
+  const double rate =
+      link_rate_ > kUnknownRateMax ? std::max(kCopiesRateMin, kCopiesShare * link_rate_) : kBlindCopiesRate;
+  const double paid = rate * to_seconds(std::max<Duration>(now - std::exchange(copied_at_, now), 1us));
   copies_owed_ = std::clamp(copies_owed_ - paid / kInitiationBytes, 0.0, 2 * kCopiesBurst);
-  const bool sends = first || copies_owed_ < kCopiesBurst;
+  const bool sends = first || dial.last_call || copies_owed_ < kCopiesBurst;
   if (sends) sender_.send(dial.from, dial.to, dial.datagram);
   copies_owed_ += sends ? 1 : 0;
   // The jitter spreads out peers that started together.

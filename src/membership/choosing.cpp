@@ -125,7 +125,10 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
     if (near && expected.near >= tally.near + kNearDialsMax) return false;
     if (!(near && has_site) && !affords_dial(now)) return false;
     const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
-    if (expected.total() >= limit || !dialler_.dial_spare(now, near, insists ? kInsists : 0)) return false;
+    // Without a label, a full peer cannot tell that a caller is of its own site.
+    const bool unlabelled_mate = near && has_site && site_.empty() && expected.near < kTooFew;
+    if (expected.total() >= limit || !dialler_.dial_spare(now, near, insists || unlabelled_mate ? kInsists : 0))
+      return false;
     expected.add(near);
     if (near && site_.empty()) ++unproven;
     return true;
