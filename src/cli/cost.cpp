@@ -6,6 +6,11 @@
 #include "cli/text.hpp"
 
 namespace kestrel::cli {
+namespace {
+
+constexpr std::uint64_t kForeignBytesMin = 100'000;  // less is not worth a remark
+
+}  // namespace
 
 std::string cost_text(const publish::Published& published) {
   const std::optional<std::uint64_t> update = published.update_bytes();
@@ -23,10 +28,10 @@ std::vector<std::string> remarks_on_patch(const publish::Published& published) {
     remarks.push_back(
         fmt::format("A patch of {} takes the place of {}.", size_text(patch.bytes), size_text(patch.spared_bytes)));
   }
-  if (patch.foreign_bytes > (patch.spared_bytes + patch.left_bytes) / 4) {
+  if (patch.foreign_bytes > std::max(kForeignBytesMin, (patch.spared_bytes + patch.left_bytes) / 4)) {
     remarks.push_back(
-        fmt::format("This update would be smaller if zlib had compressed {} of it, as in {}. Another deflater did, "
-                    "such as zlib-ng, libdeflate, Go's or the gzip command.",
+        fmt::format("{} of the changed data, as in {}, comes from another deflater than zlib, such as zlib-ng, "
+                    "libdeflate, Go's or the gzip command. From zlib, or unpacked, it would make a smaller patch.",
                     size_text(patch.foreign_bytes),
                     bundle::shown(patch.foreign_file.empty() ? published.head.name : patch.foreign_file)));
   }

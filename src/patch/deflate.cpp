@@ -61,9 +61,12 @@ Inflater::Inflater(const Range& packed) : stream_(new_stream<inflateEnd>()), pac
   check_memory(inflateInit2(stream_.get(), -MAX_WBITS));
 }
 
-Inflater::Inflater(const Inflater& other)
-    : stream_(new_stream<inflateEnd>()), packed_(other.packed_), ended_(other.ended_) {
-  check_memory(inflateCopy(stream_.get(), other.stream_.get()));
+std::unique_ptr<MemberReader> Inflater::clone() const {
+  auto copy = std::make_unique<Inflater>(packed_);
+  copy->stream_ = new_stream<inflateEnd>();
+  check_memory(inflateCopy(copy->stream_.get(), stream_.get()));
+  copy->ended_ = ended_;
+  return copy;
 }
 
 std::uint64_t Inflater::packed_done() const { return stream_->total_in; }

@@ -1,4 +1,4 @@
-// A stream, followed by the inflated bytes of some of its members. Nothing is stored: members are inflated as they are
+// A stream, followed by the plain bytes of some of its members. Nothing is stored: members are opened as they are
 // read, and a long one is entered at a bookmark. Thread-safe if the stream is.
 #pragma once
 
@@ -23,10 +23,11 @@ class Expansion {
  private:
   struct Opened {
     Range packed, plain;
+    bool transcribed;
   };
   struct Cursor {
     const Opened* member = nullptr;
-    std::optional<Inflater> inflater;
+    std::unique_ptr<MemberReader> reader;
   };
 
   // `part` lies within the member's plain bytes.
@@ -38,7 +39,7 @@ class Expansion {
   std::vector<Opened> members_;
   std::uint64_t bookmark_every_;
   std::mutex mutex_;
-  std::map<std::uint64_t, Inflater> bookmarks_;  // by offset in the expansion
+  std::map<std::uint64_t, std::unique_ptr<MemberReader>> bookmarks_;  // by offset in the expansion
 };
 
 }  // namespace kestrel::patch

@@ -117,7 +117,9 @@ class Maker {
   Result<Table> run() {
     table_ = {.base_bytes = base_.index.tree.total_bytes(), .deflater = Deflater::fingerprint()};
     meter_.add_work(new_.size() - target_.index.tree.total_bytes());
-    if (options_.note_foreign) std::ranges::for_each(members_.foreign, options_.note_foreign);
+    for (const Member& member : members_.target) {
+      if (member.setting == kTranscribed && options_.note_foreign) options_.note_foreign(member.packed);
+    }
     price_segments(survey_base());
     slack_ = price_of({0, target_.index.tree.total_bytes()}) / kSlackShare;
     takes_noise_ = noise_bytes() <= std::min(kNoiseBytesMax, bytes_of(target_) / 2);

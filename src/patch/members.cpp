@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "bundle/chunk_list.hpp"
+#include "patch/transcript.hpp"
 
 namespace kestrel::patch {
 namespace {
@@ -150,12 +151,54 @@ void find_settings(const ReadAt& read, std::span<Member> members) {
   constexpr std::uint8_t kLikeliest = 2;
   std::uint8_t last = 0, tries = kSettings;
   for (Member& member : members) {
-    member.setting = deflates_to(read, member, last) ? last : kSettings;
-    for (std::uint8_t setting = 0; setting < tries && member.setting == kSettings; ++setting) {
+    member.setting = deflates_to(read, member, last) ? last : kTranscribed;
+    for (std::uint8_t setting = 0; setting < tries && member.setting == kTranscribed; ++setting) {
       if (setting != last && deflates_to(read, member, setting)) member.setting = last = setting;
     }
-    tries = member.setting == kSettings ? kLikeliest : kSettings;
+    tries = member.setting == kTranscribed ? kLikeliest : kSettings;
   }
+}
+
+std::uint32_t file_of(const Side& side, const Member& member) {
+  return side.index.tree.slices(member.packed.offset, 1).front().entry;
+}
+
+// Transcripts compare best with transcripts. So a file of the base is transcribed if more than a ninth of its
+// namesake's changed bytes are, or without a namesake, of all.
+void choose_forms(const Side& base, const Side& target, ChangedMembers& changed) {
+  std::map<std::uint32_t, std::int64_t> leads;  // of transcribed bytes over the others, by file of the target
+  std::int64_t overall = 0;
+  for (const Member& member : changed.target) {
+    const std::int64_t lead = static_cast<std::int64_t>(member.packed.size) * (member.setting == kTranscribed ? 8 : -1);
+    leads[file_of(target, member)] += lead;
+    overall += lead;
+  }
+  for (Member& member : changed.base) {
+    const auto namesake = target.index.tree.find(base.index.tree.path(file_of(base, member)));
+    const auto found = namesake ? leads.find(*namesake) : leads.end();
+    if ((found != leads.end() ? found->second : overall) > 0) member.setting = kTranscribed;
+  }
+}
+
+// Gives those that are transcribed the size of their transcripts, or 0 if they have none.
+void size_transcripts(const ReadAt& read, std::span<Member> members) {
+  Bytes buffer(kStepBytes);
+  for (Member& member : members) {
+    if (member.setting != kTranscribed) continue;
+    const std::unique_ptr<MemberReader> reader = make_transcriber(member.packed);
+    Result<std::size_t> count = buffer.size();
+    while (count == buffer.size()) count = reader->read(read, buffer);
+    member.plain_bytes = count && reader->plain_done() <= kMemberPlainBytesMax ? reader->plain_done() : 0;
+  }
+}
+
+void for_groups(const bundle::ParallelFor& parallel, const Side& side, std::span<Member> members,
+                void (*task)(const ReadAt&, std::span<Member>)) {
+  std::ignore = bundle::for_each(parallel, divide_up(members.size(), kMembersPerTask), [&](std::size_t group) {
+    const std::span rest = members.subspan(group * kMembersPerTask);
+    task(side.read, rest.first(std::min(rest.size(), kMembersPerTask)));
+    return Status{};
+  });
 }
 
 }  // namespace
@@ -165,17 +208,13 @@ ChangedMembers find_changed_members(const Side& base, const Side& target, const 
   if (before.empty()) return {};
   const std::vector<Found> after = find_all(target, parallel);
   ChangedMembers changed{without(before, after), without(after, before)};
-  if (changed.base.empty()) return {};
-  std::ignore = bundle::for_each(parallel, divide_up(changed.target.size(), kMembersPerTask), [&](std::size_t task) {
-    const std::span rest = std::span(changed.target).subspan(task * kMembersPerTask);
-    find_settings(target.read, rest.first(std::min(rest.size(), kMembersPerTask)));
-    return Status{};
-  });
-  for (const Member& member : changed.target) {
-    if (member.setting == kSettings) changed.foreign.push_back(member.packed);
+  if (changed.base.empty() || changed.target.empty()) return {};
+  for_groups(parallel, target, changed.target, find_settings);
+  choose_forms(base, target, changed);
+  for (const auto& [side, members] : {std::pair{&base, &changed.base}, {&target, &changed.target}}) {
+    for_groups(parallel, *side, *members, size_transcripts);
+    std::erase_if(*members, [](const Member& member) { return member.plain_bytes == 0; });
   }
-  std::erase_if(changed.target, [](const Member& member) { return member.setting == kSettings; });
-  if (changed.target.empty()) changed.base.clear();
   return changed;
 }
 

@@ -19,11 +19,10 @@ struct Side {
 
 struct ChangedMembers {
   std::vector<Member> base;
-  std::vector<Member> target;  // only those that Deflater makes again, each with its setting
-  std::vector<Range> foreign;  // the others
+  std::vector<Member> target;  // each with its setting
 };
 
-// All are in order. The first two are both empty if either would be.
+// Both lists are in order, and both are empty if either would be.
 ChangedMembers find_changed_members(const Side& base, const Side& target, const bundle::ParallelFor& parallel);
 
 }  // namespace kestrel::patch

@@ -1,6 +1,7 @@
 #include "patch/record.hpp"
 
 #include "patch/frame.hpp"
+#include "patch/transcript.hpp"
 
 namespace kestrel::patch {
 namespace {
@@ -55,7 +56,7 @@ Status RecordReader::read_layout() {
   Reader in(layout);
   while (in.left() > 0 && layout_.size() < 2 * kMembersOfRecordMax) {
     layout_.push_back({in.varint(), std::nullopt});
-    const auto setting = static_cast<std::uint8_t>(in.varint(kSettings - 1));
+    const auto setting = static_cast<std::uint8_t>(in.varint(kTranscribed));
     layout_.push_back({in.varint(kMemberPlainBytesMax), setting});
   }
   std::ranges::reverse(layout_);
@@ -69,7 +70,8 @@ Bytes RecordReader::lay_out(ByteView plain) {
     const ByteView taken = plain.first(std::min<std::uint64_t>(plain.size(), stretch.bytes));
     plain = plain.subspan(taken.size());
     stretch.bytes -= taken.size();
-    if (stretch.setting && !deflater_) deflater_.emplace(*stretch.setting);
+    if (stretch.setting && !deflater_)
+      deflater_ = stretch.setting == kTranscribed ? make_restorer() : std::make_unique<Deflater>(*stretch.setting);
     deflater_ ? deflater_->write(taken, stretch.bytes == 0, made) : Writer(made).raw(taken);
     if (stretch.bytes > 0) continue;
     layout_.pop_back();

@@ -44,7 +44,7 @@ class RecordReader {
   Expansion& base_;
   std::uint64_t read_ = 0, made_ = 0;
   std::vector<Stretch> layout_;  // what is left of it, last first
-  std::optional<Deflater> deflater_;
+  std::unique_ptr<MemberWriter> deflater_;
 };
 
 }  // namespace kestrel::patch

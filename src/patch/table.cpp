@@ -17,6 +17,7 @@ void write_members(Writer& out, const std::vector<Member>& members) {
   std::ranges::transform(members, std::back_inserter(packed), &Member::packed);
   write_ranges(out, packed);
   for (const Member& member : members) out.varint(member.plain_bytes);
+  for (const Member& member : members) out.u8(member.setting);
 }
 
 std::vector<Member> read_members(Reader& in, std::uint64_t base_bytes) {
@@ -25,6 +26,7 @@ std::vector<Member> read_members(Reader& in, std::uint64_t base_bytes) {
   for (const Range& packed : read_ranges(in, base_bytes)) {
     if (members.emplace_back(packed, in.varint(kMemberPlainBytesMax)).plain_bytes == 0) in.fail();
   }
+  for (Member& member : members) member.setting = in.varint(kTranscribed);
   return members;
 }
 

@@ -1,7 +1,8 @@
-// A patch's table, its records and a base, as the applier takes them, and bytes that are searched for members.
+// A patch's table, its records and a base, as the applier takes them, and bytes to search and transcribe.
 #include "patch/applier.hpp"
 #include "patch/frame.hpp"
 #include "patch/members.hpp"
+#include "patch/transcript.hpp"
 
 namespace {
 
@@ -41,11 +42,22 @@ void apply(const patch::Table& table, ByteView records, ByteView base) {
   while (applier.step()) continue;
 }
 
+// Whatever has a transcript comes back from it. It is a prefix of the input, since a member may end sooner.
+void transcribe(ByteView member) {
+  Bytes transcript(1 << 20), restored;
+  patch::make_restorer()->write(member, true, restored);
+  const Result<std::size_t> count = patch::make_transcriber({0, member.size()})->read(reader_of(member), transcript);
+  if (!count || *count == transcript.size()) return;
+  patch::make_restorer()->write(ByteView(transcript).first(*count), true, restored = {});
+  if (restored.empty() || !as_text(member).starts_with(as_text(restored))) std::abort();
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const ByteView all(data, size);
   std::ignore = patch::Table::parse(all);
+  transcribe(all);
   Reader in(all), raw(all);
   patch::read_block(raw, all);
 
