@@ -97,6 +97,12 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
                         fingerprint_));
   }
 
+  if (!health.cast_trouble.empty()) observe("multicast", Level::warning, health.cast_trouble);
+  if (!health.routed_outlet.empty() && std::exchange(routed_outlet_, health.routed_outlet) != health.routed_outlet) {
+    notes.push_back({Level::info, fmt::format("the --multicast group is sent to by {}. --multicast-interface names "
+                                              "another interface", routed_outlet_)});
+  }
+
   for (const node::BundleStatus& bundle : peer.bundles) {
     const std::string& name = bundle.head->name;
     // From one cause to the next, a bundle is never without a reason.

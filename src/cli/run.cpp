@@ -1,4 +1,5 @@
 #include "bundle/names.hpp"
+#include "cli/cast_options.hpp"
 #include "cli/commands.hpp"
 #include "cli/completion_hook.hpp"
 #include "cli/fleet_file.hpp"
@@ -38,14 +39,6 @@ Result<std::string> parse_label(std::string_view text) {
   return label;
 }
 
-Result<link::Address> parse_group(std::string_view text) {
-  const std::string typed = KESTREL_TRY(parse_text(text));
-  const auto group = host::literal_address(KESTREL_TRY(host::parse_host_port(typed, host::kRoutedCastPort)));
-  if (group && group->is_multicast() && group->port != 0) return *group;
-  return failure(Error::Kind::bad_input,
-                 "give a multicast address that your network routes, such as 239.1.2.3 or ff18::1");
-}
-
 // "Camp A" and "camp a" are one site. Folding makes some letters longer, and must not cost a label its place.
 Result<std::string> parse_site(std::string_view text) {
   if (Result<std::string> folded = parse_label(lower_case(text))) return folded;
@@ -83,12 +76,7 @@ class Run final : public Command, private host::Observer {
     options.flag("no-lan", no_lan_, "Do not look for peers on the local network by broadcast");
     options.flag("no-database-wait", no_database_wait_,
                  "Do not let an open database hold up an update. Safe if all its programs have SQLite 3.39 or later");
-    options.flag("no-multicast", no_multicast_, "Never send or take one packet for many, even where that is faster");
-    options.value("multicast", "GROUP", config_.node.casts.group, parse_group,
-                  "Also cast to, and listen on, a multicast group that your network routes beyond the LAN");
-    options.value("broadcast", "RATE", node.casts.broadcast_bits_per_second, parse_rate,
-                  "With --multicast: keep casting at this rate, for sites that cannot answer. Whoever gets the fleet's "
-                  "secret can read recordings of it");
+    casts_.describe(options);
     options.flag("exit-when-complete", exit_when_complete_, "Exit once every bundle is here and verified");
     options.value("on-complete", "COMMAND", hook_command_, parse_text,
                   "Run by sh for each installed version until it succeeds, with KESTREL_NAME, KESTREL_VERSION and "
@@ -108,7 +96,7 @@ class Run final : public Command, private host::Observer {
   Result<Exit> run() override {
     const Time started_at = host::now();
     const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
-    KESTREL_TRY(choose_casts());
+    KESTREL_TRY(casts_.apply());
     if (host::Impairment& link = config_.impairment; !channel_path_.empty()) {
       const double rate = std::exchange(link.up_bits_per_second, 0);
       link.postdates = false;  // a cast's socket takes no marks
@@ -164,19 +152,6 @@ class Run final : public Command, private host::Observer {
   }
 
  private:
-  Status choose_casts() {
-    config_.node.casts.lan = !no_multicast_;
-    if (!config_.node.casts.group && config_.node.casts.broadcast_bits_per_second > 0)
-      return failure(Error::Kind::bad_input, "--broadcast needs a group to send to: add --multicast GROUP");
-    if (!config_.node.casts.group) return {};
-    if (no_multicast_)
-      return failure(Error::Kind::bad_input, "--multicast and --no-multicast contradict each other: leave one out");
-    if (config_.listen.ip == link::Address{}.ip || config_.listen.is_v4() == config_.node.casts.group->is_v4())
-      return {};
-    return failure(Error::Kind::bad_input,
-                   "--multicast and --listen must both be IPv4 or both IPv6. Or give --listen only a port");
-  }
-
   Status check_folders() {
     host::PosixFileSystem disk;
     const store::Config& folders = config_.store;
@@ -310,11 +285,11 @@ class Run final : public Command, private host::Observer {
 
   host::PosixFileSystem disk_;
   host::DaemonConfig config_;
+  CastOptions casts_{config_};
   std::string fleet_path_, hook_command_, channel_path_;
   std::optional<host::HostPort> http_;
   std::uint32_t parent_ = 0;
   bool json_ = false, exit_when_complete_ = false, no_lan_ = false, no_database_wait_ = false, no_recode_ = false;
-  bool no_multicast_ = false;
   bool stopping_ = false;  // after a signal, or at the finish line
 
   std::shared_ptr<HookHold> hold_ = std::make_shared<HookHold>();  // a hung thread of the store may outlive this

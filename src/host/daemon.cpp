@@ -40,7 +40,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   cast::Settings& casts = config.node.casts;
   casts.lan = casts.lan && (!config.listen.is_loopback() || config.impairment.channel);
   casts.port = daemon->address().port;
-  daemon->network_.groups().emplace(config.listen, config.node.link.fleet_secret, casts.group, daemon->warner());
+  daemon->network_.groups().emplace(Groups::Settings{config.listen, config.node.link.fleet_secret, casts.group, config.multicast_interface});
   if (core_count() > 1) config.node.offload = std::bind_front(&Daemon::offload, daemon.get());
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);
@@ -197,7 +197,8 @@ void Daemon::report() {
   };
   resolver_.poll(now, status.neighbours == 0 || std::ranges::any_of(status.bundles, is_stuck));
   if (!stopping_ && status.neighbours > 0 && now >= saved_at_ + kSaveContactsEvery) save_contacts();
-  observer_.on_tick(now, {std::move(status), network_.take_refusal()});
+  const Groups& groups = *network_.groups();
+  observer_.on_tick(now, {std::move(status), network_.take_refusal(), groups.trouble(), groups.routed_outlet()});
 }
 
 void Daemon::save_contacts() {

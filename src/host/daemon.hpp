@@ -23,11 +23,13 @@ struct DaemonConfig {
   std::vector<HostPort> contacts;
   bool lan = true;  // look for peers by broadcast
   Impairment impairment;
+  std::string multicast_interface;  // as in Groups::Settings
 };
 
 struct Health {
   node::NodeStatus node;
   std::optional<std::string> refusal;  // why the system would not send a datagram since the last tick
+  std::string cast_trouble, routed_outlet;  // as in Groups
 };
 
 // Called on the loop's thread, so it must not block.
@@ -65,10 +67,10 @@ class Daemon final : private node::Ports {
   void send(const link::Address& to, ByteView datagram) override;
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
-  void listen(const std::optional<link::Address>& towards) override { network_.groups()->listen(towards); }
+  void listen(const std::optional<link::Address>& towards) override { network_.groups()->listen(towards.has_value()); }
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
   void emit(node::Event event) override { events_.push_back(std::move(event)); }
-  [[nodiscard]] std::uint64_t buffer_drops() const override { return network_.socket().drops(); }
+  [[nodiscard]] std::uint64_t buffer_drops() const override { return network_.drops(); }
 
   void open_lan(const crypto::Secret& fleet_secret);
   void open_control();

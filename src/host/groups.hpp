@@ -1,74 +1,79 @@
-// The multicast sockets of a peer's casts. See docs/formats/cast.md.
+// Decides on which of this machine's interfaces a peer's casts leave and arrive. See docs/casts.md.
 #pragma once
-
-#include <map>
-#include <set>
 
 #include "cast/settings.hpp"
 #include "crypto/signature.hpp"
-#include "host/interfaces.hpp"
-#include "host/udp_receiver.hpp"
+#include "host/group_inlet.hpp"
 
 namespace kestrel::host {
-
-constexpr std::uint16_t kLanCastPort = 7398, kRoutedCastPort = 7397;  // shared by all peers on a machine
 
 class Groups {
  public:
   static constexpr std::size_t kCount = 3;  // the LAN's for IPv4 and for IPv6, and the routed one
+  static constexpr Duration kLookEvery = 2s, kLookAfterFailure = 100ms;  // for changes to the machine's networks
 
-  // It opens no socket until it is told to listen, unless there is a routed group. A peer that is `listening` on
-  // loopback uses no other interface.
-  Groups(const link::Address& listening, const crypto::Secret& fleet_secret, const std::optional<link::Address>& routed,
-         Warn warn);
+  struct Settings {
+    link::Address listening;  // a peer on loopback uses no other interface
+    crypto::Secret fleet_secret{};
+    std::optional<link::Address> routed;
+    std::string routed_interface;  // the only one for that group. Empty leaves the way out to the machine's routes
+  };
 
-  // As in cast::Medium.
-  void listen(const std::optional<link::Address>& towards);
-  // Returns the group to send to, which from now on is sent to on the network by which `towards` is reached.
+  // It opens no socket until it is told to listen, unless there is a routed group.
+  explicit Groups(Settings settings);
+
+  // Whether to hear the LAN's group.
+  void listen(bool on);
+  // Returns the group to send to. The LAN's is from now on sent to on the network by which `towards` is reached.
   const link::Address& aim(cast::Scope scope, const link::Address& towards);
   // One that the system refuses is lost, like any other.
   void send(const link::Address& to, ByteView datagram);
-  // As in UdpReceiver.
+  // As in UdpReceiver, but the times of different groups are in no order.
   std::size_t receive(std::size_t datagrams_max, const Deliver& deliver);
-  // Follows changes to the machine's networks. Cheap when nothing is due.
-  void poll(Time now);
+  // Does what is due, and returns when to call again. Cheap when nothing is due.
+  Time poll(Time now);
 
   // Negative while that group is not listened to.
   [[nodiscard]] int fd(std::size_t group) const;
+  // As in UdpSocket.
+  [[nodiscard]] std::uint64_t drops() const;
+  // The name of the interface by which the routed group was last sent to, or empty.
+  [[nodiscard]] const std::string& routed_outlet() const { return routed_outlet_; }
+  // What on this machine keeps casts from leaving or arriving, and what to do about it. Empty if nothing does.
+  [[nodiscard]] std::string trouble() const;
 
  private:
   using Ip = decltype(link::Address::ip);
-  struct Inlet {
-    explicit Inlet(UdpSocket opened) : socket(std::move(opened)), receiver(socket, false) {}
-
-    UdpSocket socket;
-    UdpReceiver receiver;
-    std::set<unsigned> joined;  // interfaces
-  };
+  // An interface, and the address to send from. Members report to that one.
+  using Way = std::pair<unsigned, Ip>;
   struct Group {
     link::Address address;
-    int hops = 1;
-    std::optional<Inlet> inlet;
-    Fd outlet;
-    std::optional<Ip> source;  // of the outlet
+    bool routed = false, wanted = false;
+    std::optional<GroupInlet> inlet;
+    std::optional<Way> way;
+    std::map<Way, Fd> outlets;
+    std::string inlet_trouble, outlet_trouble;
 
     [[nodiscard]] int family() const { return address.is_v4() ? AF_INET : AF_INET6; }
   };
 
-  Group& lan_group(const link::Address& towards) { return groups_.at(towards.is_v4() ? 0 : 1); }
-  // The one of this machine's addresses from which it reaches that one.
-  std::optional<Interface> interface_towards(const link::Address& to);
-  void join(Group& group, unsigned interface);
-  static void open_outlet(Group& group, const Interface& interface);
-  void complain(std::string_view what, const Group& group);
+  // Those on which it may be sent and heard.
+  std::vector<Interface> interfaces_of(const Group& group);
+  void tend_inlet(Group& group);
+  std::optional<Way> find_lan_way(const Group& group, const link::Address& towards);
+  std::optional<Way> find_routed_way(Group& group);
+  static Fd open_outlet(const Group& group, const Way& way);
+  void watch_reverse_path(Group& group);
 
-  link::Address listening_;
-  Warn warn_;
+  Settings settings_;
   std::array<Group, kCount> groups_;
-  std::optional<std::vector<Interface>> interfaces_;  // these two are forgotten every few seconds
-  std::map<Ip, std::optional<Interface>> routes_;
-  Time renew_at_ = kLongAgo;
-  bool complained_ = false;
+  std::optional<std::vector<Interface>> interfaces_;  // these two are forgotten at each look
+  std::map<Ip, std::optional<Way>> ways_;
+  std::string routed_outlet_;
+  std::uint64_t closed_drops_ = 0;
+  std::optional<std::uint64_t> reverse_path_drops_;  // at the last look, if the routed group was silent
+  Time looked_at_ = kLongAgo;
+  bool failed_ = false;  // to send, since then
 };
 
 }  // namespace kestrel::host

@@ -3,7 +3,9 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 
+#include <algorithm>
 #include <cstring>
+#include <memory>
 
 namespace kestrel::host {
 namespace {
@@ -17,17 +19,28 @@ std::optional<link::Address> ip_of(const sockaddr* raw) {
 
 }  // namespace
 
+bool Interface::has(const link::Address& address) const {
+  return std::ranges::any_of(subnets, [&](const Subnet& subnet) { return subnet.own.ip == address.ip; });
+}
+
 std::optional<std::vector<Interface>> list_interfaces() {
   ifaddrs* first = nullptr;
   if (::getifaddrs(&first) < 0) return std::nullopt;
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
   std::vector<Interface> interfaces;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    constexpr unsigned kWanted = IFF_UP | IFF_RUNNING;
+    const auto is = [&](unsigned flags) { return (entry->ifa_flags & flags) == flags; };
+    if (!is(IFF_UP | IFF_RUNNING)) continue;
+    const std::string_view label = entry->ifa_name;  // a further address may be labelled eth0:1
+    const std::string name(label.substr(0, label.find(':')));
+    auto found = std::ranges::find(interfaces, name, &Interface::name);
+    if (found == interfaces.end()) {
+      const unsigned index = ::if_nametoindex(name.c_str());
+      if (index == 0) continue;  // it has gone meanwhile
+      found = interfaces.insert(found, {index, name, is(IFF_LOOPBACK), is(IFF_BROADCAST), is(IFF_MULTICAST)});
+    }
     const auto address = ip_of(entry->ifa_addr), netmask = ip_of(entry->ifa_netmask);
-    if ((entry->ifa_flags & kWanted) != kWanted || !address || !netmask) continue;
-    interfaces.push_back(
-        {*address, *netmask, ::if_nametoindex(entry->ifa_name), (entry->ifa_flags & IFF_BROADCAST) != 0});
+    if (address && netmask) found->subnets.push_back({*address, *netmask});
   }
   return interfaces;
 }

@@ -5,11 +5,18 @@
 
 namespace kestrel::host {
 
-// One address of one that is up.
+// One that is up. It need not have an address.
 struct Interface {
-  link::Address address, netmask;
-  unsigned index = 0;
-  bool broadcasts = false;
+  struct Subnet {
+    link::Address own, netmask;
+  };
+
+  unsigned index = 0;  // a new one if the interface is made anew, as when a modem is replugged
+  std::string name;
+  bool loopback = false, broadcasts = false, multicasts = false;
+  std::vector<Subnet> subnets;
+
+  [[nodiscard]] bool has(const link::Address& address) const;
 };
 
 // Nothing if the system will not say.

@@ -11,11 +11,11 @@ namespace {
 
 constexpr Duration kLookGap = 2s;
 constexpr int kReadsMax = 64;  // in one call, so that a flood cannot hold up the peer
-constexpr link::Address kAllNodes{{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}, kLanPort};
+constexpr link::Address kAllNodes{{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}, kSharedPort};
 
 link::Address broadcast_of(link::Address address, const link::Address& netmask) {
   for (std::size_t i = address.ip.size() - 4; i < address.ip.size(); ++i) address.ip[i] |= ~netmask.ip[i];
-  address.port = kLanPort;
+  address.port = kSharedPort;
   return address;
 }
 
@@ -26,11 +26,14 @@ Result<Lan> Lan::open(const UdpSocket& peer, const crypto::Secret& fleet_secret,
   if (peer.address.is_loopback()) return lan;
   lan.fd_ = open_udp(lan.family_);
   const link::Address any =
-      lan.family_ == AF_INET ? link::Address::v4(INADDR_ANY, kLanPort) : link::Address{{}, kLanPort};
+      lan.family_ == AF_INET ? link::Address::v4(INADDR_ANY, kSharedPort) : link::Address{{}, kSharedPort};
   const SocketAddress raw = SocketAddress::of(any, lan.family_);
   if (!lan.fd_ || !set_option(lan.fd_, SOL_SOCKET, SO_REUSEADDR, 1) || ::bind(lan.fd(), &raw.any, raw.size()) < 0) {
     return system_failure("look for peers on the LAN with UDP", any.text());
   }
+  // Or it would get the casts too.
+  set_option(lan.fd_, IPPROTO_IP, IP_MULTICAST_ALL, 0);
+  set_option(lan.fd_, IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0);
   return lan;
 }
 
@@ -38,13 +41,15 @@ std::vector<Lan::Segment> Lan::find_segments() const {
   const auto interfaces = list_interfaces();
   if (!interfaces) return segments_;
   std::vector<Segment> segments;
-  for (const auto& [own, netmask, index, broadcasts] : *interfaces) {
-    if (!broadcasts) continue;
-    if (is_wildcard(listening_) ? family_ == AF_INET && !own.is_v4() : own.ip != listening_.ip) continue;
-    const Segment segment{.own = {own.ip, listening_.port},
-                          .everyone = own.is_v4() ? broadcast_of(own, netmask) : kAllNodes,
-                          .interface = index};
-    if (segment.everyone.ip != own.ip) segments.push_back(segment);
+  for (const Interface& interface : *interfaces) {
+    if (!interface.broadcasts) continue;
+    for (const auto& [own, netmask] : interface.subnets) {
+      if (is_wildcard(listening_) ? family_ == AF_INET && !own.is_v4() : own.ip != listening_.ip) continue;
+      const Segment segment{.own = {own.ip, listening_.port},
+                            .everyone = own.is_v4() ? broadcast_of(own, netmask) : kAllNodes,
+                            .interface = interface.index};
+      if (segment.everyone.ip != own.ip) segments.push_back(segment);
+    }
   }
   // One IPv6 address stands in where an interface has no IPv4 one, and a link-local one only where it has no other.
   std::ranges::stable_sort(segments, {},
@@ -81,6 +86,7 @@ Time Lan::poll(Time now) {
     look_at_ = now + kLookGap;
     if (std::vector<Segment> segments = find_segments(); segments != segments_) {
       segments_ = std::move(segments);
+      for (const Segment& segment : segments_) set_membership(fd_, MCAST_JOIN_GROUP, kAllNodes, segment.interface);
       changed_ = true;
       beacons_.restart(now);
     }

@@ -6,8 +6,6 @@
 
 namespace kestrel::host {
 
-constexpr std::uint16_t kLanPort = 7399;  // shared by all peers on a machine
-
 class Lan {
  public:
   // `peer` is the socket that others should dial. If that is on loopback, the Lan is off: it opens no socket and

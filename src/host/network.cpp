@@ -9,13 +9,26 @@ Network::Network(UdpSocket socket, const Impairment& impairment, std::uint64_t s
   if (lines_ && impairment.postdates) postdates_.emplace();
 }
 
+// The Node's time never goes back, and it times each path by its arrivals. So the datagrams of casts wait for their
+// places among the others.
 std::size_t Network::read_sockets(std::size_t datagrams_max, const Deliver& deliver) {
-  // First, since times never go back and a cast is timed by fewer packets.
-  const std::size_t of_casts = groups_ ? groups_->receive(datagrams_max, deliver) : 0;
-  const std::size_t at_own = own_.receiver.receive(datagrams_max, deliver);
+  const auto hold = [this](Time at, const link::Address& from, ByteSpan datagram, const link::Local& /*to*/) {
+    of_casts_.push_back({at, from, to_bytes(datagram)});
+  };
+  const auto deliver_casts = [&](Time until) {
+    for (; !of_casts_.empty() && of_casts_.front().at <= until; of_casts_.pop_front())
+      deliver(of_casts_.front().at, of_casts_.front().from, of_casts_.front().bytes, {});
+  };
+  const Deliver in_order = [&](Time at, const link::Address& from, ByteSpan datagram, const link::Local& to) {
+    deliver_casts(at);
+    deliver(at, from, datagram, to);
+  };
+  const std::size_t at_groups = groups_ ? groups_->receive(datagrams_max, hold) : 0;
+  const std::size_t at_own = own_.receiver.receive(datagrams_max, of_casts_.empty() ? deliver : in_order);
+  deliver_casts(kNever);
   const std::size_t at_spare = spare_ ? spare_->receiver.receive(datagrams_max, deliver) : 0;
   spare_heard_ = spare_heard_ || at_spare > 0;
-  return of_casts + at_own + at_spare;
+  return at_groups + at_own + at_spare;
 }
 
 std::size_t Network::receive(std::size_t datagrams_max, const Deliver& deliver) {
@@ -56,15 +69,15 @@ Time Network::flush(Time now, Time next_beat) {
     });
   }
   own_.sender.flush(now);
-  if (groups_) groups_->poll(now);
+  const Time groups_due = groups_ ? groups_->poll(now) : kNever;
   if (spare_) {
     spare_->sender.flush(now);
     if (std::exchange(spare_heard_, false)) spare_closes_at_ = now + kSpareSilenceMax;
     if (now >= spare_closes_at_) spare_.reset();
   }
-  if (!lines_) return kNever;
+  if (!lines_) return groups_due;
   const Time arrival = std::min(lines_->down.next_due(), postdates_ ? postdates_->next_due() : kNever);
-  return std::min(lines_->up.next_due(), std::max(arrival, next_beat));
+  return std::min({groups_due, lines_->up.next_due(), std::max(arrival, next_beat)});
 }
 
 }  // namespace kestrel::host

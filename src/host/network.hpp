@@ -2,6 +2,8 @@
 // front of them if there is one.
 #pragma once
 
+#include <deque>
+
 #include "host/groups.hpp"
 #include "host/postdates.hpp"
 #include "host/udp_receiver.hpp"
@@ -31,6 +33,8 @@ class Network {
   std::optional<Groups>& groups() { return groups_; }
   // Negative if there is none. It may change in send and flush.
   [[nodiscard]] int spare_fd() const { return spare_ ? spare_->socket.fd.get() : -1; }
+  // As in UdpSocket.
+  [[nodiscard]] std::uint64_t drops() const { return own_.socket.drops() + (groups_ ? groups_->drops() : 0); }
   std::optional<std::string> take_refusal() { return own_.sender.take_refusal(); }
 
  private:
@@ -41,6 +45,11 @@ class Network {
     UdpSocket socket;
     UdpReceiver receiver;
     UdpSender sender;
+  };
+  struct Arrival {
+    Time at;
+    link::Address from;
+    Bytes bytes;
   };
   struct Lines {
     DelayLine up, down;
@@ -55,6 +64,7 @@ class Network {
   Time spare_closes_at_ = kNever;
   bool spare_heard_ = false;  // since the last flush
   std::optional<Groups> groups_;
+  std::deque<Arrival> of_casts_;  // empty between reads
   std::optional<Lines> lines_;
   std::optional<Postdates> postdates_;
 };

@@ -12,6 +12,7 @@
 namespace kestrel::host {
 
 constexpr std::uint16_t kDefaultPort = 7400;
+constexpr std::uint16_t kSharedPort = 7399;  // for beacons and casts, which all peers on a machine hear
 
 struct HostPort {
   std::string host;  // a name or a literal address, without brackets

@@ -11,7 +11,6 @@ namespace {
 constexpr std::size_t kSegmentsMax = 60;
 constexpr std::size_t kBatchBytesMax = 64'000;  // one run must fit one IP packet
 
-bool is_congestion(int code) { return code == EAGAIN || code == ENOBUFS || code == ENOMEM; }
 // What drivers, tunnels and small MTUs answer to a segmented send.
 bool may_be_about_segments(int code) {
   return code == EIO || code == EINVAL || code == EMSGSIZE || code == EOPNOTSUPP || code == ENOPROTOOPT;

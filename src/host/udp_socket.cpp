@@ -4,6 +4,8 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
+#include <cstring>
+
 namespace kestrel::host {
 namespace {
 
@@ -50,6 +52,13 @@ tl::unexpected<Error> bind_failure(const link::Address& address, int code) {
 
 bool set_option(const Fd& fd, int level, int name, int value) {
   return ::setsockopt(fd.get(), level, name, &value, sizeof value) == 0;
+}
+
+bool set_membership(const Fd& fd, int how, const link::Address& group, unsigned interface) {
+  group_req request{.gr_interface = interface};
+  const SocketAddress raw = SocketAddress::of(group, group.is_v4() ? AF_INET : AF_INET6);
+  std::memcpy(&request.gr_group, &raw, raw.size());
+  return ::setsockopt(fd.get(), group.is_v4() ? IPPROTO_IP : IPPROTO_IPV6, how, &request, sizeof request) == 0;
 }
 
 Fd open_udp(int family) {

@@ -20,6 +20,10 @@ using Warn = std::function<void(std::string message)>;
 // Non-blocking, not bound, and set up for sending. With AF_INET6 it takes IPv4 too.
 Fd open_udp(int family);
 bool set_option(const Fd& fd, int level, int name, int value);
+// `how` is MCAST_JOIN_GROUP or MCAST_LEAVE_GROUP.
+bool set_membership(const Fd& fd, int how, const link::Address& group, unsigned interface);
+// Whether a send that failed with this code only found a queue full.
+[[nodiscard]] inline bool is_congestion(int code) { return code == EAGAIN || code == ENOBUFS || code == ENOMEM; }
 bool connect_to(const Fd& fd, int family, const link::Address& to);
 // The address of this machine that the system's routes choose for sending there.
 std::optional<decltype(link::Address::ip)> source_towards(const link::Address& to, int family);
