@@ -152,6 +152,15 @@ class HollowStorage final : public Storage {
     commit_at_ = std::min(commit_at_, disk_.held.all() ? now : now + kCommitPeriod);
   }
   void handle(Time now, SavePackets& request) {
+    save(now, request);
+    if (!request.spooled) return;
+    const auto saved = disk_.packets.find(request.segment);
+    const bool ripe = current(request.version) && saved != disk_.packets.end() &&
+                      saved->second.size() * disk_.version->head->geometry.symbol_bytes >=
+                          (*disk_.version->segments)[request.segment].bytes;
+    after_work(now, 0s, Stored{request.version, request.segment, ripe});
+  }
+  void save(Time now, SavePackets& request) {
     if (!current(request.version) || disk_.held.test(request.segment)) return;
     const std::uint64_t bytes = request.packets.size() * disk_.version->head->geometry.symbol_bytes;
     work_done_at_ = std::max(work_done_at_, now) + write_time(bytes);

@@ -95,7 +95,7 @@ void Checker::on_request(Time now, Host& /*host*/, store::Request& request) {
                  },
                  [&](const store::SavePackets& save) {
                    check_packets(now, save.version, save.segment, save.packets);
-                   check_resumes(now, save.version, save.segment);
+                   if (!save.spooled) check_resumes(now, save.version, save.segment);
                  },
                  [&](const store::Recall& recall) { known_[recall.version].unrecalled.erase(recall.segment); },
                  [](const auto&) {},

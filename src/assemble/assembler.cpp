@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::uint64_t kOpenBytesMax = 96 << 20, kUnwrittenBytesMax = 32 << 20;
 constexpr std::size_t kPagesOpenMax = 256, kRecalledAheadMax = 64;
+constexpr std::ptrdiff_t kRipeRecallsMax = 8;
 // A piece that finishes sooner is written once, decoded. One that takes longer has its packets logged first.
 constexpr Duration kSaveAfter = 3s, kSavePageAfter = 1s;
 constexpr Duration kSetAsideAfter = 10s;  // with no useful packet
@@ -143,6 +144,9 @@ void Assembler::restore(Time now, Assembly& assembly, Piece& piece, std::span<co
 }
 
 void Assembler::on_stored(const store::Stored& stored) {
+  for (Assembly& assembly : assemblies_) {
+    if (stored.ripe && assembly.head.id() == stored.version) assembly.ripe.insert(stored.segment);
+  }
   const auto found = std::ranges::find_if(
       unwritten_, [&](const Unwritten& u) { return u.segment == stored.segment && u.version == stored.version; });
   if (found == unwritten_.end()) return;
@@ -201,6 +205,14 @@ void Assembler::open_ahead(Time now, wire::Slot slot) {
     const store::WantedPage& page = assembly.pages_wanted.front();
     const auto piece = open_piece(now, assembly, {slot, page.of_segment, page.blob}, page.blob);
     if (!page.saved.empty()) restore(now, assembly, *piece, page.saved, {});
+  }
+
+  for (; !assembly.ripe.empty(); assembly.ripe.erase(assembly.ripe.begin())) {
+    const std::uint32_t segment = *assembly.ripe.begin();
+    if (assembly.segments[segment] != SegmentState::saved) continue;
+    const auto recalling = [](const auto& entry) { return entry.second->recalling(); };
+    if (std::ranges::count_if(assembly.pieces, recalling) >= kRipeRecallsMax || !make_room(assembly)) return;
+    open_segment(now, slot, segment);
   }
 
   const Bitmap& saved = assembly.segments.saved();
@@ -306,6 +318,25 @@ Assembler::Outcome Assembler::accept(Time now, Piece& piece, code::PacketView pa
   }
   offer(piece);
   return Outcome::gained;
+}
+
+bool Assembler::spool(Time now, wire::Slot slot, std::uint32_t segment, std::vector<code::Packet> packets) {
+  Assembly& assembly = assemblies_.at(slot);
+  if (!assembly.takes_data()) return false;
+  if (!assembly.segments.unopened().test(segment)) {
+    return std::ranges::any_of(packets, [&](const code::Packet& packet) {
+      return accept(now, BlobId{slot, segment}, packet.view(), std::nullopt) == Outcome::finished;
+    });
+  }
+  const auto bytes = static_cast<std::uint32_t>(packets.size() * assembly.head->geometry.symbol_bytes);
+  unwritten_.push_back({assembly.head.id(), segment, bytes, nullptr});
+  unwritten_bytes_ += bytes;
+  assembly.segments.set(segment, SegmentState::saved);
+  assembly.gained_at = now;
+  assembly.useful_packets += packets.size();
+  outputs_.submit(store::SavePackets{
+      .version = assembly.head.id(), .segment = segment, .packets = std::move(packets), .spooled = true});
+  return false;
 }
 
 void Assembler::finish(Time now, Assembly& assembly, Piece& piece) {

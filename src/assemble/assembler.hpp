@@ -70,6 +70,10 @@ class Assembler {
   // The same for one attempt at a blob, so that a packet which was on its way to a spoilt one cannot join the next.
   Outcome accept(Time now, Piece& piece, code::PacketView packet, const std::optional<Origin>& origin);
 
+  // The same for packets of a segment's blob that have no origin, but it opens no piece. With none, they go to the disk
+  // unexamined, and open_ahead() opens the segment once it has enough there. Returns whether one was the last.
+  bool spool(Time now, wire::Slot slot, std::uint32_t segment, std::vector<code::Packet> packets);
+
   // The piece for a packet that was not requested. Null if the blob is not being fetched, or there is no room for it.
   std::shared_ptr<Piece> find_or_open(Time now, const BlobId& blob);
   // Closes the pieces that another core has decoded, and returns whether there were any. Only a segment whose last

@@ -1,15 +1,17 @@
 #include "cast/broadcast.hpp"
 
+#include <cmath>
+
 namespace kestrel::cast {
 namespace {
 
-// Packets for each symbol. At 30% loss one pass is then nearly always enough, and at 35% it is for most segments.
+// Packets for each symbol, in one pass. At 35% loss that is about enough, and another version can have its turn.
 constexpr double kSurplus = 1.75;
-constexpr double kIndexShare = 0.02, kAnnouncementShare = 0.01;  // of the rate, at most
-constexpr Duration kAnnounceEvery = 100ms, kAnnounceGapMax = 900ms, kIndexEvery = 1s;
-constexpr Duration kLeadIn = 300ms;  // for listeners to open a version that is new to them
+constexpr double kIndexShareMax = 0.5, kAnnouncementShare = 0.01;
+constexpr Duration kAnnounceEvery = 100ms, kAnnounceGapMax = 900ms;
 constexpr Duration kPassMin = 2s, kRest = 4ms;
-constexpr std::size_t kPagesAtOnce = 8;
+
+double packets_of_page(const code::Layout& layout) { return std::ceil(kSurplus * (layout.symbols() + 2)); }
 
 }  // namespace
 
@@ -27,10 +29,11 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
       stock_(assembler, settings.slot, outputs),
       index_(*head_),
       began_at_(now),
-      announce_at_(now),
-      index_at_(now) {
-  plan_.set_conditions(
-      {.survival = 1 / kSurplus, .packets_per_second = settings.medium.rate / rate::kPacketBytes, .pads = false});
+      announce_at_(now) {
+  // It starts anywhere, or else a sender that is often restarted would never reach the last segments.
+  if (const std::uint32_t segments = head_->segment_count; segments > 0)
+    round_.emplace(stock_, segments, static_cast<std::uint32_t>(settings.salt % segments));
+  for (const bundle::BlobRef& blob : *assembler.at(settings.slot).blobs) data_bytes_ += blob.bytes;
   bucket_.fill(now, settings.medium.rate, 0);
   read_pages(std::array{head_->root});
 }
@@ -44,9 +47,9 @@ void Broadcast::on_read(const store::BlobRead& read) {
   stock_.on_read(read);
   if (read.version != head_.id() || reading_ == 0 || !index_.wanted().contains(read.blob)) return;
   --reading_;
-  if (!read.bytes || std::ranges::count(pages_, read.blob) > 0) return;
-  pages_.push_back(read.blob);
-  index_bytes_ += read.blob.bytes;
+  if (!read.bytes) return;
+  pages_.push_back({{.page = read.blob}, code::Layout::of(head_->geometry, read.blob.bytes), read.bytes});
+  index_bytes_ += packets_of_page(*pages_.back().layout) * rate::kPacketBytes;
   if (const auto more = index_.add(read.blob, read.bytes)) read_pages(*more);
 }
 
@@ -60,43 +63,44 @@ void Broadcast::announce(Time now) {
   bucket_.spend(bytes);
   announce_at_ = now + std::clamp<Duration>(from_seconds(bytes / kAnnouncementShare / settings_.medium.rate),
                                             kAnnounceEvery, kAnnounceGapMax);
-  plan_.trim(now);
-  stock_.trim(now);
 }
 
-void Broadcast::order(Time now) {
-  Report wanted{.end = emitter_.counter()};
-  if (pages_ordered_ == pages_.size() && reading_ == 0 &&
-      now >= index_at_ + std::max<Duration>(kIndexEvery, from_seconds(kSurplus * index_bytes_ / kIndexShare /
-                                                                      settings_.medium.rate))) {
-    pages_ordered_ = 0;
-    index_at_ = now;
-  }
-  for (std::size_t sending = plan_.urgent(); sending < kPagesAtOnce && pages_ordered_ < pages_.size(); ++sending)
-    wanted.needs.push_back({{.page = pages_[pages_ordered_++]}});
-  const bool has_led_in =
-      segments_ordered_ > 0 || (now >= began_at_ + kLeadIn && reading_ == 0 && plan_.idle() && wanted.needs.empty());
-  if (has_led_in && plan_.asking() && segments_ordered_ < head_->segment_count) {
-    wanted.runs.push_back(
-        {segments_ordered_, std::min(Report::kSegmentsMax, head_->segment_count - segments_ordered_)});
-    segments_ordered_ += wanted.runs.back().count;
-  }
-  if (!wanted.needs.empty() || !wanted.runs.empty()) plan_.on_report(now, 0, false, wanted);
+double Broadcast::send_index(Time now) {
+  if (page_ == pages_.size() && reading_ == 0) page_ = 0, index_sent_ = true;
+  if (page_ == pages_.size()) return 0;
+  const auto& [blob, layout, bytes] = pages_[page_];
+  const double sent =
+      emitter_.send_data(now, {blob, *layout, page_packets_ % layout->groups()}, *bytes, rate::Half::neither);
+  if (++page_packets_ >= packets_of_page(*layout)) page_packets_ = 0, ++page_;
+  if (index_sent_) index_credit_ -= sent;
+  return sent;
+}
+
+double Broadcast::send_data(Time now) {
+  const auto choice = round_->next(now);
+  if (!choice) return 0;
+  const double sent = emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::Half::neither);
+  ++packets_;
+  data_bytes_sent_ += choice->layout.symbol_bytes();
+  // A late listener waits for the index, and then for data that the index slows. This share makes the sum least.
+  index_credit_ += sent * std::min(std::sqrt(index_bytes_ / (kSurplus * data_bytes_)), kIndexShareMax);
+  return sent;
+}
+
+bool Broadcast::is_over(Time now) const {
+  return emitter_.worn_out() ||
+         (index_sent_ && data_bytes_sent_ >= kSurplus * data_bytes_ && now >= began_at_ + kPassMin);
 }
 
 Time Broadcast::poll(Time now) {
+  if (is_over(now)) return kNever;
   if (now >= announce_at_) announce(now);
   const double rate = settings_.medium.rate;
   bucket_.fill(now, rate, std::max(3 * to_seconds(kRest) * rate, rate::kPacketBytes));
-  if (bucket_.credit() >= 0) order(now);
   while (bucket_.credit() >= 0) {
-    const auto choice = plan_.next(now, emitter_.counter());
-    const bool over =
-        !choice && plan_.idle() && segments_ordered_ == head_->segment_count && now >= began_at_ + kPassMin;
-    if (over) return kNever;
-    if (!choice) break;
-    bucket_.spend(emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::Half::neither));
-    packets_ += choice->blob.page ? 0 : 1;
+    const double sent = !index_sent_ || index_credit_ > 0 || !round_ ? send_index(now) : send_data(now);
+    if (sent == 0) break;
+    bucket_.spend(sent);
   }
   return std::min(announce_at_, std::max(now + kRest, bucket_.ready_at(rate)));
 }

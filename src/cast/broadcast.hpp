@@ -1,10 +1,10 @@
 // One pass of one version for sites that cannot answer: its head, its index and its data, at a rate that the operator
-// has given. Nobody says what is lost, so every blob goes with a surplus, and the head and the index are repeated.
+// has given. Nobody says what is lost, so the head and the index are repeated, and the data goes round and round.
 #pragma once
 
 #include "bundle/pages.hpp"
+#include "cast/broadcast_round.hpp"
 #include "cast/emitter.hpp"
-#include "cast/stock.hpp"
 
 namespace kestrel::cast {
 
@@ -41,10 +41,18 @@ class Broadcast {
   std::uint64_t take_packets() { return std::exchange(packets_, 0); }
 
  private:
-  void announce(Time now);
-  // Keeps the Plan supplied, as a member that needs everything would.
-  void order(Time now);
+  struct Page {
+    Blob blob;
+    std::shared_ptr<const code::Layout> layout;
+    SharedBytes bytes;
+  };
+
   void read_pages(std::span<const bundle::BlobRef> pages);
+  void announce(Time now);
+  // Each returns the size of the IP packet, or zero if it has none to send yet.
+  double send_index(Time now);
+  double send_data(Time now);
+  [[nodiscard]] bool is_over(Time now) const;
 
   Settings settings_;
   const bundle::SignedHead& head_;
@@ -52,16 +60,21 @@ class Broadcast {
   Emitter emitter_;
   Cipher announcer_;
   Stock stock_;
-  Plan plan_{stock_};
+  std::optional<BroadcastRound> round_;  // unless the version has no segment
   rate::Bucket bucket_;
 
   bundle::IndexAssembler index_;
-  std::vector<bundle::BlobRef> pages_;  // those that have been read, from the top down
-  std::size_t reading_ = 0, pages_ordered_ = 0;
-  double index_bytes_ = 0;
-  std::uint32_t segments_ordered_ = 0;
+  std::vector<Page> pages_;  // those that have been read, from the top down
+  std::size_t reading_ = 0;
+  double index_bytes_ = 0;          // on the wire, for all pages once
+  std::size_t page_ = 0;            // that is being sent
+  std::uint32_t page_packets_ = 0;  // sent of it
+  bool index_sent_ = false;         // once
+  double index_credit_ = 0;         // in bytes. Data earns it
+
   Counter announcements_ = 0;
-  Time began_at_, announce_at_, index_at_;
+  Time began_at_, announce_at_;
+  double data_bytes_ = 0, data_bytes_sent_ = 0;
   std::uint64_t packets_ = 0;
 };
 

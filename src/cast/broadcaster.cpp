@@ -7,11 +7,11 @@ void Broadcaster::close(wire::Slot slot) {
   passed_at_.erase(slot);
 }
 
-// Those that have had no pass go first, by priority, and then the one that has waited longest.
+// Those that have had no pass go first, the most urgent and then the smallest. Then the one that has waited longest.
 const catalogue::Version* Broadcaster::next_version() const {
   const auto rank = [&](const catalogue::Version& version) {
     const auto passed = passed_at_.find(version.slot);
-    return std::pair(passed == passed_at_.end() ? kLongAgo : passed->second, ~version.head->priority);
+    return std::tuple(passed == passed_at_.end() ? kLongAgo : passed->second, ~version.head->priority, version.head->total_bytes);
   };
   const catalogue::Version* next = nullptr;
   for (const catalogue::Version& version : catalogue_.versions()) {
@@ -22,6 +22,11 @@ const catalogue::Version* Broadcaster::next_version() const {
 }
 
 Time Broadcaster::poll(Time now) {
+  // Listeners keep what they have heard of a pass, so a new version need not wait hours for its end.
+  if (pass_ && now >= review_at_) {
+    review_at_ = now + 1s;
+    if (const catalogue::Version* next = next_version(); next == nullptr || next->slot != pass_->slot()) pass_.reset();
+  }
   if (pass_) {
     if (const Time due = pass_->poll(now); due != kNever) return due;
     passed_at_[pass_->slot()] = now;

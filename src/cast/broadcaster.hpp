@@ -39,6 +39,7 @@ class Broadcaster {
   Outputs& outputs_;
   std::optional<Broadcast> pass_;
   std::map<wire::Slot, Time> passed_at_;
+  Time review_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::cast

@@ -40,6 +40,11 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
   if (!assembly_.wanting()) return !assembly_.fetched || assembly_.holds_all();
   const Name& name = header.name;
   const bool of_segment = name.kind == Name::Kind::segment;
+  if (const auto segment = static_cast<std::uint32_t>(name.number); of_segment && spool_ && spool_->takes(segment)) {
+    if (const auto layout = spool_->layout(segment); header.group < layout->groups())
+      spool_->add(counter, segment, {header.group, coefficients_.of(counter, *layout, header.group), payload});
+    return true;
+  }
   const std::shared_ptr<Piece> piece =
       of_segment ? assembler_.find_or_open(now, {assembly_.slot, static_cast<std::uint32_t>(name.number)})
                  : find_page(name);
@@ -69,6 +74,7 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
 }
 
 void Collector::settle(Counter end, bool idle) {
+  if (spool_) finished_ |= spool_->flush(end, idle);
   for (auto& [id, track] : tracks_) {
     const bool left = idle || end - track.latest > kLeftAfter;
     if (left && std::exchange(track.arriving, false)) assembler_.remove_sender(*track.piece);
@@ -77,6 +83,8 @@ void Collector::settle(Counter end, bool idle) {
 }
 
 void Collector::on_broadcast(Time now) {
+  if (!spool_) spool_.emplace(assembler_, assembly_.slot);
+  spool_->poll(now);
   for (const auto& [id, track] : tracks_) assemble::Assembler::set_overheard(*track.piece);
   if (!assembly_.fetches_lists) return;
   for (const auto& page : std::vector(assembly_.pages)) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "assemble/assembler.hpp"
+#include "cast/broadcast_spool.hpp"
 #include "cast/cipher.hpp"
 
 namespace kestrel::cast {
@@ -62,6 +63,7 @@ class Collector {
   const assemble::Assembly& assembly_;
   Coefficients coefficients_;
   std::deque<Early> early_;
+  std::optional<BroadcastSpool> spool_;
   std::map<assemble::PieceId, Track> tracks_;
   Time gained_at_ = kLongAgo;
   std::uint64_t useful_packets_ = 0;

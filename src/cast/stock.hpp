@@ -21,6 +21,7 @@ class Stock final : public Supply {
   void on_read(const store::BlobRead& read);
   // Lets go of what has not been used lately.
   void trim(Time now);
+  void forget(const Blob& blob) { entries_.erase(blob); }
 
  private:
   struct Entry {

@@ -158,6 +158,25 @@ Bitmap PacketLog::segments() const {
   return set;
 }
 
+std::optional<bool> PacketLog::is_plain(std::uint32_t segment) const {
+  const auto saved = extents_.find(segment);
+  return saved == extents_.end() || saved->second.empty() ? std::nullopt : std::optional(saved->second.back().plain);
+}
+
+bool PacketLog::has_enough(std::uint32_t segment) const {
+  const auto saved = extents_.find(segment);
+  return saved != extents_.end() && counted(segment, saved->second) >= index_.segments[segment].blob.bytes;
+}
+
+PacketLog::Size PacketLog::size() const {
+  Size size;
+  for (const auto& [segment, extents] : extents_) {
+    size.blob_bytes += index_.segments[segment].blob.bytes;
+    for (const Extent& extent : extents) size.record_bytes += extent.bytes;
+  }
+  return size;
+}
+
 std::uint64_t PacketLog::counted(std::uint32_t segment, const std::vector<Extent>& extents) const {
   std::uint64_t sum = 0;
   for (const Extent& extent : extents) sum += extent.payload_bytes;

@@ -48,6 +48,15 @@ class PacketLog {
   Result<PacketRecord> read(std::uint32_t segment);
 
   [[nodiscard]] Bitmap segments() const;
+  // Nothing if the segment has no packets. Otherwise whether they are of its plain bytes.
+  [[nodiscard]] std::optional<bool> is_plain(std::uint32_t segment) const;
+  // Whether its packets are as long as its blob, so that it may be decodable.
+  [[nodiscard]] bool has_enough(std::uint32_t segment) const;
+  // Of the segments that have packets: the length of their blobs, and of their records.
+  struct Size {
+    std::uint64_t blob_bytes = 0, record_bytes = 0;
+  };
+  [[nodiscard]] Size size() const;
   // What the packets of all but `finished` segments count for. No segment's count passes its length.
   [[nodiscard]] std::uint64_t saved_bytes(const Bitmap& finished) const;
 

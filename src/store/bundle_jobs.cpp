@@ -39,6 +39,9 @@ void decline(Outputs& outputs, const Request& request) {
                         [&](const PutSegment& put) {
                           outputs.notify(Stored{put.version, put.segment});
                         },
+                        [&](const SavePackets& save) {
+                          if (save.spooled) outputs.notify(Stored{save.version, save.segment});
+                        },
                         [](const auto&) {}},
              request);
 }

@@ -25,6 +25,7 @@ class Download final : public Holding {
   // Each answers its request, even if it fails.
   Status put(const PutSegment& request);
   Status save(const SavePackets& request) { return stager_.save(request); }
+  [[nodiscard]] bool is_ripe(std::uint32_t segment) const { return stager_.is_ripe(segment); }
   void discard(const DiscardPackets& request) { stager_.discard(request); }
   void recall(const Recall& request) { stager_.recall(request); }
   void put(const PutPage& request) { stager_.put(request); }

@@ -92,6 +92,8 @@ void Keeper::take(const PutSegment& request) {
 
 void Keeper::take(const SavePackets& request) {
   if (download_) note(download_->save(request));
+  if (request.spooled)
+    context_.outputs.notify(Stored{request.version, request.segment, download_ && download_->is_ripe(request.segment)});
 }
 
 void Keeper::take(const SavePagePackets& request) {

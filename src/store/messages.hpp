@@ -65,6 +65,9 @@ struct SavePackets {
   std::uint32_t segment;
   std::vector<code::Packet> packets;
   bool plain = false;
+  // They are fresh mixes from a broadcast, and their rank has not been examined. They are dropped if the disk could not
+  // hold all that their segment needs. Answered by Stored.
+  bool spooled = false;
 };
 // The same for a page of the index. With no packets: the page decoded to wrong bytes, so forget those that were saved.
 struct SavePagePackets {
@@ -165,6 +168,7 @@ struct Lost {
 struct Stored {
   VersionId version;
   std::uint32_t segment;
+  bool ripe = false;  // in answer to spooled packets: the segment now has as many as it has symbols
 };
 struct Recalled {
   struct Range {

@@ -37,6 +37,8 @@ class Room {
 
   // The free bytes that no version has reserved.
   Result<std::uint64_t> unreserved_bytes();
+  // Whether the state folder is on the same disk.
+  [[nodiscard]] bool holds_records() const;
 
   // At the start: the last process's ballast may be all the room that there is for the records.
   void open();
@@ -77,7 +79,6 @@ class Room {
     Need need;
   };
 
-  [[nodiscard]] bool holds_records() const;
   // These five need the mutex.
   Result<disk::Space> space_with_ballast();
   [[nodiscard]] Need reserved() const;

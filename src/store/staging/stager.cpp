@@ -62,6 +62,7 @@ Status Stager::store(const PutSegment& request) {
 Status Stager::save(const SavePackets& request) {
   if (!planned_ || request.segment >= held_.size() || held_.test(request.segment)) return {};
   KESTREL_TRY(reservation_.use(0));
+  if (request.spooled && !spool_room_.admits(request.segment)) return {};
   unsaved_ = true;
   return packets_.append(request.segment, request.packets, request.plain);
 }

@@ -10,6 +10,7 @@
 #include "store/shared/account.hpp"
 #include "store/staging/footprint.hpp"
 #include "store/staging/salvage.hpp"
+#include "store/staging/spool_room.hpp"
 #include "store/staging/tree_writer.hpp"
 
 namespace kestrel::store {
@@ -23,6 +24,7 @@ class Stager {
   // Each answers its request, even if it fails.
   Status put(const PutSegment& request);
   Status save(const SavePackets& request);
+  [[nodiscard]] bool is_ripe(std::uint32_t segment) const { return packets_.has_enough(segment); }
   void discard(const DiscardPackets& request);
   void recall(const Recall& request);
   void put(const PutPage& request);
@@ -86,6 +88,7 @@ class Stager {
   records::SliceRecorder slices_;
   TreeWriter files_;
   records::PacketLog packets_;
+  SpoolRoom spool_room_{context_, index_, packets_};
   Footprint footprint_;
   Room::Reservation reservation_;
   bool takes_ahead_ = false;  // the staged files have had blocks beyond what was written, while room was short

@@ -1,0 +1,51 @@
+#include "cast/broadcast_round.hpp"
+
+#include <cmath>
+
+namespace kestrel::cast {
+namespace {
+
+// The packets of this many segments alternate, so that a run of losses takes few from each.
+constexpr std::size_t kTurnsMax = 16, kReadAheadMax = 8;
+
+// Chance matters more to a short segment, which must not be the last to finish.
+double packets_per_copy(const code::Layout& layout) { return layout.symbols() + 2 * std::sqrt(layout.symbols()) + 2; }
+
+}  // namespace
+
+void BroadcastRound::read_ahead(Time now) {
+  while (coming_.size() < kReadAheadMax && coming_.size() + turns_.size() < next_groups_.size()) {
+    const Blob blob{next_segment_};
+    next_segment_ = (next_segment_ + 1) % static_cast<std::uint32_t>(next_groups_.size());
+    if (std::ranges::count(turns_, blob, &Turn::blob) + std::ranges::count(coming_, blob) > 0) continue;
+    stock_.prepare(now, coming_.emplace_back(blob));
+  }
+}
+
+void BroadcastRound::admit(Time now) {
+  const bool full = turns_.size() == kTurnsMax;
+  if (coming_.empty() || (full && turns_.front().due < turns_.front().ends)) return;
+  const Blob blob = coming_.front();
+  const Stock::State state = stock_.prepare(now, blob);
+  if (state == Stock::State::coming) return;
+  coming_.pop_front();
+  if (state == Stock::State::failed) return stock_.forget(blob);
+  if (full) {
+    stock_.forget(turns_.front().blob);
+    turns_.pop_front();
+  }
+  turns_.push_back({blob, stock_.layout(blob), clock_, clock_ + 1 / kRoundsPerCopy});
+}
+
+std::optional<Plan::Choice> BroadcastRound::next(Time now) {
+  admit(now);
+  read_ahead(now);
+  if (turns_.empty()) return std::nullopt;
+  Turn& turn = *std::ranges::min_element(turns_, {}, &Turn::due);
+  clock_ = turn.due;
+  turn.due += 1 / packets_per_copy(*turn.layout);
+  std::uint8_t& group = next_groups_[*turn.blob.segment];
+  return Plan::Choice{turn.blob, *turn.layout, std::exchange(group, (group + 1) % turn.layout->groups())};
+}
+
+}  // namespace kestrel::cast

@@ -1,0 +1,46 @@
+// Chooses the segment and the group of each packet of a broadcast.
+//
+// It goes round all segments, and sends a small share of each in every round. So whenever a listener joins, and
+// whatever it misses, it has about as much of each segment as of any other, and any packet is of use until it is nearly
+// done. Only the few segments whose turn it is are in memory.
+#pragma once
+
+#include <deque>
+
+#include "cast/stock.hpp"
+
+namespace kestrel::cast {
+
+class BroadcastRound {
+ public:
+  // Rounds for as many packets as the version has symbols. A gap can cost one round more than it lasted, and each round
+  // reads the whole version.
+  static constexpr double kRoundsPerCopy = 16;
+
+  // Requires at least one segment.
+  BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first)
+      : stock_(stock), next_groups_(segments), next_segment_(first) {}
+
+  // Valid until the next call. Nothing only until the first segment has been read: a slow disk makes turns longer.
+  std::optional<Plan::Choice> next(Time now);
+
+ private:
+  struct Turn {
+    Blob blob;
+    std::shared_ptr<const code::Layout> layout;
+    double due = 0, ends = 0;  // in copies of a segment
+  };
+
+  void read_ahead(Time now);
+  // Lets the next segment in if it has been read, and there is a free place or a turn is over.
+  void admit(Time now);
+
+  Stock& stock_;
+  std::vector<std::uint8_t> next_groups_;  // by segment
+  std::uint32_t next_segment_;             // to read
+  std::deque<Blob> coming_;
+  std::deque<Turn> turns_;  // the oldest first
+  double clock_ = 0;
+};
+
+}  // namespace kestrel::cast
