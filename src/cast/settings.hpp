@@ -20,6 +20,7 @@ struct Settings {
 
 // This peer's part in casts of one version.
 enum class Part : std::uint8_t { none, member, caster };
+enum class Obstacle : std::uint8_t { none, unheard, alone, slower, needless, capped, spoilt };
 
 // Why there is no cast.
 enum class Obstacle : std::uint8_t {

@@ -24,6 +24,7 @@ enum class Tag : std::uint8_t { source = 10 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
+constexpr unsigned kOnCast = 15;  // in place of the phase
 constexpr double kRateStepsPerDoubling = 4;
 constexpr unsigned kSamplesPerRate = 12;
 
@@ -63,7 +64,7 @@ void append_pulse_unit(Bytes& pulse, const Holding& holding, std::uint8_t rate_s
   const auto progress = static_cast<unsigned>(std::fmin(std::fmax(holding.progress, 0), 1) * kProgressMax);
   Writer out(pulse);
   out.u8(progress & kLow7);
-  out.u8(static_cast<std::uint8_t>(progress >> 7 | (holding.phase & kLow4) << 4));
+  out.u8(static_cast<std::uint8_t>(progress >> 7 | (holding.on_cast ? kOnCast : holding.phase & kLow4) << 4));
   out.u8(rate_step);
 }
 
@@ -185,6 +186,7 @@ void apply_pulse(ByteView pulse, PeerStatus& status) {
     const auto [low, high, last] = in.array<kPulseUnitBytes>();
     holding.progress = static_cast<double>((low & kLow7) | (high & kLow4) << 7) / kProgressMax;
     holding.phase = high >> 4;
+    holding.on_cast = holding.phase == kOnCast;
     holding.bytes_per_second = rate_of(last);
   }
 }

@@ -30,9 +30,10 @@ struct Holding {
   bool withdrawn = false;  // the bundle ends with this version. It is verified once the files are gone
   Obstacle obstacle = Obstacle::none;
   // Rounded and not signed: these change too often to pay for a signature each time.
-  std::uint8_t phase = 0;  // a node::Phase; below 16
+  std::uint8_t phase = 0;  // a node::Phase; below 15
   double progress = 0;     // from 0 to 1
   double bytes_per_second = 0;
+  bool on_cast = false;  // it is receiving as a member of one. The phase then says nothing
 
   static Holding ready_copy(const ListedHead& head) {
     return {.bundle = head.bundle,

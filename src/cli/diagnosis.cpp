@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/cast_report.hpp"
 #include "cli/text.hpp"
 
 namespace kestrel::cli {
@@ -98,6 +99,8 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
   }
 
   if (!health.cast_trouble.empty()) observe("multicast", Level::warning, health.cast_trouble);
+  if (std::ranges::count(peer.bundles, cast::Obstacle::unheard, &node::BundleStatus::cast_obstacle) > 0)
+    tell("unheard", Level::warning, fmt::format("no cast: {}", obstacle_text(cast::Obstacle::unheard)));
   if (!health.routed_outlet.empty() && std::exchange(routed_outlet_, health.routed_outlet) != health.routed_outlet) {
     notes.push_back({Level::info, fmt::format("the --multicast group is sent to by {}. --multicast-interface names "
                                               "another interface", routed_outlet_)});

@@ -63,6 +63,7 @@ Cells site_cells(const verdict::Site& site) {
 Cells peer_cells(const verdict::Peer& peer) {
   const census::Row& row = peer.row;
   std::string state = words_for(peer.state);
+  if (peer.on_cast()) state += ", on a cast";
   if (row.silent()) {
     state += fmt::format("{} for {}", peer.state == verdict::State::silent ? "" : ", silent",
                          duration_text(row.unheard_for));

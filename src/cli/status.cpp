@@ -1,6 +1,7 @@
 #include <set>
 
 #include "bundle/names.hpp"
+#include "cli/cast_report.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_file.hpp"
 #include "cli/hook_records.hpp"
@@ -31,9 +32,11 @@ struct Peer {
   bool running = false;
   LastContact contact;
   host::control::Causes causes;
+  CastReport casts;
 
   [[nodiscard]] bool in_touch() const { return running && contact.in_touch; }
-  [[nodiscard]] JsonFields after(JsonFields fields) const {
+  [[nodiscard]] JsonFields after(JsonFields fields, const std::string& bundle) const {
+    std::ranges::move(casts.fields(bundle), std::back_inserter(fields));
     const bool dated = !in_touch() && contact.unix_s > 0;
     fields.insert(fields.end(), {{"running", running},
                                  {"in_touch", in_touch()},
@@ -49,12 +52,13 @@ struct Peer {
   }
 };
 
-// What the running peer's log has said, and still stands. Empty if it does not answer.
-host::control::Causes ask_causes(const std::string& state) {
+// Empty if the peer does not answer.
+template <class Answer>
+Answer ask(const std::string& state, const host::control::Request& request) {
   constexpr Duration kPatience = 2s;
-  const auto answer = host::control::ask(state, host::control::AskCauses{}, kPatience);
-  const auto* causes = answer ? std::get_if<host::control::Causes>(&*answer) : nullptr;
-  return causes != nullptr ? *causes : host::control::Causes{};
+  const auto answer = host::control::ask(state, request, kPatience);
+  const auto* expected = answer ? std::get_if<Answer>(&*answer) : nullptr;
+  return expected != nullptr ? *expected : Answer{};
 }
 
 // The records go first, since they name the path and the error. Empty if nothing holds it up.
@@ -156,9 +160,10 @@ void show(Screen& screen, const records::BundleStatus& bundle, const std::string
                           {"aside", or_null(aside.empty() ? "" : aside.back())},
                           {"aside_folders", std::uint64_t{aside.size()}},
                           {"obstacle", or_null(obstacle)}};
-  screen.result(version_event("status", head, peer.after(fields)),
+  screen.result(version_event("status", head, peer.after(fields, head.name)),
                 fmt::format("{}: {}", version_text(head), state_text(newest)));
   if (!path.empty()) screen.say(fmt::format("  {}: {}", place_text(newest.place), path));
+  if (const std::string cast = peer.casts.line(head.name, newest.complete); !cast.empty()) screen.say("  " + cast);
   if (!problem.empty()) screen.say(fmt::format("  problem: {}", problem));
   if (!modified.empty()) screen.say(fmt::format("  modified: {}", modified));
   if (!obstacle.empty()) screen.say(fmt::format("  no go: {}", obstacle));
@@ -183,7 +188,7 @@ void show(Screen& screen, const records::DamagedRecord& record, const Peer& peer
                               "fetching_version", "modified", "aside", "obstacle"}) {
     fields.emplace_back(unknown, nullptr);
   }
-  screen.result(version_event("status", head, peer.after(fields)),
+  screen.result(version_event("status", head, peer.after(fields, head.name)),
                 fmt::format("{}: {}", record.name.empty() ? "A bundle" : version_text(head), record.problem));
 }
 
@@ -207,7 +212,7 @@ class ShowStatus final : public Command {
     const std::vector<records::Publication> publications =
         records::read_publications(disk, state_, publisher ? publisher : publisher_of_peer(disk));
     const records::Report report = KESTREL_TRY(records::read_report(disk, state_, publisher, ask_peer(state_)));
-    const Peer peer{records::peer_is_running(disk, state_), LastContact::read(disk, state_), ask_causes(state_)};
+    const Peer peer{records::peer_is_running(disk, state_), LastContact::read(disk, state_), ask<host::control::Causes>(state_, host::control::AskCauses{}), CastReport(ask<host::control::CastStatus>(state_, host::control::AskCasts{}))};
     Screen screen(json_);
     std::set<std::string> hung;
     for (records::BundleStatus bundle : report.bundles) {

@@ -51,6 +51,27 @@ Causes read_causes(Reader& in) {
   return causes;
 }
 
+CastStatus read_casts(Reader& in) {
+  CastStatus casts{read_enum(in, CastStatus::Mode::broadcasts), read_text(in)};
+  for (std::uint64_t left = in.varint(in.left()); left > 0 && in.ok(); --left) {
+    casts.bundles.push_back(
+        {read_text(in), read_enum(in, cast::Part::caster), in.varint32(), read_enum(in, cast::Obstacle::spoilt)});
+  }
+  return casts;
+}
+
+void write_casts(Writer& out, const CastStatus& casts) {
+  out.varint(static_cast<std::uint64_t>(casts.mode));
+  out.sized(as_bytes(casts.routed_outlet));
+  out.varint(casts.bundles.size());
+  for (const CastStatus::Bundle& bundle : casts.bundles) {
+    out.sized(as_bytes(bundle.name));
+    out.varint(static_cast<std::uint64_t>(bundle.part));
+    out.varint(bundle.members);
+    out.varint(static_cast<std::uint64_t>(bundle.obstacle));
+  }
+}
+
 // Gives the message's kind.
 Result<std::uint8_t> read_header(Reader& in) {
   const std::uint8_t format = in.u8(), kind = in.u8();
@@ -67,7 +88,7 @@ tl::unexpected<Error> malformed() { return failure(Error::Kind::damaged, "a cont
 Bytes encode_request(const Request& request) {
   Bytes bytes{kFormat, static_cast<std::uint8_t>(request.index())};
   Writer out(bytes);
-  std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); }, [](const AskCauses&) {},
+  std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); }, [](const AskCauses&) {}, [](const AskCasts&) {},
                         [&](const ServeFrom& move) {
                           out.sized(move.head);
                           out.sized(as_bytes(move.top));
@@ -116,6 +137,9 @@ Result<Request> parse_request(ByteView bytes) {
     case kPlace<AskCauses, Request>:
       request = AskCauses{};
       break;
+    case kPlace<AskCasts, Request>:
+      request = AskCasts{};
+      break;
     default:
       return failure(Error::Kind::bad_input, "the peer is of an earlier release, which lacks this: restart it");
   }
@@ -137,6 +161,8 @@ Bytes encode_answer(const Result<Answer>& answer) {
       out.sized(as_bytes(cause.bundle));
       out.sized(as_bytes(cause.message));
     }
+  } else if (const auto* casts = std::get_if<CastStatus>(&*answer)) {
+    write_casts(out, *casts);
   } else if (const auto* status = std::get_if<PeerStatus>(&*answer)) {
     out.varint(status->neighbours);
     out.varint(status->versions.size());
@@ -164,6 +190,9 @@ Result<Answer> parse_answer(ByteView bytes) {
       break;
     case kPlace<Causes, Answer>:
       answer = Answer{read_causes(in)};
+      break;
+    case kPlace<CastStatus, Answer>:
+      answer = Answer{read_casts(in)};
       break;
     case kRefusal:
       answer = tl::unexpected(Error{read_enum(in, Error::Kind::io), read_text(in)});

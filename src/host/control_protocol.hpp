@@ -51,11 +51,15 @@ struct ReadAgain {
 struct AskCauses {
   bool operator==(const AskCauses&) const = default;
 };
-using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses>;
+// Answered by CastStatus.
+struct AskCasts {
+  bool operator==(const AskCasts&) const = default;
+};
+using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeats, ReadAgain, AskCauses, AskCasts>;
 
-// Any user may ask for the status and the causes. All else is for the peer's own user and root.
+// Any user may ask for the status, the causes and the casts. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) {
-  return std::holds_alternative<AskStatus>(request) || std::holds_alternative<AskCauses>(request);
+  return std::holds_alternative<AskStatus>(request) || std::holds_alternative<AskCauses>(request) || std::holds_alternative<AskCasts>(request);
 }
 
 struct Done {
@@ -78,7 +82,21 @@ struct KnownRepeats {
   bool operator==(const KnownRepeats&) const = default;
 };
 using Causes = std::vector<node::Cause>;
-using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes>;
+struct CastStatus {
+  enum class Mode : std::uint8_t { off, casts, broadcasts };
+  struct Bundle {
+    std::string name;
+    cast::Part part = cast::Part::none;
+    std::uint32_t members = 0;
+    cast::Obstacle obstacle = cast::Obstacle::none;
+    bool operator==(const Bundle&) const = default;
+  };
+  Mode mode = Mode::casts;
+  std::string routed_outlet;  // the interface by which it has sent to the --multicast group, if it has
+  std::vector<Bundle> bundles;
+  bool operator==(const CastStatus&) const = default;
+};
+using Answer = std::variant<Done, PeerStatus, KnownRepeats, Causes, CastStatus>;
 
 Bytes encode_request(const Request& request);
 Result<Request> parse_request(ByteView bytes);

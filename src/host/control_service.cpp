@@ -30,6 +30,13 @@ Answer status_of(const std::string& name, node::Node& node, Time now) {
   return answer;
 }
 
+Answer casts_of(const std::function<CastStatus()>& of_host, node::Node& node, Time now) {
+  CastStatus answer = of_host();
+  for (const node::BundleStatus& bundle : node.status(now).bundles)
+    answer.bundles.push_back({bundle.head->name, bundle.cast, bundle.cast_members, bundle.cast_obstacle});
+  return answer;
+}
+
 Answer serve_from(const ServeFrom& move, const std::function<void(store::Request)>& submit, node::Node& node,
                   Time now) {
   for (const node::BundleStatus& bundle : node.status(now).bundles) {
@@ -68,15 +75,17 @@ Result<Answer> check_readable(const CheckReadable& check) {
 }  // namespace
 
 Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit,
-                             std::function<Causes()> causes) {
-  const auto list_causes = [list = std::move(causes)](node::Node&, Time) { return Answer{list()}; };
-  return [loop = std::move(post), to_store = std::move(submit), list_causes](const Request& request) {
+                             Sources sources) {
+  const auto list_causes = [list = std::move(sources.causes)](node::Node&, Time) { return Answer{list()}; };
+  const auto list_casts = std::bind_front(casts_of, std::move(sources.casts));
+  return [loop = std::move(post), to_store = std::move(submit), list_causes, list_casts](const Request& request) {
     return std::visit(
         Overloaded{[&](const AskStatus& ask) { return on_loop(loop, std::bind_front(status_of, ask.name)); },
                    [&](const ServeFrom& move) { return on_loop(loop, std::bind_front(serve_from, move, to_store)); },
                    [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
                    [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },
                    [&](const AskCauses&) { return on_loop(loop, list_causes); },
+[&](const AskCasts&) { return on_loop(loop, list_casts); },
                    [](const CheckReadable& check) { return check_readable(check); }},
         request);
   };

@@ -102,6 +102,7 @@ class Daemon final : private node::Ports {
   Time tick_at_ = kLongAgo, saved_at_ = kLongAgo;
   std::vector<link::Address> saved_contacts_;
   std::size_t sent_ = 0;
+  control::CastStatus::Mode cast_mode_ = control::CastStatus::Mode::casts;
   std::optional<store::Pruning> stopping_;
 };
 

@@ -48,6 +48,7 @@ struct BundleStatus {
   bool counted = true;  // otherwise the store has not said what is saved, and the two totals mean nothing
   cast::Part cast = cast::Part::none;
   std::uint32_t cast_members = 0;  // if it is the caster
+  cast::Obstacle cast_obstacle = cast::Obstacle::none;
 };
 
 struct NodeStatus {

@@ -15,6 +15,7 @@ census::Holding holding_of(const census::ListedHead& head, const BundleStatus& s
   }
   holding.verified = false;
   holding.phase = static_cast<std::uint8_t>(status.phase);
+  holding.on_cast = status.phase == Phase::receiving && status.cast == cast::Part::member;
   holding.progress =
       static_cast<double>(status.saved_bytes) / static_cast<double>(std::max<std::uint64_t>(head.total_bytes, 1));
   holding.bytes_per_second = status.bytes_per_second;

@@ -47,6 +47,10 @@ struct Peer {
   bool judged = false;           // it is in the goal, and still has its name
   bool stands_for_name = false;  // it is the worst off of the judged peers with that name
 
+  [[nodiscard]] bool on_cast() const {
+    return !row.silent() && std::ranges::any_of(row.status.holdings, &census::Holding::on_cast);
+  }
+
   [[nodiscard]] bool ready() const { return own_state == State::verified; }
   [[nodiscard]] bool answers() const { return row.unheard_for == 0s; }
 };

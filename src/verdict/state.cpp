@@ -56,7 +56,8 @@ State state_of(node::Phase phase, census::Obstacle obstacle) {
 // A phase is not signed, so it cannot stand for "verified".
 State state_of(const census::Holding& holding) {
   if (holding.verified) return state_of(holding.obstacle);
-  return std::min(state_of(static_cast<node::Phase>(holding.phase), census::Obstacle::none), State::checking);
+  const node::Phase phase = holding.on_cast ? node::Phase::receiving : static_cast<node::Phase>(holding.phase);
+  return std::min(state_of(phase, census::Obstacle::none), State::checking);
 }
 
 std::string_view name_of(State state) {

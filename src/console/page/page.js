@@ -177,6 +177,7 @@ function peerRow(peer) {
   const name = cell(named(peer.name, 'unnamed'), note(peer.id.slice(0, 6)));
   name.title = peer.id;
   const state = cell(element('span', `tag ${toneOf(peer.state)}`, wordsFor(peer.state)));
+  if (peer.on_cast) state.append(note('on a cast'));
   if (peer.silent_s !== null) {
     state.append(note(`${peer.state === 'silent' ? '' : 'silent '}since ${clock(peer.silent_s)}, ${span(peer.silent_s)} ago`));
   }
