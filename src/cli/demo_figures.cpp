@@ -24,7 +24,7 @@ char cell(const DemoJob& job, const DemoMember& peer) {
 std::string peer_line(const DemoJob& job, const DemoMember& peer, Time started_at) {
   const std::string text =
       progress_text(saved_bytes(job, peer), job.total_bytes, peer.progress.number("bytes_per_second"), 20);
-  const std::string done = peer.completed_at ? ", verified at " + duration_text(*peer.completed_at - started_at) : "";
+  const std::string done = peer.completed_at ? ", verified at " + duration_text(*peer.completed_at - started_at) : peer.progress.number("on_cast") > 0 ? ", on a cast" : "";
   return fmt::format("{:<9} {}{}", peer.name, text, done);
 }
 
@@ -85,6 +85,7 @@ DemoFigures::DemoFigures(const DemoJob& done, std::span<const DemoMember> member
     received += peer.progress.number("packets_received");
     innovative += peer.progress.number("packets_innovative");
     recoded += peer.progress.number("packets_recoded");
+    cast += peer.progress.number("packets_cast");
   }
   for (const DemoMember& member : members) {
     cpu_seconds += to_seconds(member.ending.cpu);
@@ -117,6 +118,7 @@ JsonFields DemoFigures::fields() const {
           {"last_over_bound", quantile(1).value_or(NAN) / job.bound_seconds()},
           {"innovative_share", innovative / received},
           {"recoded_share", recoded / received},
+{"cast_share", cast / received},
           {"cpu_s", cpu_seconds},
           {"cores_busy_share", cores_busy_share()},
           {"cpu_ms_per_mb", cpu_seconds * 1e3 / delivered_megabytes},
@@ -134,6 +136,9 @@ std::vector<std::string> DemoFigures::sentences() const {
   if (received > 0) {
     lines.push_back(fmt::format("Of the packets that arrived, {:.1f}% were useful and {:.0f}% were recoded.",
                                 100 * innovative / received, 100 * recoded / received));
+  }
+  if (job.shared && received > 0) {
+    lines.push_back(fmt::format("{:.0f}% came from a cast, which sends one packet for all.", 100 * cast / received));
   }
   if (cores_busy_share() > kBusyShare) {
     lines.push_back(fmt::format("The peers kept this machine's {} busy: try fewer peers or a lower --rate.",

@@ -49,7 +49,7 @@ struct DemoFigures {
 
   DemoJob job;
   std::vector<double> seconds;  // of the peers that completed, in order
-  double received = 0, innovative = 0, recoded = 0, cpu_seconds = 0;
+  double received = 0, innovative = 0, recoded = 0, cast = 0, cpu_seconds = 0;
   std::uint64_t peak_resident_bytes = 0;
 };
 

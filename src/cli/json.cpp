@@ -63,6 +63,7 @@ JsonObject::JsonObject(std::string_view line) {
   for (const auto& [name, value] : object.items()) {
     if (value.is_string()) texts_[name] = value.get<std::string>();
     if (value.is_number()) numbers_[name] = value.get<double>();
+    if (value.is_boolean()) numbers_[name] = value.get<bool>() ? 1 : 0;
   }
 }
 

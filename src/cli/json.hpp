@@ -27,7 +27,7 @@ class JsonObject {
   // Anything else gives an object without fields.
   explicit JsonObject(std::string_view line);
 
-  // Empty or zero if the field is missing.
+  // Empty or zero if the field is missing. As a number, true is 1.
   [[nodiscard]] std::string text(const std::string& name) const;
   [[nodiscard]] double number(const std::string& name) const;
 

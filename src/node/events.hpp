@@ -16,6 +16,7 @@ struct PacketCounts {
   std::uint64_t innovative = 0;  // raised a joint rank
   std::uint64_t recoded = 0;     // came from a holder that had not decoded the segment
   std::uint64_t sent = 0;
+  std::uint64_t cast = 0;  // came from a cast
 };
 
 // Why a bundle is not complete yet.

@@ -170,7 +170,7 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
           .decoded_bytes = durable.decoded_bytes,
           .bytes_per_second = record.complete ? 0 : record.bytes_per_second,
           .packets = {fetched.received + cast.received, assembly.useful_packets, fetched.recoded,
-                      swarm_.uploader().packets_sent(assembly.slot) + cast.sent},
+                      swarm_.uploader().packets_sent(assembly.slot) + cast.sent, cast.received},
           .counted = record.durable.has_value(),
           .cast = cast.part,
           .cast_members = cast.members};
