@@ -53,6 +53,18 @@ class Namespace:
             self.ip(f"route add default via {gateway}")
         return self
 
+    def add_dead_end(self, name, address=None, gateway=None):
+        """Adds an interface that leads nowhere."""
+        self.ip(f"link add {name} up type veth peer name {name}-end", f"link set {name}-end up")
+        if address:
+            self.ip(f"address add {address} dev {name}")
+        if gateway:
+            self.ip(f"route add default via {gateway}")
+
+    def set_reverse_path_filter(self, mode):
+        """Also for interfaces that are yet to come. A new namespace starts with this machine's own setting."""
+        self.run("sh", "-c", f"echo {mode} | tee /proc/sys/net/ipv4/conf/*/rp_filter")
+
     def start(self, machine, *options, peers=(), listen="[::]:7400"):
         machine.launch([*self.enter, *machine.command(*options, peers=peers, listen=listen)])
         machine.wait_for("listening")
@@ -63,10 +75,10 @@ class Namespace:
             pytest.skip("needs nftables")
         self.run("nft", "-f", "-", stdin=rules)
 
-    def count_udp(self, match):
-        """Starts counting the arriving datagrams that fit an nftables match."""
+    def count_udp(self, match, hook="input"):
+        """Starts counting the datagrams that fit an nftables match."""
         self.nft(
-            f"table ip tally {{ chain in {{ type filter hook input priority 0; {match} ip protocol udp counter; }}; }}"
+            f"table ip tally {{ chain in {{ type filter hook {hook} priority 0; {match} ip protocol udp counter; }}; }}"
         )
 
     def counted(self):
