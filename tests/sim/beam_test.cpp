@@ -58,18 +58,57 @@ TEST(Broadcast, GivesSitesThatCannotAnswerTheHeadTheIndexAndTheData) {
   EXPECT_LT(result["last_s"], 3.5 * beam_s(scenario));
 }
 
-TEST(Broadcast, IsResumedAfterARestart) {
-  Simulation fleet(one_way(1, 1, 12));
+TEST(Broadcast, TakesEachSiteNoLongerThanItsOwnLossRequires) {
+  for (const double loss_percent : {0, 30, 60}) {
+    Scenario scenario = one_way(1, 1, 12);
+    scenario.sites[1].link.loss_percent = loss_percent;
+    EXPECT_LT(last_s(scenario), 1.3 * beam_s(scenario) * 70 / (100 - loss_percent)) << loss_percent;
+  }
+}
+
+TEST(Broadcast, LosesToAFadeOrARestartOnlyTheTimeThatItLasted) {
+  constexpr double kGapS = 4, kRoundAndRestartS = 2.5;
+  Scenario scenario = one_way(1, 1, 12);
+  const double undisturbed_s = last_s(scenario);
+  for (EventSpec event : {EventSpec{.action = Action::cut, .hosts = {1}}, EventSpec{.action = Action::kill, .hosts = {0}},
+                          EventSpec{.action = Action::power, .hosts = {1}}}) {
+    event.at_s = 9;
+    event.for_s = kGapS;
+    scenario.events = {event};
+    EXPECT_THAT(last_s(scenario) - undisturbed_s, testing::DoubleNear(kGapS, kRoundAndRestartS));
+  }
+}
+
+// Counts the packets that go to the disk unexamined, and the segments that are read back.
+class SpoolWatch final : public Tap {
+ public:
+  void on_request(Time /*now*/, Host& /*host*/, store::Request& request) override {
+    if (const auto* save = std::get_if<store::SavePackets>(&request); save != nullptr && save->spooled)
+      spooled += static_cast<double>(save->packets.size());
+    recalls += std::holds_alternative<store::Recall>(request) ? 1 : 0;
+  }
+
+  double spooled = 0, recalls = 0;
+};
+
+TEST(Broadcast, OfMoreThanFitsInMemoryWaitsOnTheDiskAndSurvivesAPowerCut) {
+  Scenario scenario = one_way(1, 1, 300);
+  scenario.payloads = false;
+  scenario.deadline_s = 1000;
+  Simulation fleet(scenario);
+  SpoolWatch disk;
+  fleet.host(1).taps.push_back(&disk);
   ASSERT_TRUE(fleet.prime());
-  fleet.run_for(14s);
-  const std::uint64_t before = fleet.host(1).status().bundles.at(0).decoded_bytes;
-  EXPECT_GT(before, 4e6);
-  fleet.apply({.action = Action::kill, .for_s = 1, .hosts = {1}});
-  fleet.run_for(2s);
-  EXPECT_GE(fleet.host(1).status().bundles.at(0).decoded_bytes, before);
-  EXPECT_EQ(fleet.host(1).status().bundles.at(0).cast, cast::Part::member);
+  fleet.run_for(300s);
+  const node::BundleStatus before = fleet.host(1).status().bundles.at(0);
+  EXPECT_GT(before.saved_bytes, 190e6);
+  fleet.apply({.action = Action::power, .for_s = 30, .hosts = {1}});
+  fleet.run_for(32s);
+  EXPECT_GE(fleet.host(1).status().bundles.at(0).saved_bytes, before.saved_bytes);
   ASSERT_TRUE(fleet.finish());
-  EXPECT_LT(fleet.host(1).tally().packets.innovative, 1.25 * 12e6 / 1152);
+  EXPECT_LT(summarise(fleet)["last_s"], 30 + 1.25 * beam_s(scenario));
+  EXPECT_GT(disk.spooled * 1152, 200e6);
+  EXPECT_LT(disk.recalls, 1.5 * before.head->segment_count);
 }
 
 // One pass gives each laptop 60% of what it needs, and one alone takes two passes.

@@ -12,15 +12,14 @@ constexpr std::uint32_t kMeasureEvery = 64;  // questions, since it goes through
 }  // namespace
 
 double SpoolRoom::measure() const {
-  const auto [blob_bytes, record_bytes] = packets_.size();
-  const auto free = static_cast<double>(context_.disk.free_bytes(context_.config.state).value_or(0));
+  const records::PacketLog::Size log = packets_.size();
+  const auto with_log = [&](const Result<std::uint64_t>& free) {
+    return static_cast<double>(free.value_or(0)) + static_cast<double>(log.record_bytes) - kLeftFreeBytes;
+  };
   // The log is rewritten by way of a second copy. That may borrow the room which is reserved for the version's files.
-  double log_bytes_max = (free + static_cast<double>(record_bytes)) / 2;
-  if (context_.room.holds_records()) {
-    const auto spare = static_cast<double>(context_.room.unreserved_bytes().value_or(0));
-    log_bytes_max = std::min(log_bytes_max, spare + static_cast<double>(record_bytes));
-  }
-  return (log_bytes_max - kLeftFreeBytes) / kRecordsPerBlob - static_cast<double>(blob_bytes);
+  double log_bytes_max = with_log(context_.disk.free_bytes(context_.config.state)) / 2;
+  if (context_.room.holds_records()) log_bytes_max = std::min(log_bytes_max, with_log(context_.room.unreserved_bytes()));
+  return log_bytes_max / kRecordsPerBlob - static_cast<double>(log.blob_bytes);
 }
 
 bool SpoolRoom::admits(std::uint32_t segment) {
