@@ -3,10 +3,11 @@
 import signal
 
 import pytest
-from harness import kestrel, snapshot, wait_until, write_random
+from harness import kestrel, snapshot, write_random
 from held_link import HeldHost
 
 GROUP = "239.74.0.1"
+SEGMENT_UDP_BYTES = 1190  # the packets of the index are longer
 
 
 class Beam:
@@ -29,8 +30,15 @@ class Beam:
     def listen(self, group=GROUP):
         self.camp.start(self.laptop, "--no-lan", "--multicast", group)
 
-    def wait_for_part(self):
-        return self.laptop.wait_for("progress", lambda event: event["saved_bytes"])["saved_bytes"]
+    def deliver_part(self):
+        """Starts both ends, and holds the rest of the data back. Returns the hold, and the bytes that are saved."""
+        self.plug()
+        HeldHost(self.camp, 0, SEGMENT_UDP_BYTES)
+        self.listen()
+        self.send()
+        self.laptop.wait_for("progress", lambda event: event["phase"] == "no peer has it")
+        held = HeldHost(self.camp, 200_000, SEGMENT_UDP_BYTES)
+        return held, self.laptop.wait_for("progress", lambda event: event["saved_bytes"])["saved_bytes"]
 
     def wait_for_all(self):
         self.laptop.wait_for("complete")
@@ -60,11 +68,7 @@ def test_a_listener_needs_no_way_back_and_may_have_many_interfaces(beam, office,
 
 
 def test_what_was_heard_before_both_ends_were_killed_still_counts(beam):
-    beam.plug()
-    held = HeldHost(beam.camp, 200_000)
-    beam.listen()
-    beam.send()
-    saved = beam.wait_for_part()
+    held, saved = beam.deliver_part()
     beam.laptop.kill()
     beam.source.kill()
     held.release()
@@ -77,11 +81,7 @@ def test_what_was_heard_before_both_ends_were_killed_still_counts(beam):
 
 
 def test_both_ends_follow_an_interface_that_is_made_anew_with_its_old_address(beam):
-    beam.plug()
-    held = HeldHost(beam.camp, 200_000)
-    beam.listen()
-    beam.send()
-    beam.wait_for_part()
+    held, _ = beam.deliver_part()
     for machine, host in ((beam.source, beam.office), (beam.laptop, beam.camp)):
         machine.process.send_signal(signal.SIGSTOP)  # so that it never sees the interface missing
         host.ip("link delete eth0")
@@ -93,19 +93,13 @@ def test_both_ends_follow_an_interface_that_is_made_anew_with_its_old_address(be
 
 
 def test_a_listener_joins_again_when_a_switch_has_forgotten_it(beam):
-    beam.plug()
+    beam.camp.nft("table ip unasked { chain in { type filter hook input priority 0; ip protocol igmp drop; }; }")
+    held, _ = beam.deliver_part()
     beam.hub.ip(
         f"link set v{beam.camp.pid} type bridge_slave mcast_flood off",
         "link set beam type bridge mcast_snooping 1 mcast_query_response_interval 10",
         "link set beam type bridge mcast_querier 1",
     )
-    beam.camp.nft("table ip unasked { chain in { type filter hook input priority 0; ip protocol igmp drop; }; }")
-    held = HeldHost(beam.camp, 0)
-    beam.listen()
-    beam.send()
-    beam.laptop.wait_for("progress")
-    beam.hub.ip(f"link set v{beam.camp.pid} nomaster", f"link set v{beam.camp.pid} master beam")
-    beam.hub.ip(f"link set v{beam.camp.pid} type bridge_slave mcast_flood off")
     held.release()
     beam.wait_for_all()
 
