@@ -34,7 +34,7 @@ struct Assembly {
   std::shared_ptr<const std::vector<bundle::BlobRef>> plain_blobs;  // null if no segment is packed
   SegmentTable segments;
   std::map<std::uint32_t, std::shared_ptr<Piece>> pieces;  // by segment
-  std::set<std::uint32_t> ripe;  // segments of which the disk has about enough packets
+  std::set<std::uint32_t> ripe;                            // segments of which the disk has about enough packets
 
   Time gained_at = kLongAgo;         // the latest useful packet
   std::uint64_t useful_packets = 0;  // of segments

@@ -82,8 +82,8 @@ double Broadcast::send_data(Time now) {
   const double sent = emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::Half::neither);
   ++packets_;
   data_bytes_sent_ += choice->layout.symbol_bytes();
-  // A late listener waits for the index, and then for data that the index slows. This share makes the sum least.
-  index_credit_ += sent * std::min(std::sqrt(index_bytes_ / (kSurplus * data_bytes_)), kIndexShareMax);
+  // A late listener waits for the index, and then for data that the index slows. Near this share the sum is least.
+  index_credit_ += sent * std::min(std::sqrt(index_bytes_ / (kSurplus * data_bytes_)) / 2, kIndexShareMax);
   return sent;
 }
 

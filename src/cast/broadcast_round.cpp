@@ -8,6 +8,10 @@ namespace {
 // The packets of this many segments alternate, so that a run of losses takes few from each.
 constexpr std::size_t kTurnsMax = 16, kReadAheadMax = 8;
 
+// A gap can cost one round more than it lasted. But each round reads the whole version, and gives a listener that must
+// use its disk one more place to read each segment back from.
+double rounds_per_copy(std::size_t segments) { return segments <= 1024 ? 32 : 16; }
+
 // Chance matters more to a short segment, which must not be the last to finish.
 double packets_per_copy(const code::Layout& layout) { return layout.symbols() + 2 * std::sqrt(layout.symbols()) + 2; }
 
@@ -34,7 +38,7 @@ void BroadcastRound::admit(Time now) {
     stock_.forget(turns_.front().blob);
     turns_.pop_front();
   }
-  turns_.push_back({blob, stock_.layout(blob), clock_, clock_ + 1 / kRoundsPerCopy});
+  turns_.push_back({blob, stock_.layout(blob), clock_, clock_ + 1 / rounds_per_copy(next_groups_.size())});
 }
 
 std::optional<Plan::Choice> BroadcastRound::next(Time now) {

@@ -13,10 +13,6 @@ namespace kestrel::cast {
 
 class BroadcastRound {
  public:
-  // Rounds for as many packets as the version has symbols. A gap can cost one round more than it lasted, and each round
-  // reads the whole version.
-  static constexpr double kRoundsPerCopy = 16;
-
   // Requires at least one segment.
   BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first)
       : stock_(stock), next_groups_(segments), next_segment_(first) {}

@@ -11,7 +11,8 @@ void Broadcaster::close(wire::Slot slot) {
 const catalogue::Version* Broadcaster::next_version() const {
   const auto rank = [&](const catalogue::Version& version) {
     const auto passed = passed_at_.find(version.slot);
-    return std::tuple(passed == passed_at_.end() ? kLongAgo : passed->second, ~version.head->priority, version.head->total_bytes);
+    return std::tuple(passed == passed_at_.end() ? kLongAgo : passed->second, ~version.head->priority,
+                      version.head->total_bytes);
   };
   const catalogue::Version* next = nullptr;
   for (const catalogue::Version& version : catalogue_.versions()) {

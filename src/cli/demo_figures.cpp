@@ -24,7 +24,9 @@ char cell(const DemoJob& job, const DemoMember& peer) {
 std::string peer_line(const DemoJob& job, const DemoMember& peer, Time started_at) {
   const std::string text =
       progress_text(saved_bytes(job, peer), job.total_bytes, peer.progress.number("bytes_per_second"), 20);
-  const std::string done = peer.completed_at ? ", verified at " + duration_text(*peer.completed_at - started_at) : peer.progress.number("on_cast") > 0 ? ", on a cast" : "";
+  const std::string done = peer.completed_at ? ", verified at " + duration_text(*peer.completed_at - started_at)
+                           : peer.progress.number("on_cast") > 0 ? ", on a cast"
+                                                                 : "";
   return fmt::format("{:<9} {}{}", peer.name, text, done);
 }
 
@@ -118,7 +120,7 @@ JsonFields DemoFigures::fields() const {
           {"last_over_bound", quantile(1).value_or(NAN) / job.bound_seconds()},
           {"innovative_share", innovative / received},
           {"recoded_share", recoded / received},
-{"cast_share", cast / received},
+          {"cast_share", cast / received},
           {"cpu_s", cpu_seconds},
           {"cores_busy_share", cores_busy_share()},
           {"cpu_ms_per_mb", cpu_seconds * 1e3 / delivered_megabytes},

@@ -103,7 +103,8 @@ std::vector<node::LogEvent> Diagnosis::review(Time now, const host::Health& heal
     tell("unheard", Level::warning, fmt::format("no cast: {}", obstacle_text(cast::Obstacle::unheard)));
   if (!health.routed_outlet.empty() && std::exchange(routed_outlet_, health.routed_outlet) != health.routed_outlet) {
     notes.push_back({Level::info, fmt::format("the --multicast group is sent to by {}. --multicast-interface names "
-                                              "another interface", routed_outlet_)});
+                                              "another interface",
+                                              routed_outlet_)});
   }
 
   for (const node::BundleStatus& bundle : peer.bundles) {

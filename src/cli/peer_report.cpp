@@ -13,7 +13,8 @@ constexpr Duration kRepeatWarningEvery = 10min;
 
 std::string bundle_line(const node::BundleStatus& bundle, std::size_t bar_columns) {
   const std::string_view doing = bundle.phase != node::Phase::receiving ? phase_text(bundle.phase)
- : bundle.cast == cast::Part::member ? "on a cast" : "";
+                                 : bundle.cast == cast::Part::member    ? "on a cast"
+                                                                        : "";
   return fmt::format("{} {}{}{}", version_text(*bundle.head),
                      progress_text(bundle.saved_bytes, bundle.head->total_bytes, bundle.bytes_per_second, bar_columns),
                      doing.empty() ? "" : ", ", doing);
@@ -75,10 +76,10 @@ void PeerReport::on_progress(Time now, const node::BundleStatus& bundle, const n
                                               {"packets_innovative", bundle.packets.innovative},
                                               {"packets_recoded", bundle.packets.recoded},
                                               {"packets_cast", bundle.packets.cast},
-{"packets_sent", bundle.packets.sent},
+                                              {"packets_sent", bundle.packets.sent},
                                               {"bytes_per_second", std::round(bundle.bytes_per_second)},
                                               {"phase", std::string(phase_text(bundle.phase))},
-{"on_cast", bundle.cast == cast::Part::member},
+                                              {"on_cast", bundle.cast == cast::Part::member},
                                               {"neighbours", std::uint64_t{peer.neighbours}},
                                               {"parents", std::uint64_t{peer.parents}},
                                               {"loss", peer.loss},

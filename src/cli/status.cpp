@@ -212,7 +212,9 @@ class ShowStatus final : public Command {
     const std::vector<records::Publication> publications =
         records::read_publications(disk, state_, publisher ? publisher : publisher_of_peer(disk));
     const records::Report report = KESTREL_TRY(records::read_report(disk, state_, publisher, ask_peer(state_)));
-    const Peer peer{records::peer_is_running(disk, state_), LastContact::read(disk, state_), ask<host::control::Causes>(state_, host::control::AskCauses{}), CastReport(ask<host::control::CastStatus>(state_, host::control::AskCasts{}))};
+    const Peer peer{records::peer_is_running(disk, state_), LastContact::read(disk, state_),
+                    ask<host::control::Causes>(state_, host::control::AskCauses{}),
+                    CastReport(ask<host::control::CastStatus>(state_, host::control::AskCasts{}))};
     Screen screen(json_);
     std::set<std::string> hung;
     for (records::BundleStatus bundle : report.bundles) {

@@ -37,7 +37,7 @@ Json describe(const Peer& peer) {
             {"site", row.status.site},
             {"state", name_of(peer.state)},
             {"straggler", straggles(peer.state)},
-{"on_cast", peer.on_cast()},
+            {"on_cast", peer.on_cast()},
             {"silent_s", row.silent() ? Json(row.unheard_for / 1s) : Json()}};
   put_progress(json, peer.tally);
   Json& bundles = json["bundles"] = Json::array();

@@ -111,7 +111,8 @@ std::string fleet_metrics(const verdict::Assessment& assessment) {
   }
   out.single("fleet_lacking_peers", "Peers that are answering, and do not count for a go.", assessment.lacking);
   out.single("fleet_off_peers", "Peers that count for a go by what they last said.", assessment.off.machines);
-  out.single("fleet_cast_peers", "Peers that are receiving from a cast.", std::ranges::count_if(assessment.peers, &verdict::Peer::on_cast));
+  out.single("fleet_cast_peers", "Peers that are receiving from a cast.",
+             std::ranges::count_if(assessment.peers, &verdict::Peer::on_cast));
   out.family("fleet_peers", "Known peers, by state.");
   for (std::size_t i = 0; i < verdict::kStateCount; ++i) {
     out.sample(label("state", name_of(static_cast<State>(i))), assessment.states.at(i));

@@ -88,7 +88,8 @@ tl::unexpected<Error> malformed() { return failure(Error::Kind::damaged, "a cont
 Bytes encode_request(const Request& request) {
   Bytes bytes{kFormat, static_cast<std::uint8_t>(request.index())};
   Writer out(bytes);
-  std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); }, [](const AskCauses&) {}, [](const AskCasts&) {},
+  std::visit(Overloaded{[&](const AskStatus& ask) { out.sized(as_bytes(ask.name)); }, [](const AskCauses&) {},
+                        [](const AskCasts&) {},
                         [&](const ServeFrom& move) {
                           out.sized(move.head);
                           out.sized(as_bytes(move.top));

@@ -59,7 +59,8 @@ using Request = std::variant<AskStatus, CheckReadable, ServeFrom, ExchangeRepeat
 
 // Any user may ask for the status, the causes and the casts. All else is for the peer's own user and root.
 [[nodiscard]] inline bool is_public(const Request& request) {
-  return std::holds_alternative<AskStatus>(request) || std::holds_alternative<AskCauses>(request) || std::holds_alternative<AskCasts>(request);
+  return std::holds_alternative<AskStatus>(request) || std::holds_alternative<AskCauses>(request) ||
+         std::holds_alternative<AskCasts>(request);
 }
 
 struct Done {

@@ -74,8 +74,7 @@ Result<Answer> check_readable(const CheckReadable& check) {
 
 }  // namespace
 
-Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit,
-                             Sources sources) {
+Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)> submit, Sources sources) {
   const auto list_causes = [list = std::move(sources.causes)](node::Node&, Time) { return Answer{list()}; };
   const auto list_casts = std::bind_front(casts_of, std::move(sources.casts));
   return [loop = std::move(post), to_store = std::move(submit), list_causes, list_casts](const Request& request) {
@@ -85,7 +84,7 @@ Server::Handler make_handler(PostToLoop post, std::function<void(store::Request)
                    [&](const ExchangeRepeats& it) { return on_loop(loop, std::bind_front(exchange_repeats, it)); },
                    [&](const ReadAgain& it) { return on_loop(loop, std::bind_front(read_again, it, to_store)); },
                    [&](const AskCauses&) { return on_loop(loop, list_causes); },
-[&](const AskCasts&) { return on_loop(loop, list_casts); },
+                   [&](const AskCasts&) { return on_loop(loop, list_casts); },
                    [](const CheckReadable& check) { return check_readable(check); }},
         request);
   };

@@ -42,7 +42,8 @@ Result<std::unique_ptr<Daemon>> Daemon::open(DaemonConfig config, Observer& obse
   if (casts.broadcast_bits_per_second > 0) daemon->cast_mode_ = control::CastStatus::Mode::broadcasts;
   casts.lan = casts.lan && (!config.listen.is_loopback() || config.impairment.channel);
   casts.port = daemon->address().port;
-  daemon->network_.groups().emplace(Groups::Settings{config.listen, config.node.link.fleet_secret, casts.group, config.multicast_interface});
+  daemon->network_.groups().emplace(
+      Groups::Settings{config.listen, config.node.link.fleet_secret, casts.group, config.multicast_interface});
   if (core_count() > 1) config.node.offload = std::bind_front(&Daemon::offload, daemon.get());
   node::Ports& ports = *daemon;
   daemon->node_.emplace(config.node, ports);
@@ -76,11 +77,11 @@ void Daemon::open_lan(const crypto::Secret& fleet_secret) {
 
 void Daemon::open_control() {
   if (!current_mark_) current_mark_ = mark_as_current(state_);  // the store may have made the folder
-  const control::Sources sources{
-      .causes = std::bind_front(&Observer::causes, &observer_),
-      .casts = [this] { return control::CastStatus{cast_mode_, network_.groups()->routed_outlet()}; }};
-  auto server = control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this),
-                                                                    sources));
+  const control::Sources sources{.causes = std::bind_front(&Observer::causes, &observer_), .casts = [this] {
+                                   return control::CastStatus{cast_mode_, network_.groups()->routed_outlet()};
+                                 }};
+  auto server =
+      control::Server::open(state_, control::make_handler(poster(), std::bind_front(&Daemon::submit, this), sources));
   if (server) {
     control_ = std::move(*server);
   } else {

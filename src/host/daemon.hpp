@@ -28,7 +28,7 @@ struct DaemonConfig {
 
 struct Health {
   node::NodeStatus node;
-  std::optional<std::string> refusal;  // why the system would not send a datagram since the last tick
+  std::optional<std::string> refusal;       // why the system would not send a datagram since the last tick
   std::string cast_trouble, routed_outlet;  // as in Groups
 };
 

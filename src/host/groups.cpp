@@ -113,8 +113,8 @@ std::optional<Groups::Way> Groups::find_routed_way(Group& group) {
   routed_outlet_ = fit.size() == 1 ? fit.front().name : "";
   if (fit.size() == 1) return Way{fit.front().index, is_wildcard(settings_.listening) ? Ip{} : settings_.listening.ip};
   failed_ = true;
-  group.outlet_trouble = fmt::format("no route says by which interface to send to {}. Name it with --multicast-interface",
-                                     group.address.text());
+  group.outlet_trouble = fmt::format(
+      "no route says by which interface to send to {}. Name it with --multicast-interface", group.address.text());
   return std::nullopt;
 }
 
@@ -129,7 +129,9 @@ const link::Address& Groups::aim(cast::Scope scope, const link::Address& towards
 Fd Groups::open_outlet(const Group& group, const Way& way) {
   Fd fd = open_udp(group.family());
   const int index = static_cast<int>(way.first), hops = group.routed ? kRoutedHops : 1;
-  const ip_mreqn interface{.imr_ifindex = index};
+  const ip_mreqn interface {
+    .imr_ifindex = index
+  };
   const bool aimed = group.address.is_v4()
                          ? ::setsockopt(fd.get(), IPPROTO_IP, IP_MULTICAST_IF, &interface, sizeof interface) == 0 &&
                                set_option(fd, IPPROTO_IP, IP_MULTICAST_TTL, hops) &&

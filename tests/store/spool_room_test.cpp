@@ -12,14 +12,12 @@ class SpoolRooms : public testing::Test {
     must(peer.start());
     peer.puts_left = 0;
     peer.offer(release);
-    peer.run(20s);
-    for (std::uint32_t segment = 0; segment < release.head->segment_count; ++segment)
-      peer.store().submit(DiscardPackets{release.head.id(), segment});
-    peer.run(5s);
+    peer.run(120s);  // in which one segment gets all the packets that can count
   }
 
-  // Offers every segment a packet, and returns how many are saved in all.
+  // Offers every segment a packet, and returns how many of those are saved.
   std::uint64_t send_round() {
+    const std::uint64_t before = peer.progress(release).saved_bytes;
     const std::uint32_t symbol_bytes = release.head->geometry.symbol_bytes;
     for (std::uint32_t segment = 0; segment < release.head->segment_count; ++segment) {
       peer.store().submit(SavePackets{.version = release.head.id(),
@@ -28,7 +26,7 @@ class SpoolRooms : public testing::Test {
                                       .spooled = true});
     }
     peer.run(5s);
-    return peer.progress(release).saved_bytes / symbol_bytes;
+    return (peer.progress(release).saved_bytes - before) / symbol_bytes;
   }
 
   const Release release = Release::make({{"", noise(4'000'000, 1)}});
@@ -37,7 +35,7 @@ class SpoolRooms : public testing::Test {
 
 TEST_F(SpoolRooms, WithRoomEverySegmentIsBegun) {
   peer.leave_free(kLeftFreeBytes + 3 * release.bytes());
-  EXPECT_EQ(send_round(), release.head->segment_count);
+  EXPECT_EQ(send_round(), release.head->segment_count - 1);
   EXPECT_THAT(peer.remarks, testing::IsEmpty());
 }
 
@@ -46,7 +44,7 @@ TEST_F(SpoolRooms, WithLittleRoomSomeAreBegunAndThoseGoOn) {
   const std::uint64_t begun = send_round();
   EXPECT_GT(begun, release.head->segment_count / 4);
   EXPECT_LE(begun, release.head->segment_count / 2);
-  EXPECT_EQ(send_round(), 2 * begun);
+  EXPECT_EQ(send_round(), begun);
   EXPECT_THAT(peer.remarks, testing::ElementsAre(testing::HasSubstr("a part at a time")));
   EXPECT_FALSE(peer.blocked);
 }

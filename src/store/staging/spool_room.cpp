@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kRecordsPerBlob = 1.2;       // in bytes: the coefficients, and a last round that may add little
 constexpr double kLeftFreeBytes = 128 << 20;  // for the segments in memory, whose packets are always saved
-constexpr std::uint32_t kMeasureEvery = 64;  // questions, since it goes through the whole log's list
+constexpr std::uint32_t kMeasureEvery = 64;   // questions, since it goes through the whole log's list
 
 }  // namespace
 
@@ -18,7 +18,8 @@ double SpoolRoom::measure() const {
   };
   // The log is rewritten by way of a second copy. That may borrow the room which is reserved for the version's files.
   double log_bytes_max = with_log(context_.disk.free_bytes(context_.config.state)) / 2;
-  if (context_.room.holds_records()) log_bytes_max = std::min(log_bytes_max, with_log(context_.room.unreserved_bytes()));
+  if (context_.room.holds_records())
+    log_bytes_max = std::min(log_bytes_max, with_log(context_.room.unreserved_bytes()));
   return log_bytes_max / kRecordsPerBlob - static_cast<double>(log.blob_bytes);
 }
 
