@@ -18,9 +18,9 @@ double packets_per_copy(const code::Layout& layout) { return layout.symbols() + 
 }  // namespace
 
 void BroadcastRound::read_ahead(Time now) {
-  while (coming_.size() < kReadAheadMax && coming_.size() + turns_.size() < next_groups_.size()) {
+  while (coming_.size() < kReadAheadMax && coming_.size() + turns_.size() < accounts_.size()) {
     const Blob blob{next_segment_};
-    next_segment_ = (next_segment_ + 1) % static_cast<std::uint32_t>(next_groups_.size());
+    next_segment_ = (next_segment_ + 1) % static_cast<std::uint32_t>(accounts_.size());
     if (std::ranges::count(turns_, blob, &Turn::blob) + std::ranges::count(coming_, blob) > 0) continue;
     stock_.prepare(now, coming_.emplace_back(blob));
   }
@@ -28,17 +28,20 @@ void BroadcastRound::read_ahead(Time now) {
 
 void BroadcastRound::admit(Time now) {
   const bool full = turns_.size() == kTurnsMax;
-  if (coming_.empty() || (full && turns_.front().due < turns_.front().ends)) return;
+  const auto over = std::ranges::find_if(turns_, [&](const Turn& it) { return accounts_[*it.blob.segment].owed <= 0; });
+  if (coming_.empty() || (full && over == turns_.end())) return;
   const Blob blob = coming_.front();
   const Stock::State state = stock_.prepare(now, blob);
   if (state == Stock::State::coming) return;
   coming_.pop_front();
   if (state == Stock::State::failed) return stock_.forget(blob);
   if (full) {
-    stock_.forget(turns_.front().blob);
-    turns_.pop_front();
+    stock_.forget(over->blob);
+    turns_.erase(over);
   }
-  turns_.push_back({blob, stock_.layout(blob), clock_, clock_ + 1 / rounds_per_copy(next_groups_.size())});
+  turns_.push_back({blob, stock_.layout(blob), clock_});
+  accounts_[*blob.segment].owed +=
+      static_cast<float>(packets_per_copy(*turns_.back().layout) / rounds_per_copy(accounts_.size()));
 }
 
 std::optional<Plan::Choice> BroadcastRound::next(Time now) {
@@ -48,7 +51,8 @@ std::optional<Plan::Choice> BroadcastRound::next(Time now) {
   Turn& turn = *std::ranges::min_element(turns_, {}, &Turn::due);
   clock_ = turn.due;
   turn.due += 1 / packets_per_copy(*turn.layout);
-  std::uint8_t& group = next_groups_[*turn.blob.segment];
+  auto& [owed, group] = accounts_[*turn.blob.segment];
+  owed = std::max(owed - 1, -1.0F);  // what goes while the disk is awaited is a gift
   return Plan::Choice{turn.blob, *turn.layout, std::exchange(group, (group + 1) % turn.layout->groups())};
 }
 

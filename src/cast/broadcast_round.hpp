@@ -15,7 +15,7 @@ class BroadcastRound {
  public:
   // Requires at least one segment.
   BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first)
-      : stock_(stock), next_groups_(segments), next_segment_(first) {}
+      : stock_(stock), accounts_(segments), next_segment_(first) {}
 
   // Valid until the next call. Nothing only until the first segment has been read: a slow disk makes turns longer.
   std::optional<Plan::Choice> next(Time now);
@@ -24,7 +24,12 @@ class BroadcastRound {
   struct Turn {
     Blob blob;
     std::shared_ptr<const code::Layout> layout;
-    double due = 0, ends = 0;  // in copies of a segment
+    double due = 0;  // for its next packet, in copies of a segment
+  };
+  // What a segment takes from one turn to the next.
+  struct Account {
+    float owed = 0;  // packets. Turns are short, so their fractions matter
+    std::uint8_t next_group = 0;
   };
 
   void read_ahead(Time now);
@@ -32,10 +37,10 @@ class BroadcastRound {
   void admit(Time now);
 
   Stock& stock_;
-  std::vector<std::uint8_t> next_groups_;  // by segment
-  std::uint32_t next_segment_;             // to read
+  std::vector<Account> accounts_;  // by segment
+  std::uint32_t next_segment_;     // to read
   std::deque<Blob> coming_;
-  std::deque<Turn> turns_;  // the oldest first
+  std::deque<Turn> turns_;
   double clock_ = 0;
 };
 

@@ -12,7 +12,7 @@ class SpoolRooms : public testing::Test {
     must(peer.start());
     peer.puts_left = 0;
     peer.offer(release);
-    peer.run(120s);  // in which one segment gets all the packets that can count
+    peer.run(5s);  // in which one segment gets all the packets that can count
   }
 
   // Offers every segment a packet, and returns how many of those are saved.
