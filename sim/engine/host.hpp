@@ -84,7 +84,7 @@ class Host final : private node::Ports {
  private:
   void send(const link::Address& to, ByteView datagram) override { send(to, datagram, 1); }
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
-  void listen(const std::optional<link::Address>& towards) override { listening_ = towards.has_value(); }
+  void listen(bool on) override { listening_ = on; }
   void send(const link::Address& to, ByteView datagram, std::uint8_t hop_limit);
   void submit(store::Request request) override;
   void emit(node::Event event) override;

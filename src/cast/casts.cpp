@@ -98,7 +98,7 @@ bool Casts::on_probing(Time now, const link::Address& from, const Envelope& enve
 
 void Casts::on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call) {
   const catalogue::Version* version = peer_.catalogue.find(call.outlook.version);
-  if (version != nullptr) sending_.on_rival(now, version->slot, envelope.member, call);
+  if (version != nullptr) sending_.on_rival(now, from, version->slot, envelope.member, call);
   if (call.outlook.scope == Scope::lan) tuner_.on_outlook(now, call.outlook);
   following_.on_call(now, version == nullptr ? nullptr : &peer_.assembler.at(version->slot), from, envelope, call);
 }

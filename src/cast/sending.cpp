@@ -19,14 +19,15 @@ void Sending::on_wish(Time now, link::ConnectionId connection, const Wish& wish)
   const catalogue::Version* version = peer_.catalogue.find(wish.version);
   if (version == nullptr || !peer_.is_on(wish.scope) || !is_eligible(now, wish.scope, version->slot)) return;
   if (wish.scope == Scope::routed && peer_.site.is_near(connection)) return;
-  Channel& channel = channels_.at(static_cast<std::size_t>(wish.scope));
+  const Place place = place_of(wish.scope, peer_.fetcher.parents().at(connection).remote().address);
+  Channel& channel = channels_[place];
   Entry& entry =
-      bids_.try_emplace({wish.scope, version->slot}, wish.scope, version->slot, peer_, channel, invite_).first->second;
+      bids_.try_emplace({place, version->slot}, wish.scope, version->slot, peer_, channel, invite_).first->second;
   entry.bid.on_wish(now, connection, wish, active() < kActiveMax);
 }
 
-void Sending::on_rival(Time now, wire::Slot slot, MemberId rival, const Call& call) {
-  if (const auto found = bids_.find({call.outlook.scope, slot}); found != bids_.end())
+void Sending::on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call) {
+  if (const auto found = bids_.find({place_of(call.outlook.scope, from), slot}); found != bids_.end())
     found->second.bid.on_rival(now, rival, call);
 }
 
@@ -41,10 +42,10 @@ void Sending::remove(link::ConnectionId connection) {
 }
 
 void Sending::close(Time now, wire::Slot slot) {
-  for (const Scope scope : kScopes) {
-    auto closed = bids_.extract({scope, slot});
-    if (closed) closed.mapped().bid.stop(now), closed.mapped().bid.poll(now);
+  for (auto& [key, entry] : bids_) {
+    if (key.second == slot) entry.bid.stop(now), entry.bid.poll(now);
   }
+  std::erase_if(bids_, [&](const auto& one) { return one.first.second == slot; });
   versions_.erase(slot);
 }
 
@@ -59,10 +60,10 @@ std::uint32_t Sending::priority_under_way(Time now) const {
   return highest;
 }
 
-void Sending::inherit_pace(Scope scope, Caster& caster) const {
+void Sending::inherit_pace(Place place, Caster& caster) const {
   for (const auto& [key, entry] : bids_) {
     const Caster* other = entry.bid.running();
-    if (other != nullptr && key.first == scope && priority_of(other->slot()) < priority_of(caster.slot()))
+    if (other != nullptr && key.first == place && priority_of(other->slot()) < priority_of(caster.slot()))
       caster.take_over_from(*other);
   }
 }
@@ -71,21 +72,22 @@ Time Sending::poll(Time now) {
   if (active() == 0) return kNever;
   Time due = kNever;
   const std::uint32_t urgent = priority_under_way(now);
-  const bool trains_due = std::ranges::any_of(
-      bids_, [](const auto& one) { return one.first.first == Scope::lan && one.second.bid.is_timing(); });
   for (auto& [key, entry] : bids_) {
-    const auto [scope, slot] = key;
+    const auto [place, slot] = key;
+    const Scope scope = place.scope;
     Bid& bid = entry.bid;
     if (bid.invitation() == nullptr) continue;
     if (is_eligible(now, scope, slot)) entry.eligible_at = now;
     if (now - entry.eligible_at > kLinger) bid.stop(now);
+    const bool trains_due = std::ranges::any_of(
+        bids_, [here = place](const auto& one) { return one.first.first == here && one.second.bid.is_timing(); });
     const bool was_casting = bid.caster() != nullptr;
     const std::uint64_t sent_before = was_casting ? bid.caster()->packets_sent() : 0;
     if (was_casting) bid.caster()->set_yielding((scope == Scope::lan && trains_due) || priority_of(slot) < urgent);
     due = std::min(due, bid.poll(now));
     Caster* caster = bid.caster();
     if (caster == nullptr) continue;
-    if (!was_casting) inherit_pace(scope, *caster);
+    if (!was_casting) inherit_pace(place, *caster);
     count_sent(slot, caster->packets_sent() - sent_before);
     if (caster->packets_sent() > sent_before) on_active(now, slot);
   }
@@ -105,7 +107,7 @@ std::size_t Sending::active() const {
 
 bool Sending::casts_inside() const {
   return std::ranges::any_of(bids_, [](const auto& one) {
-    return one.first.first == Scope::lan && (one.second.bid.running() != nullptr || one.second.bid.is_timing());
+    return one.first.first.scope == Scope::lan && (one.second.bid.running() != nullptr || one.second.bid.is_timing());
   });
 }
 

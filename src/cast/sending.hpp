@@ -10,7 +10,7 @@ class Sending {
   Sending(const Peer& peer, Bid::Invite invite) : peer_(peer), invite_(std::move(invite)) {}
 
   void on_wish(Time now, link::ConnectionId connection, const Wish& wish);
-  void on_rival(Time now, wire::Slot slot, MemberId rival, const Call& call);
+  void on_rival(Time now, const link::Address& from, wire::Slot slot, MemberId rival, const Call& call);
   void on_read(const store::BlobRead& read);
   // That version has been opened, or is being cast by another.
   void on_active(Time now, wire::Slot slot) { versions_[slot].active_at = now; }
@@ -27,6 +27,12 @@ class Sending {
   void count_sent(wire::Slot slot, std::uint64_t packets) { versions_[slot].sent += packets; }
 
  private:
+  // Where a cast goes. A holder on two LANs has a cast for each.
+  struct Place {
+    Scope scope;
+    NetworkId network;
+    auto operator<=>(const Place&) const = default;
+  };
   struct Version {
     std::uint64_t sent = 0;
     Time active_at = kLongAgo;
@@ -38,16 +44,19 @@ class Sending {
     Time eligible_at = kLongAgo;
   };
 
+  [[nodiscard]] Place place_of(Scope scope, const link::Address& other) const {
+    return {scope, scope == Scope::lan ? peer_.outputs.network_of(other) : 0};
+  }
   [[nodiscard]] bool is_eligible(Time now, Scope scope, wire::Slot slot) const;
   [[nodiscard]] std::uint32_t priority_of(wire::Slot slot) const { return peer_.assembler.at(slot).head->priority; }
   // The highest priority of the versions that are new, are arriving here, or are being cast.
   [[nodiscard]] std::uint32_t priority_under_way(Time now) const;
-  void inherit_pace(Scope scope, Caster& caster) const;
+  void inherit_pace(Place place, Caster& caster) const;
 
   const Peer& peer_;
   Bid::Invite invite_;
-  std::array<Channel, kScopes.size()> channels_;
-  std::map<std::pair<Scope, wire::Slot>, Entry> bids_;
+  std::map<Place, Channel> channels_;
+  std::map<std::pair<Place, wire::Slot>, Entry> bids_;
   std::map<wire::Slot, Version> versions_;
 };
 

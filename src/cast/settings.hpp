@@ -20,7 +20,6 @@ struct Settings {
 
 // This peer's part in casts of one version.
 enum class Part : std::uint8_t { none, member, caster };
-enum class Obstacle : std::uint8_t { none, unheard, alone, slower, needless, capped, spoilt };
 
 // Why there is no cast.
 enum class Obstacle : std::uint8_t {
@@ -41,14 +40,18 @@ struct Tally {
   std::uint64_t received = 0, sent = 0;  // packets of segments
 };
 
+using NetworkId = std::uint64_t;
+
 // Where a cast's datagrams leave and arrive. The default has no multicast.
 class Medium {
  public:
   virtual ~Medium() = default;
   // To the scope's group, on the network by which `towards` is reached.
   virtual void multicast(Scope /*scope*/, const link::Address& /*towards*/, ByteView /*datagram*/) {}
-  // From now on this peer must hear the LAN's group on that network too. With no address, it need hear it on none.
-  virtual void listen(const std::optional<link::Address>& /*towards*/) {}
+  // Whether this peer must hear the LAN's group from now on, on all its networks.
+  virtual void listen(bool /*on*/) {}
+  // The same for the addresses that this machine reaches by one interface.
+  virtual NetworkId network_of(const link::Address& /*address*/) { return 0; }
 };
 
 }  // namespace kestrel::cast

@@ -18,12 +18,7 @@ bool Tuner::is_capped(Time now) const { return !fits_ && now - told_at_ < kOutlo
 void Tuner::review(Time now, bool lacks, bool bids) {
   const bool affords = peer_.down_cap(Scope::lan) == rate::kUnlimited || (fits_ && now - told_at_ < kOutlookLasts);
   const bool listens = peer_.settings.lan && ((lacks && affords) || (bids && !is_capped(now)));
-  link::Address towards;
-  for (std::uint64_t seen = 0; const fetch::Parent& neighbour : peer_.fetcher.parents()) {
-    if (listens && peer_.random.below(++seen) == 0) towards = neighbour.remote().address;
-  }
-  if (std::exchange(listening_, listens) || listens)
-    peer_.outputs.listen(listens ? std::optional(towards) : std::nullopt);
+  if (std::exchange(listening_, listens) != listens) peer_.outputs.listen(listens);
 }
 
 }  // namespace kestrel::cast

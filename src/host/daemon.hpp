@@ -67,7 +67,8 @@ class Daemon final : private node::Ports {
   void send(const link::Address& to, ByteView datagram) override;
   void send_from(const link::Local& from, const link::Address& to, ByteView datagram) override;
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
-  void listen(const std::optional<link::Address>& towards) override { network_.groups()->listen(towards.has_value()); }
+  void listen(bool on) override { network_.groups()->listen(on); }
+  cast::NetworkId network_of(const link::Address& address) override { return network_.groups()->network_of(address); }
   void submit(store::Request request) override { store_->store().submit(std::move(request)); }
   void emit(node::Event event) override { events_.push_back(std::move(event)); }
   [[nodiscard]] std::uint64_t buffer_drops() const override { return network_.drops(); }

@@ -118,11 +118,22 @@ std::optional<Groups::Way> Groups::find_routed_way(Group& group) {
   return std::nullopt;
 }
 
-const link::Address& Groups::aim(cast::Scope scope, const link::Address& towards) {
-  Group& group = scope == cast::Scope::routed ? groups_.back() : groups_.at(towards.is_v4() ? 0 : 1);
+std::optional<Groups::Way> Groups::way_to(Group& group, const link::Address& towards) {
   const auto [known, is_new] = ways_.try_emplace(group.routed ? group.address.ip : towards.ip);
   if (is_new) known->second = group.routed ? find_routed_way(group) : find_lan_way(group, towards);
-  group.way = known->second;
+  return known->second;
+}
+
+// By name, so that an interface which is made anew keeps its cast.
+cast::NetworkId Groups::network_of(const link::Address& address) {
+  const std::optional<Way> way = way_to(lan_group(address), address);
+  if (!way || !interfaces_) return 0;
+  return std::hash<std::string>{}(std::ranges::find(*interfaces_, way->first, &Interface::index)->name);
+}
+
+const link::Address& Groups::aim(cast::Scope scope, const link::Address& towards) {
+  Group& group = scope == cast::Scope::routed ? groups_.back() : lan_group(towards);
+  group.way = way_to(group, towards);
   return group.address;
 }
 

@@ -22,8 +22,9 @@ class Groups {
   // It opens no socket until it is told to listen, unless there is a routed group.
   explicit Groups(Settings settings);
 
-  // Whether to hear the LAN's group.
+  // Both as in cast::Medium.
   void listen(bool on);
+  cast::NetworkId network_of(const link::Address& address);
   // Returns the group to send to. The LAN's is from now on sent to on the network by which `towards` is reached.
   const link::Address& aim(cast::Scope scope, const link::Address& towards);
   // One that the system refuses is lost, like any other.
@@ -60,6 +61,8 @@ class Groups {
   // Those on which it may be sent and heard.
   std::vector<Interface> interfaces_of(const Group& group);
   void tend_inlet(Group& group);
+  Group& lan_group(const link::Address& towards) { return groups_.at(towards.is_v4() ? 0 : 1); }
+  std::optional<Way> way_to(Group& group, const link::Address& towards);
   std::optional<Way> find_lan_way(const Group& group, const link::Address& towards);
   std::optional<Way> find_routed_way(Group& group);
   static Fd open_outlet(const Group& group, const Way& way);

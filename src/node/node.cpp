@@ -152,7 +152,8 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     ports_.multicast(scope, towards, datagram);
   }
 
-  void listen(const std::optional<link::Address>& towards) override { ports_.listen(towards); }
+  void listen(bool on) override { ports_.listen(on); }
+  cast::NetworkId network_of(const link::Address& address) override { return ports_.network_of(address); }
 
   void accuse(Time /*now*/, const link::PeerId& peer, const link::Address& address, std::string reason) override {
     ports_.emit(CulpritEvent{peer, address, std::move(reason)});

@@ -173,7 +173,8 @@ BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) cons
                       swarm_.uploader().packets_sent(assembly.slot) + cast.sent, cast.received},
           .counted = record.durable.has_value(),
           .cast = cast.part,
-          .cast_members = cast.members};
+          .cast_members = cast.members,
+          .cast_obstacle = cast.obstacle};
 }
 
 // While an older version is fetched first, its phase says what holds the newest up.

@@ -83,7 +83,8 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void on_announced(Time now, const link::Address& from, ByteView head) override {
     on_news(now, {.address = from}, head);
   }
-  void listen(const std::optional<link::Address>& towards) override { surroundings_.listen(towards); }
+  void listen(bool on) override { surroundings_.listen(on); }
+  cast::NetworkId network_of(const link::Address& address) override { return surroundings_.network_of(address); }
 
   void on_data(Time now, link::ConnectionId connection, ByteView message);
   void on_report(Time now, wire::Neighbour& neighbour, ByteView message);
