@@ -40,6 +40,10 @@ def kestrel(*arguments, code=0, under=(), **options):
     return done
 
 
+def status_text(machine):
+    return kestrel("status", "--config", "/dev/null", "--state", machine.state).stdout
+
+
 def events_in(text, kind=None):
     events = [json.loads(line) for line in text.splitlines()]
     return [event for event in events if kind in (None, event["event"])]

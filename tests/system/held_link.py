@@ -105,10 +105,10 @@ class HeldLink:
 class HeldHost:
     """The same for a network namespace, whose firewall lets `allowance` bytes of data packets in."""
 
-    def __init__(self, namespace, allowance, udp_length=f">= {DATA_BYTES_MIN}"):
+    def __init__(self, namespace, allowance, match=f"udp length >= {DATA_BYTES_MIN}"):
         """It takes the place of an earlier one, with no gap."""
         self._namespace = namespace
-        rule = f"udp length {udp_length} quota over {allowance} bytes drop"
+        rule = f"{match} quota over {allowance} bytes drop"
         table = f"table inet held {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}"
         namespace.nft(f"table inet held; flush table inet held; {table}")
 

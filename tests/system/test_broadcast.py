@@ -3,11 +3,11 @@
 import signal
 
 import pytest
-from harness import kestrel, snapshot, write_random
+from harness import kestrel, snapshot, status_text, write_random
 from held_link import HeldHost
 
 GROUP = "239.74.0.1"
-SEGMENT_UDP_BYTES = 1190  # the packets of the index are longer
+SEGMENT_PACKETS = "udp length 1190"  # the packets of the index are longer
 
 
 class Beam:
@@ -33,11 +33,11 @@ class Beam:
     def deliver_part(self):
         """Starts both ends, and holds the rest of the data back. Returns the hold, and the bytes that are saved."""
         self.plug()
-        HeldHost(self.camp, 0, SEGMENT_UDP_BYTES)
+        HeldHost(self.camp, 0, SEGMENT_PACKETS)
         self.listen()
         self.send()
         self.laptop.wait_for("progress", lambda event: event["phase"] == "no peer has it")
-        held = HeldHost(self.camp, 200_000, SEGMENT_UDP_BYTES)
+        held = HeldHost(self.camp, 200_000, SEGMENT_PACKETS)
         return held, self.laptop.wait_for("progress", lambda event: event["saved_bytes"])["saved_bytes"]
 
     def wait_for_all(self):
@@ -48,10 +48,6 @@ class Beam:
 @pytest.fixture
 def beam(fleet, lab, tmp_path):
     return Beam(fleet, lab, write_random(tmp_path / "maps", 300_000))
-
-
-def status_text(machine):
-    return kestrel("status", "--config", "/dev/null", "--state", machine.state).stdout
 
 
 @pytest.mark.parametrize(

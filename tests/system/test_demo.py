@@ -27,6 +27,13 @@ def test_a_link_may_have_no_limit(option):
     assert "Every copy matches" in done.stdout
 
 
+def test_a_shared_channel_needs_no_privilege():
+    without = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+    done = kestrel("demo", "--shared", "--size", "1MB", "--peers", 4, "--rate", "5mbit", under=without)
+    assert "came from a cast" in done.stdout
+    assert "Every copy matches" in done.stdout
+
+
 def test_speaks_to_people_and_cleans_up(tmp_path):
     done = kestrel("demo", "--size", "300kB", "--peers", 2, env={**os.environ, "TMPDIR": str(tmp_path)})
     assert "Every copy matches" in done.stdout
