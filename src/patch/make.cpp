@@ -182,9 +182,11 @@ class Maker {
         probes.insert(hash);
         if (probes.size() > kProbesMax) probes.erase(std::prev(probes.end()));
       }
-      prices_[number_of(segment, target_.index.segments)] =
-          novel * segment.blob.bytes / segment.plain.bytes +
-          (old_chunks.empty() ? 0 : segment.chunk_list.bytes + kListExtraBytes);
+      const std::size_t number = number_of(segment, target_.index.segments);
+      prices_[number] = novel * segment.blob.bytes / segment.plain.bytes +
+                        (old_chunks.empty() ? 0 : segment.chunk_list.bytes + kListExtraBytes);
+      if (!options_.prices_max.empty())
+        prices_[number] = std::min(prices_[number], options_.prices_max[number] + kListExtraBytes);
     });
     table_.probes.assign(probes.begin(), probes.end());
   }

@@ -16,6 +16,9 @@ struct Version {
 struct MakeOptions {
   Effort effort;
   bool compress = true;  // also make records of bytes that resemble nothing
+  // For each segment of the target, the most that it costs without a patch. The maker looks only at what has changed,
+  // and so misses chunks that are copied from elsewhere. May be empty.
+  std::span<const std::uint64_t> prices_max;
   bundle::ParallelFor parallel;
   // First told before any work is done. The total grows by what turns out to need inflating.
   bundle::OnProgress progress;

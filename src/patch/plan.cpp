@@ -24,10 +24,12 @@ RangeSet makeable(const Table& table, const RangeSet& base) {
 }  // namespace
 
 bool fits(std::span<const Link> chain, std::uint64_t base_bytes, std::uint64_t target_bytes) {
+  std::size_t memory_bytes = 0;
   for (const Link& link : chain) {
+    memory_bytes += link.table->memory_bytes();
     if (link.table->base_bytes != std::exchange(base_bytes, link.table->target_bytes())) return false;
   }
-  return base_bytes == target_bytes;
+  return base_bytes == target_bytes && memory_bytes <= kTablesMemoryMax;
 }
 
 // A record spares something only where its bytes last to the end. Those of one that a later record reads again might

@@ -24,6 +24,7 @@ struct Plan {
 // The `local` segments are had without either, so none of a record's saving is theirs.
 Plan plan(std::span<const Link> chain, RangeSet sound, const bundle::Index& target, const Bitmap& lacking,
           const Bitmap& local = {});
+// Whether the sizes agree, and the tables are within a laptop's memory.
 bool fits(std::span<const Link> chain, std::uint64_t base_bytes, std::uint64_t target_bytes);
 
 }  // namespace kestrel::patch

@@ -74,6 +74,14 @@ std::vector<Part> read_parts(Reader& in, std::uint64_t base_bytes) {
 
 }  // namespace
 
+std::size_t Table::memory_bytes() const {
+  constexpr std::size_t kMemberBytes = 32, kPartBytes = 96, kRangeBytes = 16;  // the same on every machine
+  static_assert(sizeof(Member) <= kMemberBytes && sizeof(Part) <= kPartBytes && sizeof(Range) <= kRangeBytes);
+  std::size_t bytes = members.size() * kMemberBytes;
+  for (const Part& part : parts) bytes += kPartBytes + part.needs.size() * kRangeBytes;
+  return bytes;
+}
+
 Result<Bytes> Table::encode() const {
   Bytes content, bytes{kFormat};
   Writer out(content), packed(bytes);
@@ -98,7 +106,8 @@ Result<Table> Table::parse(ByteView bytes) {
   for (std::uint32_t& probe : table.probes) probe = in.fixed<std::uint32_t>();
   table.members = read_members(in, table.base_bytes);
   table.parts = read_parts(in, table.base_bytes);
-  if (!packed.done() || !in.done()) return failure(Error::Kind::bad_input, "a patch's table is malformed");
+  if (!packed.done() || !in.done() || table.memory_bytes() > kTablesMemoryMax)
+    return failure(Error::Kind::bad_input, "a patch's table is malformed");
   return table;
 }
 

@@ -6,7 +6,8 @@
 namespace kestrel::patch {
 
 constexpr std::size_t kPartsMax = 1 << 17;
-constexpr std::size_t kTableBytesMax = 4 << 20;  // packed or not
+constexpr std::size_t kTableBytesMax = 4 << 20;     // packed or not
+constexpr std::size_t kTablesMemoryMax = 16 << 20;  // of one, and of all of a chain
 constexpr std::size_t kProbesMax = 32;
 
 struct Part {
@@ -41,6 +42,7 @@ struct Table {
   [[nodiscard]] std::span<const Part> parts_of(const Range& range) const {
     return meeting(parts, range, &Part::target);
   }
+  [[nodiscard]] std::size_t memory_bytes() const;
 
   // Fails if it passes a limit.
   [[nodiscard]] Result<Bytes> encode() const;

@@ -35,14 +35,27 @@ void Novelty::add(const bundle::Segment& segment, ByteView chunk_list) {
   const bool old_segment = std::ranges::binary_search(old_segments_, segment.plain);
   const bool kept_segment = meet(old_segments_, segments_met_, segment.plain);
   const std::vector<bundle::Chunk> chunks = bundle::parse_chunk_list(segment, chunk_list).value();
+  prices_.push_back(old_segment ? 0 : chunk_list.size());
   for (const bundle::Chunk& chunk : chunks) {
     if (chunks_.size() < kChunksMax) chunks_.push_back(chunk.hash);
     if (meet(old_chunks_, chunks_met_, chunk.hash) || kept_segment) kept_bytes_ += chunk.plain_bytes;
     if (old_segment || std::ranges::binary_search(old_chunks_, chunk.hash)) continue;
     new_bytes_ += chunk.plain_bytes;
-    wire_bytes_ += chunk.blob_bytes;
+    prices_.back() += chunk.blob_bytes;
+    if (!old_segments_.empty() && new_chunks_.size() < kChunksMax)
+      new_chunks_.emplace_back(chunk.hash, prices_.size() - 1, chunk.blob_bytes);
   }
-  if (!old_segment) wire_bytes_ += chunk_list.size();
+}
+
+std::vector<std::uint64_t> Novelty::prices() const {
+  std::vector<std::uint64_t> prices = prices_;
+  std::vector<NewChunk> chunks = new_chunks_;
+  std::ranges::sort(chunks);
+  for (const NewChunk* first = chunks.data(); const NewChunk& chunk : chunks) {
+    if (chunk.hash != first->hash) first = &chunk;
+    if (chunk.segment != first->segment) prices[chunk.segment] -= chunk.blob_bytes;
+  }
+  return prices;
 }
 
 Status Novelty::write_memo(disk::File& file, const bundle::VersionId& id) const {

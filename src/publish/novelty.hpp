@@ -19,8 +19,8 @@ class Novelty {
   void add(const bundle::Segment& segment, ByteView chunk_list);
 
   [[nodiscard]] std::uint64_t new_bytes() const { return new_bytes_; }
-  // What those cost as they travel, with the lists that show which they are.
-  [[nodiscard]] std::uint64_t wire_bytes() const { return wire_bytes_; }
+  // What each segment costs a holder of the previous version: its list, and the chunks that it is the first to bring.
+  [[nodiscard]] std::vector<std::uint64_t> prices() const;
   // Of the previous version, wherever they lie now. What is repeated counts only as often as it was there.
   [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
   // For the next version, into an empty file.
@@ -30,11 +30,19 @@ class Novelty {
   static constexpr std::size_t kMemoBytesMax = 1 + sizeof(bundle::VersionId) + kChunksMax * sizeof(std::uint64_t);
 
  private:
+  struct NewChunk {
+    std::uint64_t hash;
+    std::uint32_t segment, blob_bytes;
+    auto operator<=>(const NewChunk&) const = default;
+  };
+
   std::vector<bundle::BlobRef> old_segments_;  // sorted
   std::vector<std::uint64_t> old_chunks_;      // sorted
   std::vector<std::uint64_t> chunks_;
+  std::vector<NewChunk> new_chunks_;
+  std::vector<std::uint64_t> prices_;            // with every copy of a new chunk
   std::vector<bool> segments_met_, chunks_met_;  // for each of the old ones
-  std::uint64_t new_bytes_ = 0, wire_bytes_ = 0, kept_bytes_ = 0;
+  std::uint64_t new_bytes_ = 0, kept_bytes_ = 0;
 };
 
 }  // namespace kestrel::publish

@@ -60,6 +60,7 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
   const patch::ReadAt base = KESTREL_TRY(open_base(disk, request));
   const patch::Table table = KESTREL_TRY(patch::make_patch({request.base->index, base}, {request.index, target},
                                                            {.compress = build.compress,
+                                                            .prices_max = request.prices,
                                                             .parallel = build.parallel,
                                                             .progress = progress,
                                                             .write = std::bind_front(&PatchWriter::append, &writer),

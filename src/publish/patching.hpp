@@ -10,6 +10,7 @@ struct PatchRequest {
   const Lineage& lineage;
   const std::optional<Lineage::Indexed>& base;
   const bundle::Index& index;
+  std::span<const std::uint64_t> prices;  // see Novelty
 };
 
 // Calls `release` once, to put the signed version on record, and fails only if that does. A small change has its patch

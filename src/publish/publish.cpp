@@ -1,5 +1,7 @@
 #include "publish/publish.hpp"
 
+#include <numeric>
+
 #include "bundle/names.hpp"
 #include "disk/files.hpp"
 #include "publish/lineage.hpp"
@@ -158,7 +160,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
 
   Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
   published.new_bytes = novelty.new_bytes();
-  published.new_wire_bytes = novelty.wire_bytes();
+  const std::vector<std::uint64_t> prices = novelty.prices();
+  published.new_wire_bytes = std::reduce(prices.begin(), prices.end());
   published.snapshot_room = fits ? 0 : room;
   KESTREL_TRY(lineage.refresh());
   published.head = KESTREL_TRY(lineage.as_next(built.head));
@@ -179,7 +182,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
                    "folder, and that its drive is mounted. If you mean it, add --allow-shrink",
                    bundle::shown(top), request.name);
   }
-  const PatchRequest patch{request, lineage, old, built.index};
+  const PatchRequest patch{request, lineage, old, built.index, prices};
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
   published.signed_head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));

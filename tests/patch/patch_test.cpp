@@ -143,6 +143,12 @@ TEST(Chains, CountNoGainFromAChangeThatALaterPatchMayUndo) {
   EXPECT_GT(spared(1), 900'000);
 }
 
+TEST(Chains, AreRefusedIfTheirTablesWouldTakeTooMuchMemory) {
+  const Table half{.members = std::vector<Member>(kTablesMemoryMax / 64)};
+  EXPECT_TRUE(fits(std::vector(2, Link{&half}), 0, 0));
+  EXPECT_FALSE(fits(std::vector(3, Link{&half}), 0, 0));
+}
+
 TEST(Tables, RefuseWhatPassesALimitOrLeavesTheBase) {
   const auto parses = [](Part part) {
     return Table{.base_bytes = 100, .parts = {std::move(part)}}.encode().has_value();

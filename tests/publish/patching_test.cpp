@@ -52,6 +52,19 @@ TEST_F(Patching, OnlyASmallChangeWaitsForItsPatch) {
   EXPECT_THAT(on_record, ElementsAre(3));
 }
 
+TEST_F(Patching, CopiesOfOldOrNewFilesAreNotPaidForAgain) {
+  Bytes text = noise(6'000'000, 5), more = noise(3'000'000, 6);
+  for (Bytes* bytes : {&text, &more}) std::ranges::for_each(*bytes, [](std::uint8_t& byte) { byte %= 16; });
+  disk.put("/in/text", text);
+  must(publish(disk, next));
+  disk.put("/in/a", bundle::inserted(text, 0, more));
+  for (std::size_t at = 0; at < 9'000'000; at += 200'000) disk.edit("/in/a", at, Bytes{99});
+  disk.put("/in/b", more);
+  const Published third = must(publish(disk, next));
+  EXPECT_LT(third.patch.bytes + third.patch.left_bytes, 2'000'000);
+  EXPECT_GT(third.update_bytes(), 1'500'000);
+}
+
 TEST_F(Patching, WithoutTheLastFilesThereIsAVersionAndAReason) {
   lose_snapshot();
   const Published second = must(publish(disk, next));
