@@ -62,13 +62,15 @@ std::vector<PatchIndex> read_patch_indexes(disk::FileSystem& disk, const std::st
   return all;
 }
 
-// The latest always stays. A chain that is as large as the version spares nobody anything.
+// A chain that is as large as the version spares nobody anything. A patch has bytes of its target, and so goes once
+// that is withdrawn.
 std::vector<bundle::SignedHead> outdated_patches(std::span<const bundle::SignedHead> patches,
                                                  const bundle::Head& newest) {
   std::size_t kept = 0;
   for (std::uint64_t bytes = 0; kept < std::min(patches.size(), kChainMax) && !newest.withdrawn; ++kept) {
-    bytes += patches[patches.size() - 1 - kept]->total_bytes;
-    if (kept > 0 && bytes > newest.total_bytes / 2) break;
+    const bundle::Head& patch = *patches[patches.size() - 1 - kept];
+    bytes += patch.total_bytes;
+    if ((kept > 0 && bytes > newest.total_bytes / 2) || patch.number < newest.floor) break;
   }
   return {patches.begin(), patches.end() - static_cast<std::ptrdiff_t>(kept)};
 }

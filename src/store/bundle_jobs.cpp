@@ -46,13 +46,18 @@ void decline(Outputs& outputs, const Request& request) {
              request);
 }
 
-BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Outputs& outputs)
+BundleJobs::BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Outputs& outputs, OnPatch on_patch)
     : name_(std::move(name)),
       lanes_(lanes),
       outputs_(outputs),
+      on_patch_(std::move(on_patch)),
       server_(shared.disk, *this),
       context_{shared, *this, server_},
       versions_(context_),
+      patches_(context_, name_,
+               {.target = std::bind_front(&Succession::target, &versions_),
+                .is_whole = std::bind_front(&Succession::is_whole, &versions_),
+                .put = std::bind_front(&Succession::handle, &versions_)}),
       hang_job_(lanes.work.add({[this](Time) { return record_hang(); }})) {
   for (const Lane lane : kLanes) {
     jobs_[static_cast<std::size_t>(lane)] =
@@ -77,6 +82,13 @@ void BundleJobs::submit(Request request) {
   wake(lane);
 }
 
+void BundleJobs::notify(Notice notice) {
+  if (const auto* opened = std::get_if<Opened>(&notice); opened != nullptr && opened->head->patch)
+    on_patch_(opened->head.id(), *this);
+  patches_.observe(notice);
+  outputs_.notify(std::move(notice));
+}
+
 Time BundleJobs::serve(Time now) {
   const std::optional<Request> request = reads_.pop();
   if (!request) return kNever;
@@ -88,7 +100,7 @@ Time BundleJobs::serve(Time now) {
 Time BundleJobs::work(Time now) {
   if (!take_found(now)) return lanes_.closing.load() ? kNever : now + kLocateAgainAfter;
   for (const Server::Doubt& doubt : server_.take_doubts()) {
-    versions_.doubt(doubt);
+    if (!patches_.doubt(doubt)) versions_.doubt(doubt);
     if (versions_.is_target(doubt.version)) failed_read_ = doubt;
   }
   note_target();
@@ -96,8 +108,12 @@ Time BundleJobs::work(Time now) {
   const std::optional<Pruning> closing = lanes_.closing;
   if (versions_.ready() && (closing || requests_in_a_row_++ < kRequestsInARowMax) && handle_request()) return now;
   requests_in_a_row_ = 0;
-  if (closing && work_.empty()) return versions_.close_step(now, *closing) ? now : kNever;
-  const Time next = versions_.step(now);
+  if (closing && work_.empty()) {
+    patches_.flush();
+    return versions_.close_step(now, *closing) ? now : kNever;
+  }
+  Time next = versions_.step(now);
+  next = std::min(next, patches_.step(now, next > now && work_.empty()));
   return work_.empty() ? std::min(next, out_of_reach_ ? now + kLocateAgainAfter : kNever) : now;
 }
 
@@ -138,7 +154,7 @@ void BundleJobs::set_unlocated(std::optional<std::string> reason) {
 
 bool BundleJobs::handle_request() {
   const std::optional<Request> request = work_.pop();
-  if (request && !versions_.handle(*request)) decline(outputs_, *request);
+  if (request && !patches_.handle(*request) && !versions_.handle(*request)) decline(outputs_, *request);
   return request.has_value();
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/inbox.hpp"
 #include "base/schedule.hpp"
+#include "store/patching/patches.hpp"
 #include "store/succession.hpp"
 
 namespace kestrel::store {
@@ -29,14 +30,17 @@ void decline(Outputs& outputs, const Request& request);
 
 class BundleJobs final : private Outputs {
  public:
-  BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Outputs& outputs);
+  // A bundle finds its own patches on the disk. Requests about one must reach it from this call on.
+  using OnPatch = std::function<void(const VersionId&, BundleJobs&)>;
+
+  BundleJobs(std::string name, const Shared& shared, Lanes& lanes, Outputs& outputs, OnPatch on_patch);
 
   // Both from any thread. Versions that are found together are judged together.
   void add(std::vector<Ledger> versions);
   void submit(Request request);
 
  private:
-  void notify(Notice notice) override { outputs_.notify(std::move(notice)); }
+  void notify(Notice notice) override;
   void wake(Lane lane) override { lanes_[lane].wake(jobs_[static_cast<std::size_t>(lane)]); }
 
   Time serve(Time now);
@@ -55,9 +59,11 @@ class BundleJobs final : private Outputs {
   const std::string name_;
   Lanes& lanes_;
   Outputs& outputs_;
+  OnPatch on_patch_;
   Server server_;
   const Context context_;
   Succession versions_;  // the work lane's own
+  Patches patches_;  // likewise
   int requests_in_a_row_ = 0;
   std::optional<Server::Doubt> failed_read_;  // the last one
   std::vector<Ledger> unlocated_;

@@ -40,6 +40,16 @@ struct ReadAgain {
   VersionId version;
   std::vector<std::uint32_t> segments;
 };
+// A neighbour has this patch. If the store wants it, that is Opened as one more version, though not as a target, and
+// fetched as far as it is Planned. The patch's target gets a Deferred, at the latest just before its own Planned.
+struct HearPatch {
+  bundle::SignedHead head;
+  std::uint64_t bytes_under_way = 0;  // of its target's own segments, which a change of course may waste
+};
+// The patches that this version waits for cannot be had, until the next HearPatch. Answered by Deferred.
+struct ForgoPatches {
+  VersionId version;
+};
 // Neighbours are fetching this version, so keep serving it if it is replaced. Or they no longer are.
 struct Pin {
   VersionId version;
@@ -105,7 +115,7 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, ReadAgain, Pin, PutPage, PutSegment, SavePackets,
+using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage, PutSegment, SavePackets,
                              SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
 
 // ---- Notices ----
@@ -150,7 +160,13 @@ struct Planned {
   Bitmap saved;     // have saved packets: Recall before fetching
   Bitmap reusable;  // have some chunks in local files: Recall before fetching
 };
-// These segments came from local files and can be served.
+// While this stands, patches are to bring the version, so neither its segments nor its lists of chunks are requested.
+struct Deferred {
+  VersionId version;
+  bool deferred;
+  std::optional<std::uint64_t> bytes_to_fetch;  // still, in all. Set once it is known that the patches pay
+};
+// These segments came from local files or a patch, and can be served.
 struct Held {
   VersionId version;
   std::vector<std::uint32_t> segments;
@@ -237,7 +253,7 @@ struct Remark {
   std::string message;
 };
 
-using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Held, Lost, Modified, Stored, Recalled,
+using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored, Recalled,
                             BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Remark>;
 
 }  // namespace kestrel::store

@@ -149,10 +149,14 @@ class Store::Parts {
   // From now on, requests about this version go to its bundle.
   BundleJobs& route(const bundle::SignedHead& head) {
     known_.insert(to_hex(head.id()));
-    BundleJobs& bundle = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_).first->second;
-    const std::scoped_lock lock(mutex_);
-    routes_[head.id()] = &bundle;
+    BundleJobs& bundle = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_, std::bind_front(&Parts::add_route, this)).first->second;
+    add_route(head.id(), bundle);
     return bundle;
+  }
+
+  void add_route(const VersionId& version, BundleJobs& bundle) {
+    const std::scoped_lock lock(mutex_);
+    routes_[version] = &bundle;
   }
 
   BundleJobs* bundle_of(const VersionId& version) {

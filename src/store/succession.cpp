@@ -27,6 +27,11 @@ bool Succession::is_target(const VersionId& version) const {
   return keeper_.ledger() != nullptr && keeper_.ledger()->head.id() == version;
 }
 
+bool Succession::is_whole(const VersionId& version) const {
+  const SavedVersion* found = history_.find(version);
+  return found != nullptr && found->ledger().whole();
+}
+
 // ---- Choosing the target ----
 
 void Succession::add(std::vector<Ledger> found) {
@@ -140,6 +145,7 @@ bool Succession::handle(const Request& request) {
 }
 
 void Succession::doubt(const Server::Doubt& doubt) {
+  if (keeper_.ledger() == nullptr) return;
   is_target(doubt.version) ? keeper_.doubt(doubt.segment) : lender_.doubt(doubt, *keeper_.ledger());
 }
 

@@ -22,6 +22,8 @@ class Succession {
   // Null if there is no target.
   [[nodiscard]] const Ledger* target() const { return keeper_.ledger(); }
   [[nodiscard]] bool is_target(const VersionId& version) const;
+  // Of a version other than the target.
+  [[nodiscard]] bool is_whole(const VersionId& version) const;
 
   // Whether requests can be handled. The target's Opened goes first.
   [[nodiscard]] bool ready() const { return keeper_.ready(); }

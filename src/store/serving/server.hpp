@@ -42,6 +42,8 @@ class Server {
   // A list of chunks that was fetched, and so can be served before its segment is here.
   void offer_list(const VersionId& version, const BlobRef& page, SharedBytes bytes);
   void withdraw(const VersionId& version);
+  // Null unless it is offered.
+  std::shared_ptr<Location> find(const VersionId& version);
 
   void answer(const ReadSegment& request);
   void answer(const ReadPage& request);
@@ -55,7 +57,6 @@ class Server {
   bool is_out_of_reach(const Doubt& doubt);
 
  private:
-  std::shared_ptr<Location> find(const VersionId& version);
   SharedBytes find_list(const VersionId& version, const BlobRef& page);
   // A failure becomes a doubt.
   SharedBytes read(const VersionId& version, Location& location, std::uint32_t segment);
