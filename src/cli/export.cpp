@@ -19,6 +19,8 @@ class Export final : public Command {
   void describe(Options& options) override {
     options.path("DIR", "DIR", request_.to, "Where to write. FAT32 and exFAT will do").required = true;
     options.value("name", "NAME", request_.name, parse_text, "Only this bundle");
+    options.flag("update", request_.update, "Write only what a machine with the version before needs");
+    options.value("since", "N", request_.since, parse_version_number, "Write only what a machine with version N needs");
     options.fleet(fleet_path_);
     options.state(request_.state);
     options.json(json_);
@@ -30,6 +32,7 @@ class Export final : public Command {
     host::PosixFileSystem disk;
     KESTREL_TRY(check_writable(disk, request_.to, "the first argument"));
     Screen screen(json_);
+    request_.update |= request_.since > 0;
     request_.parallel = host::parallel_for;
     request_.words = ask_peer(request_.state);
     request_.on_flaws = std::bind_front(tell_peer_of_flaws, request_.state);
@@ -41,6 +44,10 @@ class Export final : public Command {
       screen.result(
           version_event("exported", *one.head, {{"content_hash", content_hash(*one.head)}, {"path", one.path}}),
           fmt::format("Exported {} to {}", version_text(*one.head), one.path));
+      if (one.since) {
+        screen.say(fmt::format("It is only an update, so version {} must be {}.", *one.since,
+                               request_.update ? "on the other machine or on this disk" : "kept on this disk"));
+      }
     }
     const Exit exit = report_failures(screen, outcome);
     if (exit == Exit::done)

@@ -9,7 +9,6 @@ namespace {
 
 constexpr std::uint8_t kFormat = 1;
 constexpr std::uint64_t kIndexBytesMax = 64 << 20;
-constexpr std::size_t kChainMax = 8;
 
 std::string index_path(const std::string& folder) { return disk::join(folder, "index"); }
 

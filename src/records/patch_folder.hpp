@@ -6,6 +6,8 @@
 
 namespace kestrel::records {
 
+constexpr std::size_t kChainMax = 8;
+
 // A patch is laid out as a bundle of one file.
 struct PatchIndex {
   bundle::SignedHead head;

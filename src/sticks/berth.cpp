@@ -13,24 +13,39 @@ using bundle::shown;
 namespace {
 
 // To FAT, names that differ only in letter case are one. So the later of two such gets a longer one, on any disk.
-Result<std::string> choose_folder(disk::FileSystem& disk, const std::string& to, const bundle::SignedHead& head) {
-  const std::string plain = parcel_name(head->name, head->number);
+Result<std::string> choose_folder(disk::FileSystem& disk, const std::string& to, const Label& label) {
+  const bundle::SignedHead& head = label.head;
+  std::string plain = parcel_name(head->name, head->number);
+  const auto extend = [&](const std::string& more) { plain.insert(plain.size() - kParcelSuffix.size(), more); };
+  if (label.update) extend(fmt::format(".since-{}", label.update->since));
   bool taken = false;
   for (const disk::Entry& entry : KESTREL_TRY(disk.list(to))) {
     if (entry.name == plain) return disk::join(to, plain);
     taken |= ::strcasecmp(entry.name.c_str(), plain.c_str()) == 0;
   }
-  if (!taken) return disk::join(to, plain);
-  return disk::join(to, fmt::format("{}-v{}.{:.8}{}", head->name, head->number, to_hex(head.id()), kParcelSuffix));
+  if (taken) extend(fmt::format(".{:.8}", to_hex(head.id())));
+  return disk::join(to, plain);
+}
+
+Status clear(disk::FileSystem& disk, const std::string& folder, const Label& label) {
+  for (const bundle::SignedHead& patch : label.update.value_or(Label::Update{}).patches)
+    KESTREL_TRY(clear(disk, patch_folder(folder, patch), label.of_patch(patch)));
+  std::vector<std::string> names{std::string(kIndexFile)};
+  for (const bundle::Slice& part : parts_of(0, stored_bytes(label))) names.push_back(part_name(part.entry));
+  for (const std::string& name : names) {
+    if (const std::string path = disk::join(folder, name); disk.stat(path)) KESTREL_TRY(disk.remove(path));
+  }
+  std::ignore = disk.remove(folder);  // it stays if somebody has put a file in it
+  return {};
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Berth>> Berth::take(disk::FileSystem& disk, const ExportRequest& request,
-                                           const bundle::SignedHead& head) {
+                                           const bundle::SignedHead& head, std::optional<Label::Update> update) {
   KESTREL_TRY(disk::make_folders(disk, request.to));
-  const std::string folder = KESTREL_TRY(choose_folder(disk, request.to, head));
-  auto berth = std::make_unique<Berth>(disk, folder, Label{head, crypto::hmac(request.entropy, head.id())});
+  const Label label{head, crypto::hmac(request.entropy, head.id()), std::move(update)};
+  auto berth = std::make_unique<Berth>(disk, KESTREL_TRY(choose_folder(disk, request.to, label)), label);
   KESTREL_TRY(berth->lock());
   KESTREL_TRY(berth->check_label(request.fleet));
   return berth;
@@ -72,7 +87,7 @@ Status Berth::check_label(const FleetKeys& fleet) {
                    label_.head->name);
   }
   if (!there && there.error().kind == Error::Kind::damaged) return {};  // nothing there can be opened
-  if (!there || there->head.id() != label_.head.id()) {
+  if (!there || there->content() != label_.content()) {
     return failure(Error::Kind::exists, "{} holds another export: remove it, or choose another folder{}",
                    shown(folder_), there ? "" : fmt::format(" ({})", there.error().message));
   }
@@ -83,13 +98,7 @@ Status Berth::check_label(const FleetKeys& fleet) {
 Status Berth::clear_unless_labelled() {
   const auto label = disk_.stat(disk::join(folder_, kLabelFile));
   if (label || label.error().kind != Error::Kind::not_found) return {};
-  std::vector<std::string> names{std::string(kIndexFile)};
-  for (const bundle::Slice& part : parts_of(0, stored_bytes(label_))) names.push_back(part_name(part.entry));
-  for (const std::string& name : names) {
-    if (const std::string path = disk::join(folder_, name); disk_.stat(path)) KESTREL_TRY(disk_.remove(path));
-  }
-  std::ignore = disk_.remove(folder_);  // it stays if somebody has put a file in it
-  return {};
+  return clear(disk_, folder_, label_);
 }
 
 }  // namespace kestrel::sticks

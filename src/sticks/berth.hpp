@@ -10,7 +10,7 @@ class Berth {
   // Fails with `busy` while another export has it, with `damaged` if it holds an export in the clear, and with `exists`
   // if it holds any other that this one may not replace.
   static Result<std::unique_ptr<Berth>> take(disk::FileSystem& disk, const ExportRequest& request,
-                                             const bundle::SignedHead& head);
+                                             const bundle::SignedHead& head, std::optional<Label::Update> update = {});
   Berth(disk::FileSystem& disk, std::string folder, Label label);
   ~Berth();
 

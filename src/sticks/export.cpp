@@ -5,9 +5,9 @@
 #include "bundle/target.hpp"
 #include "disk/files.hpp"
 #include "records/home.hpp"
+#include "records/paths.hpp"
 #include "sticks/berth.hpp"
-#include "sticks/parcel.hpp"
-#include "sticks/stick.hpp"
+#include "sticks/update.hpp"
 #include "verify/select.hpp"
 
 namespace kestrel::sticks {
@@ -63,21 +63,51 @@ class PartWriter {
   std::uint64_t written_ = 0;
 };
 
-Status copy_stream(disk::FileSystem& disk, const ExportRequest& request, const records::VersionStatus& version,
-                   const bundle::Index& index, const crypto::Secret& key, PartWriter& writer) {
-  for (std::uint32_t first = 0; first < index.segments.size(); first += kSegmentsPerBatch) {
-    std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, index.segments.size() - first));
+// What goes into one folder: a version, an update, or one of an update's patches.
+struct Load {
+  std::string folder;
+  Label label;
+  std::string top;  // of its files on this machine
+  bundle::Index index;
+
+  [[nodiscard]] Bytes sealed_pages() const {
+    return seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
+  }
+};
+
+Status write_load(disk::FileSystem& disk, const ExportRequest& request, const Load& load) {
+  KESTREL_TRY(disk::make_folders(disk, load.folder));
+  PartWriter writer(disk, load.folder, stored_bytes(load.label));
+  std::vector<std::uint32_t> segments;
+  for (std::uint32_t at = 0; at < load.index.segments.size(); ++at) {
+    if (load.label.has(at)) segments.push_back(at);
+  }
+  for (std::size_t first = 0; first < segments.size(); first += kSegmentsPerBatch) {
+    std::vector<Bytes> batch(std::min<std::size_t>(kSegmentsPerBatch, segments.size() - first));
     const auto read = [&](std::size_t i) -> Status {
-      const auto segment = static_cast<std::uint32_t>(first + i);
-      Result<SharedBytes> plain = bundle::read_segment(disk, version.path, index, segment);
-      if (!plain && request.on_flaws) request.on_flaws(version.head.id(), {segment});
-      batch[i] = seal(key, segment, *KESTREL_TRY(std::move(plain)));
+      const std::uint32_t segment = segments[first + i];
+      Result<SharedBytes> plain = bundle::read_segment(disk, load.top, load.index, segment);
+      if (!plain && request.on_flaws) request.on_flaws(load.label.head.id(), {segment});
+      batch[i] = seal(load.label.key.value(), segment, *KESTREL_TRY(std::move(plain)));
       return {};
     };
     KESTREL_TRY(bundle::for_each(request.parallel, batch.size(), read));
     for (const Bytes& sealed : batch) KESTREL_TRY(writer.append(sealed));
-    if (request.writing) request.writing(index.segments[first + batch.size() - 1].end(), index.tree.total_bytes());
+    const bundle::Segment& last = load.index.segments[segments[first + batch.size() - 1]];
+    if (request.writing) request.writing(last.end(), load.index.segments[segments.back()].end());
   }
+  // It also syncs the parts' names.
+  return disk::replace_file(disk, disk::join(load.folder, kIndexFile), load.sealed_pages());
+}
+
+// Reads it as an import would, but from the medium.
+Status read_back(const ExportRequest& request, Parcel& parcel) {
+  const bundle::Index index = KESTREL_TRY(parcel.read_index());
+  for (std::uint32_t segment = 0; segment < index.segments.size(); ++segment) {
+    if (parcel.has(segment)) KESTREL_TRY(parcel.read_segment(index, segment));
+    if (request.checking) request.checking(index.segments[segment].end(), index.tree.total_bytes());
+  }
+  for (Parcel& patch : parcel.patches()) KESTREL_TRY(read_back(request, patch));
   return {};
 }
 
@@ -100,29 +130,54 @@ Result<records::VersionStatus> choose_version(disk::FileSystem& disk, const reco
 }
 
 // All but the label.
+Result<std::unique_ptr<Berth>> write_parcel(disk::FileSystem& disk, const ExportRequest& request,
+                                            const records::VersionStatus& version, const bundle::Index& index,
+                                            const std::optional<Start>& start) {
+  const bundle::SignedHead& head = version.head;
+  std::optional<Label::Update> update;
+  if (start) update = KESTREL_TRY(plan_update(disk, request, head, index, *start));
+  std::unique_ptr<Berth> berth = KESTREL_TRY(Berth::take(disk, request, head, update));
+  std::vector<Load> loads{{berth->folder(), berth->label(), version.path, index}};
+  for (const bundle::SignedHead& patch : update.value_or(Label::Update{}).patches) {
+    const std::string folder = records::paths::patch(request.state, patch);
+    loads.push_back({patch_folder(berth->folder(), patch), berth->label().of_patch(patch),
+                     records::paths::patch_data(folder),
+                     KESTREL_TRY(records::read_patch_index(disk, folder, request.fleet.publisher)).index});
+  }
+  std::uint64_t needed = kSpareBytes;
+  for (const Load& load : loads)
+    needed += PartWriter(disk, load.folder, stored_bytes(load.label)).bytes_needed() + load.sealed_pages().size();
+  if (const std::uint64_t free = KESTREL_TRY(disk.free_bytes(request.to)); free < needed) {
+    return failure(Error::Kind::no_space, "{} needs {} bytes, and {} has {} free: free {} more, or use a larger disk",
+                   head->name, needed, shown(request.to), free, needed - free);
+  }
+  const bool is_new = !disk.stat(berth->folder());
+  for (const Load& load : loads) {
+    const Status written = write_load(disk, request, load);
+    if (!written && is_new) std::ignore = berth->clear_unless_labelled();  // or every import of the stick would fail
+    KESTREL_TRY(written);
+  }
+  return berth;
+}
+
 Result<std::unique_ptr<Berth>> write_version(disk::FileSystem& disk, const ExportRequest& request,
                                              const records::VersionStatus& version) {
   const bundle::SignedHead& head = version.head;
   const bundle::Index index = head->withdrawn ? KESTREL_TRY(bundle::build_empty()).index
                                               : KESTREL_TRY(records::read_index(disk, request.state, head));
-  std::unique_ptr<Berth> berth = KESTREL_TRY(Berth::take(disk, request, head));
-  const std::string& folder = berth->folder();
-  const Label& label = berth->label();
-  const Bytes pages = seal(label.key.value(), Label::kIndexNonce, bundle::join_pages(index.pages));
-
-  PartWriter writer(disk, folder, stored_bytes(label));
-  const std::uint64_t needed = writer.bytes_needed() + pages.size() + kSpareBytes;
-  if (const std::uint64_t free = KESTREL_TRY(disk.free_bytes(request.to)); free < needed) {
-    return failure(Error::Kind::no_space, "{} needs {} bytes, and {} has {} free: free {} more, or use a larger disk",
-                   head->name, needed, shown(request.to), free, needed - free);
+  if (request.update) {
+    // A machine removes a version that is withdrawn, and so cannot build on it.
+    const Start start = find_start(disk, request, head);
+    if (start.number >= std::max<std::uint64_t>(head->floor, 1) && start.number < head->number && !head->withdrawn)
+      return write_parcel(disk, request, version, index, start);
   }
-  const bool is_new = !disk.stat(folder);
-  KESTREL_TRY(disk::make_folders(disk, folder));
-  const Status copied = copy_stream(disk, request, version, index, label.key.value(), writer);
-  if (!copied && is_new) std::ignore = berth->clear_unless_labelled();  // or every import of the stick would fail
-  KESTREL_TRY(copied);
-  KESTREL_TRY(disk::replace_file(disk, disk::join(folder, kIndexFile), pages));  // it also syncs the parts' names
-  return berth;
+  auto whole = write_parcel(disk, request, version, index, std::nullopt);
+  if (whole || whole.error().kind != Error::Kind::no_space) return whole;
+  // Beside an earlier export, an update serves any machine too.
+  std::optional<Parcel> earlier = find_earlier_export(disk, request, head);
+  if (!earlier || !read_back(request, *earlier)) return whole;
+  return write_parcel(disk, request, version, index,
+                      Start{earlier->head()->number, earlier->head().id(), KESTREL_TRY(earlier->read_index())});
 }
 
 // An update may replace the files while they are read. It then begins again, and `status` is that of the last try.
@@ -143,14 +198,10 @@ Result<std::unique_ptr<Berth>> write_newest(disk::FileSystem& disk, const Export
   return failure(Error::Kind::busy, "{} was updated each time while it was being exported: export it again", name);
 }
 
-// Reads it as an import would, but from the medium, and then writes the label that vouches for it.
+// The label vouches for the rest.
 Status read_back_and_label(disk::FileSystem& disk, const ExportRequest& request, const Berth& berth) {
   Parcel parcel(disk, berth.folder(), berth.label(), Parcel::Reading::from_medium);
-  const bundle::Index index = KESTREL_TRY(parcel.read_index());
-  for (std::uint32_t segment = 0; segment < index.segments.size(); ++segment) {
-    KESTREL_TRY(parcel.read_segment(index, segment));
-    if (request.checking) request.checking(index.segments[segment].end(), index.tree.total_bytes());
-  }
+  KESTREL_TRY(read_back(request, parcel));
   const std::string path = disk::join(berth.folder(), kLabelFile);
   const Bytes label = berth.label().encode(request.fleet.secret);
   KESTREL_TRY(disk::replace_file(disk, path, label));
@@ -215,6 +266,7 @@ Result<Outcome> export_bundles(disk::FileSystem& disk, const ExportRequest& requ
     const Status checked = read_back_and_label(disk, request, *berth);
     if (checked) {
       outcome.carried.push_back({berth->label().head, berth->folder()});
+      if (const auto& update = berth->label().update) outcome.carried.back().since = update->since;
     } else if (checked.error().kind == Error::Kind::damaged) {
       outcome.failed.push_back(
           {Error::Kind::damaged,

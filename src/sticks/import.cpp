@@ -8,8 +8,7 @@
 #include "records/paths.hpp"
 #include "records/report.hpp"
 #include "records/versions.hpp"
-#include "sticks/parcel.hpp"
-#include "sticks/stick.hpp"
+#include "sticks/update.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::sticks {
@@ -84,16 +83,38 @@ std::vector<std::string> seeds_in_the_way(disk::FileSystem& disk, const ImportRe
   return found;
 }
 
+// The whole export on the stick that an update starts from.
+class Footing {
+ public:
+  Footing(Parcel& parcel, bundle::Index index)
+      : parcel_(parcel), index_(std::make_shared<const bundle::Index>(std::move(index))) {
+    for (std::uint32_t at = 0; at < index_->segments.size(); ++at) segments_.emplace(index_->segments[at].plain, at);
+  }
+
+  void offer(store::Config& config) {
+    const PlainStream stream(index_, std::bind_front(&Parcel::read_segment, &parcel_, std::cref(*index_)));
+    config.other_bases[parcel_.head().id()] = {index_, stream};
+  }
+  [[nodiscard]] bool has(const bundle::BlobRef& plain) const { return segments_.contains(plain); }
+  Result<SharedBytes> read(const bundle::BlobRef& plain) { return parcel_.read_segment(*index_, segments_.at(plain)); }
+
+ private:
+  Parcel& parcel_;
+  std::shared_ptr<const bundle::Index> index_;
+  std::map<bundle::BlobRef, std::uint32_t> segments_;
+};
+
 // Plays the swarm's part for a store, for one version.
 class Importer {
  public:
   Importer(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const bundle::Index& contents,
-           Known known)
+           Known known, std::optional<Footing> footing)
       : disk_(disk),
         request_(request),
         parcel_(parcel),
         contents_(contents),
         known_(std::move(known)),
+        footing_(std::move(footing)),
         inbox_(request),
         puts_(contents_.segments.size()) {}
 
@@ -107,7 +128,11 @@ class Importer {
     config.open_files_max = request_.open_files_max;
     config.switch_lock = request_.switch_lock;
     std::ranges::copy(seeds_in_the_way(disk_, request_, parcel_), std::back_inserter(config.seed_from));
+    if (footing_) footing_->offer(config);
     store_ = KESTREL_TRY(store::Store::open(disk_, config, inbox_));
+    for (Parcel& patch : parcel_.patches()) {
+      if (const Status unloaded = unload_patch(disk_, request_.state, patch); !unloaded) why_unmade_ = unloaded.error();
+    }
     if (known_ && known_->head.supersedes(parcel_.head())) {
       store_->submit(store::FallBack{parcel_.head()});
     } else {
@@ -150,10 +175,13 @@ class Importer {
       if (blocked_ && (blocked_->kind != Error::Kind::no_space || next > blocked_at_ + kRoomPatience)) {
         return tl::unexpected(*blocked_);
       }
-      if (!blocked_ && !storing_ && !wanted_.empty()) {
+      const bool idle = next > now_ && !inbox_.woken && !installed_at_;
+      if (deferred_ && idle && !blocked_) {
+        store_->submit(store::ForgoPatches{parcel_.head().id()});  // the rest of them is damaged
+      } else if (!blocked_ && !storing_ && !deferred_ && !wanted_.empty()) {
         KESTREL_TRY(put_next());
         last_put = now_ += kTimePerSegment;
-      } else if (next > now_ && !inbox_.woken && !installed_at_) {
+      } else if (idle) {
         if (damage_ && !blocked_) return explain_damage();
         if (next > last_put + kPatience) return failure(Error::Kind::io, "the import cannot finish. {}", remark_);
         now_ = next;
@@ -179,11 +207,13 @@ class Importer {
   }
   void take(const store::Planned& notice) {
     wanted_.clear();
+    held_ = notice.held;
     for (std::uint32_t i = 0; i < contents_.segments.size(); ++i) {
       if (!notice.held.test(i) && !notice.local.test(i)) wanted_.push_back(i);
     }
   }
   void take(const store::Lost& notice) {
+    for (const std::uint32_t segment : notice.segments) held_.set(segment, false);
     if (notice.fetch) {
       wanted_.insert(wanted_.end(), notice.segments.begin(), notice.segments.end());
     } else if (known_ && known_->place == records::VersionStatus::Place::published && disk_.stat(known_->path)) {
@@ -192,6 +222,10 @@ class Importer {
       std::erase_if(wanted_,
                     [&](std::uint32_t segment) { return std::ranges::binary_search(notice.segments, segment); });
     }
+  }
+  void take(const store::Deferred& notice) { deferred_ = notice.deferred; }
+  void take(const store::Held& notice) {
+    for (const std::uint32_t segment : notice.segments) held_.set(segment);
   }
   void take(const store::Stored& /*notice*/) { storing_ = false; }
   void take(const store::Blocked& notice) {
@@ -207,13 +241,20 @@ class Importer {
   }
   void take(const auto& /*notice*/) {}
 
+  Result<SharedBytes> read(std::uint32_t segment) {
+    if (parcel_.has(segment)) return parcel_.read_segment(contents_, segment);
+    const bundle::BlobRef& plain = contents_.segments[segment].plain;
+    return footing_ && footing_->has(plain) ? footing_->read(plain) : tl::unexpected(why_unmade_);
+  }
+
   Status put_next() {
     const std::uint32_t segment = wanted_.front();
     wanted_.pop_front();
+    if (held_.test(segment)) return {};
     if (++puts_[segment] > kPutsMax) {
       return failure(Error::Kind::io, "this machine's disk does not keep what is written to it. {}", remark_);
     }
-    const Result<SharedBytes> plain = parcel_.read_segment(contents_, segment);
+    const Result<SharedBytes> plain = read(segment);
     if (plain) {
       store_->submit(store::PutSegment{parcel_.head().id(), segment, *plain});
       storing_ = true;
@@ -236,22 +277,54 @@ class Importer {
   Parcel& parcel_;
   const bundle::Index& contents_;
   Known known_;
+  std::optional<Footing> footing_;
   Inbox inbox_;
   std::unique_ptr<store::Store> store_;
   Time now_{}, blocked_at_{};
 
   std::deque<std::uint32_t> wanted_;
   std::vector<std::uint8_t> puts_;  // how often each segment has been put
-  bool storing_ = false;
+  Bitmap held_{static_cast<std::uint32_t>(puts_.size())};  // without having been put
+  bool storing_ = false, deferred_ = false;
+  Error why_unmade_{Error::Kind::damaged, "the stick has only an update, and this machine's copy is damaged or its disk is full"};
   std::optional<std::string> installed_at_, damage_;
   std::uint64_t damaged_bytes_ = 0;
   std::optional<Error> blocked_;
   std::string remark_;  // the store's last
 };
 
-Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, Parcel& parcel, const Known& known) {
+// Whether the machine has a version that the update starts from, or the very one that it leads to.
+bool can_take(disk::FileSystem& disk, const ImportRequest& request, const Parcel& update) {
+  const auto versions = records::read_versions(disk, request.state, request.fleet.publisher);
+  return versions && std::ranges::any_of(versions->ledgers, [&](const records::Ledger& ledger) {
+    const bundle::VersionId& id = ledger.head.id();
+    return ledger.whole() && (id == update.head().id() || update.update()->starts_from(id));
+  });
+}
+
+// An update builds on the machine's version, on a whole export among `parcels`, or on another update there.
+Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, std::span<Parcel> parcels, Parcel& parcel) {
+  const bundle::SignedHead& head = parcel.head();
   const bundle::Index contents = KESTREL_TRY(parcel.read_index());
-  return Importer(disk, request, parcel, contents, known).run();
+  const auto find_start = [&](bool whole) {
+    return std::ranges::find_if(parcels, [&](const Parcel& it) {
+      return parcel.update() && it.update().has_value() != whole && head.supersedes(it.head()) && parcel.update()->starts_from(it.head().id());
+    });
+  };
+  std::optional<Footing> footing;
+  if (const auto whole = find_start(true); whole != parcels.end()) {
+    if (Result<bundle::Index> index = whole->read_index()) footing.emplace(*whole, std::move(*index));
+  }
+  if (parcel.update() && !footing && !can_take(disk, request, parcel)) {
+    const auto before = find_start(false);
+    if (before == parcels.end()) {
+      return failure(Error::Kind::not_found,
+                     "{} is only an update from version {} of {}, which this machine does not have: export all of it",
+                     shown(parcel.folder()), parcel.update()->since, head->name);
+    }
+    KESTREL_TRY(install(disk, request, parcels, *before));
+  }
+  return Importer(disk, request, parcel, contents, KESTREL_TRY(find_known(disk, request, head->name)), std::move(footing)).run();
 }
 
 // `parcels` are of one bundle, newest first. A damaged one leaves its head on record, which must not outdate the next.
@@ -280,7 +353,7 @@ Status import_newest_sound(disk::FileSystem& disk, const ImportRequest& request,
       continue;
     }
     if (installed) continue;  // a second copy
-    Result<Carried> carried = install(disk, request, parcel, known);
+    Result<Carried> carried = install(disk, request, parcels, parcel);
     installed = carried.has_value();
     if (installed) {
       newest = parcel.head();
@@ -322,6 +395,7 @@ Result<Outcome> import_bundles(disk::FileSystem& disk, const ImportRequest& requ
   }
 
   std::ranges::stable_sort(parcels, [](const Parcel& a, const Parcel& b) {
+    if (a.head().id() == b.head().id()) return !a.update() && b.update();
     return a.head()->name != b.head()->name ? a.head()->name < b.head()->name : a.head().supersedes(b.head());
   });
   for (auto next = parcels.begin(); next != parcels.end();) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/bitmap.hpp"
 #include "bundle/head.hpp"
 
 namespace kestrel::sticks {
@@ -13,8 +14,20 @@ struct FleetKeys {
 };
 
 struct Label {
+  // What an export has in place of all the segments, if it is only for machines that have an earlier version.
+  struct Update {
+    bundle::VersionId base{};
+    std::uint64_t since = 0;  // the base's number
+    Bitmap segments;
+    std::uint64_t bytes = 0;                  // of those
+    std::vector<bundle::SignedHead> patches;  // a chain from the base, or none
+
+    [[nodiscard]] bool starts_from(const bundle::VersionId& version) const;
+  };
+
   bundle::SignedHead head;
   std::optional<crypto::Secret> key;  // format 1 has none, and is in the clear
+  std::optional<Update> update;
 
   // A key belongs to one version, so each of these nonces only ever seals one text. A segment's nonce is its number.
   static constexpr std::uint64_t kIndexNonce = std::uint64_t{1} << 63, kHeadNonce = kIndexNonce + 1;
@@ -23,7 +36,11 @@ struct Label {
   static Result<Label> parse(ByteView bytes, const FleetKeys& fleet);
   // Whether it has format 1, even if it is cut short or another fleet's.
   static bool is_in_the_clear(ByteView bytes);
-  // Requires a key.
+  [[nodiscard]] bool has(std::uint32_t segment) const { return !update || update->segments.test(segment); }
+  // All that it says besides the key.
+  [[nodiscard]] Bytes content() const;
+  // Both require a key.
+  [[nodiscard]] Label of_patch(const bundle::SignedHead& patch) const { return {patch, crypto::hmac(key.value(), patch.id())}; }
   [[nodiscard]] Bytes encode(const crypto::Secret& fleet_secret) const;
 };
 

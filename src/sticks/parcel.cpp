@@ -34,6 +34,10 @@ bool names_earlier_parcel(std::string_view name, const bundle::Head& head) {
   return number < head.number && name == parcel_name(head.name, number);
 }
 
+std::string patch_folder(const std::string& folder, const bundle::SignedHead& patch) {
+  return disk::join(folder, fmt::format("patch{}", patch->number));
+}
+
 std::string part_name(std::uint32_t part) { return fmt::format("data{:04}", part); }
 
 std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size) {
@@ -46,6 +50,7 @@ std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size) {
 }
 
 std::uint64_t stored_bytes(const Label& label) {
+  if (label.update) return label.update->bytes + label.update->segments.count() * tag_bytes(label);
   return label.head->total_bytes + label.head->segment_count * tag_bytes(label);
 }
 
@@ -73,6 +78,9 @@ Parcel::Parcel(disk::FileSystem& disk, std::string folder, Label label, Reading 
   for (const bundle::Slice& part : parts_of(0, stored_bytes(label_))) {
     parts_.push_back(disk.open(disk::join(folder_, part_name(part.entry)), disk::Access::read));
   }
+  if (!label_.update) return;
+  for (const bundle::SignedHead& patch : label_.update->patches)
+    patches_.emplace_back(disk, patch_folder(folder_, patch), label_.of_patch(patch), reading);
 }
 
 Result<bundle::Index> Parcel::read_index() {
@@ -91,7 +99,13 @@ Result<bundle::Index> Parcel::read_index() {
 Result<SharedBytes> Parcel::read_segment(const bundle::Index& index, std::uint32_t segment) {
   const bundle::Segment& wanted = index.segments[segment];
   Bytes stored(wanted.plain.bytes + tag_bytes(label_));
-  const std::vector<bundle::Slice> slices = parts_of(wanted.offset + segment * tag_bytes(label_), stored.size());
+  for (std::uint64_t end = 0; places_.size() < index.segments.size();) {
+    const auto at = static_cast<std::uint32_t>(places_.size());
+    places_.push_back(end);
+    if (has(at)) end += index.segments[at].plain.bytes + tag_bytes(label_);
+  }
+  if (!has(segment) || places_[segment] + stored.size() > stored_bytes(label_)) return damage_in(kLabelFile);
+  const std::vector<bundle::Slice> slices = parts_of(places_[segment], stored.size());
   for (const bundle::Slice& slice : slices) {
     const ByteSpan out = ByteSpan(stored).subspan(slice.range_offset, slice.size);
     KESTREL_TRY(read(parts_[slice.entry], part_name(slice.entry), slice.file_offset, out));
@@ -123,6 +137,22 @@ std::optional<Bytes> Parcel::plain_of(std::uint64_t nonce, Bytes stored) const {
 
 tl::unexpected<Error> Parcel::damage_in(std::string_view name) const {
   return failure(Error::Kind::damaged, "{} is damaged or cut short", shown(disk::join(folder_, name)));
+}
+
+Status PlainStream::operator()(std::uint64_t offset, ByteSpan out) {
+  if (offset + out.size() > index_->tree.total_bytes()) return failure(Error::Kind::damaged, "an export is too short");
+  Status all;
+  while (!out.empty()) {
+    const std::uint32_t at = index_->segment_at(offset);
+    if (std::exchange(segment_, at) != at) plain_ = read_(at);
+    const bundle::Segment& segment = index_->segments[at];
+    const std::size_t count = std::min<std::uint64_t>(out.size(), segment.end() - offset);
+    if (plain_) std::ranges::copy(ByteView(**plain_).subspan(offset - segment.offset, count), out.begin());
+    if (!plain_) all = tl::unexpected(plain_.error());
+    offset += count;
+    out = out.subspan(count);
+  }
+  return all;
 }
 
 }  // namespace kestrel::sticks

@@ -1,6 +1,8 @@
 // One exported version: a folder of a few plain files with plain names. See docs/formats/export.md.
 #pragma once
 
+#include <functional>
+
 #include "bundle/index.hpp"
 #include "disk/file_system.hpp"
 #include "sticks/label.hpp"
@@ -17,6 +19,8 @@ std::string parcel_name(std::string_view bundle, std::uint64_t number);
 // Whether `name` is the usual one of a version before `head`.
 bool names_earlier_parcel(std::string_view name, const bundle::Head& head);
 
+// Beneath an update's folder.
+std::string patch_folder(const std::string& folder, const bundle::SignedHead& patch);
 std::string part_name(std::uint32_t part);
 // Where a range of the stored stream lies. Each slice's entry is the number of a part.
 std::vector<bundle::Slice> parts_of(std::uint64_t offset, std::uint64_t size);
@@ -37,6 +41,9 @@ class Parcel {
 
   [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] const bundle::SignedHead& head() const { return label_.head; }
+  [[nodiscard]] const std::optional<Label::Update>& update() const { return label_.update; }
+  [[nodiscard]] bool has(std::uint32_t segment) const { return label_.has(segment); }
+  std::vector<Parcel>& patches() { return patches_; }
 
   Result<bundle::Index> read_index();
   Result<SharedBytes> read_segment(const bundle::Index& index, std::uint32_t segment);
@@ -53,6 +60,25 @@ class Parcel {
   Reading reading_;
   Opened index_;
   std::vector<Opened> parts_;
+  std::vector<Parcel> patches_;
+  std::vector<std::uint64_t> places_;  // of each segment in the stored stream, once one has been read
+};
+
+// Reads a version's stream from its segments, and keeps the last one at hand. A read fails if one of them does, but
+// fills all the rest.
+class PlainStream {
+ public:
+  using ReadSegment = std::function<Result<SharedBytes>(std::uint32_t)>;
+  PlainStream(std::shared_ptr<const bundle::Index> index, ReadSegment read)
+      : index_(std::move(index)), read_(std::move(read)) {}
+
+  Status operator()(std::uint64_t offset, ByteSpan out);
+
+ private:
+  std::shared_ptr<const bundle::Index> index_;
+  ReadSegment read_;
+  std::optional<std::uint32_t> segment_;
+  Result<SharedBytes> plain_;
 };
 
 }  // namespace kestrel::sticks

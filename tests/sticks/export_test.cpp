@@ -65,7 +65,7 @@ TEST_F(Export, ASecondAtTheSameTimeIsRefused) {
 
 TEST_F(Export, ALaterFormatIsLeftAloneButADamagedFormatByteIsMended) {
   must(to_stick());
-  for (const std::uint8_t format : {1, 3}) {
+  for (const std::uint8_t format : {1, 3, 4}) {
     Bytes changed = *disk.get(label);
     changed[4] = format;
     disk.put(label, changed);
@@ -73,7 +73,7 @@ TEST_F(Export, ALaterFormatIsLeftAloneButADamagedFormatByteIsMended) {
   }
   must(from_stick());
 
-  const Bytes later = to_bytes(as_bytes("KSEX\3 and whatever a later release puts after that"));
+  const Bytes later = to_bytes(as_bytes("KSEX\4 and whatever a later release puts after that"));
   disk.put(label, later);
   EXPECT_THAT(to_stick(), FailsWith("upgrade"));
   EXPECT_EQ(disk.get(label), later);

@@ -198,7 +198,6 @@ void Patches::end_run() {
 void Patches::tell(bool always) {
   const bool deferred = run_ && run_->defers();
   const std::optional<std::uint64_t> bytes = deferred ? run_->bytes_to_fetch() : std::nullopt;
-  if (const auto location = context_.server.find(target_->head.id())) location->deferred = deferred;
   if (!always && deferred == target_->deferred && bytes == target_->told_bytes) return;
   context_.outputs.notify(Deferred{target_->head.id(), target_->deferred = deferred, target_->told_bytes = bytes});
 }
