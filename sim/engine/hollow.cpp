@@ -175,6 +175,8 @@ class HollowStorage final : public Storage {
   void handle(Time /*now*/, const ServeFrom& /*request*/) {}
   void handle(Time /*now*/, const ReadAgain& /*request*/) {}
   void handle(Time /*now*/, const Pin& /*request*/) {}
+  void handle(Time /*now*/, const HearPatch& /*request*/) {}
+  void handle(Time /*now*/, const ForgoPatches& /*request*/) {}
   void handle(Time /*now*/, const SavePagePackets& /*request*/) {}
   void handle(Time /*now*/, const DiscardPackets& request) {
     if (current(request.version)) disk_.packets.erase(request.segment);

@@ -4,6 +4,8 @@
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
 #include "publish/publish.hpp"
+#include "records/patch_folder.hpp"
+#include "records/paths.hpp"
 #include "records/state_folder.hpp"
 #include "sim/must.hpp"
 
@@ -60,7 +62,18 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
         std::make_shared<const Bytes>(bundle::make_chunk_list(truth.index.segments[i], *plain, *truth.blobs.back())));
   }
   truths_.insert_or_assign(head.id(), std::move(truth));
+  note_patches(on, name);
   return head;
+}
+
+void RealContent::note_patches(DiskStorage& on, const std::string& name) {
+  disk::FileSystem& disk = on.disk.outside();
+  for (auto& [head, index] : records::read_patch_indexes(disk, on.config.state, name, on.config.publisher)) {
+    const std::string path = records::paths::patch_data(records::paths::patch(on.config.state, head));
+    const auto [patch, is_new] = patches_.try_emplace(head.id(), Truth{head, {}, path, std::move(index)});
+    for (std::uint32_t i = 0; is_new && i < head->segment_count; ++i)
+      patch->second.blobs.push_back(must(bundle::read_segment(disk, path, patch->second.index, i)));
+  }
 }
 
 const RealContent::Truth& RealContent::newest(const std::string& name) const {

@@ -32,16 +32,22 @@ class RealContent final : public Content {
                                      std::optional<std::uint64_t> number = {});
 
   [[nodiscard]] const std::map<bundle::VersionId, Truth>& truths() const { return truths_; }
+  // Of a version or a patch. A patch has no tree and no lists of chunks.
+  [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const {
+    return (patches_.contains(id) ? patches_ : truths_).at(id);
+  }
   [[nodiscard]] const FileTree& first() const { return first_; }
   // The version of a name that the fleet must settle on.
   [[nodiscard]] const Truth& newest(const std::string& name) const;
 
  private:
+  void note_patches(DiskStorage& on, const std::string& name);
+
   BundleSpec spec_;
   Random random_;
   FileTree first_;
   std::uint32_t sources_ = 0, publications_ = 0;
-  std::map<bundle::VersionId, Truth> truths_;
+  std::map<bundle::VersionId, Truth> truths_, patches_;
 };
 
 }  // namespace kestrel::sim

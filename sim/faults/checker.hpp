@@ -71,7 +71,7 @@ class Checker final : public Tap {
   void run_commands(Time now);
   void note_full_disk(const store::Blocked& blocked);
   void check_installs(Time now, MemoryDisk& disk);
-  [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truths().at(id); }
+  [[nodiscard]] const Truth& truth(const bundle::VersionId& id) const { return record_.content.truth(id); }
   [[nodiscard]] bool is_replaced(const node::DiscardedEvent& discarded, std::string_view cause) const;
   [[nodiscard]] bool is_crowded_out(const node::DiscardedEvent& discarded) const;
   [[nodiscard]] std::string out_path(const bundle::SignedHead& head) const {

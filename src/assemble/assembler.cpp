@@ -89,8 +89,34 @@ void Assembler::on_planned(wire::Slot slot, const store::Planned& planned) {
     if (planned.local.test(segment) || !assembly.fetched) return SegmentState::absent;
     return planned.saved.test(segment) || planned.reusable.test(segment) ? SegmentState::saved : SegmentState::wanted;
   };
-  for (std::uint32_t segment = 0; segment < assembly.segments.size(); ++segment)
-    settle(assembly, segment, state_of(segment));
+  std::uint64_t blob_bytes = 0;
+  // A patch is planned again when more of it is wanted, and what has come of it meanwhile stays.
+  for (std::uint32_t segment = 0; segment < assembly.segments.size(); ++segment) {
+    const SegmentState state = state_of(segment);
+    const bool wanted = state == SegmentState::wanted || state == SegmentState::saved;
+    const bool stays = assembly.head->patch &&
+                       ((wanted && assembly.segments.has_piece(segment)) || is_unwritten(planned.version, segment));
+    if (!stays) settle(assembly, segment, state);
+    blob_bytes += assembly.blob_of(segment, false).bytes;
+  }
+  assembly.blob_bytes_mean = blob_bytes / std::max(assembly.segments.size(), 1U) + 1;
+}
+
+// What is on its way already is given up only once it is known that the patches pay.
+void Assembler::on_deferred(wire::Slot slot, const store::Deferred& deferred) {
+  Assembly& assembly = assemblies_.at(slot);
+  assembly.deferral = deferred;
+  std::erase_if(assembly.pages_wanted, [&](const store::WantedPage& page) {
+    return page.of_segment && assembly.segments[*page.of_segment] == SegmentState::held;
+  });
+  if (!assembly.blobs || !deferred.bytes_to_fetch) return;
+  assembly.patched = true;
+  while (!assembly.pieces.empty()) settle(assembly, assembly.pieces.begin()->first, SegmentState::saved);
+  while (!assembly.pages.empty()) {
+    const std::shared_ptr<Piece> list = assembly.pages.back();
+    assembly.pages_wanted.push_front({list->blob_, list->segment()});
+    close_piece(assembly, *list, SegmentState::wanted);
+  }
 }
 
 void Assembler::on_held(wire::Slot slot, const store::Held& held) {

@@ -58,6 +58,7 @@ class Assembler {
   void on_indexed(wire::Slot slot, const store::Indexed& indexed) { assemblies_.at(slot).plain_blobs = indexed.plain; }
   void on_hung(wire::Slot slot, const store::Hung& hung);
   void on_planned(wire::Slot slot, const store::Planned& planned);
+  void on_deferred(wire::Slot slot, const store::Deferred& deferred);
   void on_held(wire::Slot slot, const store::Held& held);
   void on_lost(wire::Slot slot, const store::Lost& lost);
   void on_recalled(Time now, wire::Slot slot, const store::Recalled& recalled);

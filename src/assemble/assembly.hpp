@@ -24,6 +24,8 @@ struct Assembly {
   bool hung = false;             // the store does not even say
   bool slow_disk = false;        // it has fallen behind, so neighbouring segments should come together
   bool fetched = true;           // otherwise it is only served
+  store::Deferred deferral{};    // whether patches are to bring it
+  bool patched = false;          // they have brought some of it
   site::Sides<bool> on_cast;     // a cast brings it from that side, so nothing is to be requested there
 
   std::deque<store::WantedPage> pages_wanted;  // and not opened yet
@@ -32,6 +34,7 @@ struct Assembly {
 
   std::shared_ptr<const std::vector<bundle::BlobRef>> blobs;        // of the segments. Null until the store has planned
   std::shared_ptr<const std::vector<bundle::BlobRef>> plain_blobs;  // null if no segment is packed
+  std::uint64_t blob_bytes_mean = 0;
   SegmentTable segments;
   std::map<std::uint32_t, std::shared_ptr<Piece>> pieces;  // by segment
   std::set<std::uint32_t> ripe;                            // segments of which the disk has about enough packets
@@ -46,7 +49,7 @@ struct Assembly {
     return fetched && (!blobs || segments.unopened().count() > 0 || !pieces.empty() || wants_pages());
   }
   [[nodiscard]] bool takes_data() const { return fetched && !blocked && !hung; }
-  [[nodiscard]] bool wanting() const { return lacking() && takes_data(); }
+  [[nodiscard]] bool wanting() const { return lacking() && takes_data() && !(deferral.deferred && blobs); }
   // Whether segments that are on offer wait for the store, which may be searching local files for their bytes.
   [[nodiscard]] bool awaits_store() const {
     return !wants_pages() && std::ranges::any_of(pieces, [](const auto& entry) { return entry.second->recalling(); });
@@ -57,7 +60,11 @@ struct Assembly {
     return page.bytes > 0 && page.bytes <= head->geometry.segment_bytes_max();
   }
   // It holds all of the version, and has fetched none of it.
-  [[nodiscard]] bool is_source() const { return !lacking() && useful_packets == 0; }
+  [[nodiscard]] bool is_source() const { return !lacking() && useful_packets == 0 && !patched; }
+  // Roughly what is still to travel. Zero until the store has planned.
+  [[nodiscard]] std::uint64_t bytes_to_fetch() const {
+    return deferral.bytes_to_fetch.value_or((segments.unopened().count() + pieces.size()) * blob_bytes_mean);
+  }
   // Both require `blobs`.
   [[nodiscard]] bool is_packed(std::uint32_t segment) const {
     return plain_blobs && plain_blobs->at(segment) != blobs->at(segment);

@@ -16,7 +16,8 @@ const catalogue::Version* Broadcaster::next_version() const {
   };
   const catalogue::Version* next = nullptr;
   for (const catalogue::Version& version : catalogue_.versions()) {
-    const bool fit = &catalogue_.latest_of(version) == &version && assembler_.at(version.slot).holds_all();
+    const bool fit =
+        !version.head->patch && &catalogue_.latest_of(version) == &version && assembler_.at(version.slot).holds_all();
     if (fit && (next == nullptr || rank(version) < rank(*next))) next = &version;
   }
   return next;

@@ -16,8 +16,8 @@ constexpr std::size_t kSignatureBytes = sizeof(crypto::Signature);
 constexpr std::size_t kFrameBytesMax = 1 + sizeof(link::PeerId) + kStampBytesMax + kSignatureBytes;
 constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 
-// A holding's last byte.
-constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2;
+// A holding's standing.
+constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kHasSaving = 0x80;
 
 // docs/formats/census.md has those that are set aside.
 enum class Tag : std::uint8_t { source = 10 };
@@ -43,7 +43,9 @@ void write_holding(Writer& out, const Holding& holding) {
   out.fixed(holding.version_id);
   out.varint(holding.total_bytes);
   out.u8(static_cast<std::uint8_t>((holding.verified ? kVerified : 0) | (holding.withdrawn ? kWithdrawn : 0) |
-                                   static_cast<unsigned>(holding.obstacle) << kObstacleShift));
+                                   static_cast<unsigned>(holding.obstacle) << kObstacleShift |
+                                   (holding.saving > 0 ? kHasSaving : 0)));
+  if (holding.saving > 0) out.u8(holding.saving);
 }
 
 Holding read_holding(Reader& in) {
@@ -54,7 +56,8 @@ Holding read_holding(Reader& in) {
   const unsigned standing = in.u8();
   holding.verified = (standing & kVerified) != 0;
   holding.withdrawn = (standing & kWithdrawn) != 0;
-  holding.obstacle = static_cast<Obstacle>(standing >> kObstacleShift);
+  holding.obstacle = static_cast<Obstacle>((standing & ~kHasSaving) >> kObstacleShift);
+  if ((standing & kHasSaving) != 0) holding.saving = in.u8();
   holding.progress = holding.verified ? 1 : 0;
   return holding;
 }

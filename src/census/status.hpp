@@ -1,6 +1,7 @@
 // What a peer says of itself, and what a watcher learns of the fleet.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <set>
 #include <string>
@@ -19,6 +20,11 @@ enum class Obstacle : std::uint8_t {
   publication_ignored,  // this version has overridden one that was published here, and that the fleet never took
 };
 
+// The bytes that travel for each byte of a version that is still missing. Compression, local files and patches make it
+// less than 1.
+constexpr double kSavingStepsPerHalving = 4;
+inline double cost_of(std::uint8_t saving) { return std::exp2(-saving / kSavingStepsPerHalving); }
+
 // One version of one bundle on one machine.
 struct Holding {
   // Signed by the peer.
@@ -29,6 +35,7 @@ struct Holding {
   bool verified = false;
   bool withdrawn = false;  // the bundle ends with this version. It is verified once the files are gone
   Obstacle obstacle = Obstacle::none;
+  std::uint8_t saving = 0;  // see cost_of()
   // Rounded and not signed: these change too often to pay for a signature each time.
   std::uint8_t phase = 0;  // a node::Phase; below 15
   double progress = 0;     // from 0 to 1

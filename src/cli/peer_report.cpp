@@ -16,7 +16,8 @@ std::string bundle_line(const node::BundleStatus& bundle, std::size_t bar_column
                                  : bundle.cast == cast::Part::member    ? "on a cast"
                                                                         : "";
   return fmt::format("{} {}{}{}", version_text(*bundle.head),
-                     progress_text(bundle.saved_bytes, bundle.head->total_bytes, bundle.bytes_per_second, bar_columns),
+                     progress_text(bundle.saved_bytes, bundle.head->total_bytes, bundle.bytes_per_second, bar_columns,
+                                   census::cost_of(bundle.saving)),
                      doing.empty() ? "" : ", ", doing);
 }
 

@@ -42,14 +42,14 @@ std::string bar(double share, std::size_t columns) {
 }
 
 std::string progress_text(std::uint64_t done_bytes, std::uint64_t total_bytes, double bytes_per_second,
-                          std::size_t bar_columns) {
+                          std::size_t bar_columns, double cost) {
   const auto done = static_cast<double>(done_bytes), total = static_cast<double>(total_bytes);
   const double share = done < total ? done / total : 1;
   std::string text = bar_columns == 0 ? "" : bar(share, bar_columns) + " ";
   text += fmt::format("{:3}% of {}", static_cast<int>(share * 100), size_text(total_bytes));
   if (bytes_per_second >= 1 && share < 1) {
     text += fmt::format(", {}, {} left", rate_text(bytes_per_second),
-                        duration_text(from_seconds(std::min((total - done) / bytes_per_second, 1e9))));
+                        duration_text(from_seconds(std::min((total - done) * cost / bytes_per_second, 1e9))));
   }
   return text;
 }

@@ -19,7 +19,8 @@ std::string version_text(const bundle::Head& head);
 // `share` is from 0 to 1. Only 1 fills it.
 std::string bar(double share, std::size_t columns);
 // A bar, the percentage, the amounts, and with a rate also that and the time left.
+// `cost` is the bytes that travel for each one that is not done.
 std::string progress_text(std::uint64_t done_bytes, std::uint64_t total_bytes, double bytes_per_second,
-                          std::size_t bar_columns);
+                          std::size_t bar_columns, double cost = 1);
 
 }  // namespace kestrel::cli

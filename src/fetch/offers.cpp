@@ -19,7 +19,9 @@ bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first
     known->greeted = known->greeted && greeted;
     return false;
   }
-  const auto of_name = [&](const Offer& offer) { return offer.head->name == head->name; };
+  const auto of_name = [&](const Offer& offer) {
+    return offer.head->name == head->name && offer.head->patch.has_value() == head->patch.has_value();
+  };
   std::erase_if(offers_, [&](const Offer& offer) {
     return offer.slot == slot || offer.version == head.id() ||
            (offer.greeted && of_name(offer) && head.supersedes(offer.head));

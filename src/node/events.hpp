@@ -43,6 +43,7 @@ struct BundleStatus {
   std::uint64_t saved_bytes = 0, decoded_bytes = 0;
   double bytes_per_second = 0;  // useful bytes, over the last few seconds
   PacketCounts packets;
+  std::uint8_t saving = 0;                             // as in census::Holding
   census::Obstacle obstacle = census::Obstacle::none;  // to counting it for a go, once it is complete
   // The version that programs read, if it has been checked and is still whole. It may be older than `head`.
   std::optional<bundle::SignedHead> sound;

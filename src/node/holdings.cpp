@@ -19,6 +19,7 @@ census::Holding holding_of(const census::ListedHead& head, const BundleStatus& s
   holding.progress =
       static_cast<double>(status.saved_bytes) / static_cast<double>(std::max<std::uint64_t>(head.total_bytes, 1));
   holding.bytes_per_second = status.bytes_per_second;
+  holding.saving = status.saving;
   return holding;
 }
 

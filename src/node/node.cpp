@@ -228,7 +228,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
       const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);
       const bool is_latest = &swarm_.catalogue().latest_of(version) == &version;
-      if (!is_latest || !assembly.is_source()) continue;
+      if (!is_latest || assembly.head->patch || !assembly.is_source()) continue;
       upload.source_bytes += assembly.head->total_bytes;
       upload.source_edition = assembly.slot + 1;
     }

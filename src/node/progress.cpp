@@ -1,5 +1,7 @@
 #include "node/progress.hpp"
 
+#include <cmath>
+
 #include "base/overloaded.hpp"
 #include "bundle/target.hpp"
 
@@ -9,6 +11,7 @@ namespace {
 constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s, kBadDataShownFor = 10s;
 constexpr Duration kSilentAfter = 5s;   // of pings. The connection itself lasts for over a minute
 constexpr Duration kNarrowLasts = 30s;  // the sender repeats its finding every 5 s
+constexpr double kSavingStepsKept = 2;  // a new value takes a new signed card, so it follows only large changes
 
 Phase phase_for(Error::Kind refusal) {
   switch (refusal) {
@@ -24,11 +27,21 @@ Phase phase_for(Error::Kind refusal) {
   }
 }
 
+std::uint8_t weigh_saving(std::uint8_t last, const assemble::Assembly& assembly, std::uint64_t saved_bytes) {
+  const std::uint64_t left = assembly.head->total_bytes - saved_bytes, to_fetch = assembly.bytes_to_fetch();
+  if (left == 0 || to_fetch == 0) return last;
+  const double steps =
+      std::log2(static_cast<double>(left) / static_cast<double>(to_fetch)) * census::kSavingStepsPerHalving;
+  const double saving = std::clamp(steps, 0.0, 1.0 * UINT8_MAX);
+  return std::abs(saving - last) > kSavingStepsKept ? static_cast<std::uint8_t>(std::lround(saving)) : last;
+}
+
 }  // namespace
 
 bool Progress::notify(Time now, const store::Notice& notice) {
   return std::visit(Overloaded{
                         [&](const store::Opened& opened) {
+                          if (opened.head->patch) return false;
                           forget_closed();
                           records_[swarm_.catalogue().find(opened.head.id())->slot] = {.opened_at = now};
                           if (opened.target) doubt(opened.head);
@@ -56,7 +69,8 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                         },
                         [&](const auto& about) {
                           const catalogue::Version* version = swarm_.catalogue().find(about.version);
-                          return version != nullptr && take(now, swarm_.assembler().at(version->slot), notice);
+                          return version != nullptr && !version->head->patch &&
+                                 take(now, swarm_.assembler().at(version->slot), notice);
                         },
                     },
                     notice);
@@ -80,6 +94,7 @@ void Progress::announce(Time now, const bundle::SignedHead& head, const std::str
 bool Progress::take(Time now, const assemble::Assembly& assembly, const store::Notice& notice) {
   Record& record = records_.at(assembly.slot);
   const bool was_complete = record.complete;
+  note_patches(record, assembly);
   std::visit(Overloaded{
                  [&](const store::Progress& progress) { record.durable = progress; },
                  [&](const store::Lost&) {
@@ -113,7 +128,10 @@ Time Progress::poll(Time now) {
   const double elapsed = to_seconds(now - std::exchange(ticked_at_, now));
   for (auto& [slot, record] : records_) {
     const assemble::Assembly& assembly = swarm_.assembler().at(slot);
-    const std::uint64_t packets = assembly.useful_packets - std::exchange(record.innovative, assembly.useful_packets);
+    note_patches(record, assembly);
+    record.saving = weigh_saving(record.saving, assembly, record.durable.value_or(store::Progress{}).saved_bytes);
+    const std::uint64_t innovative = count_packets(assembly).innovative;
+    const std::uint64_t packets = innovative - std::exchange(record.innovative, innovative);
     const auto bytes = static_cast<double>(packets * assembly.head->geometry.symbol_bytes);
     rate::smooth(record.bytes_per_second, bytes / elapsed, elapsed, 1.5);
     if (!record.complete && record.durable && assembly.fetched && !assembly.head->withdrawn)
@@ -142,7 +160,7 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (assembly.blocked) return phase_for(assembly.blocked->kind);
   if (!assembly.lacking()) return Phase::checking;
   const auto silent = [&](const auto& neighbour) { return neighbour->remote().unanswered_since < now - kSilentAfter; };
-  const bool on_cast = swarm_.casts().tally(assembly.slot).part == cast::Part::member;
+  const bool on_cast = cast_of(assembly).part == cast::Part::member;
   if (!on_cast && std::ranges::all_of(swarm_.neighbours(), silent)) return Phase::no_peers;
   const Phase starved = narrow_path(now) ? Phase::no_peers : Phase::no_holder;
   if (swarm_.catalogue().versions().at(assembly.slot).stage == wire::Stage::head) {
@@ -152,25 +170,57 @@ Phase Progress::phase(Time now, const assemble::Assembly& assembly) const {
   if (!assembly.blobs) return Phase::checking;
   if (now - swarm_.assembler().failed_at() < kBadDataShownFor) return Phase::bad_data;
   if (swarm_.assembler().disk_behind()) return Phase::disk_slow;
-  if (now - assembly.gained_at < kStalledAfter) return Phase::receiving;
+  const Activity activity = activity_of(assembly, swarm_.catalogue(), swarm_.assembler());
+  if (!activity.wanting && assembly.deferral.deferred) return Phase::checking;
+  if (now - activity.gained_at < kStalledAfter) return Phase::receiving;
   if (assembly.awaits_store()) return Phase::checking;
   // It may be waiting its turn. But having parents proves little: they may be dead, or as stuck as this peer.
   const bool any_gains = now - swarm_.assembler().gained_at() < kParentsTrustedFor;
   return any_gains && swarm_.fetcher().active_parents() > 0 ? Phase::receiving : starved;
 }
 
-BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
-  const Record& record = records_.at(assembly.slot);
+PacketCounts Progress::own_packets(const assemble::Assembly& assembly) const {
   const fetch::Transfer& fetched = swarm_.fetcher().transfer(assembly.slot);
   const cast::Tally cast = swarm_.casts().tally(assembly.slot);
+  return {fetched.received + cast.received, assembly.useful_packets, fetched.recoded,
+          swarm_.uploader().packets_sent(assembly.slot) + cast.sent, cast.received};
+}
+
+void Progress::note_patches(Record& record, const assemble::Assembly& version) const {
+  for (const assemble::Assembly* patch : patches_for(version, swarm_.catalogue(), swarm_.assembler()))
+    record.of_patches[patch->slot] = own_packets(*patch);
+}
+
+PacketCounts Progress::count_packets(const assemble::Assembly& version) const {
+  Record record = records_.at(version.slot);
+  note_patches(record, version);
+  PacketCounts all = own_packets(version);
+  for (const auto& [slot, more] : record.of_patches)
+    all = {all.received + more.received, all.innovative + more.innovative, all.recoded + more.recoded,
+           all.sent + more.sent, all.cast + more.cast};
+  return all;
+}
+
+cast::Tally Progress::cast_of(const assemble::Assembly& version) const {
+  cast::Tally cast = swarm_.casts().tally(version.slot);
+  for (const assemble::Assembly* patch : patches_for(version, swarm_.catalogue(), swarm_.assembler())) {
+    const cast::Tally its = swarm_.casts().tally(patch->slot);
+    if (cast.part == cast::Part::none && (its.part != cast::Part::none || patch->wanting())) cast = its;
+  }
+  return cast;
+}
+
+BundleStatus Progress::status(Time now, const assemble::Assembly& assembly) const {
+  const Record& record = records_.at(assembly.slot);
+  const cast::Tally cast = cast_of(assembly);
   const store::Progress durable = record.durable.value_or(store::Progress{});
   return {.head = assembly.head,
           .phase = phase(now, assembly),
           .saved_bytes = durable.saved_bytes,
           .decoded_bytes = durable.decoded_bytes,
           .bytes_per_second = record.complete ? 0 : record.bytes_per_second,
-          .packets = {fetched.received + cast.received, assembly.useful_packets, fetched.recoded,
-                      swarm_.uploader().packets_sent(assembly.slot) + cast.sent, cast.received},
+          .packets = count_packets(assembly),
+          .saving = record.saving,
           .counted = record.durable.has_value(),
           .cast = cast.part,
           .cast_members = cast.members,

@@ -30,10 +30,17 @@ class Progress {
     bool modified = false;
     double bytes_per_second = 0;
     std::uint64_t innovative = 0;  // at the last tick
+    std::uint8_t saving = 0;
+    std::map<wire::Slot, PacketCounts> of_patches;  // as last seen, since one may close
   };
 
   [[nodiscard]] BundleStatus status(Time now, const assemble::Assembly& assembly) const;
   [[nodiscard]] Phase phase(Time now, const assemble::Assembly& assembly) const;
+  [[nodiscard]] PacketCounts own_packets(const assemble::Assembly& assembly) const;
+  // With those of its patches.
+  [[nodiscard]] PacketCounts count_packets(const assemble::Assembly& version) const;
+  [[nodiscard]] cast::Tally cast_of(const assemble::Assembly& version) const;
+  void note_patches(Record& record, const assemble::Assembly& version) const;
   void forget_closed();
   // Returns whether that copy had counted as sound.
   bool doubt(const bundle::SignedHead& head);

@@ -189,6 +189,7 @@ void Swarm::on_note(Time now, const wire::Neighbour& neighbour, const wire::Note
 void Swarm::on_head(Time now, const wire::Neighbour& neighbour, const wire::HeadNote& note, bool greeted) {
   if (const auto verified = catalogue_.verify(note.head)) {
     fetcher_.on_head(neighbour.connection(), note.slot, verified->head, verified->is_new, greeted);
+    if (verified->head->patch) patching_.on_head(now, verified->head);
     if (catalogue_.hear(verified->head)) targets_.on_newest(now, verified->head);
     return;
   }
@@ -224,7 +225,8 @@ void Swarm::open_version(Time now, const store::Opened& opened) {
   if (const auto hung = hung_.find(head->name); hung != hung_.end()) assembler_.on_hung(slot, hung->second);
   fetcher_.open(slot, head);
   uploader_.open(slot, head);
-  opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
+  if (!head->patch)
+    opened.target ? targets_.on_target_opened(now, head, opened.saved_bytes) : assembler_.stop_fetching(slot);
   replan_ = true;
   for (const auto& neighbour : neighbours_) neighbour->report_soon();
 }
@@ -244,6 +246,7 @@ void Swarm::on_hung(const store::Hung& hung) {
   const auto known = catalogue_.bundles().find(hung.name);
   if (known == catalogue_.bundles().end()) return;
   for (const wire::Slot slot : known->second.open) assembler_.on_hung(slot, hung);
+  for (const wire::Slot slot : catalogue_.patches_of(hung.name)) assembler_.on_hung(slot, hung);
 }
 
 void Swarm::set_stage(const catalogue::Version& version, wire::Stage stage) {
@@ -296,6 +299,7 @@ void Swarm::notify_version(Time now, const catalogue::Version& version, const st
                  [&](const store::Modified& modified) { targets_.on_modified(version.head, modified.stands); },
                  [&](const store::Watched& watched) { targets_.on_watched(watched); },
                  [&](const store::Planned& planned) { assembler_.on_planned(slot, planned); },
+                 [&](const store::Deferred& deferred) { patching_.on_deferred(now, slot, deferred); },
                  [&](const store::Held& held) { assembler_.on_held(slot, held); },
                  [&](const store::Lost& lost) { assembler_.on_lost(slot, lost); },
                  [&](const store::Recalled& recalled) { assembler_.on_recalled(now, slot, recalled); },
@@ -354,8 +358,8 @@ void Swarm::keep_house(Time now) {
                                             .queue = fetcher_.downlink().intake(true).queue(),
                                             .uplink_found = uploader_.admission().has_met_limit(true),
                                             .cast = casts_.part_inside(now)}));
-  if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now);
-  timers_.set(Timer::target, targets_.waiting() ? targeted_at_ + kTargetEvery : kNever);
+  if (now - targeted_at_ >= kTargetEvery) targets_.review(targeted_at_ = now), patching_.review(now);
+  timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   timers_.set(Timer::plan, plan(now));
   // The site waits for its gateway, so that serves on.
   uploader_.set_strained(strain_.strained() && assembler_.wanting() && !site_.represents(now));

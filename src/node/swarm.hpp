@@ -4,6 +4,7 @@
 
 #include "cast/casts.hpp"
 #include "node/beat.hpp"
+#include "node/patching.hpp"
 #include "node/reporter.hpp"
 #include "node/strain.hpp"
 #include "node/targets.hpp"
@@ -121,6 +122,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   Beat beat_;
   Strain strain_;
   Targets targets_;
+  Patching patching_{catalogue_, assembler_, fetcher_, announcer_, *this};
   cast::Casts casts_;
   std::map<std::string, store::Hung> hung_;  // by bundle
 

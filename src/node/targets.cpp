@@ -1,5 +1,7 @@
 #include "node/targets.hpp"
 
+#include "node/patching.hpp"
+
 namespace kestrel::node {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr Duration kMendingLasts = 10min;
 // It interrupts an update that can be had only if it is this many times smaller, and for at most that share of the
 // time, which includes the search of local files with which the update begins again.
 constexpr int kMendingShare = 4;
+// The update may replace all that the repair fetches, so that is at most one part in this many of its own fetch.
+constexpr int kMendingBytesShare = 25;
 constexpr Duration kMendingGapMin = 1min;
 // A version is kept for this long after a neighbour's last request, which outlasts a short cut or a restart.
 constexpr Duration kPinLasts = 20s;
@@ -85,6 +89,7 @@ std::map<std::string, Targets::Supplies> Targets::gather_supplies(const std::str
   std::map<std::string, Supplies> all;
   for (const fetch::Parent& parent : fetcher_.parents()) {
     for (const fetch::Offer& offer : parent.offers.all()) {
+      if (offer.head->patch) continue;
       if (name != nullptr ? offer.head->name != *name : !pursuits_.contains(offer.head->name)) continue;
       Supply& supply = all[offer.head->name].try_emplace(offer.version, Supply{&offer.head}).first->second;
       supply.whole |= offer.whole() && parent.reliability.dependable();
@@ -97,8 +102,9 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
                                         const Supplies& supplies) const {
   const assemble::Assembly& assembly = assembler_.at(target.slot);
   const bool planning = target.stage != wire::Stage::head && (!assembly.blobs || assembly.awaits_store());
-  const bool excused = !assembly.wanting() || planning || assembler_.disk_behind() || fetcher_.parents().empty();
-  pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, assembly.gained_at);
+  const Activity activity = activity_of(assembly, catalogue_, assembler_);
+  const bool excused = !activity.wanting || planning || assembler_.disk_behind() || fetcher_.parents().empty();
+  pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, activity.gained_at);
   const Duration quiet = now - pursuit.quiet_since;
   // After a pause the store would do all this again.
   const bool listing = assembly.blobs && assembly.wants_pages() && now - assembly.gained_at < kStarvedAfter;
@@ -117,13 +123,15 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   // What is saved lags some seconds behind what has come.
   const std::uint64_t bytes = std::max(
       pursuit.saved_bytes, assembly.reused_bytes + assembly.useful_packets * target.head->geometry.symbol_bytes);
-  return {.head = &target.head,
-          .whole = target.whole,
-          .obtainable = obtainable,
-          .current = true,
-          .worth_finishing = assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
-                             bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
-                                                        pursuit.reused_bytes + assembly.reused_bytes)};
+  const bool half_patched = assembly.deferral.bytes_to_fetch && activity.patch_bytes >= assembly.bytes_to_fetch();
+  return {
+      .head = &target.head,
+      .whole = target.whole,
+      .obtainable = obtainable,
+      .current = true,
+      .worth_finishing = assembly.takes_data() && (named || quiet < kUnnamedPatience) &&
+                         (half_patched || bundle::is_worth_finishing(*target.head, bytes, pursuit.given_up,
+                                                                     pursuit.reused_bytes + assembly.reused_bytes))};
 }
 
 const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,
@@ -144,23 +152,27 @@ const bundle::SignedHead* Targets::to_mend(Time now, const bundle::SignedHead& w
   const bool starved = !has_holder(wanted) && pursuit.starved == wanted.id();
   // Neighbours keep a version that has been replaced only while it is being fetched.
   if (catalogue_.bundles().at(wanted->name).newest.id() != wanted.id()) return nullptr;
+  const auto& held = assembly.segments.marks()[wire::Mark::held];
+  const std::uint64_t lost_bytes = (held.size() - held.count()) * assembly.blob_bytes_mean;
   if (pursuit.aim && pursuit.aim->id() == installed->head.id()) {
-    // An update that can be had never waits for a repair that is stuck.
+    // An update that can be had never waits for a repair that is stuck, or that has found more damage than it began
+    // with.
     const bool supplied = has_holder(installed->head) || !assembly.blobs || !assembly.lacking();
-    const bool moving =
-        supplied && !assembly.blocked && !pursuit.left_modified && now - pursuit.quiet_since < kStarvedAfter;
+    const bool moving = supplied && kMendingBytesShare * lost_bytes <= pursuit.update_bytes && !assembly.blocked &&
+                        !pursuit.left_modified && now - pursuit.quiet_since < kStarvedAfter;
     if (now - pursuit.mending_since < kMendingLasts && ((starved && !pursuit.only_blemished) || moving))
       return &installed->head;
     if (starved) pursuit.starved.reset();
     return nullptr;
   }
-  const auto& held = assembly.segments.marks()[wire::Mark::held];
   if (!assembly.blobs || assembly.segments.hidden()) return nullptr;
   if (held.all() ? pursuit.blemished != installed->head.id() : !has_holder(installed->head)) return nullptr;
-  const std::uint64_t damage = std::max<std::uint64_t>(held.size() - held.count(), 1) * assembly.segment_bytes_mean();
+  pursuit.update_bytes = bytes_to_fetch(wanted);
+  const bool small =
+      std::max(kMendingShare * assembly.blob_bytes_mean, kMendingBytesShare * lost_bytes) < pursuit.update_bytes;
   const bool urgent = starved && !held.all();
   const bool too_soon = pursuit.planning_since != kNever || now < pursuit.may_mend_at;
-  if (!urgent && (too_soon || kMendingShare * damage >= bytes_to_fetch(wanted))) return nullptr;
+  if (!urgent && (too_soon || !small)) return nullptr;
   pursuit.blemished.reset();
   pursuit.only_blemished = held.all();
   pursuit.mending_since = now;
@@ -172,7 +184,7 @@ std::uint64_t Targets::bytes_to_fetch(const bundle::SignedHead& head) const {
   const catalogue::Version* version = catalogue_.find(head.id());
   if (version == nullptr) return 0;
   const assemble::Assembly& assembly = assembler_.at(version->slot);
-  return (assembly.segments.unopened().count() + assembly.pieces.size()) * assembly.segment_bytes_mean();
+  return assembly.deferral.deferred ? assembly.deferral.bytes_to_fetch.value_or(0) : assembly.bytes_to_fetch();
 }
 
 void Targets::choose(Time now, const std::string& name, const Supplies& supplies) {

@@ -47,6 +47,7 @@ class Targets {
     unsigned given_up = 0;                       // unfinished versions, since the last whole one
     std::optional<bundle::VersionId> starved;    // the newest, if it has been tried and nothing came
     Time mending_since = kLongAgo;               // the installed version
+    std::uint64_t update_bytes = 0;              // that were left to fetch then
     std::optional<Pause> pause;                  // until an update is opened again
     Time planning_since = kNever;                // the store has been searching local files for the update
     Time may_mend_at = kLongAgo;                 // at the cost of an update that can be had
@@ -69,7 +70,7 @@ class Targets {
   const bundle::SignedHead* to_mend(Time now, const bundle::SignedHead& wanted, Pursuit& pursuit,
                                     const Supplies& supplies) const;
   static void end_mending(Time now, Pursuit& pursuit);
-  // Roughly. Zero until the store has planned that version.
+  // Roughly. Zero until the store has planned that version, and weighed its patches.
   [[nodiscard]] std::uint64_t bytes_to_fetch(const bundle::SignedHead& head) const;
   void choose(Time now, const std::string& name, const Supplies& supplies);
   void review_pins(Time now);

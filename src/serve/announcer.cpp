@@ -4,6 +4,10 @@ namespace kestrel::serve {
 
 using wire::Mark;
 
+// A neighbour hears of patches before it hears of segments that it would start on. But a report carries two heads, and
+// a turn at a crowded peer may last only a few reports, so a longer chain comes last.
+constexpr std::size_t kPatchesFirstMax = 2;
+
 void Announcer::close(wire::Slot slot) {
   for (Listener& listener : listeners_) {
     if (listener.told.contains(slot)) listener.neighbour->tell(wire::CloseNote{slot});
@@ -15,7 +19,7 @@ Bytes Announcer::greeting() const {
   Bytes notes;
   Writer out(notes);
   for (const catalogue::Version& version : catalogue_.versions()) {
-    if (&catalogue_.latest_of(version) != &version) continue;
+    if (version.head->patch || &catalogue_.latest_of(version) != &version) continue;
     const std::size_t size_before = notes.size();
     wire::write_note(out, wire::HeadNote{version.slot, to_bytes(version.head.bytes())});
     wire::write_note(out, wire::StageNote{version.slot, stage_of(version)});
@@ -31,15 +35,36 @@ bool Announcer::owes_marks(const Listener& listener, const Told& told, const ass
 
 bool Announcer::has_news(link::ConnectionId connection) const {
   const Listener& listener = listeners_.at(connection);
-  return std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
-    const Told* told = listener.told.find(version.slot);
-    return told == nullptr || told->stage != stage_of(version) ||
-           owes_marks(listener, *told, assembler_.at(version.slot));
-  });
+  return !patches_owed(listener).empty() ||
+         std::ranges::any_of(catalogue_.versions(), [&](const catalogue::Version& version) {
+           const Told* told = listener.told.find(version.slot);
+           if (told == nullptr && version.head->patch) return false;
+           return told == nullptr || told->stage != stage_of(version) ||
+                  owes_marks(listener, *told, assembler_.at(version.slot));
+         });
 }
 
 wire::Stage Announcer::stage_of(const catalogue::Version& version) const {
   return assembler_.at(version.slot).segments.hidden() ? wire::Stage::head : version.stage;
+}
+
+std::vector<wire::Slot> Announcer::patches_owed(const Listener& listener) const {
+  std::vector<wire::Slot> owed;
+  if (!has_named_ || !listener.neighbour->wants_news()) return owed;
+  std::vector<bundle::VersionId> reached;
+  for (const auto& [name, slots] : catalogue_.patches()) {
+    for (const wire::Slot slot : slots) {
+      const bundle::PatchHead& patch = *catalogue_.versions().at(slot).head->patch;
+      // The latest does not wait for the neighbour's own news, or that would start on the segments meanwhile.
+      const bool usable = slot == slots.back() || std::ranges::count(reached, patch.base) > 0 ||
+                          has_named_(listener.neighbour->connection(), patch.base);
+      if (!usable) continue;
+      reached.push_back(patch.target);
+      if (!listener.told.contains(slot)) owed.push_back(slot);
+    }
+    reached.clear();
+  }
+  return owed;
 }
 
 void Announcer::introduce(Listener& listener, const catalogue::Version& version) {
@@ -51,9 +76,17 @@ void Announcer::introduce(Listener& listener, const catalogue::Version& version)
 void Announcer::tell_news(link::ConnectionId connection) {
   Listener& listener = listeners_.at(connection);
   wire::Neighbour& neighbour = *listener.neighbour;
+  const std::vector<wire::Slot> patches = patches_owed(listener);
+  const auto introduce_patches = [&] {
+    for (const wire::Slot slot : patches) {
+      if (neighbour.notes().has_room()) introduce(listener, catalogue_.versions().at(slot));
+    }
+  };
+  if (patches.size() <= kPatchesFirstMax) introduce_patches();
   for (const catalogue::Version& version : catalogue_.versions()) {
     if (!neighbour.notes().has_room()) return;
     if (!listener.told.contains(version.slot)) {
+      if (version.head->patch) continue;
       introduce(listener, catalogue_.latest_of(version));  // first, or the older one might pass for the newest
       introduce(listener, version);
     }
@@ -66,6 +99,7 @@ void Announcer::tell_news(link::ConnectionId connection) {
     if (tells(Mark::held) && tells(Mark::started) && tells(Mark::given) && (!listener.near || tells(Mark::claimed)))
       told.revision = assembly.segments.revision();
   }
+  introduce_patches();
 }
 
 bool Announcer::tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, Mark mark) {

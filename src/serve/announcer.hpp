@@ -1,6 +1,7 @@
 // Tells each neighbour what this peer holds: it remembers what was said, and sends the difference as notes.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "assemble/assembler.hpp"
@@ -23,6 +24,10 @@ class Announcer {
     listeners_.at(connection).redirected = redirected;
   }
   void close(wire::Slot slot);
+  // Whether a neighbour has said that it has a version open. It is told of a bundle's latest patch, and of those that
+  // lead on from such a version.
+  using HasNamed = std::function<bool(link::ConnectionId, const bundle::VersionId&)>;
+  void set_has_named(HasNamed has_named) { has_named_ = std::move(has_named); }
 
   // The newest heads, as many as fit in a handshake's reply.
   [[nodiscard]] Bytes greeting() const;
@@ -50,6 +55,8 @@ class Announcer {
 
   [[nodiscard]] static bool owes_marks(const Listener& listener, const Told& told, const assemble::Assembly& assembly);
   [[nodiscard]] wire::Stage stage_of(const catalogue::Version& version) const;
+  // The patches that it could use and has not been told of, oldest first.
+  [[nodiscard]] std::vector<wire::Slot> patches_owed(const Listener& listener) const;
   static void introduce(Listener& listener, const catalogue::Version& version);
   // Returns whether all of it fitted.
   static bool tell_marks(wire::Neighbour& neighbour, Told& told, const assemble::Assembly& assembly, wire::Mark mark);
@@ -58,6 +65,7 @@ class Announcer {
   const catalogue::Catalogue& catalogue_;
   const assemble::Assembler& assembler_;
   wire::PerNeighbour<Listener> listeners_;
+  HasNamed has_named_;
 };
 
 }  // namespace kestrel::serve

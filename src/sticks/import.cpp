@@ -283,10 +283,11 @@ class Importer {
   Time now_{}, blocked_at_{};
 
   std::deque<std::uint32_t> wanted_;
-  std::vector<std::uint8_t> puts_;  // how often each segment has been put
+  std::vector<std::uint8_t> puts_;                         // how often each segment has been put
   Bitmap held_{static_cast<std::uint32_t>(puts_.size())};  // without having been put
   bool storing_ = false, deferred_ = false;
-  Error why_unmade_{Error::Kind::damaged, "the stick has only an update, and this machine's copy is damaged or its disk is full"};
+  Error why_unmade_{Error::Kind::damaged,
+                    "the stick has only an update, and this machine's copy is damaged or its disk is full"};
   std::optional<std::string> installed_at_, damage_;
   std::uint64_t damaged_bytes_ = 0;
   std::optional<Error> blocked_;
@@ -297,18 +298,20 @@ class Importer {
 bool can_take(disk::FileSystem& disk, const ImportRequest& request, const Parcel& update) {
   const auto versions = records::read_versions(disk, request.state, request.fleet.publisher);
   return versions && std::ranges::any_of(versions->ledgers, [&](const records::Ledger& ledger) {
-    const bundle::VersionId& id = ledger.head.id();
-    return ledger.whole() && (id == update.head().id() || update.update()->starts_from(id));
-  });
+           const bundle::VersionId& id = ledger.head.id();
+           return ledger.whole() && (id == update.head().id() || update.update()->starts_from(id));
+         });
 }
 
 // An update builds on the machine's version, on a whole export among `parcels`, or on another update there.
-Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, std::span<Parcel> parcels, Parcel& parcel) {
+Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, std::span<Parcel> parcels,
+                        Parcel& parcel) {
   const bundle::SignedHead& head = parcel.head();
   const bundle::Index contents = KESTREL_TRY(parcel.read_index());
   const auto find_start = [&](bool whole) {
     return std::ranges::find_if(parcels, [&](const Parcel& it) {
-      return parcel.update() && it.update().has_value() != whole && head.supersedes(it.head()) && parcel.update()->starts_from(it.head().id());
+      return parcel.update() && it.update().has_value() != whole && head.supersedes(it.head()) &&
+             parcel.update()->starts_from(it.head().id());
     });
   };
   std::optional<Footing> footing;
@@ -324,7 +327,9 @@ Result<Carried> install(disk::FileSystem& disk, const ImportRequest& request, st
     }
     KESTREL_TRY(install(disk, request, parcels, *before));
   }
-  return Importer(disk, request, parcel, contents, KESTREL_TRY(find_known(disk, request, head->name)), std::move(footing)).run();
+  return Importer(disk, request, parcel, contents, KESTREL_TRY(find_known(disk, request, head->name)),
+                  std::move(footing))
+      .run();
 }
 
 // `parcels` are of one bundle, newest first. A damaged one leaves its head on record, which must not outdate the next.

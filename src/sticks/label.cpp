@@ -34,7 +34,8 @@ bool has_only_its_format_damaged(ByteView bytes) {
   Bytes covered = to_bytes(bytes.first(bytes.size() - sizeof(crypto::Hash)));
   return std::ranges::any_of(std::array{kFormat, kUpdateFormat}, [&](std::uint8_t format) {
     covered[kMagic.size()] = format;
-    return format != bytes[kMagic.size()] && std::ranges::equal(crypto::sha256(covered), bytes.last(sizeof(crypto::Hash)));
+    return format != bytes[kMagic.size()] &&
+           std::ranges::equal(crypto::sha256(covered), bytes.last(sizeof(crypto::Hash)));
   });
 }
 
@@ -94,7 +95,8 @@ Result<Label> Label::parse(ByteView bytes, const FleetKeys& fleet) {
   const unsigned format = in.u8();
   if (has_only_its_format_damaged(bytes)) return damaged();
   if (format > kUpdateFormat) {
-    return failure(Error::Kind::bad_input, "it has format {}, and this program reads {}: upgrade it", format, kUpdateFormat);
+    return failure(Error::Kind::bad_input, "it has format {}, and this program reads {}: upgrade it", format,
+                   kUpdateFormat);
   }
   if (format < kClearFormat) return damaged();
   Label label = format == kClearFormat ? Label{KESTREL_TRY(bundle::SignedHead::parse(in.rest(), fleet.publisher))}

@@ -40,7 +40,9 @@ struct Label {
   // All that it says besides the key.
   [[nodiscard]] Bytes content() const;
   // Both require a key.
-  [[nodiscard]] Label of_patch(const bundle::SignedHead& patch) const { return {patch, crypto::hmac(key.value(), patch.id())}; }
+  [[nodiscard]] Label of_patch(const bundle::SignedHead& patch) const {
+    return {patch, crypto::hmac(key.value(), patch.id())};
+  }
   [[nodiscard]] Bytes encode(const crypto::Secret& fleet_secret) const;
 };
 

@@ -17,8 +17,8 @@ struct ExportRequest {
   FleetKeys fleet;
   std::string name;          // only this bundle. Empty for all
   std::string to;            // a folder, made if missing. Each bundle becomes a folder NAME-vNUMBER.kestrel in it
-  bool update = false;  // only what machines with an earlier version need. A bundle that has none is written whole
-  std::uint64_t since = 0;  // that version's number, unless it is the one before
+  bool update = false;       // only what machines with an earlier version need. A bundle that has none is written whole
+  std::uint64_t since = 0;   // that version's number, unless it is the one before
   crypto::Secret entropy{};  // random bytes, from which the keys are made
   bundle::ParallelFor parallel;
   bundle::OnProgress writing, checking;  // each starts again for each bundle
@@ -47,7 +47,7 @@ struct ImportRequest {
 
 struct Carried {
   bundle::SignedHead head;
-  std::string path;  // the export's folder, or the installed bundle
+  std::string path;                    // the export's folder, or the installed bundle
   std::optional<std::uint64_t> since;  // of an update that was exported: the version that it needs
 };
 

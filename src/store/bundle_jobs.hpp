@@ -63,7 +63,7 @@ class BundleJobs final : private Outputs {
   Server server_;
   const Context context_;
   Succession versions_;  // the work lane's own
-  Patches patches_;  // likewise
+  Patches patches_;      // likewise
   int requests_in_a_row_ = 0;
   std::optional<Server::Doubt> failed_read_;  // the last one
   std::vector<Ledger> unlocated_;

@@ -115,8 +115,8 @@ struct ReadPage {
   std::optional<std::uint32_t> of_segment;
 };
 
-using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage, PutSegment, SavePackets,
-                             SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
+using Request = std::variant<Adopt, FallBack, Remember, ServeFrom, ReadAgain, HearPatch, ForgoPatches, Pin, PutPage,
+                             PutSegment, SavePackets, SavePagePackets, DiscardPackets, Recall, ReadSegment, ReadPage>;
 
 // ---- Notices ----
 
@@ -253,7 +253,7 @@ struct Remark {
   std::string message;
 };
 
-using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored, Recalled,
-                            BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Remark>;
+using Notice = std::variant<Opened, Lent, Closed, PagesWanted, Indexed, Planned, Deferred, Held, Lost, Modified, Stored,
+                            Recalled, BlobRead, Progress, Discarded, Completed, Watched, Blocked, Hung, Remark>;
 
 }  // namespace kestrel::store

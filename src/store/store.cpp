@@ -149,7 +149,10 @@ class Store::Parts {
   // From now on, requests about this version go to its bundle.
   BundleJobs& route(const bundle::SignedHead& head) {
     known_.insert(to_hex(head.id()));
-    BundleJobs& bundle = bundles_.try_emplace(head->name, head->name, shared_, lanes_, outputs_, std::bind_front(&Parts::add_route, this)).first->second;
+    BundleJobs& bundle =
+        bundles_
+            .try_emplace(head->name, head->name, shared_, lanes_, outputs_, std::bind_front(&Parts::add_route, this))
+            .first->second;
     add_route(head.id(), bundle);
     return bundle;
   }

@@ -55,7 +55,7 @@ struct Config {
   std::vector<std::string> hung_seeds;  // where those seem to be that did not answer just now. They join `seed_from`
   // How to read those seeds whose files do not hold their plain bytes.
   std::vector<bundle::LocalCopy> sealed_seeds;
-  std::map<VersionId, PatchBase> other_bases;  // that this machine does not have, as on a stick
+  std::map<VersionId, PatchBase> other_bases;   // that this machine does not have, as on a stick
   bundle::Guard seed_guard;                     // without one, a seed that hangs while it is read holds up that bundle
   std::shared_ptr<disk::FileSystem> seed_disk;  // comes with the guard, for tasks that may outlast the store
   std::shared_ptr<SwitchLock> switch_lock;      // if there is an --on-complete command

@@ -31,7 +31,7 @@ void judge(Peer& peer, const Targets& targets, const Goal& goal) {
     tally.verified = 1;
   } else if (rate > 0 && (state == State::bad_data || state > State::no_source)) {
     tally.bytes_per_second = rate;
-    tally.seconds_left = std::max(targets.bytes() - standing.done_bytes, 0.0) / rate;
+    tally.seconds_left = std::max(targets.bytes() - standing.done_bytes - standing.spared_bytes, 0.0) / rate;
   } else if (straggles(state)) {
     tally.stalled = 1;
   }

@@ -80,6 +80,7 @@ Standing Targets::judge(const std::vector<census::Holding>& holdings) const {
     standing.state = std::min(standing.state, state_of(holding));
     standing.known_bytes += weight_of(*target);
     standing.done_bytes += holding.progress * weight_of(*target);
+    standing.spared_bytes += (1 - holding.progress) * weight_of(*target) * (1 - census::cost_of(holding.saving));
     standing.bytes_per_second += holding.bytes_per_second;
   }
   return standing;

@@ -12,6 +12,7 @@ struct Standing {
   std::size_t bundles = 0;  // how many of those that are not withdrawn it knows at all
   double known_bytes = 0;   // of the targets that it knows
   double done_bytes = 0, bytes_per_second = 0;
+  double spared_bytes = 0;  // of the rest, which need not travel
 };
 
 class Targets {

@@ -58,6 +58,34 @@ TEST_F(Announcing, TellsClaimsOnlyInsideTheSiteAndNothingToARedirectedOutsider) 
   EXPECT_THAT(news(), ElementsAre("+started 4 1", "+claimed 4 1"));
 }
 
+TEST_F(Announcing, TellsOnlyOfPatchesThatTheNeighbourCanUseAndOfALongChainLast) {
+  for (std::uint8_t number = 2; number < 7; ++number) {
+    bundle::Head head = *version.head;
+    head.number = number;
+    head.patch = {.target = {number}, .base = {static_cast<std::uint8_t>(number - 1)}, .table_bytes = 1};
+    const bundle::SignedHead patch = bundle::SignedHead::sign(head, {1}).value();
+    assembler.open(catalogue.open(patch, false), patch);
+  }
+  std::uint8_t named = 0;
+  announcer.set_has_named(
+      [&](link::ConnectionId, const bundle::VersionId& id) { return id == bundle::VersionId{named}; });
+  const auto all_notes = [&](std::uint32_t held) {
+    assembler.on_held(slot, {version.head.id(), {held}});
+    std::string kinds;
+    while (announcer.has_news(stub.id)) {
+      announcer.tell_news(stub.id);
+      for (const wire::Note& note : stub.take_notes(now))
+        kinds += std::holds_alternative<wire::HeadNote>(note) ? 'p' : 'm';
+    }
+    return kinds;
+  };
+  EXPECT_EQ(all_notes(0), "pm");
+  named = 4;
+  EXPECT_EQ(all_notes(1), "pm");
+  named = 1;
+  EXPECT_EQ(all_notes(2), "mppp");
+}
+
 TEST_F(Announcing, RepeatsAStartOnRequest) {
   feed(4, 1);
   news();

@@ -23,8 +23,7 @@ double share(std::uint64_t bytes, double factor) { return static_cast<double>(by
 
 }  // namespace
 
-PatchRun::PatchRun(const Context& context, std::vector<SavedPatch*> chain, PatchBase base, Start start,
-                   Put put)
+PatchRun::PatchRun(const Context& context, std::vector<SavedPatch*> chain, PatchBase base, Start start, Put put)
     : context_(context),
       chain_(std::move(chain)),
       base_(std::move(base)),
@@ -34,8 +33,7 @@ PatchRun::PatchRun(const Context& context, std::vector<SavedPatch*> chain, Patch
   for (const bundle::Segment& segment : start_.target->segments) kept.insert(segment.plain);
   // Records read little else than the segments that the new version has dropped.
   for (const bundle::Segment& segment : base_.index->segments) {
-    kept.contains(segment.plain) ? sound_.add(patch::range_of(segment))
-                                                         : unchecked_.push_back(&segment);
+    kept.contains(segment.plain) ? sound_.add(patch::range_of(segment)) : unchecked_.push_back(&segment);
   }
   for (std::size_t i = 0; unchecked_.size() > kSamples && i < kSamples; ++i)
     std::swap(unchecked_[i], unchecked_[i * unchecked_.size() / kSamples]);
@@ -147,8 +145,7 @@ Status PatchRun::begin_applying() {
     const std::string path = paths::patch_scratch(context_.config.state, chain_.front()->head()->name);
     scratch_ = KESTREL_TRY(context_.disk.open(path, disk::Access::create));
   }
-  applier_.emplace(std::move(patches), plan_, base_.read, *start_.target,
-                   scratch_.get());
+  applier_.emplace(std::move(patches), plan_, base_.read, *start_.target, scratch_.get());
   if (start_.seconds_left >= 0 && start_.seconds_left < kChangeSeconds + applier_->work_left() / kWorkPerSecond)
     return declined;
   for (std::size_t i = 0; i < chain_.size(); ++i) chain_[i]->want(needed_[i]);

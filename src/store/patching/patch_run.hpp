@@ -17,13 +17,12 @@ class PatchRun {
     Bitmap lacking, local;
     std::uint64_t packet_bytes = 0;  // that are saved for them, or on their way
     double seconds_left = -1;        // at their pace, if that is known
-    bool base_is_watched = false;  // since it was checked, so a sample of it will do if that passes
+    bool base_is_watched = false;    // since it was checked, so a sample of it will do if that passes
   };
   using Put = std::function<void(patch::Applier::Made)>;
 
   // The patches must outlive it. Does no I/O.
-  PatchRun(const Context& context, std::vector<SavedPatch*> chain, PatchBase base, Start start,
-           Put put);
+  PatchRun(const Context& context, std::vector<SavedPatch*> chain, PatchBase base, Start start, Put put);
   PatchRun(const PatchRun&) = delete;
   PatchRun& operator=(const PatchRun&) = delete;
   ~PatchRun() = default;

@@ -213,7 +213,8 @@ void Patches::start() {
 
 void Patches::load() {
   const Config& config = context_.config;
-  for (records::PatchIndex& found : records::read_patch_indexes(context_.disk, config.state, bundle_, config.publisher)) {
+  for (records::PatchIndex& found :
+       records::read_patch_indexes(context_.disk, config.state, bundle_, config.publisher)) {
     if (find(found.head.id()) != nullptr) continue;
     hear(found.head);
     saved_.emplace_back(context_, found.head, std::move(found.index));
@@ -273,7 +274,8 @@ void Patches::tidy() {
     if (run_ && run_->uses(patch)) return false;
     // Neighbours would wait in vain for the rest of one that this peer has done without.
     const bool declined = complete_ == target_->head.id() && 2 * patch.bytes_missing() > patch.head()->total_bytes;
-    return declined || patch.awaits_index() || std::ranges::count(outdated, patch.head().id(), &bundle::SignedHead::id) > 0;
+    return declined || patch.awaits_index() ||
+           std::ranges::count(outdated, patch.head().id(), &bundle::SignedHead::id) > 0;
   });
   const std::string folder = paths::patches(context_.config.state, bundle_);
   if (target_->head->withdrawn && context_.disk.stat(folder) && disk::remove_tree(context_.disk, folder))

@@ -167,7 +167,8 @@ Status SavedPatch::open() {
   if (index_->tree.entries().size() != 1 || std::ranges::any_of(index_->segments, &bundle::Segment::packed))
     return failure(Error::Kind::bad_input, "a signed patch is malformed");
   data_ = KESTREL_TRY(context_.disk.open(paths::patch_data(folder_), disk::Access::create));
-  if (arriving_) KESTREL_TRY(records::save_patch_index(context_.disk, folder_, head_, index_->pages));  // and the data's name
+  if (arriving_)
+    KESTREL_TRY(records::save_patch_index(context_.disk, folder_, head_, index_->pages));  // and the data's name
   if (KESTREL_TRY(data_->stat()).size == 0) checked_ = held_.size();
   arriving_.reset();
   context_.server.offer(head_.id(), index_, paths::patch_data(folder_), folder_);

@@ -5,8 +5,8 @@
 
 #include "bundle/pages.hpp"
 #include "patch/range.hpp"
-#include "store/shared/context.hpp"
 #include "records/packet_log.hpp"
+#include "store/shared/context.hpp"
 
 namespace kestrel::store {
 
