@@ -48,7 +48,8 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
                                         .key = publisher_key(),
                                         .number = number,
                                         .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
-                                        .allow_shrink = true};
+                                        .allow_shrink = true,
+                                        .snapshot = true};
   write_tree(on.disk, request.path, tree);
   bundle::SignedHead head = *KESTREL_TRY(tree.empty() ? publish::withdraw(on.disk.outside(), request)
                                                       : publish::publish(on.disk.outside(), request))

@@ -35,12 +35,13 @@ struct Holding {
   bool verified = false;
   bool withdrawn = false;  // the bundle ends with this version. It is verified once the files are gone
   Obstacle obstacle = Obstacle::none;
-  std::uint8_t saving = 0;  // see cost_of()
   // Rounded and not signed: these change too often to pay for a signature each time.
   std::uint8_t phase = 0;  // a node::Phase; below 15
   double progress = 0;     // from 0 to 1
   double bytes_per_second = 0;
   bool on_cast = false;  // it is receiving as a member of one. The phase then says nothing
+  // Signed, since it seldom changes. See cost_of().
+  std::uint8_t saving = 0;
 
   static Holding ready_copy(const ListedHead& head) {
     return {.bundle = head.bundle,

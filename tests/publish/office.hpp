@@ -31,6 +31,12 @@ class Office : public testing::Test {
                                                 const std::string& name = "kit") const {
     return {.path = path, .name = name, .state = "/office", .key = key};
   }
+  // As the command does, so that there is a patch.
+  publish::Published publish_with_snapshot() {
+    publish::PublishRequest publication = request();
+    publication.snapshot = true;
+    return must(publish::publish(disk, publication));
+  }
   Result<sticks::Outcome> export_all(const std::string& to = "/stick") {
     ++entropy[0];
     return sticks::export_bundles(disk, {.state = "/office", .fleet = fleet(), .to = to, .entropy = entropy});

@@ -11,11 +11,11 @@ namespace {
 class SavedPatch : public Office, store::Outputs {
  protected:
   SavedPatch() {
-    must(publish::publish(disk, request()));
+    publish_with_snapshot();
     must(to_stick());
     must(from_stick());
     for (std::uint64_t at = 0; at < 490'000; at += 200) disk.edit("/in/maps/north", at, noise(20, at));
-    second = must(publish::publish(disk, request())).signed_head;
+    second = publish_with_snapshot().signed_head;
     patch = records::read_patch_indexes(disk, "/office", "kit", publisher).at(0);
     pages = must(records::read_index(disk, "/office", *second)).pages;
     pages.insert(patch->index.pages.begin(), patch->index.pages.end());

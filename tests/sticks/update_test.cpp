@@ -9,12 +9,12 @@ class UpdateOnStick : public Office, public testing::WithParamInterface<bool> {
  protected:
   UpdateOnStick() {
     disk.put("/in/video", noise(1'500'000, 4));
-    must(publish::publish(disk, request()));
+    publish_with_snapshot();
     must(export_all("/first"));
   }
   void edit_and_publish(std::uint64_t seed) {
     for (std::uint64_t at = seed; at < 490'000; at += 3000) disk.edit("/in/maps/north", at, noise(3, at));
-    must(publish::publish(disk, request()));
+    publish_with_snapshot();
     if (!GetParam()) must(disk::remove_tree(disk, "/office/patches"));
   }
   Result<std::vector<Carried>> export_since(std::uint64_t since = 0) {

@@ -129,6 +129,7 @@ class Peer : private Outputs {
   void hear(const PagesWanted& notice);
   void hear(const Indexed& /*notice*/) {}
   void hear(const Planned& notice);
+  void hear(const Deferred& /*notice*/) {}
   void hear(const Held& notice);
   void hear(const Lost& notice);
   void hear(const Modified& notice) { modifications += notice.stands ? 1 : 0; }
