@@ -8,6 +8,7 @@ import pytest
 from harness import WITHOUT_OVERRIDE, expect, kestrel, known_bug, wait_until, write_random
 from mounted import mounted, run
 from small_disk import SmallDisk
+from trees import kept, replaced
 
 
 @contextmanager
@@ -68,6 +69,24 @@ def test_a_folder_with_an_older_version_is_not_taken_for_the_moved_newer_one(fle
     laptop.launch(laptop.command(), env=barrier.env())
     shown = wait_until(lambda: next((s for s in laptop.status() if s["path"] != str(tmp_path / "second/maps")), None))
     assert not shown["complete"]
+
+
+@pytest.mark.parametrize("lone", [False, True])
+def test_a_copy_to_a_new_folder_that_a_kill_cut_short_is_not_taken_for_a_users_work(fleet, barrier, tmp_path, lone):
+    signed = write_random(tmp_path / "tree/a", 3_000_000)
+    source, laptop = fleet.source(signed if lone else signed.parent), fleet.machine()
+    laptop.start(peers=[source]).wait_for("complete")
+    for machine in (laptop, source):
+        machine.stop()
+    laptop.out = tmp_path / "new"
+    with barrier.after("write", laptop.out / ".kestrel/maps@*") as begun:
+        laptop.launch(laptop.command(), env=barrier.env())
+        begun.wait()
+        laptop.kill()
+    laptop.start().wait_for("complete")
+    laptop.stop()
+    assert replaced(laptop) + kept(laptop) == []
+    laptop.verify()
 
 
 @pytest.mark.parametrize("whole", [True, False])
