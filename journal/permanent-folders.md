@@ -110,6 +110,20 @@ The first build passed the storms, and no check has lost a row or a user's byte.
   overruled the staging mark. It now does so only in the folder where it is installed. Trusting the mark everywhere would have left a tree that nothing removes.
 - The fault suite's seed 77 caught a `complete` for an older version with no last look at its names.
 
+## An update that was given up
+
+On a loaded machine a storm ended with the old version shown for good. The syncs between taking the leases and the exchange had become
+slow, so a clerk nearly always came meanwhile. The peer switched all the same, waited 50 ms and pointed the link back. In those 50 ms another clerk
+wrote to the new tree, which was then restored. The fourth time, the limit of three restores left it as it was: changed, and not shown.
+We first blamed the kill that came before, but the barrier reproduces it with none.
+
+| Option | Why, or why not |
+|---|---|
+| Show the changed tree, as if the write had come after the switch | After a crash nothing tells that it was ever shown, so a switch could bring unsigned bytes |
+| Never point back | The model lost 200 of 37,206 rows that way, with SQLite 3.37 |
+| **Count restores only for a version that `OUT/NAME` has** | The limit is there to leave a program its file. No program has a file that is not shown |
+| **Look at the leases just before the exchange too** | Alone it only makes the race rare. With the other, it keeps the copies few |
+
 ## A failed sync of a folder
 
 The simulator's disk used to let a later sync make up for a failed one, though the contract allows that the names are lost. With that

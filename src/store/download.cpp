@@ -329,6 +329,8 @@ Download::Damage Download::assess() const {
         decayed.push_back(named);
       continue;
     }
+    // To leave a file as it is in a tree that is yet to be shown would be to give the update up.
+    if (!ledger_.in_out()) continue;
     damage.changed.push_back(entry);
     const auto restored = ledger_.restored.find(counted_as(ledger_, entry));
     if (restored != ledger_.restored.end() && restored->second >= kRestoresMax) given_up.push_back(named);

@@ -75,7 +75,7 @@ class Download final : public Holding {
   // What is wrong with the installed tree.
   struct Damage {
     std::set<std::uint32_t> entries;
-    std::vector<std::uint32_t> changed;  // those that a program has written
+    std::vector<std::uint32_t> changed;  // those that count towards the limit of restores
     std::string left;                    // why they are to be left so, if they are
   };
   [[nodiscard]] bool must_show() const { return installer_.is_pending() || watcher_.lacks_name(); }

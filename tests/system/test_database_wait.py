@@ -246,6 +246,36 @@ def test_what_is_written_to_the_new_tree_after_the_link_was_pointed_back_is_kept
     assert site.settled_rows() == set()
 
 
+@pytest.mark.parametrize("lone", [False, True])
+def test_an_update_arrives_however_often_it_is_written_to_before_the_link_is_pointed_back(fleet, barrier, lone):
+    site, rows = Site(fleet, lone, under=barrier.under()), {f"row {n}" for n in range(4)}
+    before = barrier.before("exchange", site.name)
+    site.update()
+    for row in rows:
+        before.wait()
+        with Program(site.database).at_a_lease(), barrier.after("exchange", site.name) as after:
+            before.release()
+            after.wait()
+            with program(site.database) as clerk:
+                clerk(row)
+                assert clerk.sees() == (2, {row})
+            before = barrier.before("exchange", site.name, skip=1)  # the exchange that points back
+    before.release()
+    assert site.settled_rows() == rows
+
+
+def test_no_switch_is_made_once_a_program_has_come(fleet, barrier):
+    site = Site(fleet, under=barrier.under())
+    with barrier.before("symlink", site.peer.out / "_versions/*") as preparing:
+        site.update()
+        preparing.wait()
+        late, switch = Program(site.database).at_a_lease(), barrier.before("exchange", site.name)
+    with late, switch:
+        late("mine")
+        assert not switch.arrivals
+    assert site.settled_rows() == {"mine"}
+
+
 def test_a_restart_after_the_link_was_pointed_back_needs_no_fetch_and_keeps_nothing(fleet, barrier):
     site = Site(fleet, under=barrier.under())
     late, _ = switch_with_a_late_writer(site, barrier, lambda: None, ["-wal", "-shm"])

@@ -110,6 +110,8 @@ Status Switch::replace(const Earlier& shown, const Home& home, Leases& leases) {
   const auto change = [&]() -> Status {
     if (!KESTREL_TRY(has_links())) return move_out(way_out, leases);
     KESTREL_TRY(make_link_in(way_out, home.link()));
+    // The syncs have taken time. A switch that is sure to be undone would only let programs write to the new tree.
+    KESTREL_TRY(leases.check_unopposed());
     if (Status exchanged = disk_.exchange(way_out.top, path_); !is_unsupported(exchanged)) {
       KESTREL_TRY(std::move(exchanged));
       Status unopposed = leases.outlast_openers();
@@ -145,6 +147,7 @@ Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
 
 // The name is missing from here on, and never a mix of both trees.
 Status Switch::move_out(const Home& way_out, Leases& leases) {
+  KESTREL_TRY(leases.check_unopposed());
   if (Status moved = disk_.rename(path_, way_out.top); !moved) {
     if (!is_unsupported(moved)) return moved;
     return failure(Error::Kind::bad_input,

@@ -31,6 +31,10 @@ Status Leases::outlast_openers() {
   bool any = false;
   for (std::size_t at = 0; at < files_.size(); ++at) any = any || barrier_->found(at) == disk::Writers::none;
   if (any) barrier_->keep_up(disk::kOpenGrace);
+  return check_unopposed();
+}
+
+Status Leases::check_unopposed() {
   for (std::size_t at = 0; at < files_.size(); ++at) {
     if (barrier_->challenged(at)) return held_by(paths_[at], disk::Bars::everyone);
   }

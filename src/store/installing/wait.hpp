@@ -13,7 +13,9 @@ namespace kestrel::store {
 // While these last, a program that would have held the switch waits in its call to open.
 class Leases {
  public:
-  // Fails with `busy` if a program has come, or does within kOpenGrace.
+  // Fails with `busy` if a program has come.
+  Status check_unopposed();
+  // The same, or if one does within kOpenGrace.
   Status outlast_openers();
 
  private:
