@@ -29,6 +29,8 @@ std::optional<std::string> from_utf16(ByteView bytes, bool little_endian) {
   return std::string(text.data(), written);
 }
 
+bool is_comment(std::string_view text) { return text.starts_with("# "); }
+
 struct Splitter {
   Sheet sheet;
   SheetRow row{.line = 1};
@@ -40,7 +42,9 @@ struct Splitter {
   static void end_row(int /*ending*/, void* self) {
     auto& [sheet, row, between_rows] = *static_cast<Splitter*>(self);
     while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
-    if (!row.cells.empty()) sheet.push_back(row);
+    // A spreadsheet puts a comment in quotation marks like any other cell.
+    if (!row.cells.empty() && !is_comment(row.cells[0]) && row.cells != std::vector<std::string>{"#"})
+      sheet.push_back(row);
     row.cells.clear();
     between_rows = true;
   }
@@ -82,7 +86,7 @@ std::optional<Sheet> split_sheet(std::string_view text, char separator) {
     const std::size_t end = std::min(text.find_first_of("\r\n"), text.size());
     const std::string_view rest = text, line = text.substr(0, end + (text.substr(end).starts_with("\r\n") ? 2 : 1));
     text.remove_prefix(line.size());
-    if (splitter.between_rows && (line.starts_with("# ") || without_margins(line) == "#")) continue;
+    if (splitter.between_rows && is_comment(line)) continue;  // its quotation marks need not pair
     if (std::exchange(splitter.between_rows, false)) row = rest;
     if (csv_parse(&parser, line.data(), line.size(), Splitter::end_cell, Splitter::end_row, &splitter) < line.size()) {
       return std::nullopt;

@@ -18,7 +18,7 @@ using Sheet = std::vector<SheetRow>;
 
 // Goes by the byte order mark, and drops it. Without one, the bytes stay as they are.
 Result<std::string> as_utf8(ByteView file);
-// Leaves out empty rows, and lines that start with "# ". Nothing if a quotation mark is never closed.
+// Leaves out empty rows, and those that start with "# ". Nothing if a quotation mark is never closed.
 std::optional<Sheet> split_sheet(std::string_view text, char separator);
 // Without the spaces around it, those that do not break included.
 std::string_view without_margins(std::string_view text);

@@ -32,6 +32,15 @@ TEST(Roster, IsTheSameHoweverItWasSaved) {
   }
 }
 
+TEST(Roster, LeavesOutACommentThatASpreadsheetHasQuoted) {
+  for (const char* file :
+       {"\"# North, convoy\",\nname,owner\nc1,\nc2,\"Doe, J\"\n", "\"# North, convoy\"\nc1\nc2\n",
+        "\"# North; \"\"A\"\"\nconvoy\";\r\nname;owner\r\nc1;\r\nc2;x\r\n", "\"# North, convoy\",\nc1,\n\"c2\"\n",
+        "\"#\",\"Name\"\n\"1\",\"c1\"\n\"#\"\n\"# lost\",\"c9\"\n\"2\",\"c2\"\n"}) {
+    EXPECT_EQ(read(file), "c1/c2/") << file;
+  }
+}
+
 TEST(Roster, KeepsWhatMayBeAName) {
   EXPECT_EQ(read("laptop\nhost\n#3\nWard 2\n\"a,b\"\n007"), "laptop/host/#3/Ward 2/a,b/007/");
   EXPECT_EQ(read("\xff\xfe\xe9\0\x3d\xd8\x9a\xde"sv), "\u00e9\U0001f69a/");
