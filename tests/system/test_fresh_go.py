@@ -85,7 +85,8 @@ def test_the_page_has_a_version_as_soon_as_publish_returns(fleet, office, tmp_pa
 
 def test_a_peer_that_resumes_gives_no_go_for_the_version_before_its_pause(fleet, office, tmp_path):
     watcher = join(fleet, office, "watcher", "--http", "0", "--link-rtt", "600", "--down", "200kbit")
-    page_once(watcher, 2, is_go)
+    for machine in (office, watcher):
+        page_once(machine, 2, is_go)
     with paused(watcher):
         # The office gives up its way to the watcher, so no news waits in the socket.
         page_once(office, 2, lambda view: view["off"] == 1)
