@@ -113,7 +113,7 @@ The first build passed the storms, and no check has lost a row or a user's byte.
 ## An update that was given up
 
 On a loaded machine a storm ended with the old version shown for good. The syncs between taking the leases and the exchange had become
-slow, so a clerk nearly always came meanwhile. The peer switched all the same, waited 50 ms and pointed the link back. In those 50 ms another clerk
+slow, so a program nearly always came meanwhile. The peer switched all the same, waited 50 ms and pointed the link back. In those 50 ms a clerk
 wrote to the new tree, which was then restored. The fourth time, the limit of three restores left it as it was: changed, and not shown.
 We first blamed the kill that came before, but the barrier reproduces it with none.
 
@@ -122,7 +122,8 @@ We first blamed the kill that came before, but the barrier reproduces it with no
 | Show the changed tree, as if the write had come after the switch | After a crash nothing tells that it was ever shown, so a switch could bring unsigned bytes |
 | Never point back | The model lost 200 of 37,206 rows that way, with SQLite 3.37 |
 | **Count restores only for a version that `OUT/NAME` has** | The limit is there to leave a program its file. No program has a file that is not shown |
-| **Look at the leases just before the exchange too** | Alone it only makes the race rare. With the other, it keeps the copies few |
+| Look at the leases just before the exchange too | Built first (d5cb143). It leaves fewer copies. But with syncs of 30 ms, a program that reads the file every 20 ms, as the test does, still holds the update for good: 15 of the first 20 starved storms hung |
+| **Take the leases after the syncs** | A switch then needs only an instant with no program, however slow the disk. Alone it would only make the race rare |
 
 ## A failed sync of a folder
 

@@ -16,11 +16,14 @@ SWITCHES = int(os.environ.get("KESTREL_SWITCHES", "15"))
 STEPS = [("rename", "*/_versions/*"), ("symlink", "*/_versions/*"), ("exchange", "*/maps"), ("fsync", "*/out")]
 MOMENTS = [(side, *step) for side, step in itertools.product(("before", "after"), STEPS)]
 
+# An update needs a moment at which no clerk is at work. A slow disk leaves none, so they come ever more seldom.
 CLERK = """import itertools, os, random, sqlite3, sys, time
 path, name, stop, rest, pause = sys.argv[1:]
+first_seen = {}
 for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count()):
     time.sleep(random.expovariate(1 / float(pause)))
-    if os.path.exists(rest):
+    age = time.monotonic() - first_seen.setdefault(os.path.realpath(path), time.monotonic())
+    if os.path.exists(rest) or random.random() * (age / 3) ** 2 > 1:
         continue
     try:
         database = sqlite3.connect(f"file:{path}?mode=rw", uri=True, isolation_level=None, timeout=100)

@@ -264,15 +264,16 @@ def test_an_update_arrives_however_often_it_is_written_to_before_the_link_is_poi
     assert site.settled_rows() == rows
 
 
-def test_no_switch_is_made_once_a_program_has_come(fleet, barrier):
+def test_a_program_that_comes_and_goes_while_a_switch_is_prepared_does_not_undo_it(fleet, barrier):
     site = Site(fleet, under=barrier.under())
-    with barrier.before("symlink", site.peer.out / "_versions/*") as preparing:
+    undone = barrier.before("exchange", site.name, skip=1)
+    with barrier.before("fsync", site.peer.out / "_versions/maps/0-*") as preparing:
         site.update()
         preparing.wait()
-        late, switch = Program(site.database).at_a_lease(), barrier.before("exchange", site.name)
-    with late, switch:
-        late("mine")
-        assert not switch.arrivals
+        with program(site.database) as visitor:
+            visitor("mine")
+    wait_until(lambda: undone.arrivals or 2 in completed(site))
+    assert not undone.arrivals
     assert site.settled_rows() == {"mine"}
 
 

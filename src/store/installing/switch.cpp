@@ -51,11 +51,11 @@ Result<bool> Switch::has_links() {
 }
 
 // A link to a file gives its programs other logs than the real file had, so that file's readers are in no danger.
-Result<Leases> Switch::wait(const std::string& arriving) {
+Result<Leases> Switch::wait(const std::string& arriving, const std::string& way_out) {
   const std::optional<disk::Kind> kind = KESTREL_TRY(kind_at(disk_, path_));
   const bool moves_files =
       kind == disk::Kind::folder || (kind == disk::Kind::file && (arriving.empty() || !KESTREL_TRY(has_links())));
-  return wait_.pass(arriving, moves_files);
+  return wait_.pass(arriving, way_out, moves_files);
 }
 
 Result<Home> Switch::make_way_out(const Earlier& shown) {
@@ -93,10 +93,11 @@ Status Switch::approach(const Earlier& shown, const std::string& arriving) {
 Status Switch::show(const Earlier& shown, const Home& home, Location& location) {
   return holding_hook(true, [&]() -> Status {
     if (location.top == path_) KESTREL_TRY(move_top(location, home.top));  // it got there, and the sync failed
-    if (KESTREL_TRY(exists(disk_, path_))) KESTREL_TRY(close_door_to_match(context_, head_->name, shown));
-    {
-      Leases leases = KESTREL_TRY(wait(home.top));
-      if (KESTREL_TRY(exists(disk_, path_))) KESTREL_TRY(replace(shown, home, leases));
+    if (KESTREL_TRY(exists(disk_, path_))) {
+      KESTREL_TRY(close_door_to_match(context_, head_->name, shown));
+      KESTREL_TRY(replace(shown, home));
+    } else {
+      KESTREL_TRY(wait(home.top));
     }
     // The leases have ended, or a look at a log that has been left there would wait for the peer itself.
     if (records::shown_top(disk_, path_) != home.top) KESTREL_TRY(take_free_name(home, location));
@@ -105,13 +106,16 @@ Status Switch::show(const Earlier& shown, const Home& home, Location& location) 
 }
 
 // Leaves either the new link at the name, or nothing.
-Status Switch::replace(const Earlier& shown, const Home& home, Leases& leases) {
+Status Switch::replace(const Earlier& shown, const Home& home) {
   const Home way_out = KESTREL_TRY(make_way_out(shown));
+  Leases leases;
   const auto change = [&]() -> Status {
-    if (!KESTREL_TRY(has_links())) return move_out(way_out, leases);
-    KESTREL_TRY(make_link_in(way_out, home.link()));
-    // The syncs have taken time. A switch that is sure to be undone would only let programs write to the new tree.
-    KESTREL_TRY(leases.check_unopposed());
+    const bool links = KESTREL_TRY(has_links());
+    if (links) KESTREL_TRY(make_link_in(way_out, home.link()));
+    // No sync may come between this and the change, since a program that comes meanwhile undoes that.
+    leases = KESTREL_TRY(wait(home.top, way_out.top));
+    if (!KESTREL_TRY(exists(disk_, path_))) return {};
+    if (!links) return move_out(way_out, leases);
     if (Status exchanged = disk_.exchange(way_out.top, path_); !is_unsupported(exchanged)) {
       KESTREL_TRY(std::move(exchanged));
       Status unopposed = leases.outlast_openers();
@@ -147,7 +151,6 @@ Status Switch::rename_link_over(const Home& way_out, Leases& leases) {
 
 // The name is missing from here on, and never a mix of both trees.
 Status Switch::move_out(const Home& way_out, Leases& leases) {
-  KESTREL_TRY(leases.check_unopposed());
   if (Status moved = disk_.rename(path_, way_out.top); !moved) {
     if (!is_unsupported(moved)) return moved;
     return failure(Error::Kind::bad_input,
@@ -186,9 +189,13 @@ Status Switch::take_away(const Earlier& shown) {
     KESTREL_TRY(adopt(shown));
     KESTREL_TRY(close_door_to_match(context_, head_->name, shown));
     const bool is_link = KESTREL_TRY(records::linked_home(disk_, path_, head_->name)).has_value();
-    Leases leases = is_link ? Leases{} : KESTREL_TRY(wait(""));
+    if (!is_link) KESTREL_TRY(wait(""));  // so that a long wait writes nothing
     const Result<Home> way_out = make_way_out(shown);
-    Status gone = way_out ? move_out(*way_out, leases) : tl::unexpected(way_out.error());
+    Status gone = [&]() -> Status {
+      const Home home = KESTREL_TRY(way_out);
+      Leases leases = is_link ? Leases{} : KESTREL_TRY(wait("", home.top));
+      return move_out(home, leases);
+    }();
     if (way_out) std::ignore = remove_if_vacant(disk_, *way_out);
     if (!gone && gone.error().kind == Error::Kind::no_space && is_link) gone = disk_.remove(path_);
     KESTREL_TRY(std::move(gone));

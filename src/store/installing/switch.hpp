@@ -31,10 +31,10 @@ class Switch {
   Status holding_hook(bool installs, const std::function<Status()>& change);
   [[nodiscard]] Status held_by_hook() const;
   Result<bool> has_links();
-  Result<Leases> wait(const std::string& arriving);
+  Result<Leases> wait(const std::string& arriving, const std::string& way_out = "");
   Result<Home> make_way_out(const Earlier& shown);
   Status make_link_in(const Home& way_out, const std::string& text);
-  Status replace(const Earlier& shown, const Home& home, Leases& leases);
+  Status replace(const Earlier& shown, const Home& home);
   Status rename_link_over(const Home& way_out, Leases& leases);
   Status move_out(const Home& way_out, Leases& leases);
   Status take_free_name(const Home& home, Location& location);

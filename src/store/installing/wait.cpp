@@ -31,10 +31,6 @@ Status Leases::outlast_openers() {
   bool any = false;
   for (std::size_t at = 0; at < files_.size(); ++at) any = any || barrier_->found(at) == disk::Writers::none;
   if (any) barrier_->keep_up(disk::kOpenGrace);
-  return check_unopposed();
-}
-
-Status Leases::check_unopposed() {
   for (std::size_t at = 0; at < files_.size(); ++at) {
     if (barrier_->challenged(at)) return held_by(paths_[at], disk::Bars::everyone);
   }
@@ -67,10 +63,10 @@ Result<std::vector<disk::Database>> Wait::databases_in(const std::string& top, b
   return search.list(known_by_name);
 }
 
-Result<std::vector<disk::Database>> Wait::in_replaced_trees(const std::string& shown, const std::string& arriving) {
+Result<std::vector<disk::Database>> Wait::in_replaced_trees(const std::set<std::string>& other_tops) {
   std::vector<disk::Database> open;
   for (const Home& home : KESTREL_TRY(records::list_homes(context_.disk, context_.config.out, name_))) {
-    if (home.top == shown || home.top == arriving || closed_.contains(home.top)) continue;
+    if (other_tops.contains(home.top) || closed_.contains(home.top)) continue;
     const bool draining = is_draining(home);
     if (!draining && !context_.config.database_wait) continue;
     const std::vector<disk::Database> found = KESTREL_TRY(databases_in(home.top, draining));
@@ -134,7 +130,7 @@ Result<Leases> Wait::lease(std::span<const disk::Database> databases, disk::Bars
   return leases;
 }
 
-Result<Leases> Wait::pass(const std::string& arriving, bool moves_files) {
+Result<Leases> Wait::pass(const std::string& arriving, const std::string& way_out, bool moves_files) {
   holder_.reset();
   const std::string path = disk::join(context_.config.out, name_);
   const std::optional<Home> linked = KESTREL_TRY(records::linked_home(context_.disk, path, name_));
@@ -145,7 +141,7 @@ Result<Leases> Wait::pass(const std::string& arriving, bool moves_files) {
   std::vector<disk::Database> shown;
   if (known_by_name || context_.config.database_wait) shown = KESTREL_TRY(databases_in(top, known_by_name));
   if (draining) KESTREL_TRY(check_all_give_leases(shown));
-  std::vector<disk::Database> all = KESTREL_TRY(in_replaced_trees(top, arriving));
+  std::vector<disk::Database> all = KESTREL_TRY(in_replaced_trees({top, arriving, way_out}));
   all.insert(all.end(), shown.begin(), shown.end());
 
   const bool wary = moves_files || (draining && std::ranges::any_of(shown, &disk::Database::write_ahead)) ||

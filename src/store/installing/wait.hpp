@@ -13,9 +13,7 @@ namespace kestrel::store {
 // While these last, a program that would have held the switch waits in its call to open.
 class Leases {
  public:
-  // Fails with `busy` if a program has come.
-  Status check_unopposed();
-  // The same, or if one does within kOpenGrace.
+  // Fails with `busy` if a program has come, or does within kOpenGrace.
   Status outlast_openers();
 
  private:
@@ -31,8 +29,9 @@ class Wait {
   Wait(const Context& context, std::string bundle_name) : context_(context), name_(std::move(bundle_name)) {}
 
   // Fails with `busy` while OUT/NAME must stay as it is. `arriving` is the top that is to be shown, or empty.
+  // `way_out` is the top in the home that has been made for what leaves, or empty.
   // `moves_files` says that a real OUT/NAME is to be moved, so that its paths come to mean other files.
-  Result<Leases> pass(const std::string& arriving, bool moves_files);
+  Result<Leases> pass(const std::string& arriving, const std::string& way_out, bool moves_files);
   // Fails as that did, if the same file still holds the switch. This is quick.
   Status recheck();
   // Comes just after an adoption. If no program has a database of that tree open, none knows it by its old path.
@@ -45,7 +44,7 @@ class Wait {
   };
 
   Result<std::vector<disk::Database>> databases_in(const std::string& top, bool known_by_name);
-  Result<std::vector<disk::Database>> in_replaced_trees(const std::string& shown, const std::string& arriving);
+  Result<std::vector<disk::Database>> in_replaced_trees(const std::set<std::string>& other_tops);
   Result<bool> turns_to_write_ahead(std::span<const disk::Database> shown, const std::string& shown_top,
                                     const std::string& arriving);
   Result<Leases> lease(std::span<const disk::Database> databases, disk::Bars bars);
