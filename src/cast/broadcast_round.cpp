@@ -34,12 +34,13 @@ void BroadcastRound::admit(Time now) {
   const Stock::State state = stock_.prepare(now, blob);
   if (state == Stock::State::coming) return;
   coming_.pop_front();
-  if (state == Stock::State::failed) return stock_.forget(blob);
+  auto layout = stock_.layout(blob);  // none if the segment has been lost since it was read
+  if (state == Stock::State::failed || !layout) return stock_.forget(blob);
   if (full) {
     stock_.forget(over->blob);
     turns_.erase(over);
   }
-  turns_.push_back({blob, stock_.layout(blob), clock_});
+  turns_.push_back({blob, std::move(layout), clock_});
   accounts_[*blob.segment].owed +=
       static_cast<float>(packets_per_copy(*turns_.back().layout) / rounds_per_copy(accounts_.size()));
 }

@@ -63,6 +63,17 @@ def test_a_holder_casts_on_each_of_its_lans_and_nowhere_else(hangar):
     assert hangar.office.counted() == hangar.hosts[0].counted() == 0
 
 
+def test_a_routed_group_serves_distant_sites(hangar):
+    hangar.add_lan("beam", *NETWORKS["ipv4"])
+    options = ["--no-lan", "--multicast", "239.74.0.1"]
+    hangar.office.start(hangar.source, *options, "--multicast-interface", "beam", "--site", "hq", "--up", "350kbit")
+    for laptop, host in zip(hangar.laptops, hangar.hosts, strict=True):
+        host.nft("add rule inet guide in ip protocol udp ip ttl 1 drop")  # as a router would
+        host.start(laptop, *options, "--site", laptop.folder.name, "--link-rtt", 200, "--up", "60kbit", peers=["192.168.7.1"])
+    for laptop in hangar.laptops:
+        laptop.wait_for("progress", gains_from_a_cast)
+
+
 def test_status_says_why_there_is_no_cast_and_then_who_is_on_it(hangar):
     hangar.add_lan("lan", *NETWORKS["ipv4"])
     for host in hangar.hosts:

@@ -1,0 +1,76 @@
+// The sockets of casts, on loopback.
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include "host/clock.hpp"
+#include "host/network.hpp"
+#include "host/system.hpp"
+#include "host/waiter.hpp"
+#include "link/datagram.hpp"
+
+namespace kestrel::host {
+namespace {
+
+const link::Address kLoopback = link::Address::v4(0x7f000001, 0);
+
+class GroupSockets : public testing::Test {
+ protected:
+  GroupSockets() {
+    const Groups::Settings settings{kLoopback, random_secret()};
+    holder.groups().emplace(settings);
+    laptop.groups().emplace(settings).listen(true);
+  }
+
+  static Network open() { return {UdpSocket::open(kLoopback).value(), {}, 1, [](const std::string&) {}}; }
+  void cast() {
+    const Bytes datagram(1000, static_cast<std::uint8_t>(link::Kind::cast_data));
+    holder.send(now(), holder.groups()->aim(cast::Scope::lan, kLoopback), datagram);
+  }
+  static void await(int fd) {
+    Waiter waiter;
+    const auto slot = waiter.add(fd);
+    for (const Time give_up = now() + 60s; !waiter.ready(slot) && now() < give_up;) waiter.wait(give_up);
+  }
+  std::vector<Time> arrivals() {
+    await(laptop.groups()->fd(0));
+    std::vector<Time> times;
+    laptop.receive(100, [&](Time at, const link::Address&, ByteSpan, const link::Local&) { times.push_back(at); });
+    return times;
+  }
+
+  Network holder = open(), laptop = open();
+};
+
+TEST_F(GroupSockets, ACastsDatagramsKeepTheirPlacesAmongTheOthers) {
+  holder.send(now(), laptop.socket().address, Bytes{1});
+  holder.flush(now());
+  await(laptop.socket().fd.get());
+  cast();
+  const std::vector<Time> times = arrivals();
+  EXPECT_EQ(times.size(), 2);
+  EXPECT_TRUE(std::ranges::is_sorted(times));
+}
+
+TEST_F(GroupSockets, WhatTheirBufferDropsStaysCounted) {
+  constexpr int kLeast = 1;
+  ::setsockopt(laptop.groups()->fd(0), SOL_SOCKET, SO_RCVBUF, &kLeast, sizeof kLeast);
+  for (const Time give_up = now() + 60s; laptop.drops() == 0 && now() < give_up;) cast();
+  laptop.groups()->listen(false);
+  EXPECT_LT(laptop.groups()->fd(0), 0);
+  EXPECT_GT(laptop.drops(), 0);
+}
+
+TEST_F(GroupSockets, ASilentGroupIsJoinedAnewEverMoreRarelyAndSoonAfterItHasBeenHeard) {
+  GroupInlet inlet(UdpSocket::open(holder.groups()->aim(cast::Scope::lan, kLoopback), Sharing::shared).value());
+  Time time = inlet.poll(Time{});
+  EXPECT_EQ(time - Time{}, GroupInlet::kFirstSilenceMax);
+  for (int i = 0; i < 10; ++i) time = inlet.poll(time);
+  EXPECT_EQ(inlet.poll(time) - time, GroupInlet::kSilenceMax);
+  cast();
+  await(inlet.socket().fd.get());
+  inlet.receive(1, [](auto&&...) {});
+  EXPECT_EQ(inlet.poll(time) - time, GroupInlet::kPauseMax);
+}
+
+}  // namespace
+}  // namespace kestrel::host
