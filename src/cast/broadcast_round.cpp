@@ -10,12 +10,16 @@ constexpr std::size_t kTurnsMax = 16, kReadAheadMax = 8;
 
 // A gap can cost one round more than it lasted. But each round reads the whole version, and gives a listener that must
 // use its disk one more place to read each segment back from.
-double rounds_per_copy(std::size_t segments) { return segments <= 1024 ? 32 : 16; }
+double least_share(std::size_t segments) { return segments <= 1024 ? 1.0 / 32 : 1.0 / 16; }
+constexpr double kShareMax = 0.5;
 
 // Chance matters more to a short segment, which must not be the last to finish.
 double packets_per_copy(const code::Layout& layout) { return layout.symbols() + 2 * std::sqrt(layout.symbols()) + 2; }
 
 }  // namespace
+
+BroadcastRound::BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first)
+    : stock_(stock), accounts_(segments), next_segment_(first), share_(least_share(segments)) {}
 
 void BroadcastRound::read_ahead(Time now) {
   while (coming_.size() < kReadAheadMax && coming_.size() + turns_.size() < accounts_.size()) {
@@ -41,8 +45,19 @@ void BroadcastRound::admit(Time now) {
     turns_.erase(over);
   }
   turns_.push_back({blob, std::move(layout), clock_});
-  accounts_[*blob.segment].owed +=
-      static_cast<float>(packets_per_copy(*turns_.back().layout) / rounds_per_copy(accounts_.size()));
+  const double packets = share_ * packets_per_copy(*turns_.back().layout);
+  accounts_[*blob.segment].owed += static_cast<float>(packets);
+  planned_ += packets;
+  if (++admitted_ == accounts_.size()) end_round();
+}
+
+// Where the disk is slow in places, the same few segments get the surplus in every round, and it is wasted. Longer
+// rounds waste less of it, but the last one overshoots more. The two costs are equal at about this share.
+void BroadcastRound::end_round() {
+  const double wasted_copies = share_ * surplus_ / planned_;
+  share_ = std::clamp(std::max(std::sqrt(2 * wasted_copies), 0.8 * share_), least_share(accounts_.size()), kShareMax);
+  admitted_ = 0;
+  planned_ = surplus_ = 0;
 }
 
 std::optional<Plan::Choice> BroadcastRound::next(Time now) {
@@ -53,7 +68,11 @@ std::optional<Plan::Choice> BroadcastRound::next(Time now) {
   clock_ = turn.due;
   turn.due += 1 / packets_per_copy(*turn.layout);
   auto& [owed, group] = accounts_[*turn.blob.segment];
-  owed = std::max(owed - 1, -1.0F);  // what goes while the disk is awaited is a gift
+  if (owed > 0) {
+    --owed;
+  } else {
+    ++surplus_;
+  }
   return Plan::Choice{turn.blob, *turn.layout, std::exchange(group, (group + 1) % turn.layout->groups())};
 }
 

@@ -14,8 +14,7 @@ namespace kestrel::cast {
 class BroadcastRound {
  public:
   // Requires at least one segment.
-  BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first)
-      : stock_(stock), accounts_(segments), next_segment_(first) {}
+  BroadcastRound(Stock& stock, std::uint32_t segments, std::uint32_t first);
 
   // Valid until the next call. Nothing only until the first segment has been read: a slow disk makes turns longer.
   std::optional<Plan::Choice> next(Time now);
@@ -35,6 +34,7 @@ class BroadcastRound {
   void read_ahead(Time now);
   // Lets the next segment in if it has been read, and there is a free place or a turn is over.
   void admit(Time now);
+  void end_round();
 
   Stock& stock_;
   std::vector<Account> accounts_;  // by segment
@@ -42,6 +42,10 @@ class BroadcastRound {
   std::deque<Blob> coming_;
   std::deque<Turn> turns_;
   double clock_ = 0;
+  double share_;  // of a copy, for each segment in this round
+  // In this round: turns, their packets, and the further packets that went while the next segment was awaited.
+  std::size_t admitted_ = 0;
+  double planned_ = 0, surplus_ = 0;
 };
 
 }  // namespace kestrel::cast
