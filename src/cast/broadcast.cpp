@@ -26,7 +26,7 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
       outputs_(outputs),
       emitter_(suite, settings.invitation, settings.medium.group, assembler.coder(), outputs),
       announcer_(announcement_cipher(suite, settings.medium.fleet_secret, settings.salt)),
-      stock_(assembler, settings.slot, outputs),
+      stock_(assembler, settings.slot, outputs, /*often=*/true),
       index_(*head_),
       began_at_(now),
       announce_at_(now) {

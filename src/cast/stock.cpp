@@ -33,7 +33,7 @@ Supply::State Stock::prepare(Time now, const Blob& blob) {
   } else if (assembler_.is_unwritten(version, *blob.segment)) {
     return State::coming;
   } else {
-    outputs_.submit(store::ReadSegment{version, *blob.segment, *ref});
+    outputs_.submit(store::ReadSegment{version, *blob.segment, *ref, often_});
   }
   entries_.emplace(blob, Entry{.ref = *ref, .used_at = now});
   return State::coming;

@@ -9,8 +9,8 @@ namespace kestrel::cast {
 
 class Stock final : public Supply {
  public:
-  Stock(const assemble::Assembler& assembler, wire::Slot slot, Outputs& outputs)
-      : assembler_(assembler), assembly_(assembler.at(slot)), outputs_(outputs) {}
+  Stock(const assemble::Assembler& assembler, wire::Slot slot, Outputs& outputs, bool often = false)
+      : assembler_(assembler), assembly_(assembler.at(slot)), outputs_(outputs), often_(often) {}
 
   [[nodiscard]] const Bitmap& held() const override { return assembly_.segments.marks()[wire::Mark::held]; }
   [[nodiscard]] std::shared_ptr<const code::Layout> layout(const Blob& blob) const override;
@@ -36,6 +36,7 @@ class Stock final : public Supply {
   const assemble::Assembler& assembler_;
   const assemble::Assembly& assembly_;
   Outputs& outputs_;
+  bool often_;  // as in store::ReadSegment
   std::map<Blob, Entry> entries_;
 };
 

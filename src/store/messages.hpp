@@ -107,6 +107,7 @@ struct ReadSegment {
   VersionId version;
   std::uint32_t segment;
   BlobRef blob;
+  bool often = false;  // it will be read again and again, so a packed one is worth keeping on the disk
 };
 // Answered by BlobRead. The fields are a neighbour's words, copied from its WantedPage.
 struct ReadPage {

@@ -21,7 +21,9 @@ class GroupSockets : public testing::Test {
     laptop.groups().emplace(settings).listen(true);
   }
 
-  static Network open() { return {UdpSocket::open(kLoopback).value(), {}, 1, [](const std::string&) {}}; }
+  static Network open() {
+    return {UdpSocket::open(kLoopback).value(), {}, 1, [](const std::string&) {}};
+  }
   void cast() {
     const Bytes datagram(1000, static_cast<std::uint8_t>(link::Kind::cast_data));
     holder.send(now(), holder.groups()->aim(cast::Scope::lan, kLoopback), datagram);

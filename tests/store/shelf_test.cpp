@@ -50,5 +50,21 @@ TEST(AnotherZstd, AHolderOfPlainFilesIsCompleteAndServesThePlainBytes) {
   EXPECT_THAT(peer.remarks, testing::ElementsAre(testing::HasSubstr("zstd")));
 }
 
+TEST(ReadOften, APackedSegmentIsKeptAndIsMadeAgainIfThatIsDamaged) {
+  const Release release = Release::make({{"", bundle::records(40'000, 1)}});
+  Peer peer;
+  peer.publish(release, "/top");
+  must(peer.start());
+  ASSERT_TRUE(peer.complete(release));
+  const std::string kept = "/state/versions/" + to_hex(release.head.id()) + "/packed/0";
+  ASSERT_NE(serve(peer, release), nullptr);
+  EXPECT_FALSE(peer.disk.outside().stat(kept));
+  const ReadSegment request{release.head.id(), 0, release.index.segments[0].blob, true};
+  EXPECT_THAT(peer.ask(request), testing::Pointee(*release.blobs[0]));
+  ASSERT_TRUE(peer.disk.outside().stat(kept));
+  peer.disk.flip(kept, 100);
+  EXPECT_THAT(peer.ask(request), testing::Pointee(*release.blobs[0]));
+}
+
 }  // namespace
 }  // namespace kestrel::store

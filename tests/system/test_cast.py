@@ -69,7 +69,9 @@ def test_a_routed_group_serves_distant_sites(hangar):
     hangar.office.start(hangar.source, *options, "--multicast-interface", "beam", "--site", "hq", "--up", "350kbit")
     for laptop, host in zip(hangar.laptops, hangar.hosts, strict=True):
         host.nft("add rule inet guide in ip protocol udp ip ttl 1 drop")  # as a router would
-        host.start(laptop, *options, "--site", laptop.folder.name, "--link-rtt", 200, "--up", "60kbit", peers=["192.168.7.1"])
+        host.start(
+            laptop, *options, "--site", laptop.folder.name, "--link-rtt", 200, "--up", "60kbit", peers=["192.168.7.1"]
+        )
     for laptop in hangar.laptops:
         laptop.wait_for("progress", gains_from_a_cast)
 

@@ -135,6 +135,18 @@ SharedBytes Server::pack(Location& location, std::uint32_t segment, const Shared
   return blob;
 }
 
+void Server::read_packed(const ReadSegment& request, Location& location, BlobRead& answer) {
+  if (request.often) answer.bytes = take_from_shelf(disk_, location.shelf, *location.index, request.segment);
+  if (answer.bytes) return;
+  const SharedBytes plain = read(request.version, location, request.segment);
+  answer.bytes = pack(location, request.segment, plain);
+  answer.only_plain = plain && !answer.bytes;
+  // It leaves room for the next version.
+  if (request.often && answer.bytes &&
+      disk_.free_bytes(disk::parent_of(location.shelf)).value_or(0) / 2 > location.index->tree.total_bytes())
+    put_on_shelf(disk_, location.shelf, request.segment, *answer.bytes);
+}
+
 void Server::answer(const ReadSegment& request) {
   BlobRead answer{request.version, request.blob};
   const auto location = find(request.version);
@@ -143,9 +155,7 @@ void Server::answer(const ReadSegment& request) {
     if (request.blob == segment.plain) {
       answer.bytes = read(request.version, *location, request.segment);
     } else if (request.blob == segment.blob) {
-      const SharedBytes plain = read(request.version, *location, request.segment);
-      answer.bytes = pack(*location, request.segment, plain);
-      answer.only_plain = plain && !answer.bytes;
+      read_packed(request, *location, answer);
     }
   }
   outputs_.notify(std::move(answer));

@@ -62,6 +62,7 @@ class Server {
   SharedBytes read(const VersionId& version, Location& location, std::uint32_t segment);
   // Null if it does not give the signed blob.
   SharedBytes pack(Location& location, std::uint32_t segment, const SharedBytes& plain);
+  void read_packed(const ReadSegment& request, Location& location, BlobRead& answer);
 
   disk::FileSystem& disk_;
   Outputs& outputs_;

@@ -1,4 +1,5 @@
 // Packed blobs, kept as they arrived, by a peer whose zstd is not the publisher's and may not give the same bytes.
+// A broadcaster keeps them too, so that it need not pack them anew in every round.
 // They are never synced: a blob that is lost or damaged fails its hash, and is not served.
 #pragma once
 
@@ -6,6 +7,11 @@
 #include "disk/file_system.hpp"
 
 namespace kestrel::store {
+
+void put_on_shelf(disk::FileSystem& disk, const std::string& shelf, std::uint32_t segment, ByteView blob);
+// It has passed its hash, or is null.
+SharedBytes take_from_shelf(disk::FileSystem& disk, const std::string& shelf, const bundle::Index& index,
+                            std::uint32_t segment);
 
 // Does nothing if this program can make `blob` again from `plain`. After a failure it is served as plain bytes.
 void shelve(disk::FileSystem& disk, const std::string& shelf, const bundle::Index& index, std::uint32_t segment,
