@@ -120,14 +120,12 @@ Status check_same_first_bytes(disk::FileSystem& disk, const std::string& top, co
 }  // namespace
 
 std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous) {
-  // Enough segments to spread well, but few enough for one index page up to 512 MiB.
-  constexpr std::array<std::pair<std::uint64_t, std::uint32_t>, 5> kGroupsUpToMiB{
-      {{32, 4}, {128, 6}, {256, 8}, {1024, 12}, {UINT64_MAX, 20}}};
-  const auto step = std::ranges::find_if(
-      kGroupsUpToMiB, [&](const auto& row) { return divide_up(total_bytes, std::uint64_t{1} << 20) <= row.first; });
-  const std::uint32_t target = fit(step->second, geometry);
+  // Enough segments to spread well, and each as long as that allows: a cast wastes what its unluckiest member lacks of
+  // each, which is a smaller share of a longer one (journal/segment-length.md).
+  constexpr std::uint64_t kSegments = 64, kGroupsMin = 4;
+  const std::uint32_t target = fit(std::max(total_bytes / kSegments / fit(1, geometry), kGroupsMin), geometry);
   // A new target moves every cut, so that an update must fetch every list of chunks.
-  const bool keep = previous >= target / 2 && previous <= target * 2 && previous <= fit(code::kGroupsMax, geometry);
+  const bool keep = previous >= target / 8 && previous <= target * 2 && previous <= fit(code::kGroupsMax, geometry);
   return keep && previous != 0 ? previous : target;
 }
 

@@ -8,7 +8,7 @@
 namespace kestrel::code {
 
 // The most groups in one segment of a published version.
-constexpr std::uint32_t kGroupsMax = 32;
+constexpr std::uint32_t kGroupsMax = 64;
 // The other hard bounds on a published geometry. docs/coding.md derives the work and memory that follow from them.
 constexpr std::uint32_t kSymbolBytesMin = 16;
 constexpr std::uint32_t kPacketBytesMax = 1192;  // a symbol and its coefficients, which must fit one datagram

@@ -63,10 +63,10 @@ TEST(Cuts, ATargetSmallerThanAChunkStillHolds) {
 
 TEST(SegmentTarget, GrowsWithTheBundleAndIsKeptUnlessTheSizeChangesALot) {
   const auto target = [](std::uint64_t mib, std::uint32_t previous) { return segment_target(mib << 20, {}, previous); };
-  EXPECT_LT(target(1, 0), target(200, 0));
-  EXPECT_LT(target(200, 0), target(12'000, 0));
+  EXPECT_LT(target(1, 0), target(50, 0));
+  EXPECT_LT(target(50, 0), target(12'000, 0));
   EXPECT_LE(segment_bytes_max(target(1 << 20, 0)), code::Geometry{}.segment_bytes_max());
-  EXPECT_EQ(target(260, target(250, 0)), target(250, 0));
+  EXPECT_EQ(target(60, target(50, 0)), target(50, 0));
   EXPECT_EQ(target(12'000, target(1, 0)), target(12'000, 0));
 }
 

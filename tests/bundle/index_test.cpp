@@ -138,7 +138,7 @@ TEST(Pages, TwelveGigabytesInAHundredThousandFilesNeedTwoLevelsAndAnEditChangesF
   EXPECT_LT(new_bytes, 100'000);
 }
 
-TEST(Pages, AMillionFilesNeedThreeLevels) { EXPECT_EQ(levels(made_up(100'000'000'000, 1'000'000)), 3); }
+TEST(Pages, AMillionFilesNeedThreeLevels) { EXPECT_EQ(levels(made_up(250'000'000'000, 1'000'000)), 3); }
 
 TEST(Pages, SurviveJoiningAndADamagedOneIsMissed) {
   const Built built = made_up(1'000'000'000, 10'000);
@@ -174,7 +174,7 @@ TEST(Listing, IsRefusedIfCutShortOrAtOddsWithItsHead) {
   --head.segment_count;
   EXPECT_FALSE(parse_listing(head, listing));
   head = built.head;
-  head.geometry.own = 2;
+  head.geometry.own = 1;
   EXPECT_FALSE(parse_listing(head, listing));
 }
 
