@@ -3,12 +3,9 @@
 namespace kestrel::cast {
 namespace {
 
-constexpr std::size_t kMembersMax = 16384;
-constexpr double kMemoryPackets = 10'000, kPriorPackets = 600;
-// The cast is made for this share of the members from the bottom, and one that hears under kLaggingShare of what they
-// do is served after the rest. So no one member can cost the others more than that.
-constexpr double kPacedFor = 0.25, kLaggingShare = 0.93;
-constexpr double kSurvivalMin = 0.1;
+constexpr std::size_t kMembersMax = 16384, kSampleMax = 15;
+constexpr double kBehindPackets = 1000;
+constexpr double kDeafShare = 0.8, kBehindRatio = 1.25;  // of the middling member's survival, and of its lack
 
 }  // namespace
 
@@ -19,52 +16,65 @@ double quantile(std::vector<double> values, double share) {
   return *place;
 }
 
-std::optional<Audience::Heard> Audience::receive(Time now, const Envelope& envelope, ByteSpan datagram) {
+std::optional<Report> Audience::receive(Time now, const link::Address& from, const Envelope& envelope,
+                                        ByteSpan datagram) {
   auto found = members_.find(envelope.member);
   std::optional<Cipher> fresh;
   if (found == members_.end() && members_.size() == kMembersMax) return std::nullopt;
   if (found == members_.end()) fresh = Cipher::of_member(suite_, key_, envelope.member);
   auto report = Report::parse((fresh ? *fresh : found->second.cipher).open(envelope, datagram));
   if (!report) return std::nullopt;
-  if (fresh) found = members_.emplace(envelope.member, Member{.cipher = std::move(*fresh), .left = true}).first;
+  if (fresh) {
+    for (auto& [id, earlier] : members_) earlier.left = earlier.left || earlier.address == from;  // it has joined anew
+    found = members_.emplace(envelope.member, Member{.cipher = std::move(*fresh), .left = true}).first;
+  }
   Member& member = found->second;
   if (envelope.counter < member.next_serial) return std::nullopt;
 
   member.next_serial = envelope.counter + 1;
   member.heard_at = now;
+  member.address = from;
   size_ = size_ + (std::exchange(member.left, report->leaving) ? 1 : 0) - (report->leaving ? 1 : 0);
-  member.urgent = report->urgent;
-  const Timing before = std::exchange(member.cast, report->cast);
-  if (member.cast.sent > before.sent) {
-    const double sent = member.cast.sent - before.sent, kept = std::exp(-sent / kMemoryPackets);
-    member.sent = kept * member.sent + sent;
-    member.heard = kept * member.heard + std::clamp(1.0 * member.cast.heard - before.heard, 0.0, sent);
+  member.hearing = report->hearing;
+  member.end = report->end;
+  member.lack = report->lack;
+  member.behind = report->lack > lack_ + kBehindPackets;
+  if (report->in_turn || sample_.size() < kSampleMax) {
+    std::erase(sample_, envelope.member);
+    sample_.push_back(envelope.member);
+    if (sample_.size() > kSampleMax) sample_.pop_front();
   }
-  return Heard{std::move(*report), survival_of(member) < kLaggingShare * survival_};
+  return report;
 }
 
-double Audience::survival_of(const Member& member) const {
-  return (member.heard + kPriorPackets * mean_survival_) / (member.sent + kPriorPackets);
-}
-
-void Audience::review(Time now, Duration patience) {
+void Audience::review(Time now, Counter counter, Duration patience, Duration short_patience) {
   std::erase_if(members_, [&](const auto& entry) { return now - entry.second.heard_at > patience; });
-  size_ = urgent_ = 0;
-  double sent = 0, heard = 0;
-  for (const auto& [id, member] : members_) {
-    if (member.left) continue;
-    ++size_;
-    urgent_ += member.urgent ? 1 : 0;
-    sent += member.sent;
-    heard += member.heard;
+  addresses_.clear();
+  for (auto& [id, member] : members_) {
+    const bool served =
+        !member.behind && (1.0 * counter - member.end) * (1 - member.hearing.loss(loss_).share) >= member.lack;
+    member.left = member.left || (served && now - member.heard_at > short_patience);
+    if (!member.left) addresses_.push_back(member.address);
   }
-  if (sent < kPriorPackets / 4) return;
-  mean_survival_ = heard / sent;
-  std::vector<double> survivals;
-  for (const auto& [id, member] : members_) {
-    if (!member.left) survivals.push_back(survival_of(member));
-  }
-  survival_ = std::max(quantile(std::move(survivals), kPacedFor), kSurvivalMin);
+  size_ = addresses_.size();
+  std::erase_if(sample_, [&](MemberId id) { return !members_.contains(id) || members_.at(id).left; });
+  if (sample_.empty()) return;
+  const auto median = [&](auto value_of) {
+    std::vector<double> values;
+    values.reserve(sample_.size());
+    for (const MemberId id : sample_) values.push_back(value_of(members_.at(id)));
+    return quantile(std::move(values), 0.5);
+  };
+  // Of two halves, the better counts: the other then waits, whereas packets that nobody needs are lost for good.
+  loss_ = {.share = -median([&](const Member& one) { return -one.hearing.loss(presumed_).share; }),
+           .run = median([&](const Member& one) { return one.hearing.loss(presumed_).run; })};
+  lack_ = median([](const Member& one) { return one.lack; });
 }
+
+bool Audience::is_from_deaf(const Report& report) const {
+  return 1 - report.hearing.loss(loss_).share < kDeafShare * (1 - loss_.share);
+}
+
+bool Audience::is_from_behind(const Report& report) const { return report.lack > kBehindRatio * lack_; }
 
 }  // namespace kestrel::cast

@@ -1,6 +1,7 @@
 // The members of a cast, as its caster knows them from their reports.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "cast/cipher.hpp"
@@ -12,45 +13,47 @@ double quantile(std::vector<double> values, double share);
 
 class Audience {
  public:
-  struct Heard {
-    Report report;
-    bool lagging;  // the member hears so much less than the rest that they do not wait for it
-  };
-
   // `survival` stands until members have reported theirs.
   Audience(const link::Suite& suite, const crypto::Secret& key, double survival)
-      : suite_(suite), key_(key), mean_survival_(survival), survival_(survival) {}
+      : suite_(suite), key_(key), presumed_{.share = std::min(1 - survival, Hearing::kLossMax)}, loss_(presumed_) {}
 
   // Decrypts in place. Nothing unless it is a member's newest report.
-  std::optional<Heard> receive(Time now, const Envelope& envelope, ByteSpan datagram);
-  // Drops those that have been silent for that long, and takes stock of the rest.
-  void review(Time now, Duration patience);
+  std::optional<Report> receive(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
+  // Drops those that have been silent for `patience`, and takes stock of the rest. One that may have had enough by that
+  // counter gets only `short_patience`, since its word that it is leaving may have been lost.
+  void review(Time now, Counter counter, Duration patience, Duration short_patience);
 
   [[nodiscard]] std::size_t size() const { return size_; }
-  // These are as of the last review.
-  [[nodiscard]] std::size_t urgent() const { return urgent_; }
-  // The share of packets that reach those who hear badly, but do not lag.
-  [[nodiscard]] double survival() const { return survival_; }
-  // That, over the mean, as far as it can be believed of figures that are of different ages.
-  [[nodiscard]] double spread() const { return std::clamp(survival_ / (mean_survival_ + 1e-9), 0.95, 1.0); }
+  // The rest are as of the last review.
+  [[nodiscard]] const std::vector<link::Address>& addresses() const { return addresses_; }
+  // That of the middling member.
+  [[nodiscard]] const rate::Loss& loss() const { return loss_; }
+  // Whether its sender hears so much less than the rest that it says nothing about the channel.
+  [[nodiscard]] bool is_from_deaf(const Report& report) const;
+  // Whether its sender lacks much more than the rest.
+  [[nodiscard]] bool is_from_behind(const Report& report) const;
 
  private:
   struct Member {
     Cipher cipher;
     Counter next_serial = 0;
     Time heard_at{};
-    bool left = false, urgent = false;
-    Timing cast;
-    double sent = 0, heard = 0;  // lately
+    link::Address address;
+    bool left = false, behind = false;
+    Hearing hearing;
+    Counter end = 0;
+    double lack = 0;  // as of that counter
   };
-
-  [[nodiscard]] double survival_of(const Member& member) const;
 
   const link::Suite& suite_;
   crypto::Secret key_;
   std::map<MemberId, Member> members_;
-  std::size_t size_ = 0, urgent_ = 0;
-  double mean_survival_ = 1, survival_ = 1;
+  std::size_t size_ = 0;
+  // The latest to report in their turn. They are a fair sample, which those who hurry are not.
+  std::deque<MemberId> sample_;
+  std::vector<link::Address> addresses_;
+  rate::Loss presumed_, loss_;
+  double lack_ = rate::kUnlimited;
 };
 
 }  // namespace kestrel::cast

@@ -3,18 +3,16 @@
 namespace kestrel::cast {
 namespace {
 
-constexpr double kRecentSurvivalDoubt = 0.97;
 // Ticks follow a change quickly, each gap twice the last, so that one gets through.
 constexpr Duration kTickGapFirst = 10ms, kTickGapMax = 160ms;
-constexpr Duration kReviewEvery = 50ms, kWaitForSupply = 4ms, kLinger = 1s, kEnding = 1s;
-// There is one report in turn for so many packets, and at most one urgent one for so many. Both come more often while
-// the rate is being found, or while the channel has nothing else to carry.
-constexpr double kReportPackets = 220, kStartingReportPackets = 60, kUrgentPackets = 130, kIdleUrgentPackets = 12;
-constexpr double kSpreadPackets = 3;  // for each member, so that the first to report a loss speaks for the rest
-constexpr Duration kReportGapMin = 10ms, kReportGapMax = 120ms, kUrgentGapMin = 25ms;
+constexpr Duration kReviewEvery = 50ms, kWaitForSupply = 4ms, kLinger = 1s;
+// There is one report in turn for so many packets, whatever the size of the crowd: more while the rate is being found.
+constexpr double kReportPackets = 220, kStartingReportPackets = 60;
+constexpr Duration kReportGapMin = 10ms, kReportGapMax = 120ms, kRestMin = 25ms;
+// If every member hurries, there is a report for so many packets, and the first to tell of a loss speaks for the rest.
+constexpr double kSpreadPackets = 8, kEndingSpreadPackets = 2;
+constexpr double kDirectGainMin = 0.05;  // over multicast alone, for which it is worth filling the air
 constexpr std::size_t kRoundTripsKept = 15;
-constexpr Duration kMeetingTime = 200ms;
-constexpr double kMeetingBytes = 20e3;  // for each member
 constexpr std::uint32_t kUnaskedSegments = 16;
 constexpr int kBatchesMax = 8;  // in one poll, so that input is read between them
 
@@ -23,6 +21,7 @@ constexpr int kBatchesMax = 8;  // in one poll, so that input is read between th
 Caster::Caster(Time now, const Settings& settings, const link::Suite& suite, const assemble::Assembler& assembler,
                Outputs& outputs)
     : settings_(settings),
+      outputs_(outputs),
       emitter_(suite, settings.invitation, settings.towards, assembler.coder(), outputs),
       stock_(assembler, settings.slot, outputs),
       audience_(suite, settings.invitation.key, settings.survival),
@@ -33,23 +32,24 @@ Caster::Caster(Time now, const Settings& settings, const link::Suite& suite, con
       worthwhile_at_(now),
       tick_due_(now),
       tick_gap_(kTickGapFirst) {
-  // A crowd that is still meeting makes a queue of its own, and to give way to that would only prolong it.
-  if (scope_of(settings.invitation.id) == Scope::lan)
-    pace_.hold_until(now + kMeetingTime +
-                     from_seconds(kMeetingBytes * static_cast<double>(settings.members) / settings.link));
-  if (settings.fresh) plan_.on_report(now, 0, false, {.runs = {{0, std::min(stock_.held().size(), kUnaskedSegments)}}});
+  review(now);
+  if (settings.fresh) plan_.on_report(now, {.runs = {{0, std::min(stock_.held().size(), kUnaskedSegments)}}}, false);
 }
 
-bool Caster::on_report(Time now, const Envelope& envelope, ByteSpan datagram) {
-  const auto heard = audience_.receive(now, envelope, datagram);
-  if (!heard || heard->report.end > emitter_.counter()) return false;
-  const Report& report = heard->report;
+bool Caster::on_report(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram) {
+  const auto heard = audience_.receive(now, from, envelope, datagram);
+  if (!heard || heard->end > emitter_.counter()) return false;
+  const Report& report = *heard;
   if (report.leaving) return true;
   round_trips_.push_back(to_seconds(rate::age_of(report.echo, now)));
   if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
   round_trip_ = from_seconds(quantile({round_trips_.begin(), round_trips_.end()}, 0.5));
-  plan_.on_report(now, envelope.member, heard->lagging, report);
-  pace_.on_report(now, envelope.member, report, round_trip_, report_gap());
+  round_trip_min_ = std::min(round_trip_min_, round_trip_);
+  plan_.on_report(now, report, audience_.is_from_behind(report));
+  if (!report.stretch || audience_.is_from_deaf(report)) return true;
+  // Beyond a LAN, the way back has queues of its own.
+  pace_.on_report(now, envelope.member, report, round_trip_, on_lan() ? round_trip_min_ : round_trip_, report_gap());
+  if (direct_.rate() > 0 && !idle_) direct_.on_queue(now, report.stretch->direct_queue, pace_.beacon() + 1ms);
   return true;
 }
 
@@ -77,34 +77,35 @@ Tick Caster::tick() const {
             .port = settings_.port};
   if (ended_) return tick;
   const auto members = static_cast<Duration::rep>(std::max<std::size_t>(crowd(), 1));
-  const double urgent_packets = (idle_ && tick.whole) || ending_ ? kIdleUrgentPackets : kUrgentPackets;
   tick.idle = idle_;
-  tick.asking = plan_.asking();
-  tick.rate = pace_.rate();
+  tick.rate = rate();
   tick.gap = report_gap() * members;
-  tick.urgent_gap =
-      std::max(packet_times(urgent_packets * static_cast<double>(audience_.urgent())), kUrgentGapMin + round_trip_ / 5);
-  tick.spread = packet_times(idle_ ? 1 : kSpreadPackets) * members;
+  tick.spread = packet_times(ending_ ? kEndingSpreadPackets : kSpreadPackets) * members;
+  tick.rest = kRestMin + round_trip_ / 5 + pace_.beacon() / 2;
+  plan_.instruct(tick);
   return tick;
 }
 
 void Caster::review(Time now) {
   reviewed_at_ = now;
-  if (plan_.in_first_pass()) first_pass_at_ = now;
-  ending_ = stock_.held().all() && !plan_.in_first_pass() && now - first_pass_at_ < kEnding + 3 * round_trip_;
+  ending_ = stock_.held().all() && plan_.running_out();
   const Tick state = tick();
-  if (now - began_at_ > kLinger + 2 * round_trip_ + 2 * state.spread) expected_ = 0;
-  audience_.review(now, 2s + 2 * round_trip_ + 8 * state.gap);
-  // Each member's figure is slow to forget a spell of overflow, and too low a one would waste packets.
-  const double survival = std::max(audience_.survival(), kRecentSurvivalDoubt * pace_.survival() * audience_.spread());
-  plan_.set_conditions({survival, pace_.rate() / rate::kPacketBytes, crowd(), round_trip_, ending_});
-  plan_.trim(now);
+  const Duration answer_time = 2 * round_trip_ + pace_.beacon() + state.spread + state.rest + kReviewEvery;
+  if (now - began_at_ > kLinger + 2 * answer_time) expected_ = 0;
+  audience_.review(now, emitter_.counter(), 2s + 2 * round_trip_ + 8 * state.gap, kLinger + 4 * answer_time);
+  plan_.review(now, emitter_.counter(), {audience_.loss(), rate() / rate::kPacketBytes, crowd(), answer_time});
   stock_.trim(now);
+
+  const double room =
+      std::min(settings_.direct / settings_.survival * pace_.air_left(), (settings_.cap - pace_.rate()) / 1.5);
+  const bool pays = on_lan() && room > kDirectGainMin * pace_.rate() * crowd();
+  direct_.set_room(pays ? room : 0);
+
   // Members that have finished may never be heard to leave.
   const bool served = state.idle && state.whole;
   if (crowd() >= 2 && !served) worthwhile_at_ = now;
-  const Duration patience = kLinger + 2 * round_trip_ + (served ? kLinger + 2 * state.urgent_gap : 0s);
-  if (crowd() == 0 || now - worthwhile_at_ > patience || emitter_.worn_out()) stop(now);
+  const Duration patience = kLinger + 2 * round_trip_ + (served ? kLinger + 2 * answer_time : 0s);
+  if (now - worthwhile_at_ > patience || emitter_.worn_out()) stop(now);
 }
 
 bool Caster::send_batch(Time now) {
@@ -119,13 +120,30 @@ bool Caster::send_batch(Time now) {
   return true;
 }
 
+Time Caster::send_direct(Time now) {
+  while (direct_.ready_at(now) <= now) {
+    if (direct_to_.empty()) {
+      const auto choice = audience_.addresses().empty() ? std::nullopt : plan_.next(now, emitter_.counter());
+      if (!choice) return kNever;
+      direct_packet_ = emitter_.seal_direct(now, *choice, stock_.bytes(choice->blob));
+      direct_to_ = audience_.addresses();
+    }
+    outputs_.unicast(direct_to_.back(), direct_packet_);
+    direct_.on_sent(static_cast<double>(direct_packet_.size() + direct_to_.back().header_bytes()));
+    direct_to_.pop_back();
+    ++packets_sent_;
+  }
+  return direct_.ready_at(now);
+}
+
 Time Caster::run(Time now) {
   const bool was_ending = ending_;
   if (now >= reviewed_at_ + kReviewEvery) review(now);
   if (ending_ && !was_ending) tick_soon(now);
   if (yielding_) return reviewed_at_ + kReviewEvery;
+  const Time direct_due = send_direct(now);
   for (int batches = 0; !ended_ && batches < kBatchesMax; ++batches) {
-    if (const Time ready_at = pace_.ready_at(now); ready_at > now) return ready_at;
+    if (const Time ready_at = pace_.ready_at(now); ready_at > now) return std::min(ready_at, direct_due);
     if (send_batch(now)) continue;
     if (!plan_.idle()) return now + kWaitForSupply;
     if (!std::exchange(idle_, true)) tick_soon(now);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cast/audience.hpp"
+#include "cast/direct_lane.hpp"
 #include "cast/emitter.hpp"
 #include "cast/pace.hpp"
 #include "cast/stock.hpp"
@@ -31,7 +32,7 @@ class Caster {
   ~Caster() = default;
 
   // Returns false unless it is a member's report.
-  bool on_report(Time now, const Envelope& envelope, ByteSpan datagram);
+  bool on_report(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
   void on_read(const store::BlobRead& read) { stock_.on_read(read); }
   // Returns when to call again: kNever once it has ended and said so.
   Time poll(Time now);
@@ -46,7 +47,7 @@ class Caster {
   [[nodiscard]] Tick tick() const;
   [[nodiscard]] bool ended() const { return ended_; }
   // The useful bytes a second that its pace gives a member, and whether that pace is what holds it back.
-  [[nodiscard]] double goodput() const { return pace_.rate() * audience_.survival(); }
+  [[nodiscard]] double goodput() const { return rate() * (1 - audience_.loss().share); }
   [[nodiscard]] bool is_busy() const { return !idle_ && !yielding_; }
   [[nodiscard]] std::size_t members() const { return audience_.size(); }
   [[nodiscard]] std::uint64_t packets_sent() const { return packets_sent_; }
@@ -54,10 +55,14 @@ class Caster {
  private:
   // Those that have yet to report count too.
   [[nodiscard]] std::size_t crowd() const { return std::max(audience_.size(), expected_); }
+  // What is sent to each member, by both lanes.
+  [[nodiscard]] double rate() const { return pace_.rate() + direct_.rate() / std::max<double>(1, crowd()); }
+  [[nodiscard]] bool on_lan() const { return scope_of(invitation().id) == Scope::lan; }
   Time run(Time now);
   void review(Time now);
   // Returns whether it sent a whole batch.
   bool send_batch(Time now);
+  Time send_direct(Time now);
   Time send_ticks(Time now);
   void tick_soon(Time now);
   // Between any two reports that members send in their turn.
@@ -65,19 +70,22 @@ class Caster {
   [[nodiscard]] Duration packet_times(double count) const;
 
   Settings settings_;
+  Outputs& outputs_;
   Emitter emitter_;
   Stock stock_;
   Plan plan_{stock_};
   Audience audience_;
   Pace pace_;
+  DirectLane direct_;
+  Bytes direct_packet_;
+  std::vector<link::Address> direct_to_;  // who has yet to be sent it
   std::size_t expected_;
   bool ended_ = false;
-  Duration round_trip_;
+  Duration round_trip_, round_trip_min_ = round_trip_;
   std::deque<double> round_trips_;  // the latest few
 
   bool idle_ = false;
-  bool ending_ = false;  // the first passes have just ended, so most members lack only their last repairs
-  Time first_pass_at_ = kLongAgo;
+  bool ending_ = false;  // it has all, and has sent nearly all that was asked for
   Time reviewed_at_ = kLongAgo, began_at_, worthwhile_at_;
   Time tick_due_;
   Duration tick_gap_{};

@@ -68,7 +68,7 @@ bool Casts::receive(Time now, const link::Address& from, ByteSpan datagram) {
   if (envelope->is_of_probe()) return envelope->member == calls_.own() || on_probing(now, from, *envelope, datagram);
   if (envelope->kind == link::Kind::cast_report) {
     Bid* bid = sending_.find(envelope->id);
-    return bid != nullptr && bid->caster() != nullptr && bid->caster()->on_report(now, *envelope, datagram);
+    return bid != nullptr && bid->caster() != nullptr && bid->caster()->on_report(now, from, *envelope, datagram);
   }
   if (own_invitation(envelope->id) != nullptr) return true;
   if (envelope->kind == link::Kind::cast_announcement) return on_announcement(now, from, *envelope, datagram);

@@ -8,7 +8,9 @@ using Outcome = assemble::Assembler::Outcome;
 
 constexpr std::size_t kEarlyMax = 16384;
 constexpr Duration kEarlyLasts = 10s, kListPatience = 200ms;
-constexpr Counter kLeftAfter = 160;  // packets with none of a blob
+// The cast has left a blob once so many rounds of turns, and so many more packets, have brought none of it.
+constexpr std::uint64_t kLeftAfterRounds = 5, kLeftAfterPackets = 32;
+constexpr double kPromptPackets = 8;  // besides the caster's share
 
 Blob blob_of(const Piece& piece) { return {piece.segment(), piece.blob_id().page}; }
 
@@ -17,6 +19,7 @@ Blob blob_of(const Piece& piece) { return {piece.segment(), piece.blob_id().page
 void Collector::add(Time now, Counter counter, const DataHeader& header, ByteView payload) {
   if (payload.size() != assembly_.head->geometry.symbol_bytes) return;
   payload = payload.first(assembler_.coder().payload_bytes(assembly_.head->geometry.symbol_bytes));
+  heard_ += is_direct(counter) ? 0 : 1;
   if (deliver(now, counter, header, payload)) return;
   if (early_.size() == kEarlyMax) early_.pop_front();
   early_.push_back({now, counter, header, to_bytes(payload)});
@@ -59,7 +62,7 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
 
   Track& track = tracks_[piece->id()];
   track.piece = piece;
-  track.latest = std::max(track.latest, counter);
+  track.latest = heard_;
   if (!std::exchange(track.arriving, true)) assembler_.add_sender(*piece, false);
   const std::uint64_t failures = assembler_.failures();
   const Outcome outcome = assembler_.accept(
@@ -76,7 +79,7 @@ bool Collector::deliver(Time now, Counter counter, const DataHeader& header, Byt
 void Collector::settle(Counter end, bool idle) {
   if (spool_) finished_ |= spool_->flush(end, idle);
   for (auto& [id, track] : tracks_) {
-    const bool left = idle || end - track.latest > kLeftAfter;
+    const bool left = idle || heard_ - track.latest > kLeftAfterRounds * width_ + kLeftAfterPackets;
     if (left && std::exchange(track.arriving, false)) assembler_.remove_sender(*track.piece);
   }
   std::erase_if(tracks_, [](const auto& entry) { return entry.second.piece->closed(); });
@@ -99,16 +102,28 @@ bool Collector::is_needed(const Piece& piece) const {
          (track == tracks_.end() || !track->second.arriving);
 }
 
-bool Collector::is_short() const {
-  return std::ranges::any_of(tracks_, [&](const auto& entry) { return is_needed(*entry.second.piece); }) ||
-         std::ranges::any_of(assembly_.pages, [&](const auto& page) { return is_needed(*page); });
+bool Collector::waits(const Piece& piece) const {
+  return !piece.is_page() && piece.missing() > prompt_share_ * piece.decoder().layout().symbols() + kPromptPackets;
 }
 
-void Collector::fill(Report& report, bool untouched) const {
+bool Collector::is_short() const {
+  const auto is_prompt = [&](const Piece& piece) { return !waits(piece) && is_needed(piece); };
+  return std::ranges::any_of(assembly_.pieces, [&](const auto& entry) { return is_prompt(*entry.second); }) ||
+         std::ranges::any_of(assembly_.pages, [&](const auto& page) { return is_prompt(*page); });
+}
+
+std::uint32_t Collector::lack() const {
+  const double symbols = 1.0 * assembly_.segment_bytes_mean() / assembly_.head->geometry.symbol_bytes;
+  double packets = symbols * (assembly_.blobs ? assembly_.segments.unopened().count() : assembly_.segments.size());
+  for (const auto& [segment, piece] : assembly_.pieces) packets += piece->missing();
+  return static_cast<std::uint32_t>(std::min<double>(packets, UINT32_MAX));
+}
+
+void Collector::add_needs(Report& report, bool all) const {
   if (!assembly_.wanting()) return;
   const auto add = [&](const Piece& piece) {
-    if (!is_needed(piece)) return;
-    Need& need = report.needs.emplace_back(Need{blob_of(piece)});
+    if (!is_needed(piece) || (waits(piece) && !all)) return;
+    Need& need = report.needs.emplace_back(Need{.blob = blob_of(piece), .waits = waits(piece)});
     if (piece.decoder().rank() == 0) return;
     need.counts.resize(piece.decoder().layout().groups());
     piece.decoder().shortfall(need.counts);
@@ -120,14 +135,14 @@ void Collector::fill(Report& report, bool untouched) const {
   for (const auto& [segment, piece] : assembly_.pieces) pieces.push_back(piece.get());
   std::ranges::stable_sort(pieces, {}, &Piece::missing);
   for (const Piece* piece : pieces) add(*piece);
-  if (!untouched || !assembly_.blobs || assembler_.disk_behind()) return;
+}
 
+void Collector::add_runs(Report& report) const {
+  if (!assembly_.wanting() || !assembly_.blobs || assembler_.disk_behind()) return;
   const Bitmap &unopened = assembly_.segments.unopened(), &saved = assembly_.segments.saved();
-  std::uint32_t left = Report::kSegmentsMax, first = unopened.find(true);
-  for (std::uint32_t steps = 0; first < unopened.size() && left > 0 && steps < Report::kSegmentsMax; ++steps) {
-    const std::uint32_t end = std::min({unopened.find(false, first), saved.find(true, first), first + left});
+  for (std::uint32_t first = unopened.find(true); first < unopened.size() && report.runs.size() < Report::kRunsMax;) {
+    const std::uint32_t end = std::min(unopened.find(false, first), saved.find(true, first));
     if (end > first) report.runs.push_back({first, end - first});
-    left -= end - first;
     first = unopened.find(true, end > first ? end : saved.find(false, first));
   }
 }

@@ -29,10 +29,15 @@ class Collector {
   // that none of them sends are given up, so that their segments are taken whole.
   void on_broadcast(Time now);
 
-  // Whether it is short of something that the caster may not know of.
+  // The caster's latest word on which needs may hurry, and on how long a blob may wait for its turn.
+  void on_tick(const Tick& tick) { prompt_share_ = tick.prompt_share, width_ = tick.width; }
+  // Whether it has a need that is small enough to be met at once.
   [[nodiscard]] bool is_short() const;
-  // Adds the needs and, with `untouched`, the runs.
-  void fill(Report& report, bool untouched) const;
+  // Roughly how many packets it lacks.
+  [[nodiscard]] std::uint32_t lack() const;
+  // Only with `all` does it add those that wait.
+  void add_needs(Report& report, bool all) const;
+  void add_runs(Report& report) const;
 
   [[nodiscard]] Time gained_at() const { return gained_at_; }
   // Since the last call: its useful packets, whether a blob has been finished, and whether one has failed its hash.
@@ -50,7 +55,7 @@ class Collector {
   // A piece that the cast has added to.
   struct Track {
     std::shared_ptr<assemble::Piece> piece;
-    Counter latest = 0;
+    std::uint64_t latest = 0;  // as heard_ was then
     bool arriving = false;
   };
 
@@ -58,6 +63,7 @@ class Collector {
   bool deliver(Time now, Counter counter, const DataHeader& header, ByteView payload);
   [[nodiscard]] std::shared_ptr<assemble::Piece> find_page(const Name& name) const;
   [[nodiscard]] bool is_needed(const assemble::Piece& piece) const;
+  [[nodiscard]] bool waits(const assemble::Piece& piece) const;
 
   assemble::Assembler& assembler_;
   const assemble::Assembly& assembly_;
@@ -65,6 +71,9 @@ class Collector {
   std::deque<Early> early_;
   std::optional<BroadcastSpool> spool_;
   std::map<assemble::PieceId, Track> tracks_;
+  double prompt_share_ = 0;
+  std::uint32_t width_ = 0;
+  std::uint64_t heard_ = 0;  // packets by multicast
   Time gained_at_ = kLongAgo;
   std::uint64_t useful_packets_ = 0;
   bool finished_ = false, spoilt_ = false;

@@ -21,13 +21,22 @@ ByteSpan Emitter::begin(const DataHeader& header, std::size_t symbol_bytes) {
   return ByteSpan(message_).last(symbol_bytes);
 }
 
-std::uint32_t Emitter::send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) {
+void Emitter::write_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter) {
   const auto& [which, layout, group] = choice;
   const ByteSpan payload =
       begin({Name::of(which), static_cast<std::uint8_t>(group), rate::stamp_of(now), half}, layout.symbol_bytes());
-  code::encode(layout, blob, group, coefficients_.of(data_, layout, group),
+  code::encode(layout, blob, group, coefficients_.of(counter, layout, group),
                payload.first(coder_.payload_bytes(layout.symbol_bytes())));
+}
+
+std::uint32_t Emitter::send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half) {
+  write_data(now, choice, blob, half, data_);
   return multicast(link::Kind::cast_data, data_, message_);
+}
+
+Bytes Emitter::seal_direct(Time now, const Plan::Choice& choice, ByteView blob) {
+  write_data(now, choice, blob, rate::Half::neither, direct_);
+  return to_bytes(cipher_.seal({link::Kind::cast_data, id_, direct_++}, message_));
 }
 
 std::uint32_t Emitter::send_tick(Tick tick) {

@@ -23,6 +23,8 @@ class Emitter {
 
   // Each returns the size of the IP packet.
   std::uint32_t send_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half);
+  // A data packet that is to go by unicast.
+  Bytes seal_direct(Time now, const Plan::Choice& choice, ByteView blob);
   std::uint32_t send(ByteView datagram);
   // Its `end` is filled in here.
   std::uint32_t send_tick(Tick tick);
@@ -30,10 +32,11 @@ class Emitter {
   // That of the next data packet.
   [[nodiscard]] Counter counter() const { return data_; }
   // The key has done all that it safely can, and the cast must end.
-  [[nodiscard]] bool worn_out() const { return data_ >= link::Session::kSealedMax; }
+  [[nodiscard]] bool worn_out() const { return data_ + (direct_ - kFirstDirect) >= link::Session::kSealedMax; }
 
  private:
   std::uint32_t multicast(link::Kind kind, Counter& counter, ByteView message);
+  void write_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter);
   // Returns the room for the payload, which is zeros.
   ByteSpan begin(const DataHeader& header, std::size_t symbol_bytes);
 
@@ -43,7 +46,7 @@ class Emitter {
   Coefficients coefficients_;
   const assemble::Coder& coder_;
   Outputs& outputs_;
-  Counter data_ = 0, ticks_ = 0;
+  Counter data_ = 0, ticks_ = 0, direct_ = kFirstDirect;
   Bytes message_;
 };
 

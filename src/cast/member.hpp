@@ -50,6 +50,9 @@ class Member {
   [[nodiscard]] bool idle() const { return tick_.idle && sensor_.end() == tick_.end; }
   void decide(Time now, const Role& role);
   [[nodiscard]] bool stalled(Time now) const;
+  [[nodiscard]] bool is_asked() const;
+  // Whether it should report ahead of its turn.
+  [[nodiscard]] bool has_news(Time now, const Role& role) const;
   Time report_due(Time now, const Role& role);
   void send(Time now, Report report);
 
@@ -72,9 +75,11 @@ class Member {
   Duration rest_;
 
   Counter serial_ = 0;
-  Time reported_at_ = kLongAgo, urgent_at_ = kNever;
-  Time waited_at_ = kLongAgo;
-  double wait_ = 0;  // until its next turn, as a share of the gap
+  Time reported_at_ = kLongAgo, told_all_at_ = kLongAgo;
+  double report_bytes_ = 0;
+  Time waited_at_;
+  double wait_ = 0;                  // until its next turn, as a share of the gap
+  double hurry_ = rate::kUnlimited;  // until it reports ahead of that, as a share of the spread
   std::uint64_t packets_ = 0;
   wire::Neighbour::Hearing hearing_;
 };

@@ -12,7 +12,7 @@ using wire::read_rate;
 using wire::write_rate;
 
 constexpr std::uint32_t kGapMillisecondsMax = 3'600'000;
-constexpr std::size_t kRunsMax = 64;
+constexpr std::uint32_t kShareUnits = 1000, kRunUnits = 8;
 
 void write_gap(Writer& out, Duration gap) { out.varint(std::min<std::uint64_t>(gap / 1ms, kGapMillisecondsMax)); }
 Duration read_gap(Reader& in) { return in.varint32(kGapMillisecondsMax) * 1ms; }
@@ -20,15 +20,19 @@ Duration read_gap(Reader& in) { return in.varint32(kGapMillisecondsMax) * 1ms; }
 void write_count(Writer& out, double count) { out.varint(std::llround(std::clamp<double>(count, 0, UINT16_MAX))); }
 double read_count(Reader& in) { return in.varint32(UINT16_MAX); }
 
-void write_timing(Writer& out, const Timing& timing) {
-  out.varint(timing.sent);
-  out.varint(timing.heard);
-  write_rate(out, timing.link);
+void write_share(Writer& out, double share) { write_count(out, std::min(share, 1.0) * kShareUnits); }
+double read_share(Reader& in) { return 1.0 * in.varint32(kShareUnits) / kShareUnits; }
+
+void write_hearing(Writer& out, const Hearing& hearing) {
+  write_count(out, hearing.sent);
+  write_share(out, hearing.share);
+  write_count(out, (hearing.run - 1) * kRunUnits);
 }
 
-Timing read_timing(Reader& in) { return {in.varint32(), in.varint32(), read_rate(in)}; }
+Hearing read_hearing(Reader& in) { return {read_count(in), read_share(in), 1 + read_count(in) / kRunUnits}; }
 
-constexpr std::array kSeconds{&Stretch::sending, &Stretch::arriving, &Stretch::queue};
+constexpr std::array kSeconds{&Stretch::sending, &Stretch::arriving, &Stretch::queue, &Stretch::beacon,
+                              &Stretch::direct_queue};
 constexpr std::array kCounts{&rate::Counts::settled, &rate::Counts::received, &rate::Counts::gaps,
                              &rate::Counts::skew_squared};
 
@@ -36,6 +40,7 @@ void write_stretch(Writer& out, const Stretch& stretch) {
   out.fixed(stretch.first);
   out.fixed(stretch.packets);
   for (const auto seconds : kSeconds) write_count(out, stretch.*seconds / to_seconds(rate::kStampUnit));
+  write_rate(out, stretch.link);
   for (const auto count : kCounts) write_count(out, stretch.counts.*count);
   out.fixed(static_cast<std::uint16_t>(std::llround(stretch.counts.skew)));
 }
@@ -43,6 +48,7 @@ void write_stretch(Writer& out, const Stretch& stretch) {
 Stretch read_stretch(Reader& in) {
   Stretch stretch{.first = in.fixed<std::uint16_t>(), .packets = in.fixed<std::uint16_t>()};
   for (const auto seconds : kSeconds) stretch.*seconds = read_count(in) * to_seconds(rate::kStampUnit);
+  stretch.link = read_rate(in);
   for (const auto count : kCounts) stretch.counts.*count = read_count(in);
   stretch.counts.skew = static_cast<std::int16_t>(in.fixed<std::uint16_t>());
   if (stretch.counts.received > stretch.counts.settled) stretch.counts.received = stretch.counts.settled;
@@ -52,7 +58,7 @@ Stretch read_stretch(Reader& in) {
 // Most groups of a nearly finished blob need nothing, so a bit for each says whether a count follows.
 void write_need(Writer& out, const Need& need) {
   const auto& [segment, page] = need.blob;
-  out.u8(bit(segment.has_value(), 0) | bit(page.has_value(), 1));
+  out.u8(bit(segment.has_value(), 0) | bit(page.has_value(), 1) | bit(need.waits, 2));
   if (segment) out.varint(*segment);
   if (page) {
     out.raw(ByteView(page->hash).first(segment ? bundle::kShortHashBytes : page->hash.size()));
@@ -72,7 +78,8 @@ Need read_need(Reader& in) {
   Need need;
   auto& [segment, page] = need.blob;
   const std::uint8_t flags = in.u8();
-  if (flags == 0 || flags > 3) in.fail();
+  if ((flags & 3) == 0 || flags > 7) in.fail();
+  need.waits = has(flags, 2);
   if (has(flags, 0)) segment = in.varint32(bundle::kSegmentsMax);
   if (has(flags, 1)) {
     page.emplace();
@@ -174,6 +181,7 @@ void DataHeader::write(Writer& out) const {
 
 DataHeader DataHeader::read(Reader& in) {
   const std::uint8_t flags = in.u8();
+  // Bit 4 is kept for a packet that carries its own coefficients. None is sent yet, so it is refused like the rest.
   if (flags >> 2 > static_cast<int>(rate::Half::second)) in.fail();
   DataHeader header{.name = {static_cast<Name::Kind>(flags & 3)},
                     .stamp = in.fixed<rate::Stamp>(),
@@ -187,11 +195,14 @@ DataHeader DataHeader::read(Reader& in) {
 Bytes Tick::encode() const {
   Bytes message;
   Writer out(message);
-  out.u8(static_cast<std::uint8_t>(stage) | bit(idle, 2) | bit(asking, 3) | bit(whole, 4) | bit(one_way, 5));
+  out.u8(static_cast<std::uint8_t>(stage) | bit(idle, 2) | bit(whole, 3) | bit(one_way, 4));
   out.fixed(end);
   out.fixed(port);
   write_rate(out, rate);
-  for (const Duration each : {gap, urgent_gap, spread}) write_gap(out, each);
+  for (const Duration each : {gap, spread, rest}) write_gap(out, each);
+  out.u8(asks_below);
+  write_share(out, prompt_share);
+  write_count(out, width);
   return message;
 }
 
@@ -200,25 +211,34 @@ std::optional<Tick> Tick::parse(ByteView message) {
   const std::uint8_t flags = in.u8();
   const Tick tick{.stage = static_cast<Stage>(flags & 3),
                   .idle = has(flags, 2),
-                  .asking = has(flags, 3),
-                  .whole = has(flags, 4),
-                  .one_way = has(flags, 5),
+                  .whole = has(flags, 3),
+                  .one_way = has(flags, 4),
                   .end = in.fixed<Counter>(),
                   .port = in.fixed<std::uint16_t>(),
                   .rate = read_rate(in),
                   .gap = read_gap(in),
-                  .urgent_gap = read_gap(in),
-                  .spread = read_gap(in)};
+                  .spread = read_gap(in),
+                  .rest = read_gap(in),
+                  .asks_below = in.u8(),
+                  .prompt_share = read_share(in),
+                  .width = in.varint32(UINT16_MAX)};
   return in.done() && tick.stage <= Stage::ended ? std::optional(tick) : std::nullopt;
+}
+
+rate::Loss Hearing::loss(const rate::Loss& prior) const {
+  constexpr double kPriorPackets = 100;
+  const double weight = sent / (sent + kPriorPackets * prior.run);
+  return {std::min(std::lerp(prior.share, share, weight), kLossMax), std::lerp(prior.run, run, weight)};
 }
 
 Bytes Report::encode(std::size_t bytes_max) const {
   Bytes message;
   Writer out(message);
-  out.u8(bit(leaving, 0) | bit(urgent, 1) | bit(stretch.has_value(), 2));
+  out.u8(bit(leaving, 0) | bit(in_turn, 1) | bit(stretch.has_value(), 2));
   out.varint(end);
   out.fixed(echo);
-  write_timing(out, cast);
+  write_hearing(out, hearing);
+  out.varint(lack);
   if (stretch) write_stretch(out, *stretch);
   const auto listed = std::span(runs).first(std::min(runs.size(), kRunsMax));
   out.varint(listed.size());
@@ -241,16 +261,16 @@ std::optional<Report> Report::parse(ByteView message) {
   Reader in(message);
   const std::uint8_t flags = in.u8();
   Report report{.leaving = has(flags, 0),
-                .urgent = has(flags, 1),
+                .in_turn = has(flags, 1),
                 .end = in.varint32(),
                 .echo = in.fixed<rate::Stamp>(),
-                .cast = read_timing(in)};
+                .hearing = read_hearing(in),
+                .lack = in.varint32()};
   if (has(flags, 2)) report.stretch = read_stretch(in);
   report.runs.resize(in.varint(kRunsMax));
-  for (std::uint32_t after = 0, left = kSegmentsMax; Run & run : report.runs) {
-    run = {after + in.varint32(bundle::kSegmentsMax), in.varint32(left)};
+  for (std::uint32_t after = 0; Run & run : report.runs) {
+    run = {after + in.varint32(bundle::kSegmentsMax), in.varint32(bundle::kSegmentsMax)};
     after = run.first + run.count;
-    left -= run.count;
   }
   while (in.left() > 0) report.needs.push_back(read_need(in));
   return in.done() ? std::optional(std::move(report)) : std::nullopt;

@@ -16,6 +16,9 @@ using CastId = std::uint16_t;
 constexpr Scope scope_of(CastId id) { return static_cast<Scope>(id & 1); }
 // Numbers the datagrams of one kind under one key.
 using Counter = std::uint32_t;
+// Data packets that go to each member by unicast are numbered from here.
+constexpr Counter kFirstDirect = Counter{1} << 31;
+constexpr bool is_direct(Counter counter) { return counter >= kFirstDirect; }
 // Random, for each time that a peer joins a cast.
 using MemberId = std::uint64_t;
 
@@ -98,17 +101,20 @@ struct DataHeader {
 
 // The caster's whole present state. A later one replaces it.
 struct Tick {
+  static constexpr std::uint8_t kAsksAll = 255;
   enum class Stage : std::uint8_t { unknown, running, ended };
   Stage stage = Stage::unknown;
   bool idle = false;       // it has sent all that it can
-  bool asking = false;     // it knows of little more that anyone needs
   bool whole = false;      // it holds the whole version
   bool one_way = false;    // it takes no reports
   Counter end = 0;         // of the data so far
   std::uint16_t port = 0;  // for reports
   double rate = 0;
-  // Between one member's reports, between those that are urgent, and the longest wait before an urgent one.
-  Duration gap{}, urgent_gap{}, spread{};
+  // Between one member's turns to report. One that hurries waits for up to `spread` first, and for `rest` afterwards.
+  Duration gap{}, spread{}, rest{};
+  std::uint8_t asks_below = 0;  // members with a lower standing are to tell the needs that wait
+  double prompt_share = 0;      // of a segment. A greater need waits
+  std::uint32_t width = 0;      // how many blobs take turns
 
   [[nodiscard]] Bytes encode() const;
   static std::optional<Tick> parse(ByteView message);
@@ -116,37 +122,49 @@ struct Tick {
 
 // ---- To the caster ----
 
-// How a burst of packets arrived.
-struct Timing {
-  std::uint32_t sent = 0, heard = 0;
-  double link = 0;  // the rate at which they followed each other, or zero
+// What a member has lately lost of the multicast.
+struct Hearing {
+  static constexpr double kLossMax = 0.9;
+  double sent = 0;
+  double share = 0, run = 1;  // as in rate::Loss
+
+  // `prior` stands in for what has not been seen yet.
+  [[nodiscard]] rate::Loss loss(const rate::Loss& prior) const;
 };
+
+// Of two members that wait, the one with the lower standing is served first. `lack` is in packets.
+constexpr std::uint8_t standing_of(std::uint32_t lack) { return std::bit_width(lack / 1024); }
 
 // Between the least delayed packets of two recent moments.
 struct Stretch {
   std::uint16_t first = 0, packets = 0;  // by the low bits of their counters
   double sending = 0, arriving = 0;      // seconds, by each end's clock
   double queue = 0;                      // that the later one met
+  double beacon = 0;                     // the period for which multicast waits, or zero
+  double direct_queue = 0;               // the least that the packets by unicast have lately met
+  double link = 0;                       // the rate at which the packets of a batch follow each other, or zero
   rate::Counts counts;
 };
 
 struct Need {
   Blob blob;
   wire::GroupCounts counts;  // empty: the whole blob
+  bool waits = false;        // it is too great to hold up the others for
 };
 
 struct Report {
-  static constexpr std::uint32_t kSegmentsMax = 4096;  // in all its runs
+  static constexpr std::size_t kRunsMax = 64;
   // Segments of which the member has nothing.
   struct Run {
     std::uint32_t first, count;
   };
 
   bool leaving = false;
-  bool urgent = false;   // it was sent ahead of the member's turn
+  bool in_turn = false;  // otherwise the member has hurried
   Counter end = 0;       // all before it has arrived or is lost
   rate::Stamp echo = 0;  // the caster's clock, as the member reckons it
-  Timing cast;           // of all that was multicast since the member joined
+  Hearing hearing;
+  std::uint32_t lack = 0;  // roughly, in packets
   std::optional<Stretch> stretch;
   std::vector<Run> runs;  // rising
   std::vector<Need> needs;

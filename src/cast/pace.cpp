@@ -10,7 +10,11 @@ constexpr double kOpeningMax = 6000 * rate::kPacketBytes;
 constexpr double kBucketSeconds = 0.008;
 constexpr double kBatchSeconds = 0.004;  // for which everyone else on the channel must wait
 constexpr double kBatchMax = 64;
-constexpr double kMemoryPackets = 600;
+// Linux keeps 128 packets for a beacon. Ticks and other programs need a few, and reports need some of the air.
+constexpr double kBeaconPackets = 123, kBeaconAirMax = 0.88;
+// The rate that has come out of a queue is remembered for so long. A cast that has no queue under that share of it
+// starts again from there, and believes it less each time.
+constexpr double kProofSeconds = 20, kRecoverBelow = 0.85, kProofDoubt = 0.93;
 constexpr double kFilterSeconds = 0.06;  // by which a member's measure lags
 constexpr double kQueueMax = 0.016;      // since everything else on the channel waits behind it
 
@@ -27,15 +31,15 @@ std::optional<rate::Counts> Pace::take_counts() {
   const Stretch& middling = sorted[sorted.size() / 2].stretch;
   if (counted_ && rate::ahead(middling.first, *counted_) <= -middling.packets / 2) return std::nullopt;
   counted_ = middling.first + middling.packets;
-  lately_.add(middling.counts, kMemoryPackets / (kMemoryPackets + middling.counts.settled));
   return middling.counts;
 }
 
-void Pace::on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration gap) {
+void Pace::on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration round_trip_min,
+                     Duration gap) {
   const Stretch stretch = report.stretch.value_or(Stretch{});
-  if (now < held_until_ || stretch.packets == 0 || stretch.sending == 0 || stretch.arriving == 0) return;
+  if (stretch.packets == 0 || stretch.sending == 0 || stretch.arriving == 0) return;
   std::erase_if(witnesses_, [&](const Witness& witness) { return witness.member == member; });
-  witnesses_.push_back({member, stretch, report.cast.link});
+  witnesses_.push_back({member, stretch});
   while (witnesses_.size() > (gap < 30ms ? 5 : 3)) witnesses_.pop_front();
   const auto median = [&](auto value_of) {
     std::vector<double> values(witnesses_.size());
@@ -49,12 +53,46 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
                         .sent = rate_over(&Stretch::sending),
                         .queue = median([](const Witness& w) { return w.stretch.queue; }),
                         .round_trip = to_seconds(round_trip),
-                        .link = median(&Witness::link)};
+                        .link = median([](const Witness& w) { return w.stretch.link; })};
+  // Waiting for a beacon is no queue, and goes on whatever the rate. The access point's buffer sets the pace instead.
+  if (const double beacon = median([](const Witness& w) { return w.stretch.beacon; }); beacon > 0 && reading.link > 0) {
+    const double weight = beacon_ == 0 ? 1 : 0.1;
+    beacon_ = std::lerp(beacon_, beacon, weight);
+    link_ = std::lerp(link_, reading.link, weight);
+    beacon_at_ = now;
+  }
+  if (now - beacon_at_ < 5 * beacon()) return;
+  beacon_ = 0;
+  // Members that joined behind a standing queue take it for the path's own delay. But it lengthens the round trip
+  // twice.
+  const double hidden = (to_seconds(round_trip - round_trip_min) - reading.queue) / 2 - kQueueMax / 2;
+  if (hidden > 0) reading.queue += hidden, reading.round_trip -= 2 * hidden;
+  own_delay_ = std::min(own_delay_, reading.queue);
+  reading.queue -= own_delay_;
   reading.round = reading.round_trip + reading.queue + kFilterSeconds + 2 * to_seconds(gap);
   reading.elapsed = std::min(to_seconds(now - std::exchange(read_at_, now)), reading.round / 2);
   if (const auto counts = take_counts()) reading.fresh.add(0, *counts);
   rate::smooth(busy_, std::exchange(spilled_, false) ? 0 : 1, reading.elapsed, 0.1);
-  controller_.update(reading, busy_ > 0.5 && controller_.budget() < cap_);
+  recover(reading);
+  own_delay_ += controller_.update(reading, busy_ > 0.5 && controller_.budget() < cap_).value_or(0);
+}
+
+// When a crowd starts or finishes, its other traffic fills the channel for a moment. The controller then climbs back as
+// slowly as one of many flows should, and all the members would wait for that.
+void Pace::recover(const rate::Reading& reading) {
+  const bool queued = reading.queue > kQueueMax / 4;
+  if (queued)
+    rate::smooth(proven_, reading.through, reading.elapsed, reading.through > proven_ ? reading.round : kProofSeconds);
+  calm_ = queued || busy_ < 0.5 || rate() > kRecoverBelow * std::min(proven_, cap_) ? 0 : calm_ + reading.elapsed;
+  if (calm_ < reading.round) return;
+  calm_ = 0;
+  controller_ = rate::Controller(rate::End::downlink, proven_ *= kProofDoubt, kQueueMax);
+}
+
+double Pace::rate() const {
+  if (beacon_ == 0) return std::min(controller_.budget(), cap_);
+  return std::min(
+      {kBeaconPackets * rate::kPacketBytes / beacon_, std::max(kBeaconAirMax * link_, rate::kRateMin), cap_});
 }
 
 int Pace::batch() const {

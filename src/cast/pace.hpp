@@ -18,41 +18,43 @@ class Pace {
     bucket_.fill(now, rate(), 0);
   }
 
-  // Until then it keeps to most of its opening rate, whatever queue the members report.
-  void hold_until(Time until) { held_until_ = until; }
   // `gap` is the mean time between any two reports.
-  void on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration gap);
+  void on_report(Time now, MemberId member, const Report& report, Duration round_trip, Duration round_trip_min,
+                 Duration gap);
 
   // When the next batch may leave.
   Time ready_at(Time now);
   [[nodiscard]] int batch() const;
   void on_sent(double bytes) { bucket_.spend(bytes); }
 
-  [[nodiscard]] double rate() const {
-    return std::min((read_at_ < held_until_ ? 0.75 : 1) * controller_.budget(), cap_);
-  }
+  [[nodiscard]] double rate() const;
+  // For which multicast waits, or zero.
+  [[nodiscard]] Duration beacon() const { return from_seconds(beacon_); }
+  // The share of the channel's time that the cast leaves, where beacons hold it back.
+  [[nodiscard]] double air_left() const { return beacon_ > 0 ? 1 - rate() / link_ : 0; }
   [[nodiscard]] const rate::Controller& controller() const { return controller_; }
-  [[nodiscard]] bool starting() const { return controller_.state() == rate::Controller::State::start; }
-  // The share of the latest packets that has reached the middling member. Zero if unknown.
-  [[nodiscard]] double survival() const { return lately_.received / (lately_.settled + 1); }
+  [[nodiscard]] bool starting() const { return beacon_ == 0 && controller_.state() == rate::Controller::State::start; }
 
  private:
   struct Witness {
     MemberId member;
     Stretch stretch;
-    double link;
   };
 
   // The counts of the middling witness, unless they have been taken.
   std::optional<rate::Counts> take_counts();
+  void recover(const rate::Reading& reading);
 
   rate::Controller controller_;
   rate::Bucket bucket_;
   double cap_;
   std::deque<Witness> witnesses_;
   std::optional<std::uint16_t> counted_;  // the end of the packets that have been counted
-  rate::Counts lately_;
-  Time read_at_, held_until_ = kLongAgo;
+  double proven_ = 0, calm_ = 0;
+  double own_delay_ = 0;  // that seemed a queue, and has not answered to the rate
+  double beacon_ = 0, link_ = 0;
+  Time beacon_at_ = kLongAgo;  // when the witnesses last agreed on one
+  Time read_at_;
   double busy_ = 1;  // the share of the time that there has been enough to send
   bool spilled_ = false;
 };

@@ -5,257 +5,252 @@
 namespace kestrel::cast {
 namespace {
 
-// Blobs take turns, so that a burst of loss is spread over several. But a segment that is open for long has its packets
-// written to the disk, and so the blobs in turn hold only this many seconds of work.
-constexpr double kRingSeconds = 0.9;
-constexpr std::size_t kRingMin = 2, kRingMax = 16, kUrgentMax = 64, kJobsMax = 4096;
+// Segments take turns, so that a run of losses is spread over many. But those in turn are in every member's memory, and
+// a newer version throws them away. So they hold at most these bytes, and these seconds or that share of the version.
+constexpr double kWidthPerRun = 1.5, kWidthMin = 2;
+constexpr double kInTurnBytesMax = 64 << 20, kInTurnSecondsMax = 12, kInTurnShareMax = 0.25;
 // A first pass should leave this many members short. Fewer would waste packets, and more would cost reports.
-constexpr double kShortMembers = 5, kLearningStep = 0.08, kLearntMax = 10;
-constexpr double kPaddingDeviations = 2.5;
-constexpr double kUrgentShareMax = 0.25, kUrgentPackets = 48;  // of a segment, or that many
-constexpr double kNegligible = 0.3;                            // of a need that packets on their way should meet
-constexpr Duration kMemory = 3s;
-constexpr std::uint32_t kAskingBelow = 32;
+constexpr double kShortMembers = 5;
+// In standard deviations. A repair that falls short costs a report, and one that is too long costs the channel.
+constexpr double kRepairMargin = -0.4, kPageMargin = 2, kSpareMargin = 3;
+constexpr double kSpareRuns = 3;  // of losses, which could take all of a short repair
+// A member waits if it lacks more of a segment than chance explains. So that is the most that it can cost the rest.
+constexpr double kPromptDeviations = 2.5, kPromptShareMin = 0.07, kPromptShareMax = 0.2;
+constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96;
+constexpr Duration kMemory = 3s, kWorkInHand = 300ms;
 
 }  // namespace
 
-void Plan::on_report(Time now, MemberId member, bool lagging, const Report& report) {
+// ---- Needs ----
+
+void Plan::on_report(Time now, const Report& report, bool behind) {
   if (report.end < forgotten_) return;
-  take_runs(report);
-  for (const Need& need : report.needs) take_need(now, member, lagging, report.end, need);
-  admitted_all_ = false;
+  for (const Need& need : report.needs) take_need(now, report, behind, need);
+  take_runs(now, report, behind);
+  admit(now);
 }
 
-void Plan::take_runs(const Report& report) {
-  for (const auto& [first, count] : report.runs) {
+void Plan::take_runs(Time now, const Report& report, bool behind) {
+  const Bitmap& must_wait = behind ? supply_.held() : passed_;
+  for (std::size_t taken = 0; const auto& [first, count] : report.runs) {
     if (first + count > wanted_.size()) return;
-    // The member could not yet know of what has been sent since.
-    std::vector<std::uint32_t> sent_since;
-    for (auto at = jobs_.lower_bound({first}); at != jobs_.end() && *at->first.segment < first + count; ++at) {
-      const auto& [blob, job] = *at;
-      const bool since = job.state == State::sending || (!job.log.empty() && job.log.back().counter >= report.end);
-      if (since && !blob.page && !wanted_.test(*blob.segment)) sent_since.push_back(*blob.segment);
-    }
-    wanted_.set_range(first, first + count, true);
-    for (const std::uint32_t segment : sent_since) wanted_.set(segment, false);
+    if (!behind) wanted_.set_range(first, first + count, true);
+    for (std::uint32_t segment = must_wait.find(true, first); segment < first + count && taken++ < kWholeNeedsMax;
+         segment = must_wait.find(true, segment + 1))
+      take_need(now, report, behind, {.blob = {segment}, .waits = true});
   }
 }
 
-Plan::Entry* Plan::job_for(Time now, const Blob& blob) {
-  auto found = jobs_.find(blob);
-  if (found == jobs_.end()) {
-    auto layout = supply_.layout(blob);
-    if (!layout) return nullptr;
-    const std::vector<double> zeros(layout->groups());
-    found = jobs_.emplace(blob, Job{.layout = std::move(layout), .needs = zeros, .sent = zeros}).first;
-  }
-  found->second.touched_at = now;
-  return &*found;
+Plan::Entry* Plan::job_for(const Blob& blob) {
+  if (claims_ >= kClaimsMax) return nullptr;
+  if (const auto found = jobs_.find(blob); found != jobs_.end()) return &*found;
+  auto layout = supply_.layout(blob);
+  if (!layout) return nullptr;
+  if (!blob.page) symbols_mean_ += (layout->symbols() - symbols_mean_) / ++jobs_made_;
+  return &*jobs_.emplace(blob, Job{std::move(layout)}).first;
 }
 
-std::vector<double> Plan::needs_of(const code::Layout& layout, const wire::GroupCounts& counts) {
-  std::vector<double> needs(layout.groups());
+void Plan::take_need(Time now, const Report& report, bool behind, const Need& need) {
+  Entry* entry = job_for(need.blob);
+  if (entry == nullptr) return;
+  const Job& job = entry->second;
+  const std::int64_t sent = job.sent - (job.log.end() - std::ranges::lower_bound(job.log, report.end));
+  const bool unsent = !need.blob.page && (!passed_.test(*need.blob.segment) || (sent == 0 && job.first_need > 0));
+  const Rank rank = need.blob.page      ? kPage
+                    : !need.waits       ? kRepair
+                    : unsent && !behind ? kFirst
+                                        : kWaiting + standing_of(report.lack);
+  claim(now, *entry, rank, need.counts, sent,
+        rank == kFirst ? conditions_.loss : report.hearing.loss(conditions_.loss));
+}
+
+void Plan::claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& counts, std::int64_t sent,
+                 const rate::Loss& loss) {
+  const code::Layout& layout = *entry.second.layout;
+  std::vector<float> needs(layout.groups());
   for (std::uint32_t group = 0; group < layout.groups(); ++group) {
     const std::uint32_t owned = layout.owned(group);
     needs[group] = counts.size() == needs.size() ? std::min<std::uint32_t>(counts[group], owned) : owned;
   }
-  return needs;
-}
-
-// Thanks to the overlap, a packet of another group will probably do. If not, the member says so again.
-double Plan::deduct(const Job& job, Counter end, std::vector<double>& needs) const {
-  double total = std::reduce(needs.begin(), needs.end());
-  for (auto sent = job.log.rbegin(); sent != job.log.rend() && sent->counter >= end; ++sent) {
-    needs[sent->group] -= conditions_.survival;
-    total -= conditions_.survival;
+  const double total = std::reduce(needs.begin(), needs.end());
+  const auto until = [&](double deviations) { return sent + packets_for(total, deviations, loss); };
+  const double margin = rank == kFirst ? first_margin() : rank == kPage ? kPageMargin : kRepairMargin;
+  if (rank == kFirst) {
+    if (passed_.set(*entry.first.segment)) entry.second.first_from = sent;
+    entry.second.first_need = std::max(entry.second.first_need, total);
   }
-  return total;
+  // A member that waits may have gone by the time that its turn comes. If it has not, it asks again.
+  const Time lapses_at = rank >= kWaiting ? now + kMemory + conditions_.answer_time : kNever;
+  raise(rank, {&entry, until(margin), needs, {}, lapses_at});
+  // With nothing else to send, more packets cost nothing and may save a round trip.
+  if (supply_.held().all())
+    raise(kSpare, {&entry, until(margin + kSpareMargin) + std::llround(kSpareRuns * std::min(loss.run, 8.0)), needs});
 }
 
-void Plan::raise(Job& job, const std::vector<double>& needs, double total) const {
-  for (std::size_t group = 0; group < needs.size(); ++group) {
-    const double before = job.needs[group] - conditions_.survival * std::exchange(job.sent[group], 0);
-    job.needs[group] = std::max({0.0, needs[group], job.state == State::done ? 0 : before});
-  }
-  job.size = job.left = std::max(total, job.state == State::done ? 0 : job.left);
-  job.padded = false;
-}
-
-void Plan::take_need(Time now, MemberId member, bool lagging, Counter end, const Need& need) {
-  const auto& [segment, page] = need.blob;
-  Entry* entry = jobs_.size() < kJobsMax ? job_for(now, need.blob) : nullptr;
-  if (entry == nullptr) return;
-  Job& job = entry->second;
-  std::vector<double> needs = needs_of(*job.layout, need.counts);
-  const bool small =
-      std::reduce(needs.begin(), needs.end()) <= std::max(kUrgentPackets, kUrgentShareMax * job.layout->symbols());
-  // Once the first passes are over, a need holds up nobody but those who are further behind.
-  const bool urgent = !lagging && (small || (passed_.all() && !in_first_pass()));
-  const double total = deduct(job, end, needs);
-  const bool passed = !page && passed_.test(*segment);
-  const Rank rank = page ? Rank::urgent : !passed ? Rank::first : urgent ? Rank::urgent : Rank::deferred;
-  if (passed && rank == Rank::urgent) note_short(job, member);
-  if (total < kNegligible) return;
-  if (job.state == State::sending) {
-    if (rank == Rank::urgent && job.rank == Rank::deferred) {  // who waited for it will say so again
-      job.rank = rank;
-      job.left = 0;
-      std::ranges::fill(job.needs, 0);
-    }
-    if (rank == Rank::urgent && job.rank == Rank::urgent) raise(job, needs, total);
-    return;
-  }
-  if (rank == Rank::urgent && ring_.size() >= kUrgentMax) return;
-  if (job.state == State::waiting && rank < job.rank) job.state = State::done;  // who waits will say so again
-  raise(job, needs, total);
-  if (std::exchange(job.state, State::waiting) == State::waiting) return;
-  job.rank = rank;
-  if (rank == Rank::urgent) return begin(*entry);
-  (rank == Rank::first ? first_ : deferred_).push_back(need.blob);
-}
-
-void Plan::note_short(Job& job, MemberId member) {
-  if (job.short_members.size() >= 2 * kShortMembers || std::ranges::count(job.short_members, member) > 0) return;
-  job.short_members.push_back(member);
-  learnt_ = std::min(learnt_ + kLearningStep / kShortMembers, kLearntMax);
+std::int64_t Plan::packets_for(double need, double deviations, const rate::Loss& loss) const {
+  return std::llround(std::max(need, (need + deviations * std::sqrt(need * scatter(loss))) / (1 - loss.share)));
 }
 
 // Roughly the point of the normal distribution beyond which kShortMembers of the audience lie.
-double Plan::usual_deviations() const {
+double Plan::first_margin() const {
   const double odds = std::max(1.0, static_cast<double>(conditions_.members) / kShortMembers);
-  return std::max(0.0, std::sqrt(2 * std::log(odds)) - 0.75);
+  return std::max(kRepairMargin, std::sqrt(2 * std::log(odds)) - 0.9);
 }
 
-double Plan::margin(const Entry& entry) const {
-  const auto& [blob, job] = entry;
-  const double deviations =
-      (job.rank == Rank::first ? std::max(0.0, usual_deviations() + learnt_) : 0) +
-      (job.padded || blob.page || (job.rank == Rank::urgent && conditions_.ending) ? kPaddingDeviations : 0);
-  return deviations * std::sqrt(job.size * (1 - conditions_.survival) + 0.25);
-}
-
-void Plan::begin(Entry& entry) {
-  auto& [blob, job] = entry;
-  if (!blob.page && job.rank != Rank::urgent) {
-    const bool in_turn = job.rank == Rank::deferred || !passed_.test(*blob.segment);
-    if (in_turn && wanted_.set(*blob.segment, false)) raise(job, needs_of(*job.layout, {}), job.layout->symbols());
-    if (passed_.set(*blob.segment)) learnt_ = std::max(learnt_ - kLearningStep, -usual_deviations());
+void Plan::raise(Rank rank, Claim fresh) {
+  if (fresh.left() <= 0) return;
+  fresh.sent.resize(fresh.needs.size());
+  Queue& queue = queues_[rank];
+  const auto old = std::ranges::find(queue, fresh.entry, &Claim::entry);
+  if (old == queue.end()) {
+    ++fresh.entry->second.claims, ++claims_;
+    return queue.push_back(std::move(fresh));
   }
-  job.state = State::sending;
-  ring_.push_back(&entry);
+  const auto survival = static_cast<float>(1 - conditions_.loss.share);
+  for (std::size_t group = 0; group < fresh.needs.size() && rank != kSpare; ++group)
+    fresh.needs[group] = std::max(fresh.needs[group], old->needs[group] - survival * old->sent[group]);
+  fresh.until = std::max(fresh.until, old->until);
+  *old = std::move(fresh);
 }
 
-Plan::Entry* Plan::take_waiting(Rank rank) {
-  std::deque<Blob>& queue = rank == Rank::first ? first_ : deferred_;
-  for (; !queue.empty(); queue.pop_front()) {
-    const auto found = jobs_.find(queue.front());
-    if (found != jobs_.end() && found->second.state == State::waiting && found->second.rank == rank) return &*found;
-  }
-  return nullptr;
-}
-
-Plan::Entry* Plan::take_wanted(Time now, bool passed) {
+// Claims first passes, a little ahead of their turn.
+void Plan::admit(Time now) {
   for (std::uint32_t at = wanted_.find(true); at < wanted_.size(); at = wanted_.find(true, (at / 64 + 1) * 64)) {
     const std::uint32_t word = at / 64;
-    const std::uint64_t of_kind = passed ? passed_.word(word) : ~passed_.word(word);
-    for (auto bits = wanted_.word(word) & supply_.held().word(word) & of_kind; bits != 0; bits &= bits - 1) {
-      Entry* entry = job_for(now, {word * 64 + std::countr_zero(bits)});
-      if (entry == nullptr || entry->second.state == State::sending) continue;
-      entry->second.rank = passed ? Rank::deferred : Rank::first;
-      return entry;
+    for (auto bits = wanted_.word(word) & supply_.held().word(word); bits != 0; bits &= bits - 1) {
+      if (queues_.contains(kFirst) && has_enough(queues_[kFirst])) return;
+      const std::uint32_t segment = word * 64 + std::countr_zero(bits);
+      if (!passed_.test(segment)) {
+        Entry* entry = job_for({segment});
+        if (entry == nullptr) return;
+        claim(now, *entry, kFirst, {}, entry->second.sent - std::ssize(entry->second.log), conditions_.loss);
+      }
+      wanted_.set(segment, false);
     }
   }
-  return nullptr;
 }
 
-void Plan::admit(Time now) {
-  const bool has_first = !first_.empty() || (!passed_.all() && !supply_.held().all());
-  std::size_t count = 0;
-  double work = 0;
-  for (const Entry* entry : ring_) {
-    // What is deferred gives way to a first pass, and so takes no room from one.
-    if (entry->second.rank == Rank::first || (entry->second.rank == Rank::deferred && !has_first))
-      ++count, work += entry->second.left;
+template <class Test>
+void Plan::drop_claims(Test is_over) {
+  for (auto& [rank, queue] : queues_) {
+    claims_ -= std::erase_if(queue, [&, its_rank = rank](const Claim& claim) {
+      return is_over(its_rank, claim) && (--claim.entry->second.claims, true);
+    });
   }
-  const double work_max = kRingSeconds * conditions_.packets_per_second * conditions_.survival;
-  for (; count < kRingMin || (count < kRingMax && work < work_max); ++count) {
-    Entry* entry = take_waiting(Rank::first);
-    if (entry == nullptr) entry = take_wanted(now, false);
-    // What has waited must not stand in the way of a first pass, or of one that is about to begin.
-    if (entry == nullptr && (in_first_pass() || ring_.size() >= (supply_.held().all() ? kRingMax : kRingMin))) return;
-    if (entry == nullptr) entry = take_wanted(now, true);
-    if (entry == nullptr) entry = take_waiting(Rank::deferred);
-    if (entry == nullptr) return;
-    begin(*entry);
-    work += entry->second.left;
-  }
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-// With nothing else to send, more packets cost nothing and may save a round trip.
-void Plan::pad(Time now) {
-  for (Entry& entry : jobs_) {
-    Job& job = entry.second;
-    const bool unconfirmed = !job.log.empty() && now - job.touched_at < 2 * conditions_.round_trip + 50ms;
-    if (job.state != State::done || job.padded || !unconfirmed) continue;
-    job.padded = true;
-    job.state = State::sending;
-    ring_.push_back(&entry);
+void Plan::review(Time now, Counter counter, const Conditions& conditions) {
+  conditions_ = conditions;
+  // A first pass may last for long, and goes by what is known at its end.
+  if (const auto first = queues_.find(kFirst); first != queues_.end()) {
+    for (Claim& claim : first->second) {
+      const Job& job = claim.entry->second;
+      claim.until = job.first_from + packets_for(job.first_need, first_margin(), conditions.loss);
+    }
   }
+  drop_claims([&](Rank rank, const Claim& claim) {
+    const Job& job = claim.entry->second;
+    if (claim.left() <= 0) return true;
+    return rank == kSpare ? job.claims == 1 && now - job.needed_at > conditions.answer_time
+                          : now > claim.lapses_at && now - job.needed_at > kMemory;
+  });
+  const double remembered = to_seconds(kMemory + conditions.answer_time) * conditions.packets_per_second;
+  forgotten_ = std::max<double>(forgotten_, counter - remembered);
+  for (auto& [blob, job] : jobs_) job.log.erase(job.log.begin(), std::ranges::lower_bound(job.log, forgotten_));
+  std::erase_if(jobs_, [](const Entry& entry) { return entry.second.claims == 0 && entry.second.log.empty(); });
+  admit(now);
+}
+
+// ---- Turns ----
+
+std::size_t Plan::width() const {
+  const double packets = std::min(
+      kInTurnBytesMax / rate::kPacketBytes,
+      std::max(kInTurnSecondsMax * conditions_.packets_per_second, kInTurnShareMax * symbols_mean_ * wanted_.size()));
+  return std::lround(std::max(kWidthMin, std::min(kWidthPerRun * conditions_.loss.run, packets / (symbols_mean_ + 1))));
+}
+
+// That of a two-state chain, which is looked at once in each round of turns.
+double Plan::scatter(const rate::Loss& loss) const {
+  const double alike = std::pow(std::max(0.0, 1 - 1 / (loss.run * (1 - loss.share))), width());
+  return loss.share * (1 + alike) / (1 - alike);
 }
 
 // Each group gets its share of the need, and equals take turns.
-std::uint32_t Plan::next_group(const Job& job) {
-  const std::uint32_t groups = job.layout->groups();
-  std::uint32_t best = (job.group + 1) % groups;
+std::uint32_t Plan::next_group(const Claim& claim) {
+  const auto groups = static_cast<std::uint32_t>(claim.needs.size());
+  const std::uint32_t last = claim.entry->second.group;
+  std::uint32_t best = (last + 1) % groups;
   for (std::uint32_t step = 2; step <= groups; ++step) {
-    const std::uint32_t group = (job.group + step) % groups;
-    if (job.needs[group] * (job.sent[best] + 0.5) > job.needs[best] * (job.sent[group] + 0.5)) best = group;
+    const std::uint32_t group = (last + step) % groups;
+    if (claim.needs[group] * (claim.sent[best] + 0.5F) > claim.needs[best] * (claim.sent[group] + 0.5F)) best = group;
   }
   return best;
 }
 
-std::optional<Plan::Choice> Plan::next(Time now, Counter counter) {
-  if (!std::exchange(admitted_all_, true) || ring_.empty() || counter % 32 == 0) admit(now);
-  if (ring_.empty() && conditions_.pads && supply_.held().all()) pad(now);
-  const bool others_wait =
-      std::ranges::any_of(ring_, [](const Entry* one) { return one->second.rank != Rank::deferred; });
-  for (std::size_t turns = ring_.size(); turns > 0; --turns) {
-    Entry& entry = *ring_.front();
-    ring_.pop_front();
+std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank, Queue& queue) {
+  const auto in_turn =
+      rank == kRepair || rank == kSpare ? queue.size() : std::min(queue.size(), rank == kPage ? 8 * width() : width());
+  if (in_turn < queue.size()) supply_.prepare(now, queue[in_turn].entry->first);
+  for (std::size_t tries = 0; tries <= in_turn; ++tries) {
+    // Now and then a turn is left out, or a full queue that drops every second packet would starve half of them.
+    const std::size_t turn = turns_[rank]++;
+    Claim& claim = queue[(turn + turn / (8 * in_turn)) % in_turn];
+    Entry& entry = *claim.entry;
     auto& [blob, job] = entry;
-    const Supply::State supply =
-        others_wait && job.rank == Rank::deferred ? Supply::State::coming : supply_.prepare(now, blob);
-    if (supply == Supply::State::ready) {
-      job.group = next_group(job);
-      ++job.sent[job.group];
-      job.left -= conditions_.survival;
-      job.log.push_back({counter, static_cast<std::uint8_t>(job.group)});
-      job.touched_at = now;
-    }
-    if (supply == Supply::State::coming || (supply == Supply::State::ready && job.left > -margin(entry))) {
-      ring_.push_back(&entry);
-    } else {
-      job.state = State::done;
-      job.padded |= supply == Supply::State::failed || blob.page.has_value();
-      admitted_all_ = false;
-    }
-    if (supply == Supply::State::ready) return Choice{blob, *job.layout, job.group};
+    const Supply::State state = claim.left() > 0 ? supply_.prepare(now, blob) : Supply::State::failed;
+    if (state == Supply::State::failed) claim.until = 0, any_met_ = true;
+    if (state != Supply::State::ready) continue;
+    job.group = next_group(claim);
+    ++claim.sent[job.group];
+    ++job.sent;
+    job.log.push_back(counter);
+    if (rank != kSpare) job.needed_at = now;
+    any_met_ = any_met_ || claim.left() <= 0;
+    return Choice{blob, *job.layout, job.group};
   }
   return std::nullopt;
 }
 
-void Plan::trim(Time now) {
-  std::erase_if(jobs_, [&](const Entry& entry) {
-    const Job& job = entry.second;
-    if (job.state != State::done || now - job.touched_at < kMemory + 2 * conditions_.round_trip) return false;
-    if (!job.log.empty()) forgotten_ = std::max(forgotten_, job.log.back().counter + 1);
-    return true;
-  });
+std::optional<Plan::Choice> Plan::next(Time now, Counter counter) {
+  if (std::exchange(any_met_, false) || queues_.empty()) {
+    drop_claims([](Rank /*rank*/, const Claim& claim) { return claim.left() <= 0; });
+    admit(now);
+  }
+  for (auto at = queues_.begin(); at != queues_.end(); ++at) {
+    // Repairs take their turns among the segments after them, so as to be spread as thinly.
+    if (const auto after = std::next(at); at->first == kRepair && after != queues_.end() && after->first != kSpare) {
+      repair_credit_ += 1 / (1 + 1.0 * std::min(width(), after->second.size()) / at->second.size());
+      if (repair_credit_ < 1) {
+        if (auto choice = take_turn(now, counter, after->first, after->second)) return choice;
+      }
+      repair_credit_ = std::max(0.0, repair_credit_ - 1);
+    }
+    if (auto choice = take_turn(now, counter, at->first, at->second)) return choice;
+  }
+  return std::nullopt;
 }
 
-bool Plan::asking() const {
-  return first_.size() + deferred_.size() + wanted_.count() < (passed_.all() || idle() ? 1 : kAskingBelow) &&
-         (idle() || supply_.held().size() - passed_.count() > wanted_.count());
+// ---- What members are told ----
+
+bool Plan::lasts(const Queue& queue) const {
+  double packets = 0;
+  for (const Claim& claim : queue) packets += static_cast<double>(claim.left());
+  return packets > to_seconds(kWorkInHand + conditions_.answer_time) * conditions_.packets_per_second;
+}
+
+bool Plan::running_out() const {
+  return std::ranges::none_of(queues_, [&](const auto& one) { return one.first != kSpare && lasts(one.second); });
+}
+
+void Plan::instruct(Tick& tick) const {
+  const auto stocked = std::ranges::find_if(
+      queues_, [&](const auto& one) { return one.first >= kFirst && one.first != kSpare && has_enough(one.second); });
+  tick.asks_below = stocked == queues_.end() ? Tick::kAsksAll : std::max(0, stocked->first - kWaiting);
+  tick.width = width() + (queues_.contains(kRepair) ? queues_.at(kRepair).size() : 0);
+  const double by_chance = jobs_made_ == 0 ? 0 : std::sqrt(scatter(conditions_.loss) / symbols_mean_);
+  tick.prompt_share = std::clamp(kPromptDeviations * by_chance, kPromptShareMin, kPromptShareMax);
 }
 
 }  // namespace kestrel::cast

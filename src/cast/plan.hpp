@@ -2,7 +2,7 @@
 //
 // A blob's first pass sends enough for all but a few members, and those few then report. Nobody reports what has
 // arrived, so neither the work nor the memory grows with the audience. Whatever would hold up the others waits until
-// they are served: a second pass for a latecomer, and the repairs of a member that hears much less than the rest.
+// the first passes are over, and then whoever lacks least is served first.
 #pragma once
 
 #include <deque>
@@ -29,12 +29,10 @@ class Plan {
  public:
   // How the cast is going.
   struct Conditions {
-    double survival = 1;  // at the members that it is paced for
+    rate::Loss loss;  // of the middling member
     double packets_per_second = 0;
     std::size_t members = 0;
-    Duration round_trip{};
-    bool ending = false;  // most members lack only their last repairs
-    bool pads = true;     // when it has nothing else to send
+    Duration answer_time{};  // from asking the members until it has heard from them
   };
   struct Choice {
     const Blob& blob;
@@ -44,75 +42,84 @@ class Plan {
 
   explicit Plan(Supply& supply) : supply_(supply), wanted_(supply.held().size()), passed_(wanted_.size()) {}
 
-  void set_conditions(const Conditions& conditions) { conditions_ = conditions; }
-  void on_report(Time now, MemberId member, bool lagging, const Report& report);
+  // Also forgets what is old. `counter` is that of the next packet.
+  void review(Time now, Counter counter, const Conditions& conditions);
+  // A member that is `behind` lacks much more than the rest, so they need not want what it does.
+  void on_report(Time now, const Report& report, bool behind);
   // What the packet with that counter is to be, if there is anything to send. It is valid until the next call.
   std::optional<Choice> next(Time now, Counter counter);
-  // Forgets what is old.
-  void trim(Time now);
 
   // Whether nothing is under way, not even a read.
-  [[nodiscard]] bool idle() const { return ring_.empty(); }
-  [[nodiscard]] bool in_first_pass() const {
-    return std::ranges::count(ring_, Rank::first, [](const Entry* entry) { return entry->second.rank; }) > 0;
-  }
-  // The repairs and pages that are under way.
-  [[nodiscard]] std::size_t urgent() const {
-    return std::ranges::count(ring_, Rank::urgent, [](const Entry* entry) { return entry->second.rank; });
-  }
-  // Whether it knows of little more that anyone needs.
-  [[nodiscard]] bool asking() const;
+  [[nodiscard]] bool idle() const { return queues_.empty(); }
+  // Whether it will soon have sent all that it has been asked for.
+  [[nodiscard]] bool running_out() const;
+  // Sets the fields that tell members what to report.
+  void instruct(Tick& tick) const;
 
  private:
-  enum class Rank : std::uint8_t { urgent, first, deferred };
-  enum class State : std::uint8_t { done, waiting, sending };
-  struct Sent {
-    Counter counter;
-    std::uint8_t group;
-  };
-  // The sending of one blob. Amounts are in packets that arrive.
+  // The lowest goes first. A need that waits has kWaiting plus its member's standing.
+  using Rank = std::uint8_t;
+  static constexpr Rank kPage = 0, kRepair = 1, kFirst = 2, kWaiting = 3, kSpare = 255;
+
   struct Job {
     std::shared_ptr<const code::Layout> layout;
-    State state = State::done;
-    Rank rank = Rank::first;
-    bool padded = false;              // against the loss of its last packets
-    double size = 0, left = 0;        // the greatest need, and what remains of it
-    std::vector<double> needs, sent;  // for each group, since the needs last changed
-    std::uint32_t group = 0;          // the latest
-    std::vector<Sent> log;
-    std::vector<MemberId> short_members;  // the first few
-    Time touched_at{};
+    std::int64_t sent = 0;
+    std::vector<Counter> log;  // of the latest
+    std::uint32_t group = 0;   // of the last
+    int claims = 0;
+    double first_need = 0;        // that its first pass is to meet, if it has one,
+    std::int64_t first_from = 0;  // with the packets after so many
+    Time needed_at = kLongAgo;    // its latest packet that was no spare
   };
   using Entry = std::map<Blob, Job>::value_type;
+  // A reason to go on with a job. Any packet of it counts towards all its claims.
+  struct Claim {
+    Entry* entry;
+    std::int64_t until = 0;          // so many have been sent
+    std::vector<float> needs, sent;  // for each group, since the needs last changed
+    Time lapses_at{};
 
-  void take_runs(const Report& report);
-  void take_need(Time now, MemberId member, bool lagging, Counter end, const Need& need);
+    [[nodiscard]] std::int64_t left() const { return until - entry->second.sent; }
+  };
+  using Queue = std::deque<Claim>;
+
   // Null if it cannot be sent.
-  Entry* job_for(Time now, const Blob& blob);
-  static std::vector<double> needs_of(const code::Layout& layout, const wire::GroupCounts& counts);
-  // Takes off what was sent after the report. Returns the total.
-  double deduct(const Job& job, Counter end, std::vector<double>& needs) const;
-  void raise(Job& job, const std::vector<double>& needs, double total) const;
-  void note_short(Job& job, MemberId member);
-
+  Entry* job_for(const Blob& blob);
+  void take_runs(Time now, const Report& report, bool behind);
+  void take_need(Time now, const Report& report, bool behind, const Need& need);
+  // For a member that lacked `counts` when the job had sent `sent`.
+  void claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& counts, std::int64_t sent,
+             const rate::Loss& loss);
+  [[nodiscard]] std::int64_t packets_for(double need, double deviations, const rate::Loss& loss) const;
+  [[nodiscard]] double first_margin() const;
+  void raise(Rank rank, Claim fresh);
   void admit(Time now);
-  Entry* take_waiting(Rank rank);
-  Entry* take_wanted(Time now, bool passed);
-  void begin(Entry& entry);
-  void pad(Time now);
-  [[nodiscard]] double margin(const Entry& entry) const;
-  [[nodiscard]] double usual_deviations() const;
-  static std::uint32_t next_group(const Job& job);
+  template <class Test>
+  void drop_claims(Test is_over);
+
+  // The next packet of one of the first `width`, which take turns.
+  std::optional<Choice> take_turn(Time now, Counter counter, Rank rank, Queue& queue);
+  static std::uint32_t next_group(const Claim& claim);
+  // How many segments take turns.
+  [[nodiscard]] std::size_t width() const;
+  // The variance of how many packets of one blob arrive, for each that does.
+  [[nodiscard]] double scatter(const rate::Loss& loss) const;
+  // Whether it is work for longer than it takes to ask for more.
+  [[nodiscard]] bool lasts(const Queue& queue) const;
+  [[nodiscard]] bool has_enough(const Queue& queue) const { return queue.size() > width() && lasts(queue); }
 
   Supply& supply_;
   Conditions conditions_;
-  Bitmap wanted_, passed_;  // segments that someone needs whole, and those that have had a first pass
+  Bitmap wanted_, passed_;   // segments that the crowd needs whole, and those whose first pass has been claimed
+  double symbols_mean_ = 0;  // of the segments that have had a job
+  double jobs_made_ = 0;
   std::map<Blob, Job> jobs_;
-  std::deque<Entry*> ring_;  // those that are sending, in turn
-  std::deque<Blob> first_, deferred_;
-  Counter forgotten_ = 0;  // the end of the packets that are in no log
-  double learnt_ = 0;      // standard deviations of margin, beyond what the size of the audience calls for
-  bool admitted_all_ = false;
+  std::map<Rank, Queue> queues_;
+  std::size_t claims_ = 0;
+  Counter forgotten_ = 0;                        // the end of the packets that are in no log
+  std::array<std::size_t, kSpare + 1> turns_{};  // taken in each queue
+  double repair_credit_ = 0;
+  bool any_met_ = false;  // of the claims
 };
 
 }  // namespace kestrel::cast

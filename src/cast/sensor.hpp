@@ -3,10 +3,22 @@
 
 #include <deque>
 
-#include "cast/messages.hpp"
+#include "cast/beacons.hpp"
+#include "cast/loss_history.hpp"
 #include "rate/meter.hpp"
 
 namespace kestrel::cast {
+
+// The least of the transits of this period and of the one before.
+class LeastTransit {
+ public:
+  void add(Time now, rate::Stamp transit, Duration period);
+  [[nodiscard]] rate::Stamp get() const { return rate::ahead(least_[0], least_[1]) < 0 ? least_[0] : least_[1]; }
+
+ private:
+  std::array<rate::Stamp, 2> least_{};
+  Time began_at_ = kLongAgo;
+};
 
 class Sensor {
  public:
@@ -15,25 +27,26 @@ class Sensor {
   void on_end(Counter end);
 
   [[nodiscard]] Counter end() const { return end_; }
-  [[nodiscard]] bool has_heard() const { return heard_ > 0; }
   [[nodiscard]] double survival() const { return (heard_ + 1.0) / (end_ - first_ + 1.0); }
-  [[nodiscard]] Timing timing(Time now);
+  // The rate at which packets that were sent together follow each other, or zero.
+  [[nodiscard]] double link() const { return samples_.empty() ? 0 : samples_.back().link; }
+  [[nodiscard]] Hearing hearing() const { return losses_.hearing(); }
   // Nothing unless data has flowed lately.
   [[nodiscard]] std::optional<Stretch> stretch(Time now) const;
   // The caster's clock, less the path's own delay.
-  [[nodiscard]] rate::Stamp echo(Time now) const { return static_cast<rate::Stamp>(rate::stamp_of(now) - base()); }
+  [[nodiscard]] rate::Stamp echo(Time now) const { return static_cast<rate::Stamp>(rate::stamp_of(now) - base_.get()); }
 
  private:
-  [[nodiscard]] rate::Stamp base() const { return rate::ahead(least_[0], least_[1]) < 0 ? least_[0] : least_[1]; }
+  void take_sample(Time now);
 
   rate::Meter meter_;
-  Counter first_ = 0, end_ = 0;
+  BeaconFinder beacons_;
+  LossHistory losses_;
+  Counter first_ = 0, end_ = 0, newest_ = 0;
   std::uint32_t heard_ = 0, heard_when_sampled_ = 0;
   std::deque<rate::Sample> samples_;
   Time sampled_at_ = kLongAgo, heard_at_ = kLongAgo;
-  // The least transit of this period and of the one before. Older ones are forgotten, since clocks drift.
-  std::array<rate::Stamp, 2> least_{};
-  Time period_began_ = kLongAgo;
+  LeastTransit base_, direct_base_, direct_lately_;
 };
 
 }  // namespace kestrel::cast

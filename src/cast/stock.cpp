@@ -4,7 +4,7 @@ namespace kestrel::cast {
 namespace {
 
 // A blob is kept for its repairs, and for less long once there is this much.
-constexpr Duration kKeepFor = 3s, kKeepWhenFullFor = 100ms;
+constexpr Duration kKeepFor = 3s, kKeepWhenFullFor = 1s;
 constexpr std::uint64_t kBytesMax = 32 << 20;
 
 }  // namespace

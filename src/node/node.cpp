@@ -141,14 +141,18 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   void submit(store::Request request) override { ports_.submit(std::move(request)); }
 
+  void count_cast(const link::Address& to, ByteView datagram) {
+    (link::Kind{datagram[0]} == link::Kind::cast_data ? cast_.data_bytes_sent : cast_.control_bytes_sent) +=
+        link::Sender::ip_bytes(to, datagram);
+  }
+
   void unicast(const link::Address& to, ByteView datagram) override {
-    cast_.control_bytes_sent += link::Sender::ip_bytes(to, datagram);
+    count_cast(to, datagram);
     ports_.send(to, datagram);
   }
 
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override {
-    (link::Kind{datagram[0]} == link::Kind::cast_data ? cast_.data_bytes_sent : cast_.control_bytes_sent) +=
-        link::Sender::ip_bytes(towards, datagram);
+    count_cast(towards, datagram);
     ports_.multicast(scope, towards, datagram);
   }
 
