@@ -30,6 +30,7 @@ Status measure(const std::string& old_top, const std::string& new_top, bool comp
   Bitmap missing(index->segments.size());
   for (std::uint32_t i = 0; i < missing.size(); ++i) missing.set(i);
   Reuse reuse(disk, index, missing, {{old_top, old_index}});
+  while (reuse.decide()) continue;
   while (!reuse.surveyed()) reuse.step();
 
   const std::uint64_t symbol = options.geometry.symbol_bytes;

@@ -2,6 +2,7 @@
 
 #include "bundle/chunk_list.hpp"
 #include "bundle/cuts.hpp"
+#include "bundle/duplicates.hpp"
 #include "bundle/names.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/pages.hpp"
@@ -56,7 +57,8 @@ Status read_batch(disk::FileSystem& disk, const std::string& top, const Tree& tr
 }
 
 // Reads, cuts and hashes the stream, a batch at a time.
-Status make_segments(disk::FileSystem& disk, const std::string& top, Index& index, const BuildOptions& options) {
+Status make_segments(disk::FileSystem& disk, const std::string& top, Index& index, DuplicateFinder& finder,
+                     const BuildOptions& options) {
   const std::uint64_t total = index.tree.total_bytes();
   const std::size_t longest = segment_bytes_max(index.segment_target);
   Bytes buffer(std::min<std::uint64_t>(total, kBatchBytes + longest + kInspectionOverlapBytes));
@@ -81,8 +83,9 @@ Status make_segments(disk::FileSystem& disk, const std::string& top, Index& inde
     const auto first = static_cast<std::uint32_t>(index.segments.size() - cut.size());
     for (std::uint32_t i = 0; i < cut.size(); ++i) {
       if (!hashes[i].empty()) index.slice_hashes[first + i] = std::move(hashes[i]);
+      finder.add(segments[i], chunk_lists[i]);
+      if (options.on_segment) options.on_segment(segments[i], chunk_lists[i]);
     }
-    for (std::size_t i = 0; i < cut.size() && options.on_segment; ++i) options.on_segment(segments[i], chunk_lists[i]);
     if (options.progress) options.progress(index.segments.back().end(), total);
   }
   return {};
@@ -144,7 +147,8 @@ Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Sca
     return failure(Error::Kind::bad_input, "that would be more than {} segments: use larger ones", kSegmentsMax);
   }
 
-  Status read = make_segments(disk, path, index, options);
+  DuplicateFinder finder;
+  Status read = make_segments(disk, path, index, finder, options);
   if (read && options.after_reading) read = options.after_reading(index.tree);
   KESTREL_TRY(check_same_names_and_times(disk, path, built, options));  // it may explain a failed read
   KESTREL_TRY(read);
@@ -155,10 +159,14 @@ Result<Built> build_version(disk::FileSystem& disk, const std::string& path, Sca
   }
   if (std::ranges::any_of(index.segments, &Segment::packed)) index.packer = packer();
   const BlobRef root = KESTREL_TRY(make_pages(index));
+  DuplicateFinder::Found repeated = finder.finish(index);
+  index.duplicates = std::move(repeated.duplicates);
+  built.duplicate_bytes = repeated.spared_bytes;
   built.head = {.total_bytes = total,
                 .segment_count = static_cast<std::uint32_t>(index.segments.size()),
                 .geometry = options.geometry,
-                .root = root};
+                .root = root,
+                .duplicates = make_duplicates_page(index)};
   return built;
 }
 

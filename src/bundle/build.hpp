@@ -35,7 +35,8 @@ struct BuildOptions {
 struct Built {
   Head head;  // all but its name and number
   Index index;
-  std::vector<disk::Stat> stats;  // of each entry, the same before and after it was read
+  std::vector<disk::Stat> stats;      // of each entry, the same before and after it was read
+  std::uint64_t duplicate_bytes = 0;  // of the blobs, which a peer makes from others
 };
 
 // Reads all of `path`, which must not be a link itself. Fails, naming the file, if something cannot be carried or

@@ -25,7 +25,8 @@ enum class Tag : std::uint8_t {
   salt = 14,
   base = 15,
   outdated = 16,
-  sizes = 17
+  sizes = 17,
+  duplicates = 18
 };
 constexpr std::uint64_t kPatchKind = 1;
 
@@ -61,6 +62,16 @@ void write_patch_sizes(Writer& out, const PatchHead& patch) {
   Writer(sizes).varint(patch.table_bytes);
   Writer(sizes).varint(patch.spared_bytes);
   write_field(out, Tag::sizes, sizes);
+}
+
+// A version is whole without it, so it gives way in a head that is full. Returns whether it is written.
+bool write_duplicates_field(Bytes& head, const BlobRef& page) {
+  Bytes value = to_bytes(page.hash);
+  Writer(value).varint(page.bytes);
+  if (head.size() + 2 + value.size() + sizeof(crypto::Signature) > kHeadBytesMax) return false;
+  Writer out(head);
+  write_field(out, Tag::duplicates, value);
+  return true;
 }
 
 // Reads the bytes before the signature.
@@ -110,6 +121,10 @@ Decoded decode(ByteView bytes) {
           break;
         case Tag::outdated:
           head.ancestry.outdated = read_marks(value);
+          break;
+        case Tag::duplicates:
+          head.duplicates = {value.array<sizeof(crypto::Hash)>(), value.varint32(kPageBytesMax)};
+          if (head.duplicates->bytes == 0) value.fail();
           break;
         case Tag::kind:
           decoded.later |= value.varint() != kPatchKind;
@@ -229,10 +244,11 @@ Result<SignedHead> SignedHead::sign(const Head& head, const crypto::Secret& publ
   if (head.patch) write_field(out, Tag::base, head.patch->base);
   write_marks(out, Tag::outdated, head.ancestry.outdated);
   if (head.patch) write_patch_sizes(out, *head.patch);
+  made.head_ = head;
+  if (head.duplicates && !write_duplicates_field(made.bytes_, *head.duplicates)) made.head_.duplicates.reset();
   out.raw(crypto::sign(publisher_key, made.bytes_));
   if (made.bytes_.size() > kHeadBytesMax)
     return failure(Error::Kind::bad_input, "the head of {} is too long: use a shorter name", head.name);
-  made.head_ = head;
   made.id_ = crypto::sha256(made.bytes_);
   return made;
 }

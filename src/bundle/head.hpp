@@ -79,6 +79,7 @@ struct Head {
   std::uint64_t salt = 0;          // random, so that a version which is signed again is not its own ancestor
   std::uint32_t priority = 0;      // of the versions that share a link or a disk, the highest goes first
   std::optional<PatchHead> patch;
+  std::optional<BlobRef> duplicates;  // a page of the index that is no part of the content. See duplicates.hpp
 
   // Earlier releases, whose heads have no salt, did not record them.
   [[nodiscard]] bool may_omit_handovers() const { return salt == 0 && number > 1; }

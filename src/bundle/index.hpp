@@ -80,6 +80,15 @@ struct Segment {
   bool operator==(const Segment&) const = default;
 };
 
+// A run of the stream that is the same as an earlier one, but for small edits.
+struct Duplicate {
+  std::uint64_t offset = 0, size = 0;
+  std::uint64_t source = 0;  // the offset of the earlier one
+
+  [[nodiscard]] std::uint64_t end() const { return offset + size; }
+  bool operator==(const Duplicate&) const = default;
+};
+
 // Tells bytes apart by accident only, and so proves nothing.
 std::uint16_t short_check(ByteView bytes);
 
@@ -91,10 +100,11 @@ using Pages = std::map<BlobRef, SharedBytes>;
 // Made by IndexAssembler or build_version, and not changed after that.
 struct Index {
   Tree tree;
-  std::vector<Segment> segments;     // they tile the stream, and there are none if it is empty
-  std::uint32_t segment_target = 0;  // the size in bytes that the segments were cut to
-  std::uint32_t packer = 0;          // the release of zstd that packed them, or 0 if none is packed
-  Pages pages;                       // the index as it travels
+  std::vector<Segment> segments;      // they tile the stream, and there are none if it is empty
+  std::uint32_t segment_target = 0;   // the size in bytes that the segments were cut to
+  std::uint32_t packer = 0;           // the release of zstd that packed them, or 0 if none is packed
+  Pages pages;                        // the index as it travels
+  std::vector<Duplicate> duplicates;  // in order, and apart
   // These do not travel. They were taken on this machine from bytes that had passed the signed hash, which says nothing
   // of one file once its neighbour is wrong or gone. Some or all may be unknown.
   SliceHashes slice_hashes;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "bundle/cuts.hpp"
+#include "bundle/duplicates.hpp"
 #include "bundle/listing.hpp"
 #include "bundle/packing.hpp"
 
@@ -126,7 +127,13 @@ Result<BlobRef> make_pages(Index& index) {
   return level.front();
 }
 
-IndexAssembler::IndexAssembler(Head head) : head_(std::move(head)), wanted_{head_.root} {}
+std::optional<BlobRef> make_duplicates_page(Index& index) {
+  if (index.duplicates.empty()) return std::nullopt;
+  return keep(index.pages, leaf_page(write_duplicates(index.duplicates)));
+}
+
+IndexAssembler::IndexAssembler(Head head)
+    : head_(std::move(head)), wanted_{head_.root, head_.duplicates.value_or(head_.root)} {}
 
 Result<std::vector<BlobRef>> IndexAssembler::add(const BlobRef& page, SharedBytes bytes) {
   std::vector<BlobRef> fresh;
@@ -148,6 +155,11 @@ Result<Index> IndexAssembler::finish() const {
   LeafJoiner joiner(pages_);
   KESTREL_TRY(joiner.visit(head_.root, 1));
   Index index = KESTREL_TRY(parse_listing(head_, joiner.listing()));
+  if (head_.duplicates) {
+    LeafJoiner list(pages_);
+    KESTREL_TRY(list.visit(*head_.duplicates, kLevelsMax));  // so it must be a leaf
+    index.duplicates = KESTREL_TRY(parse_duplicates(list.listing(), head_.total_bytes));
+  }
   index.pages = pages_;
   return index;
 }

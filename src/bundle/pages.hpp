@@ -9,6 +9,8 @@ namespace kestrel::bundle {
 
 // Fills `index.pages` from the rest of the index, and returns the top page.
 Result<BlobRef> make_pages(Index& index);
+// After that: adds the page for Head::duplicates, if the index has any.
+std::optional<BlobRef> make_duplicates_page(Index& index);
 
 // Collects a version's pages, in any order, from the top one down.
 class IndexAssembler {

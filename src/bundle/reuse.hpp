@@ -1,33 +1,20 @@
-// Finds the bytes of a new version in local files: whole segments by their hashes, then chunks.
+// Finds the bytes of a new version in local files: whole segments by their hashes, then whole files and duplicates,
+// then chunks.
 //
 // Nothing on the disk is trusted. Every byte handed out has just been read and has passed a hash that the new
 // version's index commits to, so local files may change or vanish at any time, and that costs only a download.
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <set>
 
-#include "base/bitmap.hpp"
 #include "bundle/chunk_list.hpp"
-#include "disk/file_system.hpp"
+#include "bundle/lookalikes.hpp"
 
 namespace kestrel::bundle {
 
-// Runs a task that reads the files at `top`, and gives up, with false, if they have stopped answering. The task is then
-// left behind, so it must own all that it uses but the disk that it is given.
-using Guard = std::function<bool(const std::string& top, std::function<void(disk::FileSystem&)> task)>;
-
-// A file or folder that may hold some of the bytes.
-struct LocalCopy {
-  std::string top;
-  std::shared_ptr<const Index> index;  // of the earlier version that it holds. Null for any other file or folder
-  std::optional<Bitmap> held;          // if it holds only some segments of that version
-  // If its files do not hold the plain bytes: fills `out` from the stream of `index`, as far as it can.
-  std::function<void(std::uint64_t offset, ByteSpan out)> read;
-  Guard guard;  // if it may lie on a share that hangs
-};
-
-// For one thread at a time. Call step() until surveyed(). Once planned(), the bitmaps are final.
+// For one thread at a time. Call step() until planned(). From then on call decide() until it has no work, and again
+// after each settle().
 class Reuse {
  public:
   // `missing` marks the segments to look for. Earlier copies are preferred. Does no I/O.
@@ -37,20 +24,31 @@ class Reuse {
   void step();
   // True from the start if every copy has an index.
   [[nodiscard]] bool planned() const { return unknown_.empty(); }
-  [[nodiscard]] bool surveyed() const { return planned() && unsurveyed_.empty(); }
+  [[nodiscard]] bool surveyed() const { return planned() && (unsurveyed_.empty() || reusable_.count() == 0); }
 
-  // Segments that a copy should hold whole.
+  // Segments that the copies should hold whole, and that are not settled.
   [[nodiscard]] const Bitmap& local() const { return local_; }
-  // The other missing ones, unless the copies have no other bytes. Each needs its list of chunks fetched.
+  // Those that must not be fetched yet. What they may repeat is still to be read, or to arrive.
+  [[nodiscard]] const Bitmap& undecided() const { return undecided_; }
+  // Those of the others that the copies may have a part of. Each needs its list of chunks fetched.
   [[nodiscard]] const Bitmap& reusable() const { return reusable_; }
 
-  struct Whole {
-    SharedBytes plain;
+  [[nodiscard]] bool can_decide() const { return !decidable_.empty(); }
+  // Returns a segment that was undecided, if one could be decided now. It may have become local or reusable.
+  std::optional<std::uint32_t> decide();
+  // The segment is `held` in the version's own files, or has been left to the swarm.
+  void settle(std::uint32_t segment, bool held);
+  // It was local, and is to be copied once more.
+  void unsettle(std::uint32_t segment) { local_.set(segment); }
+
+  // A local segment, or null if it must be fetched after all.
+  [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const;
+  struct Source {
     const LocalCopy* copy;  // its index is never null here
-    std::uint64_t offset;   // in that index's stream, for whoever wants to clone the files' blocks
+    std::uint64_t offset;   // in that index's stream
   };
-  // A local segment, or nothing if it must be fetched after all.
-  [[nodiscard]] std::optional<Whole> read_whole(std::uint32_t segment) const;
+  // For whoever wants to clone the blocks of a local segment, if they lie together in another tree.
+  [[nodiscard]] std::optional<Source> source_of(std::uint32_t segment) const;
 
   struct Range {
     std::uint32_t offset;  // within the segment's blob
@@ -61,9 +59,7 @@ class Reuse {
   [[nodiscard]] std::vector<Range> read_parts(std::uint32_t segment, ByteView chunk_list);
 
  private:
-  struct Place {
-    std::uint64_t copy : 16, offset : 48;
-  };
+  using Place = CopyPlace;
   struct Stretch {
     Place start;
     std::uint32_t bytes;
@@ -76,6 +72,12 @@ class Reuse {
   void offer(const BlobRef& plain, Place place);
   void cut_unknown_copy();
   void finish_plan();
+  [[nodiscard]] bool has_promising_lookalikes(std::uint32_t segment) const;
+  // The earlier segments that it is worth waiting for. `depths` has how long a chain each of those waits for.
+  std::set<std::uint32_t> sources_to_await(std::uint32_t segment, std::vector<std::uint8_t>& depths) const;
+  void leave_undecided(std::uint32_t segment, const std::set<std::uint32_t>& awaited);
+  // What its lookalikes make of a segment, and what its duplicates add to that. Zeros stand for the rest.
+  [[nodiscard]] std::vector<Bytes> read_guesses(std::uint32_t segment) const;
   void survey(const Stretch& stretch);
   [[nodiscard]] Bytes read(Place place, std::size_t bytes) const;
 
@@ -86,9 +88,17 @@ class Reuse {
   mutable std::set<std::size_t> hung_;  // copies, which are not asked again
   std::shared_ptr<const Index> index_;
   std::vector<LocalCopy> copies_;
-  Bitmap missing_, local_, reusable_;
-  std::vector<std::uint32_t> by_hash_;  // the segments, in order of their plain hashes
-  std::vector<Place> places_;           // of each local segment
+  Bitmap missing_, local_, undecided_, reusable_;
+  std::optional<std::uint16_t> own_;          // among the copies
+  std::vector<std::uint32_t> by_hash_;        // the segments, in order of their plain hashes
+  std::vector<std::optional<Place>> places_;  // of each segment that a copy has, or will have, in one piece
+  std::map<std::uint32_t, Lookalike> lookalikes_;
+  std::map<std::uint32_t, int> misses_;  // by entry: the segments within it that its lookalike failed, less the others
+
+  std::multimap<std::uint32_t, std::uint32_t> waiters_;  // for each missing segment, the undecided ones that repeat it
+  std::map<std::uint32_t, std::size_t> awaited_;         // for each of those, how many it still waits for
+  std::deque<std::uint32_t> decidable_;
+  bool has_dropped_ = false;  // the bundle's copies have segments that the new version lacks
 
   std::vector<std::uint16_t> unknown_;  // copies that came without an index and are not yet cut, last first
   std::uint64_t cut_bytes_ = 0;         // of the one in hand

@@ -124,4 +124,24 @@ Status remove_tree(FileSystem& disk, const std::string& path) {
   return disk.remove(path);
 }
 
+// A hole is punched and not merely skipped, since a repair writes over wrong bytes.
+Status write_with_holes(File& file, std::uint64_t offset, ByteView bytes) {
+  static constexpr std::array<std::uint8_t, 4096> kBlock{};
+  constexpr std::size_t kHoleBytesMin = 16 << 10;  // or a database with empty pages would lie in thousands of pieces
+  const auto block_at = [&](std::size_t at) {
+    return bytes.subspan(at, std::min(bytes.size() - at, kBlock.size() - (offset + at) % kBlock.size()));
+  };
+  const auto is_zeros = [](ByteView part) { return std::equal(part.begin(), part.end(), kBlock.begin()); };
+  std::size_t written = 0;
+  for (std::size_t start = 0, end = 0; start < bytes.size(); start = end += block_at(end).size()) {
+    while (end < bytes.size() && is_zeros(block_at(end))) end += block_at(end).size();
+    if (end - start < kHoleBytesMin) continue;
+    if (!file.punch_hole(offset + start, end - start)) break;
+    if (start > written) KESTREL_TRY(file.write(offset + written, bytes.subspan(written, start - written)));
+    written = end;
+  }
+  if (written < bytes.size()) return file.write(offset + written, bytes.subspan(written));
+  return bytes.empty() || KESTREL_TRY(file.stat()).size >= offset + written ? Status{} : file.resize(offset + written);
+}
+
 }  // namespace kestrel::disk

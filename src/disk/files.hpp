@@ -45,4 +45,8 @@ Status check_not_mounted(FileSystem& disk, const std::string& folder);
 // Removes a name and all beneath it, never following a link or entering a mount. A missing name is no error.
 Status remove_tree(FileSystem& disk, const std::string& path);
 
+// As File::write, but long runs of zeros take no blocks where the file system allows. If several threads write one
+// file, it must have its whole length beforehand.
+Status write_with_holes(File& file, std::uint64_t offset, ByteView bytes);
+
 }  // namespace kestrel::disk

@@ -436,6 +436,7 @@ Result<Time> Keeper::step_holding(Time now) {
   if (next && *next > now && source_) next = std::min(*next, look_at_places_at_);
   if (next && *next > now && feed_) next = std::min(*next, KESTREL_TRY(feed_->step(now, *download_)));
   if (standing() != before) history_.restart_pruning();
+  if (standing() != before && version_->ledger().in_out()) context_.installed.note(version_->ledger(), index_);
   if (download_ && completed() && !location_->origin.empty()) {
     const std::scoped_lock gate(location_->gate);
     location_->origin.clear();

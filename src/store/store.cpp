@@ -31,7 +31,8 @@ class Store::Parts {
         originals_(disk, config_, outputs, lanes_.work),
         room_(disk, config_),
         stuck_(disk, config_.state, config_.publisher),
-        shared_{disk, config_, whole_sync_, originals_, room_, stuck_},
+        installed_(disk, config_.state),
+        shared_{disk, config_, whole_sync_, originals_, room_, stuck_, installed_},
         look_job_(lanes_.work.add({[this](Time now) { return look(now); }})) {
     for (const bundle::SignedHead& head : stuck_.heads()) heard_.push_back({head, Adopt{head}});
     lanes_.work.wake(look_job_);
@@ -139,6 +140,7 @@ class Store::Parts {
     if (!origin.empty() && !replaced && !ledger.head->withdrawn) {
       originals_.add_publication(ledger.head, origin);
     }
+    if (ledger.in_out() && ledger.path == paths::installed(config_.out, ledger.head)) installed_.note(ledger);
     if (concerns(ledger.head)) found_[ledger.head->name].push_back(std::move(ledger));
   }
 
@@ -176,6 +178,7 @@ class Store::Parts {
   Originals originals_;
   Room room_;
   records::StuckList stuck_;
+  InstalledTrees installed_;
   Shared shared_;
   Schedule::JobId look_job_;
   Inbox<Head> heads_;

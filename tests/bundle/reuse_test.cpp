@@ -28,6 +28,8 @@ class Reusing : public testing::TestWithParam<Bytes (*)(std::size_t, std::uint64
     Bitmap missing(index->segments.size());
     for (std::uint32_t i = 0; i < missing.size(); ++i) missing.set(i);
     Reuse reuse(disk, index, missing, std::move(copies));
+    while (!reuse.planned()) reuse.step();
+    while (reuse.decide()) continue;
     while (!reuse.surveyed()) reuse.step();
     return reuse;
   }
@@ -40,7 +42,7 @@ class Reusing : public testing::TestWithParam<Bytes (*)(std::size_t, std::uint64
       const SharedBytes plain = must(read_segment(disk, "/new", *index, i)), blob = pack(segment, plain);
       all += segment.blob.bytes;
       if (const auto whole = reuse.read_whole(i)) {
-        EXPECT_EQ(*whole->plain, *plain);
+        EXPECT_EQ(*whole, *plain);
         found += segment.blob.bytes;
       }
       if (!reuse.reusable().test(i)) continue;

@@ -1,4 +1,5 @@
-// A file of index pages, with each in turn as the top one.
+// A file of index pages, with each in turn as the top one. The same bytes as a list of duplicates.
+#include "bundle/duplicates.hpp"
 #include "bundle/pages.hpp"
 
 using namespace kestrel;
@@ -6,5 +7,10 @@ using namespace kestrel;
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const bundle::Pages pages = bundle::split_pages({data, size});
   for (const auto& [root, bytes] : pages) std::ignore = bundle::load_index({.root = root}, pages);
+  constexpr std::uint64_t kTotalBytes = 1 << 20;
+  for (const bundle::Duplicate& run :
+       bundle::parse_duplicates({data, size}, kTotalBytes).value_or(std::vector<bundle::Duplicate>{})) {
+    if (run.source >= run.offset || run.end() > kTotalBytes) __builtin_trap();
+  }
   return 0;
 }

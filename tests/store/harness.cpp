@@ -10,7 +10,6 @@
 namespace kestrel::store {
 namespace {
 
-constexpr crypto::Secret kKey{42};
 constexpr Duration kTick = 250ms;  // one segment arrives in each
 constexpr std::uint64_t kPacketsInATick = 3;
 constexpr int kStepsInATickMax = 100'000;
@@ -203,6 +202,7 @@ void Peer::fetch(Transfer& transfer) {
   if (puts_left == 0) return;
   --puts_left;
   ++puts;
+  put_bytes += release.blobs[segment]->size();
   transfer.wanted.pop_front();
   transfer.held.set(segment);
   requests_.emplace_back(PutSegment{release.head.id(), segment, release.blobs[segment]});
@@ -314,6 +314,7 @@ void Peer::hear(const PagesWanted& notice) {
   const Release* release = transfers_.at(notice.version).release;
   if (std::ranges::count(offered_, release) + std::ranges::count(sent_, release) == 0) return;
   for (const WantedPage& page : notice.pages) {
+    lists_wanted += page.of_segment ? 1 : 0;
     requests_.emplace_back(PutPage{notice.version, page.blob, release->pages.at(page.blob)});
   }
 }
@@ -338,7 +339,9 @@ void Peer::hear(const Lost& notice) {
   transfer.completed = false;
   for (const std::uint32_t segment : notice.segments) {
     transfer.held.set(segment, false);
-    if (notice.fetch) transfer.wanted.push_back(segment);
+    if (!notice.fetch) continue;
+    transfer.wanted.push_back(segment);
+    if (!transfer.recalling.contains(segment)) transfer.to_recall.insert(segment);
   }
 }
 

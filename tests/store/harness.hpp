@@ -45,6 +45,7 @@ struct Release {
   [[nodiscard]] std::uint64_t bytes() const { return head->total_bytes; }
 };
 
+constexpr crypto::Secret kKey{42};
 const crypto::PublicKey& publisher();
 // A folder of about 400 KB in some ten segments, and the next version of it.
 const Release& folder_v1();
@@ -71,7 +72,7 @@ class Peer : private Outputs {
   std::optional<Error> blocked;
   std::size_t completions = 0, puts = 0, lost = 0, given_up = 0, discards_at_completion = 0;
   std::size_t modifications = 0;
-  std::uint64_t recalled_packets = 0, recalled_bytes = 0;
+  std::uint64_t recalled_packets = 0, recalled_bytes = 0, put_bytes = 0, lists_wanted = 0;
   sim::MemoryDisk::Counts counts_at_completion;
 
   // Kills any running store first.

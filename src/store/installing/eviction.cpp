@@ -32,7 +32,9 @@ Eviction::Visit::Visit(const Context& home, const std::string& out, std::unique_
                        History& history, const Ledger& target)
     : lock(std::move(out_lock)),
       config(with_out(home.config, out)),
-      context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck}, home.outputs, home.server},
+      context{{home.disk, config, home.whole_sync, home.originals, home.room, home.stuck, home.installed},
+              home.outputs,
+              home.server},
       judgement(home, history, out),
       retention(context, out, target.head->name, judgement) {
   judgement.set_target(target);

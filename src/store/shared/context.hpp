@@ -5,6 +5,7 @@
 #include "records/ledger.hpp"
 #include "records/paths.hpp"
 #include "records/stuck_list.hpp"
+#include "store/shared/installed_trees.hpp"
 #include "store/shared/originals.hpp"
 #include "store/shared/room.hpp"
 #include "store/store.hpp"
@@ -28,6 +29,7 @@ struct Shared {
   Originals& originals;
   Room& room;
   records::StuckList& stuck;
+  InstalledTrees& installed;
 };
 
 // Among the parts of one bundle.

@@ -12,12 +12,27 @@ namespace {
 // Besides the name itself, in a folder whose blocks are only partly full.
 constexpr std::uint64_t kEntryBytes = 32;
 
+// A long run of zeros is cut into equal segments, so only those that repeat need a look.
+Bitmap find_zeros(const bundle::Index& index) {
+  Bitmap zeros(static_cast<std::uint32_t>(index.segments.size()));
+  std::map<std::uint32_t, BlobRef> by_size;
+  for (std::uint32_t at = 1; at < zeros.size(); ++at) {
+    const BlobRef& plain = index.segments[at].plain;
+    if (plain != index.segments[at - 1].plain || !index.segments[at].slice_checks.empty()) continue;
+    if (!by_size.contains(plain.bytes)) by_size[plain.bytes] = BlobRef::of(Bytes(plain.bytes));
+    zeros.set(at, plain == by_size[plain.bytes]);
+  }
+  return zeros;
+}
+
 }  // namespace
 
 Status Footprint::measure(const std::string& top) {
   const disk::Space space = KESTREL_TRY(context_.disk.space(context_.config.out));
   names_ = KESTREL_TRY(missing_names(top, space));
   block_bytes_ = space.block_bytes;
+  // Of the disks that may lack modes, most lack holes too.
+  if (!holes_ && !context_.disk.may_lack_modes(context_.config.out)) holes_ = find_zeros(index_);
   return {};
 }
 
@@ -41,6 +56,7 @@ Result<Need> Footprint::missing_names(const std::string& top, const disk::Space&
 
 Need Footprint::need_of(std::uint32_t segment) const {
   Need need;
+  if (holes_ && holes_->test(segment)) return need;
   for (const bundle::Slice& slice : index_.slices(segment)) {
     if (files_.linked(slice.entry)) continue;
     const std::uint64_t end = slice.file_offset + slice.size;
@@ -53,7 +69,7 @@ Need Footprint::need(const Bitmap& held, const std::optional<Salvage>& salvage) 
   const bool sharing = salvage && shares_blocks(*salvage);
   Need need = names_;
   for (auto at = held.find(false); at < held.size(); at = held.find(false, at + 1)) {
-    if (!sharing || !salvage->local().test(at)) need += need_of(at);
+    if (!sharing || !salvage->origin_of(at)) need += need_of(at);
   }
   return need;
 }
@@ -81,10 +97,8 @@ std::uint64_t Footprint::taken_ahead(const std::string& top, const Bitmap& held)
 bool Footprint::shares_blocks(const Salvage& salvage) {
   const Bitmap& local = salvage.local();
   for (auto at = local.find(true); !shares_blocks_ && at < local.size(); at = local.find(true, at + 1)) {
-    if (const auto whole = salvage.read_whole(at)) {
-      const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
-      shares_blocks_ = can_share(context_.disk, probe_, origin);
-    }
+    const std::optional<Origin> origin = salvage.origin_of(at);
+    if (origin && salvage.read_whole(at)) shares_blocks_ = can_share(context_.disk, probe_, *origin);
   }
   return local.count() > 0 && shares_blocks_.value_or(false);
 }

@@ -39,6 +39,7 @@ class Footprint {
   const TreeWriter& files_;
   std::string probe_;
   std::uint64_t block_bytes_ = 1;
+  std::optional<Bitmap> holes_;  // segments of zeros, which take no blocks
   Need names_;
   std::optional<bool> shares_blocks_;  // once it has been tried
 };

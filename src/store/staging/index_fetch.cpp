@@ -20,7 +20,7 @@ Status IndexFetch::start(const std::vector<VersionId>& earlier) {
   for (const VersionId& id : earlier) {
     if (auto stored = records::read_pages(context_.disk, context_.config.state, id)) at_hand_.merge(stored->pages);
   }
-  seek({version_.head()->root});
+  seek(std::vector(assembler_.wanted().begin(), assembler_.wanted().end()));
   if (!own.sound || !done() || assembler_.pages().size() != own_count) version_.set_indexed(false);
   return {};
 }

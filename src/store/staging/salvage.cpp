@@ -1,9 +1,10 @@
 #include "store/staging/salvage.hpp"
 
-#include "store/serving/server.hpp"
-
 namespace kestrel::store {
 namespace {
+
+// A plan that leaves nothing undecided tells truly whether a patch pays. But the link is idle until it is made.
+constexpr std::uint64_t kDecidedFirstBytesMax = 128 << 20;
 
 Bitmap complement(const Bitmap& set) {
   Bitmap others(set.size());
@@ -11,7 +12,8 @@ Bitmap complement(const Bitmap& set) {
   return others;
 }
 
-std::vector<bundle::LocalCopy> with_seeds_prepared(std::vector<bundle::LocalCopy> copies, const Context& context) {
+std::vector<bundle::LocalCopy> all_copies(const Context& context, const bundle::Head& head, const Location& location,
+                                          const Bitmap& held, std::vector<bundle::LocalCopy> copies) {
   const Config& config = context.config;
   for (const bundle::LocalCopy& seed : config.sealed_seeds) {
     std::ranges::replace(copies, seed.top, seed, &bundle::LocalCopy::top);
@@ -24,41 +26,67 @@ std::vector<bundle::LocalCopy> with_seeds_prepared(std::vector<bundle::LocalCopy
       return answered;
     };
   }
+  copies.push_back({.top = location.top, .index = location.index, .held = held, .kind = bundle::LocalCopy::Kind::own});
+  std::ranges::move(context.installed.besides(head.name), std::back_inserter(copies));
   return copies;
 }
 
 }  // namespace
 
-Salvage::Salvage(const Context& context, const VersionId& version, std::shared_ptr<const bundle::Index> index,
-                 const Bitmap& held, std::vector<bundle::LocalCopy> copies)
+Salvage::Salvage(const Context& context, const bundle::SignedHead& head, const Location& location, const Bitmap& held,
+                 std::vector<bundle::LocalCopy> copies)
     : context_(context),
-      version_(version),
-      index_(std::move(index)),
-      reuse_(context.disk, index_, complement(held), with_seeds_prepared(std::move(copies), context)) {}
+      version_(head.id()),
+      index_(location.index),
+      reuse_(context.disk, index_, complement(held), all_copies(context, *head, location, held, std::move(copies))) {}
+
+bool Salvage::planned() const {
+  return reuse_.planned() && (!reuse_.can_decide() || decided_bytes_ > kDecidedFirstBytesMax);
+}
 
 PagesWanted Salvage::start(Planned& plan) {
-  plan.local = local_ = reuse_.local();
-  plan.reusable = reusable_ = reuse_.reusable();
+  started_ = true;
+  plan.local = reuse_.local();
+  plan.reusable = reuse_.reusable();
   PagesWanted wanted{.version = version_};
-  for (auto at = reusable_.find(true); at < reusable_.size(); at = reusable_.find(true, at + 1)) {
-    const BlobRef& list = index_->segments[at].chunk_list;
-    if (lists_.try_emplace(list).second) wanted.pages.push_back({list, at});
+  for (std::uint32_t segment = 0; segment < plan.local.size(); ++segment) {
+    if (reuse_.undecided().test(segment)) plan.local.set(segment);
+    want_list(segment, wanted);
   }
   return wanted;
 }
 
+void Salvage::want_list(std::uint32_t segment, PagesWanted& wanted) {
+  const BlobRef& list = index_->segments[segment].chunk_list;
+  if (reuse_.reusable().test(segment) && lists_.try_emplace(list).second) wanted.pages.push_back({list, segment});
+}
+
 bool Salvage::step() {
-  if (reuse_.surveyed()) return false;
+  if (const std::optional<std::uint32_t> segment = reuse_.decide()) {
+    decided_bytes_ += index_->segments[*segment].plain.bytes;
+    if (!started_ || reuse_.local().test(*segment)) return true;
+    PagesWanted wanted{.version = version_};
+    want_list(*segment, wanted);
+    if (!wanted.pages.empty()) context_.outputs.notify(std::move(wanted));
+    context_.outputs.notify(Lost{version_, {*segment}});
+    return true;
+  }
+  // A peer that takes a patch never asks for chunks.
+  if (reuse_.surveyed() || (started_ && waiting_.empty())) return false;
   reuse_.step();
   return true;
 }
 
-std::optional<bundle::Reuse::Whole> Salvage::read_whole(std::uint32_t segment) const {
-  return reuse_.read_whole(segment);
+std::optional<Origin> Salvage::origin_of(std::uint32_t segment) const {
+  const std::optional<bundle::Reuse::Source> source = reuse_.source_of(segment);
+  if (!source) return std::nullopt;
+  return Origin{source->copy->top, source->copy->index->tree, source->offset};
 }
 
-void Salvage::settle(std::uint32_t segment) {
-  if (local_.test(segment)) local_.set(segment, false);
+void Salvage::settle(std::uint32_t segment, bool held) {
+  reuse_.settle(segment, held);
+  const auto answered = [&](const Recalled& answer) { return held && answer.segment == segment; };
+  if (std::erase_if(waiting_, answered) > 0) context_.outputs.notify(Recalled{version_, segment});
 }
 
 void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes) {
@@ -69,7 +97,7 @@ void Salvage::put_list(const BlobRef& page, const SharedBytes& bytes) {
 }
 
 void Salvage::recall(Recalled answer) {
-  if (reusable_.test(answer.segment)) return waiting_.push_back(std::move(answer));
+  if (reuse_.reusable().test(answer.segment)) return waiting_.push_back(std::move(answer));
   context_.outputs.notify(std::move(answer));
 }
 

@@ -4,29 +4,34 @@
 #include <deque>
 
 #include "bundle/reuse.hpp"
+#include "store/serving/server.hpp"
 #include "store/shared/context.hpp"
+#include "store/staging/sharing.hpp"
 
 namespace kestrel::store {
 
 class Salvage {
  public:
-  Salvage(const Context& context, const VersionId& version, std::shared_ptr<const bundle::Index> index,
-          const Bitmap& held, std::vector<bundle::LocalCopy> copies);
+  // `location` is where the version is staged, and has the `held` segments. It and the other bundles join `copies`.
+  Salvage(const Context& context, const bundle::SignedHead& head, const Location& location, const Bitmap& held,
+          std::vector<bundle::LocalCopy> copies);
 
   // Call step() until planned(), then start() once.
-  [[nodiscard]] bool planned() const { return reuse_.planned(); }
+  [[nodiscard]] bool planned() const;
   // Fills in `local` and `reusable`, and returns the lists of chunks to fetch.
   PagesWanted start(Planned& plan);
-  // Reads some of the local files. False if none are left to read.
+  // Reads some of the local files. False if none need be read now.
   bool step();
 
   // The segments that are still to be copied.
-  [[nodiscard]] const Bitmap& local() const { return local_; }
-  [[nodiscard]] std::optional<bundle::Reuse::Whole> read_whole(std::uint32_t segment) const;
+  [[nodiscard]] const Bitmap& local() const { return reuse_.local(); }
+  [[nodiscard]] SharedBytes read_whole(std::uint32_t segment) const { return reuse_.read_whole(segment); }
+  // Where a local segment's blocks could be shared from.
+  [[nodiscard]] std::optional<Origin> origin_of(std::uint32_t segment) const;
   // The segment is held, or has been left to the swarm.
-  void settle(std::uint32_t segment);
+  void settle(std::uint32_t segment, bool held);
   // A failed sync has lost its copy.
-  void copy_again(std::uint32_t segment) { local_.set(segment); }
+  void copy_again(std::uint32_t segment) { reuse_.unsettle(segment); }
 
   void put_list(const BlobRef& page, const SharedBytes& bytes);
   // Takes an answer that lacks only `known`, and sends it once the segment's list of chunks is here.
@@ -37,15 +42,17 @@ class Salvage {
   Time poll(Time now);
 
  private:
+  void want_list(std::uint32_t segment, PagesWanted& wanted);
   [[nodiscard]] bool ready(std::uint32_t segment) const;
 
   const Context& context_;
   VersionId version_;
   std::shared_ptr<const bundle::Index> index_;
   bundle::Reuse reuse_;
-  Bitmap local_, reusable_;
   std::map<BlobRef, SharedBytes> lists_;  // null while wanted
   std::deque<Recalled> waiting_;
+  bool started_ = false;
+  std::uint64_t decided_bytes_ = 0;
 };
 
 }  // namespace kestrel::store

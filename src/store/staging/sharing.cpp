@@ -30,9 +30,8 @@ Status share_or_write(disk::FileSystem& disk, disk::File& file, const bundle::Sl
   std::pair<std::uint64_t, std::uint64_t> shared;
   if (origin != nullptr) shared = share(disk, file, slice, *origin);
   const auto [start, end] = shared;
-  if (start > 0) KESTREL_TRY(file.write(slice.file_offset, bytes.first(start)));
-  if (end < bytes.size()) KESTREL_TRY(file.write(slice.file_offset + end, bytes.subspan(end)));
-  return {};
+  KESTREL_TRY(disk::write_with_holes(file, slice.file_offset, bytes.first(start)));
+  return disk::write_with_holes(file, slice.file_offset + end, bytes.subspan(end));
 }
 
 Status copy_range(disk::File& from, disk::File& to, std::uint64_t offset, std::uint64_t size) {

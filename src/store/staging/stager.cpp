@@ -36,8 +36,8 @@ Stager::Stager(const Context& context, Account& account, Location& location, Scr
       reservation_(context.room),
       held_(ledger_.held) {
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
-  if (!copies.empty() && !held_.all())
-    salvage_.emplace(context, account.id(), location_.index, held_, std::move(copies));
+  if (ledger_.place == Place::staged && !held_.all())
+    salvage_.emplace(context, ledger_.head, location_, held_, std::move(copies));
 }
 
 // ---- Requests ----
@@ -126,7 +126,7 @@ void Stager::hold(std::uint32_t segment) {
   held_bytes_ += bytes_of(segment);
   blamed_.erase(segment);
   unsaved_ = true;
-  if (salvage_) salvage_->settle(segment);
+  if (salvage_) salvage_->settle(segment, true);
 }
 
 Result<std::vector<inspect::Flaw>> Stager::check(std::uint32_t segment) {
@@ -208,8 +208,8 @@ Result<bool> Stager::plan_step() {
       none};
   PagesWanted lists;
   if (salvage_) lists = salvage_->start(planned);
-  if (!location_.origin.empty()) {
-    const Bitmap& local = planned.local;
+  if (salvage_ && !location_.origin.empty()) {
+    const Bitmap& local = salvage_->local();
     for (auto at = local.find(true); at < local.size(); at = local.find(true, at + 1)) planned.held.set(at);
   }
   context_.outputs.notify(std::move(planned));
@@ -280,14 +280,14 @@ Result<Time> Stager::copy_local(Time now) {
     KESTREL_TRY(check(segment));
     if (scrubber_.proof().proven().test(segment)) hold(segment);
   }
-  if (const auto whole = held_.test(segment) ? std::nullopt : salvage_->read_whole(segment)) {
-    const Origin origin{whole->copy->top, whole->copy->index->tree, whole->offset};
-    Status written = write(segment, *whole->plain, &origin);
+  if (const SharedBytes plain = held_.test(segment) ? nullptr : salvage_->read_whole(segment)) {
+    const std::optional<Origin> origin = salvage_->origin_of(segment);
+    Status written = write(segment, *plain, origin ? &*origin : nullptr);
     if (!written && written.error().kind == Error::Kind::no_space) footprint_.stop_counting_on_sharing();
     KESTREL_TRY(std::move(written));
     unsynced_copies_.push_back(segment);
   }
-  salvage_->settle(segment);
+  salvage_->settle(segment, held_.test(segment));
   if (held_.test(segment)) {
     context_.outputs.notify(Held{account_.id(), {segment}});
   } else {
