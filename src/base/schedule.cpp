@@ -7,8 +7,40 @@ namespace kestrel {
 
 Schedule::JobId Schedule::add(Job job) {
   const std::scoped_lock lock(mutex_);
-  entries_.push_back({std::move(job), due_.end()});
+  entries_.push_back({std::move(job)});
   return entries_.size() - 1;
+}
+
+void Schedule::set_priority(JobId job, std::uint32_t priority) {
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = entries_[job];
+  if (entry.priority == priority) return;
+  const Time at = dequeue(entry);
+  entry.priority = priority;
+  if (at != kNever) make_due(job, at);
+}
+
+Time Schedule::dequeue(Entry& entry) {
+  if (!entry.place) return kNever;
+  const auto queue = due_.find(entry.priority);
+  const Time at = queue->second.extract(*std::exchange(entry.place, std::nullopt)).key();
+  if (queue->second.empty()) due_.erase(queue);
+  return at;
+}
+
+std::optional<Schedule::JobId> Schedule::choose(Time now) const {
+  const Time longest = next_due();
+  const Time due_by = longest <= now - kYieldMax ? longest : now;
+  for (const auto& [priority, queue] : due_) {
+    if (queue.begin()->first <= due_by) return queue.begin()->second;
+  }
+  return std::nullopt;
+}
+
+Time Schedule::next_due() const {
+  Time next = kNever;
+  for (const auto& [priority, queue] : due_) next = std::min(next, queue.begin()->first);
+  return next;
 }
 
 // Jobs that are due at the same time keep the order in which they came, so busy ones take turns.
@@ -16,9 +48,9 @@ void Schedule::make_due(JobId job, Time at) {
   Entry& entry = entries_[job];
   if (running_.contains(job)) {
     entry.woken = true;
-  } else if (entry.place == due_.end() || at < entry.place->first) {
-    if (entry.place != due_.end()) due_.erase(entry.place);
-    entry.place = due_.emplace(at, job);
+  } else if (!entry.place || at < (*entry.place)->first) {
+    dequeue(entry);
+    entry.place = due_[entry.priority].emplace(at, job);
   }
 }
 
@@ -39,10 +71,10 @@ void Schedule::wake_all() {
 Time Schedule::step(Time now) {
   std::unique_lock lock(mutex_);
   now = now_ = std::max(now_, now);
-  if (!due_.empty() && due_.begin()->first <= now) {
-    const JobId job = due_.extract(due_.begin()).mapped();
+  if (const std::optional<JobId> chosen = choose(now)) {
+    const JobId job = *chosen;
     Entry& entry = entries_[job];
-    entry.place = due_.end();
+    dequeue(entry);
     running_.emplace(job, now);
     lock.unlock();
     const Time next = entry.job.step(now);
@@ -52,7 +84,7 @@ Time Schedule::step(Time now) {
     if (std::exchange(entry.woken, false)) make_due(job, now_);
     if (next != kNever) make_due(job, std::max(next, now_));
   }
-  return due_.empty() ? kNever : std::max(now, due_.begin()->first);
+  return std::max(now, next_due());
 }
 
 Time Schedule::find_hung(Time now) {

@@ -1,11 +1,12 @@
-// The jobs of one lane, in the order in which they fall due. Several threads may step it at once, and no job is ever
-// stepped by two, so a job that blocks in the kernel holds up only itself. Thread-safe.
+// The jobs of one lane, by priority and then in the order in which they fall due. Several threads may step it at once,
+// and no job is ever stepped by two, so a job that blocks in the kernel holds up only itself. Thread-safe.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "base/time.hpp"
 
@@ -14,6 +15,8 @@ namespace kestrel {
 class Schedule {
  public:
   using JobId = std::size_t;
+  // A job that has been due for this long goes ahead of any priority, so that none is starved.
+  static constexpr Duration kYieldMax = 1s;
   struct Job {
     // Does one short piece of work, and returns when to come back.
     std::function<Time(Time now)> step;
@@ -25,13 +28,14 @@ class Schedule {
   Schedule(Duration patience, std::function<void()> wake_lane)
       : patience_(patience), wake_lane_(std::move(wake_lane)) {}
 
-  // It rests until it is woken.
+  // It rests until it is woken. Until it is given a priority, it has the highest.
   JobId add(Job job);
+  void set_priority(JobId job, std::uint32_t priority);
   // The job is stepped again soon, even if it is being stepped right now.
   void wake(JobId job);
   void wake_all();
 
-  // Steps the job that has been due for longest, if any is, and returns when the next one is due.
+  // Steps one job, if any is due, and returns when the next one is due.
   Time step(Time now);
   // Tells the jobs that have hung since the last call, and returns when the next one may have.
   Time find_hung(Time now);
@@ -39,20 +43,26 @@ class Schedule {
   [[nodiscard]] bool idle(Time given_up_before) const;
 
  private:
+  using Queue = std::multimap<Time, JobId>;
   struct Entry {
     Job job;
-    std::multimap<Time, JobId>::iterator place;  // in due_, or its end
-    bool woken = false, hung = false;            // during a step
+    std::uint32_t priority = UINT32_MAX;
+    std::optional<Queue::iterator> place;  // in the queue of its priority
+    bool woken = false, hung = false;      // during a step
   };
 
   void make_due(JobId job, Time at);
+  // Returns when it was due, or kNever.
+  Time dequeue(Entry& entry);
+  [[nodiscard]] std::optional<JobId> choose(Time now) const;
+  [[nodiscard]] Time next_due() const;
 
   const Duration patience_;
   const std::function<void()> wake_lane_;
   mutable std::mutex mutex_;
   std::deque<Entry> entries_;
-  std::multimap<Time, JobId> due_;
-  std::map<JobId, Time> running_;  // since when
+  std::map<std::uint32_t, Queue, std::greater<>> due_;  // by priority. None is empty
+  std::map<JobId, Time> running_;                       // since when
   Time now_ = kLongAgo;
 };
 

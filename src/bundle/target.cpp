@@ -23,6 +23,11 @@ const SignedHead& choose_target(std::span<const Candidate> candidates) {
       return other.head->supersedes(head) && (other.whole || unseen || !may_precede(head, *other.head));
     });
   };
+  const auto must_yield = [&](const Candidate& one) {
+    return std::ranges::any_of(candidates, [&](const Candidate& other) {
+      return other.obtainable && other.head->supersedes(*one.head) && (*other.head)->priority > (*one.head)->priority;
+    });
+  };
   const auto newest_that = [&](auto fits) {
     const SignedHead* newest = nullptr;
     for (const Candidate& one : candidates) {
@@ -31,8 +36,9 @@ const SignedHead& choose_target(std::span<const Candidate> candidates) {
     return newest;
   };
   for (const SignedHead* choice : {
-           newest_that(
-               [&](const Candidate& c) { return is_open(c) && c.current && c.obtainable && c.worth_finishing; }),
+           newest_that([&](const Candidate& c) {
+             return is_open(c) && c.current && c.obtainable && c.worth_finishing && !must_yield(c);
+           }),
            newest_that([&](const Candidate& c) { return is_open(c) && (c.obtainable || (*c.head)->withdrawn); }),
            newest_that([&](const Candidate& c) { return is_open(c) && c.current; }),
        }) {

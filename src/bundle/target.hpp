@@ -31,8 +31,9 @@ inline bool withdraws(const SignedHead& later, const SignedHead& head) {
 // `reused_bytes` are among those saved, but came from local files, and so were no effort.
 bool is_worth_finishing(const Head& head, std::uint64_t saved_bytes, unsigned given_up, std::uint64_t reused_bytes = 0);
 
-// The machine's target: the newest version that it can get, unless the current one is worth finishing first. It is
-// never below a floor, a withdrawal or a whole version. Requires a candidate, and each head at most once.
+// The machine's target: the newest version that it can get, unless the current one is worth finishing first and
+// no newer one has a higher priority. It is never below a floor, a withdrawal or a whole version. Requires a candidate,
+// and each head at most once.
 const SignedHead& choose_target(std::span<const Candidate> candidates);
 
 }  // namespace kestrel::bundle

@@ -38,6 +38,7 @@ class Publish final : public Command {
     options.flag("no-compress", no_compress_, "Send the bytes as they are, even where compression would shrink them");
     options.flag("skip-outside-links", request_.build.skip_outside_links,
                  "Leave out symbolic links that could lead outside PATH, and name them");
+    signing_.describe_priority(options, "0");
     signing_.describe(options);
   }
 
@@ -53,11 +54,7 @@ class Publish final : public Command {
     JsonFields fields{{"links_left_out", input.scan.left_out.size()}, {"excluded", input.scan.excluded.size()}};
     request_.snapshot = true;
     request_.build.compress = !no_compress_;
-    request_.build.progress = screen.progress_bar("Reading");
-    request_.patch_progress = [&screen, bar = bundle::OnProgress()](std::uint64_t done, std::uint64_t total) mutable {
-      if (!bar) bar = screen.progress_bar("Making the patch");  // so that its rate leaves out the reading
-      bar(done, total);
-    };
+    signing_.show_progress(screen);
     const publish::Published published = KESTREL_TRY(publish::publish(signing_.disk, request_, std::move(input)));
 
     const bundle::Head& head = published.head;

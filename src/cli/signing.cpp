@@ -53,6 +53,25 @@ void Signing::describe(Options& options) {
   options.json(json);
 }
 
+void Signing::describe_priority(Options& options, std::string_view by_default) {
+  options.value(
+      "priority", "N", request.priority, parse_count,
+      fmt::format("Where bundles share a link or a disk, the highest N goes first (default: {})", by_default));
+}
+
+void Signing::show_progress(Screen& screen) {
+  // Each bar begins with its work, so that its rate leaves out what came before.
+  const auto bar_for = [&screen](const std::string& title) {
+    return [&screen, title, bar = bundle::OnProgress()](std::uint64_t done, std::uint64_t total) mutable {
+      if (!bar) bar = screen.progress_bar(title);
+      bar(done, total);
+    };
+  };
+  request.restore_progress = bar_for("Restoring");
+  request.build.progress = bar_for("Reading");
+  request.patch_progress = bar_for("Making the patch");
+}
+
 Status Signing::read_keys() {
   const Fleet fleet = KESTREL_TRY(Fleet::read(fleet_path_));
   if (key_path_.empty()) key_path_ = disk::join(disk::parent_of(fleet_path_), "publisher.key");
@@ -82,13 +101,17 @@ LocalPeer* Signing::find_peer() {
 Exit Signing::report(Screen& screen, const std::string& event, const publish::Published& published,
                      const JsonFields& more, const std::vector<std::string>& sentences) {
   for (const std::string& sentence : sentences) screen.say(sentence);
+  if (!published.no_way_back.empty())
+    screen.say(
+        fmt::format("Keep a copy of the earlier files, since kestrel rollback cannot: {}.", published.no_way_back));
   say_changes(screen, published, request.dry_run);
   const auto confirmed = peer && !request.dry_run ? peer->confirm(*published.signed_head) : LocalPeer::Confirmation{};
   const bool serving = confirmed.serving && !confirmed.winner;
 
   JsonFields fields = version_event(request.dry_run ? "dry_run" : event, published.head, more);
   fields.insert(fields.end(),
-                {{"unchanged", published.unchanged},
+                {{"priority", published.head.priority},
+                 {"unchanged", published.unchanged},
                  {"serving", serving},
                  {"compared_with", published.compared_number ? JsonValue(*published.compared_number) : JsonValue()},
                  {"added", published.changes.added},

@@ -11,11 +11,14 @@ namespace kestrel::cli {
 class Signing {
  public:
   void describe(Options& options);
+  void describe_priority(Options& options, std::string_view by_default);
 
   // In this order. Between them the process still has the rights that it started with.
   Status read_keys();
   Status enter_state();
 
+  // `screen` must outlast the request's use.
+  void show_progress(Screen& screen);
   // Prints the event with `more` fields, or for people the sentences and the changes. Then says what the peer makes of
   // the version, and gives the exit code.
   Exit report(Screen& screen, const std::string& event, const publish::Published& published, const JsonFields& more,

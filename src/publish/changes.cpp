@@ -24,13 +24,8 @@ std::string listed_path(const bundle::Tree& tree, std::uint32_t i) { return i ==
 
 class Comparison {
  public:
-  Comparison(disk::FileSystem& disk, const std::string& top, const bundle::Index& index, const bundle::Index& old)
-      : disk_(disk),
-        top_(top),
-        index_(index),
-        old_(old),
-        changed_(old.tree.entries().size()),
-        doubtful_(changed_.size()) {
+  Comparison(const ReadAt& read, const bundle::Index& index, const bundle::Index& old)
+      : read_(read), index_(index), old_(old), changed_(old.tree.entries().size()), doubtful_(changed_.size()) {
     const std::vector<Entry>& entries = index.tree.entries();
     std::map<std::pair<std::uint32_t, std::string_view>, std::uint32_t> by_place;
     for (std::uint32_t i = 0; i < entries.size(); ++i) by_place[{entries[i].parent, entries[i].name}] = i;
@@ -54,7 +49,7 @@ class Comparison {
     for (const bundle::Slice& slice : slices) {
       if (const auto offset = new_offset(slice)) {
         const ByteSpan part = ByteSpan(plain).subspan(slice.range_offset, slice.size);
-        KESTREL_TRY(bundle::read_stream(disk_, top_, index_.tree, *offset, part));
+        KESTREL_TRY(read_(*offset, part));
       }
     }
     if (was.matches(plain)) return {};
@@ -108,8 +103,7 @@ class Comparison {
     return now.plain == old_.segments[segment].plain && std::ranges::all_of(slices, in_place);
   }
 
-  disk::FileSystem& disk_;
-  const std::string& top_;
+  const ReadAt& read_;
   const bundle::Index &index_, &old_;
   // For each old entry.
   std::vector<const Entry*> successors_;  // what has its path now, if that is a folder where it was one
@@ -118,9 +112,9 @@ class Comparison {
 
 }  // namespace
 
-Result<Changes> find_changes(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                             const bundle::Index& old, const bundle::ParallelFor& parallel) {
-  Comparison comparison(disk, top, index, old);
+Result<Changes> find_changes(const ReadAt& read, const bundle::Index& index, const bundle::Index& old,
+                             const bundle::ParallelFor& parallel) {
+  Comparison comparison(read, index, old);
   KESTREL_TRY(bundle::for_each(parallel, old.segments.size(), [&](std::size_t segment) {
     return comparison.check_content(static_cast<std::uint32_t>(segment));
   }));

@@ -3,7 +3,6 @@
 
 #include "bundle/index.hpp"
 #include "bundle/work.hpp"
-#include "disk/file_system.hpp"
 
 namespace kestrel::publish {
 
@@ -18,10 +17,13 @@ struct Changes {
   [[nodiscard]] bool none() const { return added.empty() && changed.empty() && removed.empty(); }
 };
 
-// `top` holds the files of `index`. The old files are not needed: where the two indexes cut the same file differently,
+// Fills `out` from a version's stream. Thread-safe.
+using ReadAt = std::function<Status(std::uint64_t offset, ByteSpan out)>;
+
+// `read` gives the bytes of `index`. The old files are not needed: where the two indexes cut the same file differently,
 // it is read again and held against the old hashes. So the result does not depend on how either version was packed.
 // An `old` with no entries stands for none.
-Result<Changes> find_changes(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                             const bundle::Index& old, const bundle::ParallelFor& parallel);
+Result<Changes> find_changes(const ReadAt& read, const bundle::Index& index, const bundle::Index& old,
+                             const bundle::ParallelFor& parallel);
 
 }  // namespace kestrel::publish

@@ -143,6 +143,13 @@ std::optional<Lineage::Indexed> Lineage::newest_indexed() const {
   return std::nullopt;
 }
 
+tl::unexpected<Error> Lineage::unknown() const {
+  return failure(Error::Kind::not_found,
+                 "this machine knows no bundle named {}: check the name with kestrel status. If the state folder "
+                 "was lost, let its peer hear from the fleet first",
+                 request_.name);
+}
+
 Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
   const std::uint64_t next = highest_ + 1;
   head.name = request_.name;
@@ -157,6 +164,7 @@ Result<bundle::Head> Lineage::as_next(bundle::Head head) const {
                    request_.name, *twin_);
   }
   head.salt = request_.salt;
+  head.priority = request_.priority.value_or(0);
   if (newest_) {
     head.floor = (*newest_)->floor;
     head.ancestry = next_ancestry();

@@ -25,7 +25,10 @@ class Lineage {
   };
   [[nodiscard]] std::optional<Indexed> newest_indexed() const;
 
-  // Gives a head its name, number, floor and ancestry.
+  // For a command that needs a newest().
+  [[nodiscard]] tl::unexpected<Error> unknown() const;
+
+  // Gives a head its name, number, priority, floor and ancestry.
   [[nodiscard]] Result<bundle::Head> as_next(bundle::Head head) const;
   // Durably records that a version's files are at `top`.
   Status record(const bundle::SignedHead& head, const bundle::Index& index, const std::string& top);

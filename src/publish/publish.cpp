@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "bundle/names.hpp"
+#include "bundle/stream.hpp"
 #include "disk/files.hpp"
 #include "publish/lineage.hpp"
 #include "publish/novelty.hpp"
@@ -10,6 +11,7 @@
 #include "publish/secrets.hpp"
 #include "publish/snapshot_draft.hpp"
 #include "publish/spare_room.hpp"
+#include "publish/way_back.hpp"
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
@@ -68,7 +70,8 @@ Result<Published> describe(disk::FileSystem& disk, const PublishRequest& request
     if (old && !old->index.pages.contains(page)) published.new_index_bytes += page.bytes;
   }
   const bundle::Index none;
-  published.changes = KESTREL_TRY(find_changes(disk, top, index, old ? old->index : none, request.build.parallel));
+  const auto read = std::bind_front(bundle::read_stream, std::ref(disk), top, std::cref(index.tree));
+  published.changes = KESTREL_TRY(find_changes(read, index, old ? old->index : none, request.build.parallel));
   if (old) published.compared_number = old->head->number;
   return published;
 }
@@ -133,25 +136,30 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request)
 }
 
 Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input) {
-  const std::string top = input.top;
   KESTREL_TRY(check_secrets(disk, request, input));
   Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
   KESTREL_TRY(check_secrets(disk, request, input));  // again, since the state folder may be new
-  KESTREL_TRY(lineage.as_next({}));                  // before the long read
+  return publish(disk, request, std::move(input), lineage);
+}
+
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input, Lineage& lineage) {
+  const std::string top = input.top;
+  KESTREL_TRY(lineage.as_next({}));  // before the long read
   if (!request.dry_run) KESTREL_TRY(sync_input(disk, input));
 
   if (!request.dry_run) SnapshotDraft::sweep(disk, lineage.own_file(""));
   const std::uint64_t room = room_for_snapshot(disk, request, lineage, input.scan.tree.total_bytes());
   const bool fits = disk.free_bytes(request.state).value_or(0) >= room;
   std::optional<SnapshotDraft> draft;
-  if (request.snapshot && fits && !request.dry_run) draft.emplace(disk, lineage.own_file(""), request.name);
+  if (request.snapshot && fits && !request.dry_run)
+    draft.emplace(disk, lineage.own_file(""), request.name, input.scan.tree.total_bytes());
 
   const std::optional<Lineage::Indexed> old = lineage.newest_indexed();
   const std::string memo = memo_path(lineage, request.name);
   bundle::BuildOptions options = request.build;
   Novelty novelty;
   if (old) {
-    options.previous_target = old->index.segment_target;
+    if (options.previous_target == 0) options.previous_target = old->index.segment_target;
     novelty =
         Novelty(old->index, old->head.id(), disk::read_file(disk, memo, Novelty::kMemoBytesMax).value_or(Bytes{}));
   }
@@ -159,6 +167,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   const bundle::Built built = KESTREL_TRY(read_input(disk, request, std::move(input), options, draft));
 
   Published published = KESTREL_TRY(describe(disk, request, top, built.index, old));
+  published.wire_bytes -= built.duplicate_bytes;
   published.new_bytes = novelty.new_bytes();
   const std::vector<std::uint64_t> prices = novelty.prices();
   published.new_wire_bytes = std::reduce(prices.begin(), prices.end());
@@ -169,7 +178,8 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     published.previous_number = (*newest)->number;
     const bool same = old && old->head.id() == newest->id() && published.changes.none() && !old->head->withdrawn &&
                       old->head->is_private == built.head.is_private;
-    if (same && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
+    const bool same_priority = request.priority.value_or((*newest)->priority) == (*newest)->priority;
+    if (same && same_priority && !request.number && KESTREL_TRY(hold_again(lineage, request, *old, top))) {
       KESTREL_TRY(lineage.reaffirm());
       if (!request.dry_run) set_room_aside(disk, lineage.own_file(""), request.name);
       published.has_snapshot = keep_snapshot(disk, request, *newest, draft);
@@ -186,6 +196,9 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
   if (request.dry_run) return estimate_patch(disk, patch, top, published), published;
 
   published.signed_head = KESTREL_TRY(bundle::SignedHead::sign(published.head, request.key));
+  WayBack way_back(disk, request, lineage, old, built);
+  if (const Status kept = request.snapshot ? way_back.keep() : Status{}; !kept)
+    published.no_way_back = kept.error().message;
   const auto release = [&]() -> Status {
     KESTREL_TRY(lineage.record(*published.signed_head, built.index, top));
     // A running peer removes each with its version, once nobody fetches that.
@@ -194,6 +207,7 @@ Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request,
     return {};
   };
   KESTREL_TRY(release_with_patch(disk, patch, draft ? draft->whole() : nullptr, release, published));
+  way_back.trim(published.head.number);
   const bundle::VersionId id = published.signed_head->id();
   std::ignore = disk::replace_file(disk, memo, [&](disk::File& file) { return novelty.write_memo(file, id); });
   set_room_aside(disk, lineage.own_file(""), request.name);
@@ -204,12 +218,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
   const std::optional<bundle::SignedHead>& newest = lineage.newest();
   KESTREL_TRY(lineage.as_next({.withdrawn = true}));
-  if (!newest && !request.number) {
-    return failure(Error::Kind::not_found,
-                   "this machine knows no bundle named {}: check the name with kestrel status. If the state folder "
-                   "was lost, let its peer hear from the fleet first",
-                   request.name);
-  }
+  if (!newest && !request.number) return lineage.unknown();
   bundle::Built empty = KESTREL_TRY(bundle::build_empty());
   empty.head.withdrawn = true;
   const std::string top = KESTREL_TRY(disk.resolve(request.dry_run ? "/" : lineage.own_file("")));  // it is never read
@@ -222,6 +231,7 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   SnapshotDraft::sweep(disk, lineage.own_file(""));
   records::drop_snapshots(disk, request.state, request.name);  // first, since that makes room for the record
   drop_patch_draft(disk, lineage, request.name);
+  std::ignore = records::Past(disk, request.state, request.name).drop_if([](std::uint64_t) { return true; });
   const auto record = [&] {
     return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
   };

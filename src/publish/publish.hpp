@@ -7,6 +7,8 @@
 
 namespace kestrel::publish {
 
+class Lineage;
+
 // The peer that is running on the state folder.
 class RunningPeer {
  public:
@@ -29,12 +31,14 @@ struct PublishRequest {
   // The version's number, if not the one after the newest that the state folder knows. A publisher whose state was
   // lost or is old must pass the fleet's number: this way, or by letting a peer on that state hear of it first.
   std::optional<std::uint64_t> number;
+  // Without one, a new version has 0. With another than the last version's, even the same files make a new version.
+  std::optional<std::uint32_t> priority;
   // Files that must not be published by mistake, such as the key and the fleet file.
   std::vector<std::string> secrets;
   // No small file may hold this, as a copy of the fleet file would. No file at all may hold the key.
   std::optional<crypto::Secret> fleet_secret;
-  bundle::BuildOptions build;  // `previous_target` and the calls after `progress` are set by publish()
-  bundle::OnProgress patch_progress;
+  bundle::BuildOptions build;  // publish() sets the calls after `progress`, and a `previous_target` that is 0
+  bundle::OnProgress restore_progress, patch_progress;
   bool allow_shrink = false;  // signs even a version that drops most of the one before
   bool snapshot = false;      // keeps one if it fits. See records/snapshot.hpp
   bool dry_run = false;       // finds out all that can be said of the version, but signs and writes nothing
@@ -74,6 +78,7 @@ struct Published {
   // What a holder of the compared version lacks of the index, and of the segments as they travel.
   std::uint64_t new_index_bytes = 0, new_wire_bytes = 0;
   PatchCost patch;
+  std::string no_way_back;  // why `rollback` may be unable to undo this
 
   // All that such a holder fetches, without the packets' headers.
   [[nodiscard]] std::optional<std::uint64_t> update_bytes() const {
@@ -83,11 +88,13 @@ struct Published {
   }
 };
 
-// All three are safe while a peer runs on the same state folder. A failure records nothing. On success, the files and
-// the record outlive a power cut.
+// All of these are safe while a peer runs on the same state folder. A failure records nothing. On success, the files
+// and the record outlive a power cut.
 Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request);
 // For a caller that has inspected `request.path` itself, with rights that it has since dropped.
 Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input);
+// For one that has opened the lineage too.
+Result<Published> publish(disk::FileSystem& disk, const PublishRequest& request, Input input, Lineage& lineage);
 // Signs a version that has every peer remove the bundle, and install none of its earlier versions.
 Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request);
 

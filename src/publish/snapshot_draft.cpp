@@ -21,13 +21,15 @@ void SnapshotDraft::sweep(disk::FileSystem& disk, const std::string& folder) {
   }
 }
 
-SnapshotDraft::SnapshotDraft(disk::FileSystem& disk, const std::string& folder, const std::string& bundle_name)
+SnapshotDraft::SnapshotDraft(disk::FileSystem& disk, const std::string& folder, const std::string& bundle_name,
+                             std::uint64_t bytes)
     : disk_(disk), path_(records::draft_path(folder, bundle_name)) {
   auto file = disk.open(path_, disk::Access::create_private);
   failed_ = !file;
   if (!file) return;
   file_ = std::move(*file);
   note(file_->lock());
+  if (!failed_) note(file_->resize(bytes));
 }
 
 SnapshotDraft::~SnapshotDraft() {
@@ -36,7 +38,7 @@ SnapshotDraft::~SnapshotDraft() {
 
 void SnapshotDraft::write(std::uint64_t offset, ByteView bytes) {
   if (failed_) return;
-  note(file_->write(offset, bytes));
+  note(disk::write_with_holes(*file_, offset, bytes));
   file_->start_writeback(offset, bytes.size());
 }
 

@@ -15,7 +15,7 @@ class SnapshotDraft {
   // Removes those that killed commands have left in the publisher's folder.
   static void sweep(disk::FileSystem& disk, const std::string& folder);
 
-  SnapshotDraft(disk::FileSystem& disk, const std::string& folder, const std::string& bundle_name);
+  SnapshotDraft(disk::FileSystem& disk, const std::string& folder, const std::string& bundle_name, std::uint64_t bytes);
   SnapshotDraft(const SnapshotDraft&) = delete;
   SnapshotDraft& operator=(const SnapshotDraft&) = delete;
   ~SnapshotDraft();

@@ -159,9 +159,14 @@ bool BundleJobs::handle_request() {
 }
 
 void BundleJobs::note_target() {
+  const Ledger* target = versions_.target();
+  for (const Lane lane : kLanes) {
+    // The checks of a complete copy would otherwise slow all other bundles for good.
+    const bool hurries = target != nullptr && (lane == Lane::serve || !target->complete);
+    lanes_[lane].set_priority(jobs_[static_cast<std::size_t>(lane)], hurries ? target->head->priority : 0);
+  }
   const std::scoped_lock lock(mutex_);
   path_ = versions_.path();
-  const Ledger* target = versions_.target();
   if (target != nullptr && (!head_ || head_->id() != target->head.id())) head_ = target->head;
 }
 

@@ -1,6 +1,8 @@
-// The bodies of the state folder's `stuck`, `drive`, `slices` and `access` records, and of what a tree was given.
+// The bodies of the state folder's `stuck`, `drive`, `slices`, `replaced` and `access` records, and of what a tree was
+// given.
 #include <cstdlib>
 
+#include "records/past.hpp"
 #include "records/slice_hashes.hpp"
 #include "records/stuck_list.hpp"
 #include "store/drive.hpp"
@@ -26,5 +28,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Writer(body).raw(input);
   const auto content = records::StuckList::Content::parse(body);
   if (records::StuckList::Content::parse(content.encode()).entries.size() != content.entries.size()) std::abort();
+  Bytes replaced = records::Replaced{head}.encode();
+  Writer(replaced).raw(input);
+  std::ignore = records::Replaced::parse(input, crypto::public_key(key));
+  if (!records::Replaced::parse(replaced, crypto::public_key(key))) std::abort();
   return 0;
 }

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from harness import ROOT
 
-COMMANDS = ("init", "publish", "withdraw", "run", "status", "fleet", "verify", "export", "import", "demo")
+COMMANDS = ("init", "publish", "rollback", "withdraw", "run", "status", "fleet", "verify", "export", "import", "demo")
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]  # in docs/formats, `kestrel link 2` and such are labels
 FENCE = re.compile(r"^ *```(\w*)\n(.*?)^ *```$", re.MULTILINE | re.DOTALL)
 SPAN = re.compile(r"`([^`]+)`")

@@ -1,6 +1,7 @@
 #include "store/installing/history.hpp"
 
 #include "bundle/target.hpp"
+#include "records/past.hpp"
 #include "records/paths.hpp"
 #include "records/snapshot.hpp"
 #include "store/shared/account.hpp"
@@ -388,6 +389,10 @@ Status History::sweep(const Ledger& newest) {
   if (newest.head->withdrawn)
     records::drop_idle_draft(context_.disk,
                              records::draft_path(paths::publisher(context_.config.state), newest.head->name));
+  if (const std::uint64_t floor = newest.head->floor; floor > 0) {
+    records::Past past(context_.disk, context_.config.state, newest.head->name);
+    KESTREL_TRY(past.drop_if([&](std::uint64_t number) { return number < floor; }));
+  }
   KESTREL_TRY(sweep_workshop(newest, homes));
   swept_ = true;
   return {};

@@ -1,0 +1,174 @@
+#include "publish/rollback.hpp"
+
+#include <set>
+
+#include "bundle/pages.hpp"
+#include "disk/files.hpp"
+#include "publish/lineage.hpp"
+#include "publish/segment_sources.hpp"
+#include "records/past.hpp"
+#include "records/versions.hpp"
+
+namespace kestrel::publish {
+namespace {
+
+using Kind = bundle::Entry::Kind;
+
+// A machine that did not sign the newest version may still have installed the one before it.
+std::optional<Lineage::Indexed> find_installed_before(disk::FileSystem& disk, const PublishRequest& request,
+                                                      const bundle::Head& newest) {
+  const auto versions = records::read_versions(disk, request.state, crypto::public_key(request.key));
+  if (!versions || newest.ancestry.marks.empty()) return std::nullopt;
+  for (const records::Ledger& ledger : versions->ledgers) {
+    if (bundle::Ancestry::mark_of(ledger.head.id()) != newest.ancestry.marks.front()) continue;
+    auto index = records::read_index(disk, request.state, ledger.head);
+    if (index && ledger.head->root != newest.root) return {{ledger.head, std::move(*index)}};
+  }
+  return std::nullopt;
+}
+
+// Reads a version's stream, a checked segment at a time.
+class CheckedStream {
+ public:
+  CheckedStream(const bundle::Index& index, const SegmentSources& sources) : index_(index), sources_(sources) {}
+
+  // Some of the next `size` bytes, which stay valid until the next call.
+  Result<ByteView> some(std::uint64_t offset, std::uint64_t size) {
+    const bundle::Segment& segment = index_.segments[index_.segment_at(offset)];
+    if (in_hand_ != segment.plain) bytes_ = KESTREL_TRY(sources_.read(segment.plain));
+    in_hand_ = segment.plain;
+    return ByteView(bytes_).subspan(offset - segment.offset, std::min(size, segment.end() - offset));
+  }
+
+  Status read(std::uint64_t offset, ByteSpan out) {
+    for (std::size_t done = 0; done < out.size();) {
+      const ByteView part = KESTREL_TRY(some(offset + done, out.size() - done));
+      std::ranges::copy(part, out.subspan(done).begin());
+      done += part.size();
+    }
+    return {};
+  }
+
+ private:
+  const bundle::Index& index_;
+  const SegmentSources& sources_;
+  bundle::BlobRef in_hand_;
+  Bytes bytes_;
+};
+
+Status write_file(disk::FileSystem& disk, const std::string& path, const bundle::Entry& entry, CheckedStream& stream,
+                  const std::function<void(std::uint64_t)>& progress) {
+  const auto file = KESTREL_TRY(disk.open(path, disk::Access::create_new));
+  for (std::uint64_t done = 0; done < entry.size; progress(entry.offset + done)) {
+    const ByteView part = KESTREL_TRY(stream.some(entry.offset + done, entry.size - done));
+    KESTREL_TRY(disk::write_with_holes(*file, done, part));
+    done += part.size();
+  }
+  return entry.executable ? file->set_mode(0755) : Status{};
+}
+
+// Makes the files at the request's path, and gives them as an input.
+Result<Input> restore(disk::FileSystem& disk, const PublishRequest& request, const Lineage::Indexed& version,
+                      const SegmentSources& sources) {
+  const bundle::Tree& tree = version.index.tree;
+  const auto progress = [&](std::uint64_t done) {
+    if (request.restore_progress) request.restore_progress(done, tree.total_bytes());
+  };
+  KESTREL_TRY(disk::remove_tree(disk, request.path));
+  KESTREL_TRY(disk::make_private_folder(disk, disk::parent_of(request.path)));
+  CheckedStream stream(version.index, sources);
+  for (std::uint32_t at = 0; at < tree.entries().size(); ++at) {
+    const bundle::Entry& entry = tree.entries()[at];
+    const std::string path = disk::join(request.path, tree.path(at));
+    if (entry.kind == Kind::folder) KESTREL_TRY(disk.make_folder(path));
+    if (entry.kind == Kind::link) KESTREL_TRY(disk.make_link(path, entry.target));
+    if (entry.kind == Kind::file) KESTREL_TRY(write_file(disk, path, entry, stream, progress));
+  }
+  Input input{.top = KESTREL_TRY(disk.resolve(request.path)), .options = request.build.scan_options()};
+  input.scan = KESTREL_TRY(bundle::scan(disk, input.top, input.options));
+  if (input.scan.tree.entries() != tree.entries())
+    return failure(Error::Kind::bad_input, "the state folder's disk cannot hold its names and modes");
+  if (version.head->is_private) input.first_private = input.top;
+  return input;
+}
+
+// For a dry run: reads all that restore() would, and writes nothing.
+Result<Published> foretell(const PublishRequest& request, const Lineage& lineage, const Lineage::Indexed& earlier,
+                           const std::optional<Lineage::Indexed>& last, const SegmentSources& sources) {
+  const bundle::ParallelFor& parallel = request.build.parallel;
+  const auto check = [&](std::size_t at) -> Status {
+    KESTREL_TRY(sources.read(earlier.index.segments[at].plain));
+    return {};
+  };
+  KESTREL_TRY(bundle::for_each(parallel, earlier.index.segments.size(), check));
+  Published published{.head = KESTREL_TRY(lineage.as_next(*earlier.head))};
+  published.previous_number = (*lineage.newest())->number;
+  const auto read = [&](std::uint64_t offset, ByteSpan out) {
+    return CheckedStream(earlier.index, sources).read(offset, out);
+  };
+  const bundle::Index none;
+  published.changes = KESTREL_TRY(find_changes(read, earlier.index, last ? last->index : none, parallel));
+  if (last) published.compared_number = last->head->number;
+  std::set<bundle::BlobRef> known;
+  for (const bundle::Segment& segment : (last ? last->index : none).segments) known.insert(segment.plain);
+  for (const bundle::Segment& segment : earlier.index.segments)
+    published.new_bytes += known.contains(segment.plain) ? 0 : segment.plain.bytes;
+  return published;
+}
+
+}  // namespace
+
+Result<RolledBack> roll_back(disk::FileSystem& disk, PublishRequest request) {
+  Lineage lineage = KESTREL_TRY(Lineage::open(disk, request));
+  if (!lineage.newest()) return lineage.unknown();
+  const bundle::SignedHead newest = *lineage.newest();
+  records::Past past(disk, request.state, request.name);
+  const std::optional<records::Replaced> replaced = past.before(newest->root.hash, crypto::public_key(request.key));
+  std::optional<Lineage::Indexed> earlier = find_installed_before(disk, request, *newest);
+  if (!earlier && replaced) {
+    if (auto index = bundle::load_index(*replaced->head, replaced->pages))
+      earlier = {replaced->head, std::move(*index)};
+  }
+  if (!earlier || earlier->head->withdrawn || earlier->head->number < newest->floor) {
+    return failure(Error::Kind::not_found, "{} of what {} had before v{}: publish the earlier files again",
+                   newest->withdrawn ? "a withdrawal leaves no copy" : "this machine has no record", request.name,
+                   newest->number);
+  }
+
+  const std::optional<Lineage::Indexed> last = lineage.newest_indexed();
+  SegmentSources sources(disk, request.state);
+  if (last) sources.add_recorded(last->head, last->index);
+  sources.add_stream(past.bytes_path(earlier->head->number), earlier->index);
+  sources.add_recorded(earlier->head, earlier->index);
+  if (replaced) sources.add_files(replaced->top, earlier->index);
+
+  const std::uint64_t number = KESTREL_TRY(lineage.as_next({})).number;
+  request.number = number;  // so it fails if another version comes first
+  request.path = past.files_path(number);
+  request.priority = request.priority.value_or(std::max(newest->priority, newest->priority + 1));
+  request.allow_shrink = true;
+  // With these it gets its earlier content hash.
+  request.build.geometry = earlier->head->geometry;
+  request.build.previous_target = earlier->index.segment_target;
+  request.build.compress = earlier->index.packer != 0;
+
+  const auto explain = [&](const Error& error) {
+    return failure(error.kind, "{} cannot go back to v{}: {}. {}", request.name, earlier->head->number, error.message,
+                   error.kind == Error::Kind::no_space
+                       ? fmt::format("Its files need {} bytes in the state folder", earlier->head->total_bytes)
+                       : "Publish the earlier files again");
+  };
+  if (request.dry_run) {
+    Result<Published> told = foretell(request, lineage, *earlier, last, sources);
+    if (!told) return explain(told.error());
+    return RolledBack{std::move(*told), earlier->head->number};
+  }
+  Result<Input> input = restore(disk, request, *earlier, sources);
+  Result<Published> published = input ? publish(disk, request, std::move(*input), lineage) : explain(input.error());
+  // A record that failed to sync may still be there, and its files must then stay.
+  if (!published && lineage.refresh() && lineage.newest()->id() == newest.id())
+    std::ignore = past.drop_if([&](std::uint64_t it) { return it == number; });
+  return RolledBack{KESTREL_TRY(std::move(published)), earlier->head->number};
+}
+
+}  // namespace kestrel::publish

@@ -1,0 +1,61 @@
+#include "publish/way_back.hpp"
+
+#include "disk/files.hpp"
+#include "publish/segment_sources.hpp"
+#include "publish/snapshot_draft.hpp"
+#include "records/snapshot.hpp"
+
+namespace kestrel::publish {
+
+WayBack::WayBack(disk::FileSystem& disk, const PublishRequest& request, const Lineage& lineage,
+                 const std::optional<Lineage::Indexed>& old, const bundle::Built& next)
+    : disk_(disk), request_(request), lineage_(lineage), next_(next), past_(disk, request.state, request.name) {
+  if (!old || old->head->withdrawn || old->head->root == next.head.root || old->head.id() != lineage.newest()->id())
+    return;
+  old_ = &*old;
+  for (const bundle::Segment& segment : old->index.segments) dropped_.emplace(segment.plain, segment.offset);
+  for (const bundle::Segment& segment : next.index.segments) dropped_.erase(segment.plain);
+  for (const auto& [plain, offset] : dropped_) dropped_bytes_ += plain.bytes;
+}
+
+Status WayBack::keep() {
+  if (old_ == nullptr) return {};
+  const records::VersionStatus* record = lineage_.record();
+  KESTREL_TRY(past_.note({old_->head, old_->index.pages, next_.head.root.hash, record != nullptr ? record->path : ""}));
+  const std::string path = past_.bytes_path(old_->head->number);
+  KESTREL_TRY(disk::remove_tree(disk_, path));
+  const std::string snapshot = records::find_snapshot(disk_, request_.state, old_->head);
+  is_linked_ = !snapshot.empty() && disk_.make_hard_link(path, snapshot);
+  return is_linked_ ? disk_.sync_folder(disk::parent_of(path)) : copy_dropped();
+}
+
+Status WayBack::copy_dropped() {
+  const std::string path = past_.bytes_path(old_->head->number);
+  // Of the disks that may lack modes, most lack holes too.
+  const std::uint64_t bytes = disk_.may_lack_modes(request_.state) ? old_->head->total_bytes : dropped_bytes_;
+  if (KESTREL_TRY(disk_.free_bytes(request_.state)) < SnapshotDraft::room_needed(bytes, bytes))
+    return failure(Error::Kind::no_space, "the state folder's disk is too full");
+  SegmentSources sources(disk_, request_.state);
+  sources.add_stream(path, old_->index);
+  sources.add_recorded(old_->head, old_->index);
+  const auto fill = [&](disk::File& file) -> Status {
+    for (const auto& [plain, offset] : dropped_) {
+      const Bytes segment = KESTREL_TRY(sources.read(plain));
+      KESTREL_TRY(file.write(offset, segment));
+    }
+    return {};
+  };
+  return disk::replace_file(disk_, path, fill, disk::Access::create_private);
+}
+
+void WayBack::trim(std::uint64_t number) {
+  const auto previous = past_.before(next_.head.root.hash, crypto::public_key(request_.key));
+  std::ignore =
+      past_.drop_if([&](std::uint64_t it) { return it != number && (!previous || it != previous->head->number); });
+  if (!is_linked_) return;
+  // A copy, since the peer may still serve the snapshot to those who are finishing that version.
+  if (2 * dropped_bytes_ <= old_->head->total_bytes) std::ignore = copy_dropped();
+  std::ignore = disk::remove_tree(disk_, past_.files_path(old_->head->number));
+}
+
+}  // namespace kestrel::publish
