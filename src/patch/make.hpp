@@ -20,8 +20,9 @@ struct MakeOptions {
   // and so misses chunks that are copied from elsewhere. May be empty.
   std::span<const std::uint64_t> prices_max;
   bundle::ParallelFor parallel;
-  // First told before any work is done. The total grows by what turns out to need inflating.
   bundle::OnProgress progress;
+  // Told ahead, perhaps twice, that it will take as long as patching so many bytes. May be empty.
+  std::function<void(std::uint64_t work_bytes)> foresee;
   // Given the records' bytes in order, on the calling thread.
   std::function<Status(ByteView)> write;
   // Told of each changed member of the target that zlib did not make. May be empty.

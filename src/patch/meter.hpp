@@ -8,14 +8,8 @@ namespace kestrel::patch {
 class Meter {
  public:
   Meter(bundle::ParallelFor parallel, bundle::OnProgress progress, std::uint64_t total_bytes)
-      : parallel_(std::move(parallel)), progress_(std::move(progress)) {
-    add_work(total_bytes);
-  }
+      : parallel_(std::move(parallel)), progress_(std::move(progress)), total_bytes_(total_bytes) {}
 
-  void add_work(std::uint64_t bytes) {
-    total_bytes_ += bytes;
-    advance(0);
-  }
   void advance(double share) {
     done_ = std::min(1.0, done_ + share);
     if (progress_) progress_(static_cast<std::uint64_t>(done_ * static_cast<double>(total_bytes_)), total_bytes_);
@@ -38,7 +32,7 @@ class Meter {
 
   bundle::ParallelFor parallel_;
   bundle::OnProgress progress_;
-  std::uint64_t total_bytes_ = 0;
+  std::uint64_t total_bytes_;
   double done_ = 0;
 };
 

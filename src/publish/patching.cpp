@@ -14,6 +14,8 @@ namespace {
 constexpr std::uint64_t kQuickBytesMax = 32 << 20;
 constexpr std::uint64_t kLeftFreeBytes = 64 << 20;  // for the records of this peer
 
+using Foresee = decltype(patch::MakeOptions::foresee);
+
 std::string draft_path(const Lineage& lineage, const std::string& bundle_name) {
   return lineage.own_file(bundle_name + ".patch");
 }
@@ -48,7 +50,7 @@ struct Made {
 };
 
 Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const patch::ReadAt& target,
-                  const bundle::OnProgress& progress, const PatchWriter::Sink& sink) {
+                  const Foresee& foresee, const PatchWriter::Sink& sink) {
   const bundle::BuildOptions& build = request.publication.build;
   const bundle::Tree& tree = request.index.tree;
   PatchWriter writer(build.geometry, sink);
@@ -62,7 +64,8 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
                                                            {.compress = build.compress,
                                                             .prices_max = request.prices,
                                                             .parallel = build.parallel,
-                                                            .progress = progress,
+                                                            .progress = request.publication.patch_progress,
+                                                            .foresee = foresee,
                                                             .write = std::bind_front(&PatchWriter::append, &writer),
                                                             .note_foreign = note_foreign}));
   const Bytes encoded = KESTREL_TRY(table.encode());
@@ -78,7 +81,7 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
 
 // Gives the patch's place, or "" if it is of no use.
 Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& request, disk::File* snapshot,
-                                    const bundle::OnProgress& progress, Published& published) {
+                                    const Foresee& foresee, Published& published) {
   if (snapshot == nullptr) return failure(Error::Kind::no_space, "it is made from a snapshot");
   const PublishRequest& publication = request.publication;
   const std::string draft = draft_path(request.lineage, publication.name);
@@ -89,7 +92,7 @@ Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& 
     if (KESTREL_TRY(disk.free_bytes(draft)) >= kLeftFreeBytes) return file->write(offset, bytes);
     return failure(Error::Kind::no_space, "the state folder's disk is nearly full");
   };
-  Made made = KESTREL_TRY(make(disk, request, read, progress, write));
+  Made made = KESTREL_TRY(make(disk, request, read, foresee, write));
   published.patch = made.cost;
   if (!made.cost.pays() && !made.is_link) return "";
 
@@ -113,11 +116,10 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request, d
   if (!wants_patch(request)) return release();
 
   std::optional<Status> released;
-  const auto progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
-    if (!released && total_bytes > kQuickBytesMax) released = release();
-    if (publication.patch_progress) publication.patch_progress(done_bytes, total_bytes);
+  const auto foresee = [&](std::uint64_t work_bytes) {
+    if (!released && work_bytes > kQuickBytesMax) released = release();
   };
-  const Result<std::string> place = make_and_record(disk, request, snapshot, progress, published);
+  const Result<std::string> place = make_and_record(disk, request, snapshot, foresee, published);
   if (!place) published.patch = {.problem = place.error().message};
   drop_patch_draft(disk, request.lineage, publication.name);
 
@@ -130,8 +132,8 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request, d
 
 void estimate_patch(disk::FileSystem& disk, const PatchRequest& request, const std::string& top, Published& published) {
   if (!wants_patch(request)) return;
-  const Result<Made> made = make(disk, request, reader_of(disk, top, request.index), request.publication.patch_progress,
-                                 [](std::uint64_t, ByteView) { return Status{}; });
+  const Result<Made> made =
+      make(disk, request, reader_of(disk, top, request.index), {}, [](std::uint64_t, ByteView) { return Status{}; });
   published.patch = made ? made->cost : PatchCost{.problem = made.error().message};
 }
 
