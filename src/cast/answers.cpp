@@ -11,15 +11,18 @@ constexpr int kTimedMin = 3;
 }  // namespace
 
 void TrainTimer::add(Time at, const TrainPacket& packet) {
-  if (std::exchange(train_, packet.train) != packet.train) heard_ = 0;
   // Packets that waited while this peer was busy all bear one time, which says nothing of the channel.
-  if (heard_++ == 0 || at - first_at_ < kSpacingMin) {
+  if (std::exchange(train_, packet.train) != packet.train || at - first_at_ < kSpacingMin) {
     first_at_ = at;
+    lowest_ = highest_ = packet.place;
     timed_ = 0;
-  } else if (++timed_ >= std::min(kTimedMin, packet.length / 2)) {
-    rate_ = timed_ * rate::kPacketBytes / to_seconds(at - first_at_);
-    survival_ = 1.0 * heard_ / packet.length;
+    return;
   }
+  lowest_ = std::min(lowest_, packet.place);
+  highest_ = std::max(highest_, packet.place);
+  if (++timed_ < kTimedMin) return;
+  rate_ = timed_ * rate::kPacketBytes / to_seconds(at - first_at_);
+  survival_ = 1.0 * timed_ / std::max(timed_, highest_ - lowest_);
 }
 
 Answers::Caller* Answers::find(Time now, const Envelope& envelope) {

@@ -14,9 +14,9 @@ class TrainTimer {
   [[nodiscard]] double survival() const { return survival_; }
 
  private:
-  std::uint8_t train_ = 0;
+  std::uint8_t train_ = 0, lowest_ = 0, highest_ = 0;
   Time first_at_;
-  int heard_ = 0, timed_ = 0;
+  int timed_ = 0;
   double rate_ = 0, survival_ = 0;
 };
 

@@ -43,7 +43,7 @@ std::optional<Call> Call::parse(ByteView message) {
 }
 
 Bytes TrainPacket::encode() const {
-  Bytes message{bit(direct, 0), train, length};
+  Bytes message{bit(direct, 0), train, place};
   message.resize(code::Geometry{}.symbol_bytes - 1);  // which makes the datagram as long as one of data
   return message;
 }
@@ -51,7 +51,7 @@ Bytes TrainPacket::encode() const {
 std::optional<TrainPacket> TrainPacket::parse(ByteView message) {
   Reader in(message);
   const TrainPacket packet{has(in.u8(), 0), in.u8(), in.u8()};
-  return in.ok() && packet.length > 0 ? std::optional(packet) : std::nullopt;
+  return in.ok() ? std::optional(packet) : std::nullopt;
 }
 
 Bytes Answer::encode() const {

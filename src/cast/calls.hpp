@@ -31,13 +31,15 @@ struct Call {
   static std::optional<Call> parse(ByteView message);
 };
 
+// Of those who answer a call, only so many are asked to go on.
+constexpr std::size_t kWitnessesMax = 16;
 // A rival takes a cast over if it is this many times as strong.
 constexpr double kTakeOverRatio = 2;
 
 // One of a burst of full-sized datagrams, whose spacing shows the rate of the path.
 struct TrainPacket {
   bool direct = false;  // to one member, and not to the group
-  std::uint8_t train = 0, length = 0;
+  std::uint8_t train = 0, place = 0;
 
   [[nodiscard]] Bytes encode() const;
   static std::optional<TrainPacket> parse(ByteView message);

@@ -99,6 +99,7 @@ bool Casts::on_probing(Time now, const link::Address& from, const Envelope& enve
 void Casts::on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call) {
   const catalogue::Version* version = peer_.catalogue.find(call.outlook.version);
   if (version != nullptr) sending_.on_rival(now, from, version->slot, envelope.member, call);
+  if (call.stage == Call::Stage::casting) keyring_.urge(now, envelope.id), keyring_due_ = now;
   if (call.outlook.scope == Scope::lan) tuner_.on_outlook(now, call.outlook);
   following_.on_call(now, version == nullptr ? nullptr : &peer_.assembler.at(version->slot), from, envelope, call);
 }

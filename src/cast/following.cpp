@@ -55,7 +55,7 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
   if (scope == Scope::lan && call.whole) versions_[assembly->slot].held_inside_at = now;
   Wishes& wishes = side(scope).wishes;
   wishes.on_call(now, assembly->slot, from, call);
-  if (!assembly->wanting() || !peer_.speaks(now, scope)) return;
+  if (!assembly->wanting() || !peer_.speaks(now, scope) || !wishes.is_witness(now, assembly->slot)) return;
   answers_.on_call(now, from, envelope, call,
                    {.unicast = wishes.unicast(assembly->slot),
                     .fresh = is_fresh(*assembly),

@@ -4,7 +4,7 @@ namespace kestrel::cast {
 namespace {
 
 constexpr std::size_t kCastsMax = 64, kKeptMax = 8192, kAskersMax = 64;
-constexpr Duration kForgetAfter = 5s, kKeepFor = 3s;
+constexpr Duration kForgetAfter = 5s, kKeepFor = 8s;
 constexpr Duration kAskGapOnLan = 30ms, kAskGapBeyond = 100ms, kAskGapMax = 4s, kAskSpacing = 5ms;
 constexpr std::uint64_t kAskedAtRandom = 2;
 
@@ -61,12 +61,18 @@ void Keyring::on_query(Time now, link::ConnectionId from, CastId id) {
   if (cast.askers.size() < kAskersMax && std::ranges::count(cast.askers, from) == 0) cast.askers.push_back(from);
 }
 
+void Keyring::urge(Time now, CastId id) {
+  if (const auto found = casts_.find(id); found != casts_.end())
+    found->second.ask_at = std::min(found->second.ask_at, now + kAskGapBeyond);
+}
+
 // It asks the caster if that is a neighbour, and a few others.
 void Keyring::ask(Time now, CastId id, Cast& cast) {
   const bool on_lan = scope_of(id) == Scope::lan;
-  const bool any_near = std::ranges::any_of(neighbours_, &fetch::Parent::near);
   const auto is_caster = [&](const fetch::Parent& p) { return p.remote().address.ip == cast.kept.back().from.ip; };
-  const auto may_know = [&](const fetch::Parent& p) { return !on_lan || may_share_lan(p, any_near) || is_caster(p); };
+  // A crowded channel can make any neighbour on it seem far away.
+  const bool near_only = on_lan && cast.ask_gap == 0s;
+  const auto may_know = [&](const fetch::Parent& p) { return !near_only || p.near || is_caster(p); };
   auto left = static_cast<std::uint64_t>(std::ranges::count_if(neighbours_, may_know));
   for (std::uint64_t wanted = kAskedAtRandom; const fetch::Parent& neighbour : neighbours_) {
     if (!may_know(neighbour)) continue;

@@ -10,11 +10,6 @@
 
 namespace kestrel::cast {
 
-// A crowded channel can make every neighbour on it seem far away.
-inline bool may_share_lan(const fetch::Parent& neighbour, bool any_near) {
-  return neighbour.near || (!any_near && neighbour.path().rtt_min() < 300ms);
-}
-
 class Keyring {
  public:
   // Takes an authentic message, and the time at which it arrived.
@@ -28,6 +23,8 @@ class Keyring {
                const Deliver& deliver);
   // It counts only once it has opened a datagram, so a false one does no harm.
   void on_invitation(Time now, const Invitation& invitation, const Deliver& deliver);
+  // A call has shown that the cast is this fleet's, so its key is worth asking for often.
+  void urge(Time now, CastId id);
   void on_query(Time now, link::ConnectionId from, CastId id);
   // Returns when to call again.
   Time poll(Time now);

@@ -7,10 +7,10 @@
 namespace kestrel::cast {
 namespace {
 
-constexpr std::size_t kWitnessesMax = 16, kDirectWanted = 3, kDirectTrainsMax = 6, kMissedOnRadio = 3;
+constexpr std::size_t kCastWanted = 6, kDirectWanted = 3, kDirectTrainsMax = 6, kMissedOnRadio = 3;
 constexpr Duration kTestTime = 400ms;  // by when the members of a switched LAN pass on more than one link could carry
 constexpr Duration kCallGapFirst = 10ms, kCallGapMax = 50ms, kTrainGap = 5ms, kDrainTime = 20ms;
-constexpr double kTrainPacketsMin = 4, kTrainPacketsMax = 16;
+constexpr double kTrainPacketsMin = 8, kTrainPacketsMax = 16;
 constexpr double kTrainSeconds = 0.1, kCapShare = 0.5, kCallShare = 0.05;  // of --up
 constexpr double kRateMax = 250e6 / 8;  // a train that seems faster was held up and let go at once
 
@@ -86,12 +86,15 @@ std::size_t Probe::count_with(double Answer::*rate) const {
 }
 
 bool Probe::lacks_cast() const {
-  return train_length_ > 0 && count_with(&Answer::cast) < std::max<std::size_t>(2, (witnesses_.size() + 1) / 2);
+  return train_length_ > 0 && count_with(&Answer::cast) < std::clamp<std::size_t>(witnesses_.size() * 3 / 4, 2, kCastWanted);
 }
 
 bool Probe::lacks_direct() const {
-  return train_length_ > 0 && scope() == Scope::lan &&
-         count_with(&Answer::direct) < std::min(kDirectWanted, witnesses_.size());
+  if (train_length_ == 0 || scope() != Scope::lan) return false;
+  // The more that unicast would have to carry, the less it matters how fast it is.
+  const Finding found = finding();
+  const double needed = found.cast * static_cast<double>(found.members) / kRateMax;
+  return count_with(&Answer::direct) < (needed > 5 ? 0 : needed > 1 ? 1 : std::min(kDirectWanted, witnesses_.size()));
 }
 
 // On cables, members do not each lose different packets.
@@ -130,8 +133,8 @@ void Probe::send_call(Time now, Call call, std::size_t members) {
 // One at a time, or a short queue would drop the later ones.
 void Probe::send_next_train(Time now) {
   train_due_ = now + kTrainGap + settings_.round_trip;
-  if (lacks_cast() && now >= cast_train_at_ + kBeaconWait + settings_.round_trip) {
-    cast_train_at_ = now;
+  if (lacks_cast() && now >= cast_train_due_) {
+    cast_train_due_ = now + settings_.round_trip + std::clamp(now - timing_since_, kBeaconWait / 4, kBeaconWait) * (scope() == Scope::lan ? 1 : 2);
     return send_train(now, std::nullopt);
   }
   if (!lacks_direct() || direct_trains_ == kDirectTrainsMax) return;
@@ -143,9 +146,9 @@ void Probe::send_next_train(Time now) {
 }
 
 void Probe::send_train(Time now, const std::optional<link::Address>& to) {
-  const Bytes message = TrainPacket{to.has_value(), ++trains_, train_length_}.encode();
-  for (int place = 0; place < train_length_; ++place) {
-    const ByteView datagram = peer_.calls.seal(link::Kind::cast_probe, settings_.id, message);
+  ++trains_;
+  for (std::uint8_t place = 0; place < train_length_; ++place) {
+    const ByteView datagram = peer_.calls.seal(link::Kind::cast_probe, settings_.id, TrainPacket{to.has_value(), trains_, place}.encode());
     to ? peer_.outputs.unicast(*to, datagram) : peer_.outputs.multicast(scope(), settings_.towards, datagram);
   }
   // The channel carries at least what unicast has been getting through it.

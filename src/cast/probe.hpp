@@ -58,7 +58,7 @@ class Probe {
   std::uint8_t train_length_;
   std::map<MemberId, Witness> witnesses_;  // those with the lowest lots
   Time deadline_, timing_since_ = kNever;
-  Time call_due_, train_due_ = kNever, cast_train_at_ = kLongAgo;
+  Time call_due_, train_due_ = kNever, cast_train_due_ = kLongAgo;
   Duration call_gap_;
   std::uint8_t calls_ = 0, trains_ = 0;
   std::size_t direct_trains_ = 0;

@@ -1,7 +1,5 @@
 #include "cast/wishes.hpp"
 
-#include "cast/keyring.hpp"
-
 namespace kestrel::cast {
 namespace {
 
@@ -9,6 +7,7 @@ namespace {
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
 constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
 constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms;
+constexpr Duration kLanRoundTripMax = 300ms;  // a crowded channel can make every neighbour on it seem far away
 constexpr int kWishesToBest = 2;  // after which another holder is asked as well
 
 }  // namespace
@@ -34,6 +33,11 @@ double Wishes::rival(Time now, wire::Slot slot) const {
   return found != series_.end() && now - found->second.cast_at < kCallLasts ? found->second.strength : 0;
 }
 
+bool Wishes::is_witness(Time now, wire::Slot slot) const {
+  return rival(now, slot) == 0 ||
+         std::uint64_t{CallCipher::lot_of(peer_.calls.own())} * series_.at(slot).members <= 2 * kWitnessesMax * UINT16_MAX;
+}
+
 Obstacle Wishes::obstacle(Time now, wire::Slot slot) const {
   const auto found = series_.find(slot);
   if (found == series_.end()) return Obstacle::none;
@@ -55,6 +59,7 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   if (std::exchange(series.caster, caller) != caller) series.cast_since = now;
   const Duration elapsed = std::min(now - std::exchange(series.cast_at, now), kCallLasts);
   series.strength = call.strength;
+  series.members = call.members;
   series.keeps_up = false;
   series.sent = 0;
   series.due = now;
@@ -87,7 +92,7 @@ std::vector<Wishes::Holder> Wishes::holders(const assemble::Assembly& assembly) 
   std::vector<Holder> all;
   for (const fetch::Parent& parent : peer_.fetcher.parents()) {
     const bool on_side =
-        on_lan ? may_share_lan(parent, any_near) || peer_.site.may_be_near(parent.connection()) : !parent.near;
+        on_lan ? parent.near || (!any_near && parent.path().rtt_min() < kLanRoundTripMax) || peer_.site.may_be_near(parent.connection()) : !parent.near;
     const fetch::Offer* offer = on_side ? parent.packed_offer(assembly.head.id()) : nullptr;
     const link::Remote& remote = parent.remote();
     if (offer == nullptr || offer->stage == wire::Stage::head) continue;

@@ -26,6 +26,8 @@ class Wishes {
   [[nodiscard]] Unicast unicast(wire::Slot slot) const;
   // The strength of the cast of that version which this peer hears, or zero.
   [[nodiscard]] double rival(Time now, wire::Slot slot) const;
+  // Not if that cast has so many members that a rival will hear enough of them without this one.
+  [[nodiscard]] bool is_witness(Time now, wire::Slot slot) const;
   [[nodiscard]] Obstacle obstacle(Time now, wire::Slot slot) const;
 
  private:
@@ -40,6 +42,7 @@ class Wishes {
     // Of the cast that it hears.
     link::Address caster;
     double strength = 0;
+    std::uint32_t members = 0;
     Time cast_since = kLongAgo, cast_at = kLongAgo;
   };
   struct Holder {
