@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kCastWanted = 6, kDirectWanted = 3, kDirectTrainsMax = 6, kMissedOnRadio = 3;
 constexpr Duration kTestTime = 400ms;  // by when the members of a switched LAN pass on more than one link could carry
-constexpr Duration kCallGapFirst = 10ms, kCallGapMax = 50ms, kTrainGap = 5ms, kDrainTime = 20ms;
+constexpr Duration kCallGapFirst = 10ms, kCallGapMax = 50ms, kTrainGap = 5ms, kDrainTime = 20ms, kCrowdPatience = 2500ms;
 constexpr double kTrainPacketsMin = 8, kTrainPacketsMax = 16;
 constexpr double kTrainSeconds = 0.1, kCapShare = 0.5, kCallShare = 0.05;  // of --up
 constexpr double kRateMax = 250e6 / 8;  // a train that seems faster was held up and let go at once
@@ -38,6 +38,8 @@ void Probe::begin_timing(Time now) {
   timing_since_ = call_due_ = now;
   call_gap_ = kCallGapFirst;
   prolong(now);
+  // A crowd takes a while to fall quiet, and has no hope without a cast.
+  if (finding().members >= kCrowd) deadline_ += kCrowdPatience;
 }
 
 void Probe::on_answer(Time now, MemberId member, const link::Address& from, const Answer& answer) {

@@ -76,6 +76,8 @@ void Endpoint::dial(Time now, const Address& address, const DialOptions& options
   handshaker_->dial(now, address, fresh_id(), options);
 }
 
+void Endpoint::stop_repeating_dials() { handshaker_->stop_repeating(); }
+
 void Endpoint::set_link_rate(double rate) { handshaker_->set_link_rate(rate); }
 
 void Endpoint::send(Time now, ConnectionId connection, ByteView message) {

@@ -174,6 +174,8 @@ class Endpoint {
   void dial(Time now, const Address& address, const DialOptions& options = {});
   // In bytes a second. The copies of all dials together keep to a share of it.
   void set_link_rate(double rate);
+  // The dials that are under way send no more copies, but still take a reply.
+  void stop_repeating_dials();
   // May decrypt in place.
   void receive(Time now, const Address& from, ByteSpan datagram, const Local& at = {});
   // Does what is due, and returns when to call again. Cheap when nothing is due.

@@ -78,6 +78,12 @@ void Handshaker::send_copy(Time now, Dial& dial, bool first) {
   due_ = std::min(due_, dial.next_at);
 }
 
+void Handshaker::stop_repeating() {
+  for (Dial& dial : dials_) {
+    if (!dial.last_call) dial.next_at = dial.ends_at();
+  }
+}
+
 void Handshaker::cancel_dial(const Address& to) {
   std::erase_if(dials_, [&](const Dial& dial) { return dial.to == to; });
 }

@@ -55,6 +55,7 @@ class Handshaker {
   Handshaker(const EndpointConfig& config, Sender& sender);
 
   void dial(Time now, const Address& to, ConnectionId id, const DialOptions& options, Doubt doubt = {});
+  void stop_repeating();
   void cancel_dial(const Address& to);
   void set_link_rate(double rate) { link_rate_ = rate; }
   // Empty unless it is the first good reply to a dial.

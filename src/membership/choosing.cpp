@@ -76,7 +76,7 @@ Membership::Aim Membership::aim(Time now) const {
   const bool settled = now >= settled_at_, refused = refusals_ >= kRefusalsMax;
   const std::size_t target = settled ? kTarget : kFirstTarget;
   const std::size_t near = Tally::shares_of(target).near;
-  if (on_cast_) return {.sides = {kOnCastMin, 0}, .total = kOnCastMin + 1};
+  if (on_cast_ && post_ != Post::gateway) return {.sides = {1, 0}, .total = kOnCastMin};
   // The few peers that it can dial are full, and it is in enough of their queues.
   if (access() == Access::closed && others_.kept >= kKeptMax) return {.sides = {near, 0}, .total = 0};
   // One that has been turned away stays in touch all the same, and more dials would only load its site's link.
@@ -116,7 +116,7 @@ void Membership::ask_for_peers(Time now, bool only_near) {
 
 Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   const bool insists = (tally.total() < kTooFew || tally.far < kFarMin) && refusals_ >= kRefusalsMax;
-  const Tally hopeful = dialler_.hopeful(now);
+  const Tally hopeful = on_cast_ ? dialler_.unanswered(now) : dialler_.hopeful(now);
   Tally expected{tally.near + hopeful.near, tally.far + hopeful.far};
   std::size_t unproven =
       std::ranges::count_if(neighbours_.all(), [](const Neighbour& n) { return n.said_near && !n.near(); });

@@ -116,7 +116,7 @@ void Membership::set_enquiring(Time now, bool enquiring) {
 }
 
 void Membership::set_link_rate(double rate) {
-  endpoint_.set_link_rate(on_cast_ ? 0 : rate);
+  endpoint_.set_link_rate(on_cast_ ? kOnCastLinkRate : rate);
   link_rate_ = rate;
   const auto affordable = static_cast<std::size_t>(std::clamp<double>(rate / kNeighbourRate, kAffordableMin, kLimit));
   if (std::exchange(affordable_, affordable) < affordable) review_at_ = kLongAgo;
@@ -126,6 +126,8 @@ void Membership::set_link_rate(double rate) {
 // a few neighbours.
 void Membership::set_on_cast(bool on_cast) {
   if (std::exchange(on_cast_, on_cast) != on_cast) set_link_rate(link_rate_);
+  const bool quiet = on_cast && post_ != Post::gateway && neighbours_.all().size() >= kOnCastMin;
+  if (!std::exchange(quiet_, quiet) && quiet) endpoint_.stop_repeating_dials();
 }
 
 void Membership::set_upload(Time now, const Upload& upload) {
@@ -157,7 +159,7 @@ void Membership::leave(Time now) {
 
 Time Membership::poll(Time now) {
   if (now >= tend_at_) tend(now);
-  if (now >= review_at_ && on_cast_ && neighbours_.all().size() >= kOnCastMin) review_at_ = now + kOnCastGap;
+  if (now >= review_at_ && quiet_ && need_ != Need::starved && !enquiring_) review_at_ = now + kOnCastGap;
   if (now >= review_at_) review(now);
   const Time contacts_due = contacts_.poll(now);
   return std::min({review_at_, tend_at_, contacts_due, endpoint_.due()});
@@ -192,7 +194,7 @@ void Membership::on_deferred(Time now, const link::Address& address, Duration wa
   review_at_ = now;
   if (!dialler_.on_deferred(now, address, wait)) return;
   for (const link::Address& other : parse_advice(advice)) {
-    const bool wanted = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < kAdvisedDials + kFarMin;
+    const bool wanted = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < (on_cast_ ? kOnCastMin + 1 : kAdvisedDials + kFarMin);
     if (wanted && is_dialable(other, address)) dialler_.dial_advised(now, other.heard_from(address));
   }
 }

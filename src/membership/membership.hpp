@@ -206,7 +206,7 @@ class Membership final : Enclosures {
   Counts others_;
   Post post_ = Post::alone;
   Need need_ = Need::none;
-  bool on_cast_ = false;
+  bool on_cast_ = false, quiet_ = false;
   double link_rate_ = std::numeric_limits<double>::infinity();
   bool takes_turns_ = false;    // it has waited for one since it last needed nothing
   double needed_bytes_ = 0;     // the most that remained since it last needed nothing

@@ -29,6 +29,7 @@ bool is_urgent(const Terms& said, const Terms& terms) {
 
 // A label proves nothing here, since a whole fleet may share one.
 bool Membership::is_lonely(Time now) const {
+  if (quiet_) return false;
   const Tally tally = neighbours_.tally_by_distance(now);
   if (post_ == Post::sheltered) return tally.far == 0;
   return tally.total() < std::min(kTooFew, affordable_ / 2) || tally.far < std::min(kFarMin, affordable_ / 2);
