@@ -132,6 +132,7 @@ Time Bid::poll_probe(Time now, Probe& probe) {
   const bool has_heard_all = now >= began_at_ + Probe::kBeaconWait + round_trip_;
   if (has_heard_all && probe.stage() == Call::Stage::asking && ceiling_ == peer_.up_cap(scope_)) heed_caps(now, probe);
   const Finding found = probe.finding();
+  if (found.rival > 0) gave_way_at_ = now;
   if (!could_beat(now, found.rival)) return stop(now), kNever;
   if (const Time due = probe.poll(now, call(probe.stage())); due != kNever) return due;
 

@@ -18,7 +18,7 @@ constexpr std::uint32_t kMembersMax = 1 << 20;
 Bytes Call::encode() const {
   Bytes message;
   Writer out(message);
-  out.u8(static_cast<std::uint8_t>(stage) | bit(whole, 2));
+  out.u8(static_cast<std::uint8_t>(stage) | bit(whole, 3));
   outlook.write(out);
   out.fixed(port);
   out.fixed(limit);
@@ -31,15 +31,15 @@ Bytes Call::encode() const {
 std::optional<Call> Call::parse(ByteView message) {
   Reader in(message);
   const std::uint8_t flags = in.u8();
-  const Call call{.stage = static_cast<Stage>(flags & 3),
-                  .whole = has(flags, 2),
+  const Call call{.stage = static_cast<Stage>(flags & 7),
+                  .whole = has(flags, 3),
                   .outlook = Outlook::read(in),
                   .port = in.fixed<std::uint16_t>(),
                   .limit = in.fixed<std::uint16_t>(),
                   .serial = in.u8(),
                   .members = in.varint32(kMembersMax),
                   .strength = read_rate(in)};
-  return in.done() ? std::optional(call) : std::nullopt;
+  return in.done() && call.stage <= Stage::present ? std::optional(call) : std::nullopt;
 }
 
 Bytes TrainPacket::encode() const {

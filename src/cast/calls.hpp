@@ -16,6 +16,7 @@ struct Call {
     timing,  // trains are about to follow, so unicast is to pause
     casting,
     over,
+    present,  // no holder's: a peer shows its neighbours that it shares their LAN
   };
   Stage stage = Stage::asking;
   bool whole = false;  // it holds the whole version

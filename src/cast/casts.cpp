@@ -97,6 +97,8 @@ bool Casts::on_probing(Time now, const link::Address& from, const Envelope& enve
 }
 
 void Casts::on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call) {
+  if (call.outlook.scope == Scope::lan) peer_.outputs.on_heard({from.ip, call.port}), presence_.on_call(now, call);
+  if (call.stage == Call::Stage::present) return;
   const catalogue::Version* version = peer_.catalogue.find(call.outlook.version);
   if (version != nullptr) sending_.on_rival(now, from, version->slot, envelope.member, call);
   if (call.stage == Call::Stage::casting) keyring_.urge(now, envelope.id), keyring_due_ = now;
@@ -185,6 +187,7 @@ Time Casts::poll(Time now) {
   if (now >= reviewed_at_ + kReviewEvery) {
     reviewed_at_ = now;
     following_.review(now);
+    presence_.review(now);
     tuner_.review(now, lacks_any() || peer_.catalogue.versions().empty(), sending_.active() > 0);
   }
   const Time following_due = following_.poll(now);

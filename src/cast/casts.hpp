@@ -4,6 +4,7 @@
 #include "cast/broadcaster.hpp"
 #include "cast/following.hpp"
 #include "cast/keyring.hpp"
+#include "cast/presence.hpp"
 #include "cast/sending.hpp"
 #include "cast/tuner.hpp"
 
@@ -70,6 +71,7 @@ class Casts {
   Sending sending_;
   Following following_{peer_};
   Tuner tuner_{peer_};
+  Presence presence_{peer_};
   std::optional<Broadcaster> broadcaster_;
   Time keyring_due_ = kNever, reviewed_at_ = kLongAgo, polled_at_ = kLongAgo;
 };

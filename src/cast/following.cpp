@@ -51,7 +51,7 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
   if (assembly == nullptr || !may_lack(*assembly) || !trusts(now, assembly->slot)) return;
 
   // Unicast could keep the key from coming.
-  if (call.stage == Call::Stage::casting && !members_.contains(envelope.id)) hush(now, scope, 2 * hush_time);
+  if (call.stage == Call::Stage::casting && !members_.contains(envelope.id)) hush(now, scope, call.members >= kCrowd ? kCrowdLasts : 2 * hush_time);
   if (scope == Scope::lan && call.whole) versions_[assembly->slot].held_inside_at = now;
   Wishes& wishes = side(scope).wishes;
   wishes.on_call(now, assembly->slot, from, call);

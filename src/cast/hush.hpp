@@ -28,7 +28,7 @@ class Hush {
 
  private:
   static constexpr int kRestRatio = 10;
-  static constexpr Duration kLongest = 4s;
+  static constexpr Duration kLongest = 8s;
 
   Time until_ = kLongAgo;
   Time paid_at_ = kLongAgo;  // by when the time since will have made up for it

@@ -3,7 +3,7 @@
 namespace kestrel::cast {
 namespace {
 
-constexpr std::size_t kCastsMax = 64, kKeptMax = 8192, kAskersMax = 64;
+constexpr std::size_t kCastsMax = 64, kKeptMax = 32768, kAskersMax = 64;
 constexpr Duration kForgetAfter = 5s, kKeepFor = 8s;
 constexpr Duration kAskGapOnLan = 30ms, kAskGapBeyond = 100ms, kAskGapMax = 4s, kAskSpacing = 5ms;
 constexpr std::uint64_t kAskedAtRandom = 2;

@@ -7,7 +7,7 @@ namespace {
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
 constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
 constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms;
-constexpr Duration kLanRoundTripMax = 300ms;  // a crowded channel can make every neighbour on it seem far away
+constexpr Duration kMeetingTime = 40ms;  // for each member of a cast, before which the channel has no room for a rival's trains
 constexpr int kWishesToBest = 2;  // after which another holder is asked as well
 
 }  // namespace
@@ -65,7 +65,7 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   series.due = now;
   // The whole crowd asks about once a second at first, and ever more seldom.
   const Duration gap = std::max<Duration>(1s, (now - series.cast_since) / 4) * std::max(call.members, 1U);
-  if (peer_.random.chance(to_seconds(elapsed) / to_seconds(gap))) seek_stronger(now, slot, series);
+  if (now - series.cast_since > kMeetingTime * call.members && peer_.random.chance(to_seconds(elapsed) / to_seconds(gap))) seek_stronger(now, slot, series);
 }
 
 void Wishes::seek_stronger(Time now, wire::Slot slot, const Series& series) {
@@ -88,11 +88,9 @@ void Wishes::on_outlook(Time now, wire::Slot slot, link::ConnectionId from, Obst
 
 std::vector<Wishes::Holder> Wishes::holders(const assemble::Assembly& assembly) const {
   const bool on_lan = scope_ == Scope::lan;
-  const bool any_near = std::ranges::any_of(peer_.fetcher.parents(), &fetch::Parent::near);
   std::vector<Holder> all;
   for (const fetch::Parent& parent : peer_.fetcher.parents()) {
-    const bool on_side =
-        on_lan ? parent.near || (!any_near && parent.path().rtt_min() < kLanRoundTripMax) || peer_.site.may_be_near(parent.connection()) : !parent.near;
+    const bool on_side = on_lan ? parent.near || peer_.site.is_doubtful(parent.connection()) : !parent.near;
     const fetch::Offer* offer = on_side ? parent.packed_offer(assembly.head.id()) : nullptr;
     const link::Remote& remote = parent.remote();
     if (offer == nullptr || offer->stage == wire::Stage::head) continue;

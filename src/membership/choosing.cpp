@@ -116,7 +116,7 @@ void Membership::ask_for_peers(Time now, bool only_near) {
 
 Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
   const bool insists = (tally.total() < kTooFew || tally.far < kFarMin) && refusals_ >= kRefusalsMax;
-  const Tally hopeful = on_cast_ ? dialler_.unanswered(now) : dialler_.hopeful(now);
+  const Tally hopeful = dialler_.hopeful(now);
   Tally expected{tally.near + hopeful.near, tally.far + hopeful.far};
   std::size_t unproven =
       std::ranges::count_if(neighbours_.all(), [](const Neighbour& n) { return n.said_near && !n.near(); });

@@ -81,6 +81,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void unicast(const link::Address& to, ByteView datagram) override;
   void charge_cast(const link::Address& to, ByteView datagram);
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
+  void on_heard(const link::Address& peer) override { site_.add_heard(peer); }
   void on_announced(Time now, const link::Address& from, ByteView head) override {
     on_news(now, {.address = from}, head);
   }

@@ -29,7 +29,7 @@ bool Locality::is_near(const std::string& label, Duration rtt_min, bool vouched_
   const Duration close = std::clamp(outside_rtt_.value_or(0s) / 3, kLabelledRttMin, kLabelledRttMax);
   // A queue on either's uplink can hide how close they are, so another member's word counts too. It can add to a site
   // but not found one, or one peer's bad measurement would bind all its neighbours for good.
-  return rtt_min < close || (vouched_for && member_rtt_ && *member_rtt_ < close);
+  return rtt_min < close || (vouched_for && (!heard_.empty() || (member_rtt_ && *member_rtt_ < close)));
 }
 
 void Locality::find_edge(std::span<const Sample> neighbours) {
@@ -53,6 +53,11 @@ void Locality::find_edge(std::span<const Sample> neighbours) {
 void Locality::add_nearby(const link::Address& address) {
   if (nearby_.size() == kNearbyMax) nearby_.clear();
   nearby_.insert(address);
+}
+
+void Locality::add_heard(const link::Address& address) {
+  if (heard_.size() == kNearbyMax) heard_.clear();
+  heard_.insert(address);
 }
 
 bool Locality::is_on_lan(const link::Address& address, Duration rtt_min) const {

@@ -39,12 +39,17 @@ class Locality {
   void add_nearby(const link::Address& address);
   // Whether it is on this LAN, whatever its label. A bridge over a long link carries beacons too, but more slowly.
   [[nodiscard]] bool is_on_lan(const link::Address& address, Duration rtt_min) const;
+  void add_heard(const link::Address& address);
+  // A namesake that is heard on the group is a member, even if a full channel makes every round trip long.
+  [[nodiscard]] bool shares_channel(const std::string& label, const link::Address& address, Duration rtt_min) const {
+    return may_be_near(label, rtt_min) && heard_.contains(address);
+  }
   // Whether a peer that is not near may only seem so because queues have hidden how close it is.
   [[nodiscard]] bool may_be_near(const std::string& label, Duration rtt_min) const;
 
  private:
   std::string label_;
-  std::set<link::Address> nearby_;
+  std::set<link::Address> nearby_, heard_;
   std::optional<Duration> outside_rtt_;  // to the closest peer with another label that it has met
   std::optional<Duration> member_rtt_;   // and to the closest with its own
   bool met_distant_namesake_ = false, has_edge_ = true;

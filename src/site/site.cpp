@@ -64,6 +64,7 @@ bool Site::seems_near(const Member& member) const {
   const wire::Neighbour& neighbour = *member.neighbour;
   return (locality_.has_edge() &&
           locality_.is_near(neighbour.remote().site, neighbour.path().rtt_min(), member.vouched_for)) ||
+         locality_.shares_channel(neighbour.remote().site, neighbour.remote().address, neighbour.path().rtt_min()) ||
          locality_.is_on_lan(neighbour.remote().address, neighbour.path().rtt_min());
 }
 

@@ -47,6 +47,8 @@ class Site {
   void remove(link::ConnectionId connection) { members_.remove(connection); }
   // LAN discovery has found a peer.
   void add_nearby(const link::Address& address) { locality_.add_nearby(address); }
+  // A peer has been heard on the LAN's multicast group.
+  void add_heard(const link::Address& address) { locality_.add_heard(address); }
   // A report has measured the round trip again.
   void on_report(link::ConnectionId connection) { place(members_.at(connection)); }
   // How many packets that were sent inside the site have reached this peer.
@@ -67,6 +69,11 @@ class Site {
   [[nodiscard]] bool is_candidate(const link::PeerId& peer) const { return election_.is_candidate(peer); }
   // Also true of a namesake that only a queue may make seem far away.
   [[nodiscard]] bool may_be_near(link::ConnectionId connection) const { return !is_outsider(members_.at(connection)); }
+  // Whether only a queue may make it seem far away, with or without labels.
+  [[nodiscard]] bool is_doubtful(link::ConnectionId connection) const {
+    const wire::Neighbour& neighbour = *members_.at(connection).neighbour;
+    return locality_.may_be_near(neighbour.remote().site, neighbour.path().rtt_min());
+  }
   [[nodiscard]] bool is_near(link::ConnectionId connection) const { return members_.at(connection).near; }
 
  private:
