@@ -131,17 +131,24 @@ void Casts::on_outlook(Time now, link::ConnectionId connection, const Outlook& o
     following_.on_outlook(now, version->slot, connection, outlook);
 }
 
+void Casts::on_query(Time now, link::ConnectionId connection, CastId id) {
+  const Invitation* own = own_invitation(id);
+  own != nullptr ? peer_.outputs.tell(now, connection, *own) : keyring_.on_query(now, connection, id);
+}
+
+// In a crowd, a newcomer may be turned away before it can ask for the key.
+void Casts::add(Time now, link::ConnectionId connection) {
+  if (const auto id = following_.crowded_cast(now)) on_query(now, connection, *id);
+  if (const auto id = sending_.crowded_cast()) on_query(now, connection, *id);
+}
+
 bool Casts::on_message(Time now, link::ConnectionId connection, ByteView message) {
   const auto notice = parse_notice(message);
   if (!notice) return false;
   std::visit(Overloaded{
                  [&](const Wish& wish) { sending_.on_wish(now, connection, wish); },
                  [&](const Outlook& outlook) { on_outlook(now, connection, outlook); },
-                 [&](const Query& query) {
-                   const Invitation* own = own_invitation(query.id);
-                   own != nullptr ? peer_.outputs.tell(now, connection, *own)
-                                  : keyring_.on_query(now, connection, query.id);
-                 },
+                 [&](const Query& query) { on_query(now, connection, query.id); },
                  [&](const Invitation& invitation) {
                    if (!peer_.is_on(scope_of(invitation.id)) || own_invitation(invitation.id) != nullptr) return;
                    keyring_.on_invitation(now, invitation, deliverer(now));

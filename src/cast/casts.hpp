@@ -26,6 +26,7 @@ class Casts {
   bool receive(Time now, const link::Address& from, ByteSpan datagram);
   // Channel::cast, from a neighbour. Returns false if it is malformed.
   bool on_message(Time now, link::ConnectionId connection, ByteView message);
+  void add(Time now, link::ConnectionId connection);
   void remove(link::ConnectionId connection) { sending_.remove(connection); }
   void close(Time now, wire::Slot slot);
   // Call after the Assembler has had it.
@@ -42,6 +43,10 @@ class Casts {
   [[nodiscard]] bool holds_back() const;
   // Whether a cast inside the site is being set up, serves a crowd, or brings this peer a whole version.
   [[nodiscard]] bool fills_channel(Time now) const { return following_.fills_channel(now); }
+  [[nodiscard]] bool awaits_key(Time now) const {
+    const auto id = following_.crowded_cast(now);
+    return id && !keyring_.has_key(*id);
+  }
   // Whether a cast from inside the site brings all of that version.
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const { return following_.is_held_inside(polled_at_, slot); }
   [[nodiscard]] site::InCast part_inside(Time now) const;
@@ -54,6 +59,7 @@ class Casts {
   bool on_announcement(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
   bool on_probing(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram);
   void on_call(Time now, const link::Address& from, const Envelope& envelope, const Call& call);
+  void on_query(Time now, link::ConnectionId connection, CastId id);
   void on_outlook(Time now, link::ConnectionId connection, const Outlook& outlook);
   // Null unless this peer sends that cast.
   [[nodiscard]] const Invitation* own_invitation(CastId id);

@@ -42,7 +42,10 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
                         const Envelope& envelope, const Call& call) {
   const Scope scope = scope_of(envelope.id);
   const Duration hush_time = scope == Scope::lan ? kHushOnLan : kHushBeyond;
-  if (scope == Scope::lan && call.members >= kCrowd && call.stage != Call::Stage::asking) crowd_at_ = now;
+  if (scope == Scope::lan && call.members >= kCrowd && call.stage != Call::Stage::asking) {
+ crowd_at_ = now;
+ crowded_cast_ = call.stage == Call::Stage::casting ? std::optional(envelope.id) : std::nullopt;
+}
   if (call.stage == Call::Stage::timing) hush(now, scope, hush_time);
   if (call.outlook.obstacle != Obstacle::none) side(scope).hush.end(now), crowd_at_ = kLongAgo, due_ = now;
   // A newcomer counts even before any of its handshakes has got through.
@@ -200,6 +203,10 @@ bool Following::is_followed(wire::Slot slot, Scope scope) const {
   return std::ranges::any_of(members_, [&](const auto& entry) {
     return scope_of(entry.first) == scope && entry.second.slot() == slot && entry.second.follows();
   });
+}
+
+std::optional<CastId> Following::crowded_cast(Time now) const {
+  return now < crowd_at_ + kCrowdLasts ? crowded_cast_ : std::nullopt;
 }
 
 bool Following::fills_channel(Time now) const {

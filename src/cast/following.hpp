@@ -41,6 +41,8 @@ class Following {
   [[nodiscard]] site::InCast part_inside(Time now) const;
   wire::Neighbour::Hearing take_hearing() { return std::exchange(hearing_, {}); }
 
+  // One that is running on the LAN.
+  [[nodiscard]] std::optional<CastId> crowded_cast(Time now) const;
   void add_to(Time now, wire::Slot slot, Tally& tally) const;
 
  private:
@@ -75,6 +77,7 @@ class Following {
   wire::Neighbour::Hearing hearing_;
   Time due_ = kNever;
   Time crowd_at_ = kLongAgo;  // a call has said that a crowd shares the LAN
+  std::optional<CastId> crowded_cast_;
   bool changed_ = false;
 };
 

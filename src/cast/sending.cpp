@@ -111,6 +111,14 @@ bool Sending::casts_inside() const {
   });
 }
 
+std::optional<CastId> Sending::crowded_cast() const {
+  for (const auto& [key, entry] : bids_) {
+    const Caster* caster = entry.bid.running();
+    if (caster != nullptr && caster->members() >= kCrowd) return caster->invitation().id;
+  }
+  return std::nullopt;
+}
+
 void Sending::add_to(Time now, wire::Slot slot, Tally& tally) const {
   if (const auto found = versions_.find(slot); found != versions_.end()) tally.sent = found->second.sent;
   for (const auto& [key, entry] : bids_) {

@@ -23,6 +23,7 @@ class Sending {
   Bid* find(CastId id);
   [[nodiscard]] std::size_t active() const;
   [[nodiscard]] bool casts_inside() const;
+  [[nodiscard]] std::optional<CastId> crowded_cast() const;
   void add_to(Time now, wire::Slot slot, Tally& tally) const;
   void count_sent(wire::Slot slot, std::uint64_t packets) { versions_[slot].sent += packets; }
 

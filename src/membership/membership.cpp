@@ -124,9 +124,10 @@ void Membership::set_link_rate(double rate) {
 
 // A crowd's handshakes would take the channel from the cast. So each member repeats them slowly, and only until it has
 // a few neighbours.
-void Membership::set_on_cast(bool on_cast) {
+void Membership::set_on_cast(bool on_cast, bool awaits_key) {
+  awaits_key_ = awaits_key;
   if (std::exchange(on_cast_, on_cast) != on_cast) set_link_rate(link_rate_);
-  const bool quiet = on_cast && post_ != Post::gateway && neighbours_.all().size() >= kOnCastMin;
+  const bool quiet = on_cast && !awaits_key && post_ != Post::gateway && neighbours_.all().size() >= kOnCastMin;
   if (!std::exchange(quiet_, quiet) && quiet) endpoint_.stop_repeating_dials();
 }
 

@@ -75,7 +75,7 @@ class Membership final : Enclosures {
   // While it is starved, it looks for other neighbours.
   void set_need(Need need, double remaining_bytes = 0);
   // A cast on a shared channel feeds it, and handshakes take that channel too. So a few neighbours are enough.
-  void set_on_cast(bool on_cast);
+  void set_on_cast(bool on_cast, bool awaits_key);
   // Meanwhile it dials and keeps all its first contacts.
   void set_enquiring(Time now, bool enquiring);
   // Call at least every few seconds. A peer that is never told this never rests.
@@ -206,7 +206,7 @@ class Membership final : Enclosures {
   Counts others_;
   Post post_ = Post::alone;
   Need need_ = Need::none;
-  bool on_cast_ = false, quiet_ = false;
+  bool on_cast_ = false, awaits_key_ = false, quiet_ = false;
   double link_rate_ = std::numeric_limits<double>::infinity();
   bool takes_turns_ = false;    // it has waited for one since it last needed nothing
   double needed_bytes_ = 0;     // the most that remained since it last needed nothing

@@ -107,6 +107,7 @@ void Swarm::on_connected(Time now, link::ConnectionId connection, ByteView greet
   for (const wire::Note& note : wire::parse_notes(greeting).value_or(std::vector<wire::Note>{}))
     on_note(now, *neighbour, note, true);
   stirred_ = replan_ = true;
+  casts_.add(now, connection);
   if (!stays) on_closed(connection);
 }
 
