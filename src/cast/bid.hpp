@@ -45,6 +45,9 @@ class Bid {
   [[nodiscard]] Caster* caster() { return caster_ ? &*caster_ : nullptr; }
   [[nodiscard]] const Caster* running() const { return caster_ && casting_ ? &*caster_ : nullptr; }
   [[nodiscard]] bool is_timing() const { return probe_ && probe_->stage() == Call::Stage::timing; }
+  [[nodiscard]] bool is_crowded_out(Time now) const {
+    return scope_ == Scope::lan && probe_ && probe_->cost(now) > 2 * Probe::kBeaconWait;
+  }
   // Why it does not cast, while any peer wishes that it did.
   [[nodiscard]] Obstacle obstacle(Time now) const;
 

@@ -43,9 +43,9 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
   const Scope scope = scope_of(envelope.id);
   const Duration hush_time = scope == Scope::lan ? kHushOnLan : kHushBeyond;
   if (scope == Scope::lan && call.members >= kCrowd && call.stage != Call::Stage::asking) {
- crowd_at_ = now;
- crowded_cast_ = call.stage == Call::Stage::casting ? std::optional(envelope.id) : std::nullopt;
-}
+    crowd_at_ = now;
+    crowded_cast_ = call.stage == Call::Stage::casting ? std::optional(envelope.id) : std::nullopt;
+  }
   if (call.stage == Call::Stage::timing) hush(now, scope, hush_time);
   if (call.outlook.obstacle != Obstacle::none) side(scope).hush.end(now), crowd_at_ = kLongAgo, due_ = now;
   // A newcomer counts even before any of its handshakes has got through.
@@ -54,7 +54,8 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
   if (assembly == nullptr || !may_lack(*assembly) || !trusts(now, assembly->slot)) return;
 
   // Unicast could keep the key from coming.
-  if (call.stage == Call::Stage::casting && !members_.contains(envelope.id)) hush(now, scope, call.members >= kCrowd ? kCrowdLasts : 2 * hush_time);
+  if (call.stage == Call::Stage::casting && !members_.contains(envelope.id))
+    hush(now, scope, call.members >= kCrowd ? kCrowdLasts : 2 * hush_time);
   if (scope == Scope::lan && call.whole) versions_[assembly->slot].held_inside_at = now;
   Wishes& wishes = side(scope).wishes;
   wishes.on_call(now, assembly->slot, from, call);
@@ -143,8 +144,7 @@ Time Following::hold_unicast(Time now) {
   const site::Sides<bool> hushed{.far = is_hushed(Scope::routed), .near = is_hushed(Scope::lan)};
   for (const assemble::Assembly& assembly : peer_.assembler.assemblies()) {
     // From far away an index comes a round trip sooner by unicast.
-    site::Sides<bool> on_cast{.far = (hushed.far && assembly.blobs) || (hushed.near && !peer_.site.represents(now)),
-                              .near = hushed.near};
+    site::Sides<bool> on_cast{.far = (hushed.far && assembly.blobs) || hushed.near, .near = hushed.near};
     for (const auto& [id, member] : members_) {
       if (!member.follows() || member.one_way()) continue;
       // Unicast would take the channel from a more urgent cast.
@@ -229,7 +229,7 @@ bool Following::is_held_inside(Time now, wire::Slot slot) const {
 
 site::InCast Following::part_inside(Time now) const {
   using site::InCast;
-  InCast part = InCast::none;
+  InCast part = now < sides_.front().hush.until() ? InCast::behind : InCast::none;
   for (const auto& [id, member] : members_) {
     if (scope_of(id) == Scope::lan && member.follows())
       part = std::max(part, member.is_busy(now) ? InCast::behind : InCast::follows);

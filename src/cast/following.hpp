@@ -24,6 +24,7 @@ class Following {
   void on_outlook(Time now, wire::Slot slot, link::ConnectionId from, const Outlook& outlook) {
     side(outlook.scope).wishes.on_outlook(now, slot, from, outlook.obstacle);
   }
+  void hush(Time now, Scope scope, Duration by);
   // The store has said something that early packets may have waited for.
   void retry(Time now, bool planned);
   void close(Time now, wire::Slot slot);
@@ -62,7 +63,6 @@ class Following {
   [[nodiscard]] bool trusts(Time now, wire::Slot slot) const;
   [[nodiscard]] bool is_followed(wire::Slot slot, Scope scope) const;
   [[nodiscard]] Member::Role role(Time now, const Member& member);
-  void hush(Time now, Scope scope, Duration by);
   void gather(Time now, Member& member);
   Time poll_members(Time now);
   // Returns when a hush ends.

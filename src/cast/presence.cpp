@@ -20,7 +20,8 @@ void Presence::review(Time now) {
     const Call call{.stage = Call::Stage::present, .port = peer_.settings.port};
     // The first round trip to a neighbour is often too long, so the first doubt only starts the clock.
     if (gap_ > 0s)
-      peer_.outputs.multicast(Scope::lan, neighbour.remote().address, peer_.calls.seal(link::Kind::cast_call, 0, call.encode()));
+      peer_.outputs.multicast(Scope::lan, neighbour.remote().address,
+                              peer_.calls.seal(link::Kind::cast_call, 0, call.encode()));
     gap_ = std::clamp(gap_ * 3 / 2, kGapFirst, kGapMax);
     due_ = now + from_seconds(to_seconds(gap_) * (0.5 + peer_.random.uniform()));
     return;

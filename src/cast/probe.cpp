@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::size_t kCastWanted = 6, kDirectWanted = 3, kDirectTrainsMax = 6, kMissedOnRadio = 3;
 constexpr Duration kTestTime = 400ms;  // by when the members of a switched LAN pass on more than one link could carry
-constexpr Duration kCallGapFirst = 10ms, kCallGapMax = 50ms, kTrainGap = 5ms, kDrainTime = 20ms, kCrowdPatience = 2500ms;
+constexpr Duration kCallGapFirst = 10ms, kCallGapMax = 50ms, kTrainGap = 5ms, kDrainTime = 20ms,
+                   kCrowdPatience = 2500ms;
 constexpr double kTrainPacketsMin = 8, kTrainPacketsMax = 16;
 constexpr double kTrainSeconds = 0.1, kCapShare = 0.5, kCallShare = 0.05;  // of --up
 constexpr double kRateMax = 250e6 / 8;  // a train that seems faster was held up and let go at once
@@ -88,7 +89,8 @@ std::size_t Probe::count_with(double Answer::*rate) const {
 }
 
 bool Probe::lacks_cast() const {
-  return train_length_ > 0 && count_with(&Answer::cast) < std::clamp<std::size_t>(witnesses_.size() * 3 / 4, 2, kCastWanted);
+  return train_length_ > 0 &&
+         count_with(&Answer::cast) < std::clamp<std::size_t>(witnesses_.size() * 3 / 4, 2, kCastWanted);
 }
 
 bool Probe::lacks_direct() const {
@@ -136,7 +138,8 @@ void Probe::send_call(Time now, Call call, std::size_t members) {
 void Probe::send_next_train(Time now) {
   train_due_ = now + kTrainGap + settings_.round_trip;
   if (lacks_cast() && now >= cast_train_due_) {
-    cast_train_due_ = now + settings_.round_trip + std::clamp(now - timing_since_, kBeaconWait / 4, kBeaconWait) * (scope() == Scope::lan ? 1 : 2);
+    cast_train_due_ = now + settings_.round_trip +
+                      std::clamp(now - timing_since_, kBeaconWait / 4, kBeaconWait) * (scope() == Scope::lan ? 1 : 2);
     return send_train(now, std::nullopt);
   }
   if (!lacks_direct() || direct_trains_ == kDirectTrainsMax) return;
@@ -150,7 +153,8 @@ void Probe::send_next_train(Time now) {
 void Probe::send_train(Time now, const std::optional<link::Address>& to) {
   ++trains_;
   for (std::uint8_t place = 0; place < train_length_; ++place) {
-    const ByteView datagram = peer_.calls.seal(link::Kind::cast_probe, settings_.id, TrainPacket{to.has_value(), trains_, place}.encode());
+    const ByteView datagram =
+        peer_.calls.seal(link::Kind::cast_probe, settings_.id, TrainPacket{to.has_value(), trains_, place}.encode());
     to ? peer_.outputs.unicast(*to, datagram) : peer_.outputs.multicast(scope(), settings_.towards, datagram);
   }
   // The channel carries at least what unicast has been getting through it.

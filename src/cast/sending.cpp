@@ -119,6 +119,10 @@ std::optional<CastId> Sending::crowded_cast() const {
   return std::nullopt;
 }
 
+bool Sending::is_crowded_out(Time now) const {
+  return std::ranges::any_of(bids_, [&](const auto& one) { return one.second.bid.is_crowded_out(now); });
+}
+
 void Sending::add_to(Time now, wire::Slot slot, Tally& tally) const {
   if (const auto found = versions_.find(slot); found != versions_.end()) tally.sent = found->second.sent;
   for (const auto& [key, entry] : bids_) {

@@ -24,6 +24,8 @@ class Sending {
   [[nodiscard]] std::size_t active() const;
   [[nodiscard]] bool casts_inside() const;
   [[nodiscard]] std::optional<CastId> crowded_cast() const;
+  // Whether its trains on the LAN fail to get through.
+  [[nodiscard]] bool is_crowded_out(Time now) const;
   void add_to(Time now, wire::Slot slot, Tally& tally) const;
   void count_sent(wire::Slot slot, std::uint64_t packets) { versions_[slot].sent += packets; }
 

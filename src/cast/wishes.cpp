@@ -7,7 +7,8 @@ namespace {
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
 constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
 constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms;
-constexpr Duration kMeetingTime = 40ms;  // for each member of a cast, before which the channel has no room for a rival's trains
+constexpr Duration kMeetingTime =
+    40ms;  // for each member of a cast, before which the channel has no room for a rival's trains
 constexpr int kWishesToBest = 2;  // after which another holder is asked as well
 
 }  // namespace
@@ -34,8 +35,8 @@ double Wishes::rival(Time now, wire::Slot slot) const {
 }
 
 bool Wishes::is_witness(Time now, wire::Slot slot) const {
-  return rival(now, slot) == 0 ||
-         std::uint64_t{CallCipher::lot_of(peer_.calls.own())} * series_.at(slot).members <= 2 * kWitnessesMax * UINT16_MAX;
+  return rival(now, slot) == 0 || std::uint64_t{CallCipher::lot_of(peer_.calls.own())} * series_.at(slot).members <=
+                                      2 * kWitnessesMax * UINT16_MAX;
 }
 
 Obstacle Wishes::obstacle(Time now, wire::Slot slot) const {
@@ -65,7 +66,9 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   series.due = now;
   // The whole crowd asks about once a second at first, and ever more seldom.
   const Duration gap = std::max<Duration>(1s, (now - series.cast_since) / 4) * std::max(call.members, 1U);
-  if (now - series.cast_since > kMeetingTime * call.members && peer_.random.chance(to_seconds(elapsed) / to_seconds(gap))) seek_stronger(now, slot, series);
+  if (now - series.cast_since > kMeetingTime * call.members &&
+      peer_.random.chance(to_seconds(elapsed) / to_seconds(gap)))
+    seek_stronger(now, slot, series);
 }
 
 void Wishes::seek_stronger(Time now, wire::Slot slot, const Series& series) {

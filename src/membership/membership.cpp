@@ -195,7 +195,8 @@ void Membership::on_deferred(Time now, const link::Address& address, Duration wa
   review_at_ = now;
   if (!dialler_.on_deferred(now, address, wait)) return;
   for (const link::Address& other : parse_advice(advice)) {
-    const bool wanted = neighbours_.tally(now).total() + dialler_.hopeful(now).total() < (on_cast_ ? kOnCastMin + 1 : kAdvisedDials + kFarMin);
+    const bool wanted = neighbours_.tally(now).total() + dialler_.hopeful(now).total() <
+                        (on_cast_ ? kOnCastMin + 1 : kAdvisedDials + kFarMin);
     if (wanted && is_dialable(other, address)) dialler_.dial_advised(now, other.heard_from(address));
   }
 }

@@ -215,7 +215,9 @@ void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
   const bool thin = uplink_probed_ > 0 && uplink_probed_ < kThinUplink;
   uplink_ = std::max(thin ? 0 : uplink_, std::min(uplink_probed_, cap));
   const bool unknown = uplink_probed_ == 0 && uplink_probes_ < kUplinkProbesMax && uplink_ < cap / 2;
-  if (!unknown || !wanting_ || !shares_link() || probes_.running(now) || checking_gateway_) return;
+  if (!unknown || demand.cast != InCast::none || !wanting_ || !shares_link() || probes_.running(now) ||
+      checking_gateway_)
+    return;
   ++uplink_probes_;
   std::uint64_t skipped = random_.below(inside_);
   for (Member& member : members_) {
