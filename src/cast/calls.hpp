@@ -53,6 +53,9 @@ struct Unicast {
   bool keeps_up = false;  // with what a holder has
 };
 
+// By then the members of a switched LAN pass on more than one link could carry.
+constexpr Duration kTestTime = 400ms;
+
 // From a peer that has heard a call, and lacks the version.
 struct Answer {
   MemberId caller = 0;

@@ -61,7 +61,7 @@ void Following::on_call(Time now, const assemble::Assembly* assembly, const link
   wishes.on_call(now, assembly->slot, from, call);
   if (!assembly->wanting() || !peer_.speaks(now, scope) || !wishes.is_witness(now, assembly->slot)) return;
   answers_.on_call(now, from, envelope, call,
-                   {.unicast = wishes.unicast(assembly->slot),
+                   {.unicast = wishes.unicast(now, assembly->slot),
                     .fresh = is_fresh(*assembly),
                     .paused = call.stage == Call::Stage::timing,
                     .rival = wishes.rival(now, assembly->slot)});
@@ -108,7 +108,7 @@ void Following::gather(Time now, Member& member) {
 
 Member::Role Following::role(Time now, const Member& member) {
   const Scope scope = scope_of(member.invitation().id);
-  return {.unicast = side(scope).wishes.unicast(member.slot()).goodput,
+  return {.unicast = side(scope).wishes.unicast(now, member.slot()).goodput,
           .cap = peer_.down_cap(scope),
           .reports = peer_.speaks(now, scope),
           .untouched = scope == Scope::routed || !is_followed(member.slot(), Scope::routed),

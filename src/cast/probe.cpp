@@ -8,7 +8,6 @@ namespace kestrel::cast {
 namespace {
 
 constexpr std::size_t kCastWanted = 6, kDirectWanted = 3, kDirectTrainsMax = 6, kMissedOnRadio = 3;
-constexpr Duration kTestTime = 400ms;  // by when the members of a switched LAN pass on more than one link could carry
 constexpr Duration kCallGapFirst = 10ms, kCallGapMax = 50ms, kTrainGap = 5ms, kDrainTime = 20ms,
                    kCrowdPatience = 2500ms;
 constexpr double kTrainPacketsMin = 8, kTrainPacketsMax = 16;

@@ -6,7 +6,7 @@ namespace {
 // Unicast keeps up if it is this fast, or would fetch all that the holder has within that many seconds.
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
 constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
-constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms;
+constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms, kResumeWithin = 10s;
 constexpr Duration kMeetingTime =
     40ms;  // for each member of a cast, before which the channel has no room for a rival's trains
 constexpr int kWishesToBest = 2;  // after which another holder is asked as well
@@ -24,9 +24,11 @@ void Wishes::measure(Time now, bool held) {
   rate::smooth(goodput_, bytes / seconds, seconds, std::clamp(to_seconds(tested_) / 4, 0.05, 2.0));
 }
 
-Unicast Wishes::unicast(wire::Slot slot) const {
+Unicast Wishes::unicast(Time now, wire::Slot slot) const {
   const auto found = series_.find(slot);
-  return {goodput_, tested_, found != series_.end() && found->second.keeps_up};
+  if (found == series_.end()) return {goodput_, tested_};
+  const Series& series = found->second;
+  return {goodput_, std::max(tested_, now < series.resumes_until ? kTestTime : 0s), series.keeps_up};
 }
 
 double Wishes::rival(Time now, wire::Slot slot) const {
@@ -54,6 +56,7 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   series.called_at = call.stage == Call::Stage::over ? kLongAgo : now;
   const link::Address caller{from.ip, call.port};
   if (call.stage != Call::Stage::casting) {
+    if (series.told != Obstacle::none) series.resumes_until = kLongAgo;
     if (caller == series.caster) series.cast_at = kLongAgo;
     return;
   }
@@ -62,6 +65,7 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   series.strength = call.strength;
   series.members = call.members;
   series.keeps_up = false;
+  series.resumes_until = now + kResumeWithin;
   series.sent = 0;
   series.due = now;
   // The whole crowd asks about once a second at first, and ever more seldom.
@@ -132,12 +136,14 @@ std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& ass
   const std::vector<Holder> all = holders(assembly);
   Series& series = series_[assembly.slot];
   series.behind = !all.empty() && goodput_ < kAmpleRate && is_behind(assembly, *all.front().offer);
-  series.keeps_up = !all.empty() && !series.behind && assembly.blobs;
+  series.keeps_up =
+      !all.empty() && !series.behind && assembly.blobs && (now >= series.resumes_until || all.front().offer->whole());
   if (all.empty() || series.keeps_up || now < std::max(series.due, series.called_at + kCallLasts)) return std::nullopt;
 
   send(now, all.front(), 0);
   if (series.sent >= kWishesToBest && all.size() > 1) send(now, all[1 + peer_.random.below(all.size() - 1)], 0);
-  series.due = now + std::min(kGapFirst * (1 << std::min(series.sent++, 8)), kGapMax);
+  series.due = now + std::min(kGapFirst * (1 << std::min(series.sent++, 8)),
+                              now < series.resumes_until ? kGapMax / 10 : kGapMax);
   return series.sent == 1 ? std::optional(all.front().parent->path().rtt_min()) : std::nullopt;
 }
 

@@ -23,7 +23,7 @@ class Wishes {
   // A caster has fallen silent, so others go before it until it is heard from again.
   void on_silent(Time now, const link::PeerId& caster) { silent_ = caster, silent_at_ = now; }
 
-  [[nodiscard]] Unicast unicast(wire::Slot slot) const;
+  [[nodiscard]] Unicast unicast(Time now, wire::Slot slot) const;
   // The strength of the cast of that version which this peer hears, or zero.
   [[nodiscard]] double rival(Time now, wire::Slot slot) const;
   // Not if that cast has so many members that a rival will hear enough of them without this one.
@@ -44,6 +44,7 @@ class Wishes {
     double strength = 0;
     std::uint32_t members = 0;
     Time cast_since = kLongAgo, cast_at = kLongAgo;
+    Time resumes_until = kLongAgo;  // a cast that was paying has broken off, so its successor needs no test
   };
   struct Holder {
     const fetch::Parent* parent;

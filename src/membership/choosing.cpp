@@ -10,6 +10,7 @@ constexpr unsigned kRefusalsMax = 8;     // after which a lonely peer insists
 constexpr std::size_t kUnprovenMax = 6;  // neighbours that were said to be near and have not proved so
 // Under way at once. A site may be one channel, which all its members would otherwise fill with handshakes.
 constexpr std::size_t kNearDialsMax = 3;
+constexpr Duration kRttPerNearDial = 60ms;  // more, for namesakes that are too far away to share one
 constexpr std::size_t kExploreDials = 2, kInsistAtOnce = 4;
 
 constexpr Duration kStandingTime = 500ms;  // by when the rest of the peer has said whether it needs a new neighbour
@@ -123,8 +124,11 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
       std::ranges::count_if(neighbours_.all(), [](const Neighbour& n) { return n.said_near && !n.near(); });
   if (site_.empty()) unproven += hopeful.near;
   const bool has_site = neighbours_.tally_by_distance(now).near > 0;
+  Duration closest = Duration::max();
+  for (const Neighbour& n : neighbours_.all()) closest = n.near() ? std::min(closest, n.remote().rtt) : closest;
+  const std::size_t near_dials_max = kNearDialsMax + (tally.near == 0 ? 0 : tally.near / 3 + closest / kRttPerNearDial);
   const auto dial = [&](bool near) {
-    if (near && expected.near >= tally.near + kNearDialsMax) return false;
+    if (near && expected.near >= tally.near + near_dials_max) return false;
     if (!(near && has_site) && !affords_dial(now)) return false;
     const std::size_t limit = near || post_ == Post::gateway ? kLimit : kFull;
     // Without a label, a full peer cannot tell that a caller is of its own site.
