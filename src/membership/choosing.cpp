@@ -140,7 +140,8 @@ Tally Membership::dial_spares(Time now, Tally tally, Aim wanted) {
     return true;
   };
   for (;;) {
-    const bool short_in_all = expected.total() < wanted.total;
+    const bool awaits_near = expected.near >= tally.near + near_dials_max && expected.near < wanted.sides.near;
+    const bool short_in_all = expected.total() < wanted.total && !awaits_near;
     if (expected.near < wanted.sides.near && unproven < kUnprovenMax && dial(true)) continue;
     if ((expected.far < wanted.sides.far || short_in_all) && dial(false)) continue;
     if (post_ == Post::alone && short_in_all && dial(true)) continue;
