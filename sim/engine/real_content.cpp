@@ -3,7 +3,7 @@
 #include "bundle/chunk_list.hpp"
 #include "bundle/packing.hpp"
 #include "bundle/stream.hpp"
-#include "publish/publish.hpp"
+#include "publish/rollback.hpp"
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "records/state_folder.hpp"
@@ -62,6 +62,23 @@ Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::stri
     truth.chunk_lists.push_back(
         std::make_shared<const Bytes>(bundle::make_chunk_list(truth.index.segments[i], *plain, *truth.blobs.back())));
   }
+  truths_.insert_or_assign(head.id(), std::move(truth));
+  note_patches(on, name);
+  return head;
+}
+
+Result<bundle::SignedHead> RealContent::roll_back(DiskStorage& on, const std::string& name) {
+  const publish::PublishRequest request{
+      .name = name, .state = on.config.state, .key = publisher_key(), .snapshot = true};
+  const auto done = KESTREL_TRY(publish::roll_back(on.disk.outside(), request));
+  const bundle::SignedHead& head = *done.published.signed_head;
+  const auto earlier = std::ranges::find_if(truths_, [&](const auto& it) {
+    const bundle::Head& known = *it.second.head;
+    return known.name == name && known.number == done.content_of && known.root == head->root;
+  });
+  if (earlier == truths_.end()) throw std::logic_error("it went back to what was never published");
+  Truth truth = earlier->second;
+  truth.head = head;
   truths_.insert_or_assign(head.id(), std::move(truth));
   note_patches(on, name);
   return head;

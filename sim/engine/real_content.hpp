@@ -30,6 +30,8 @@ class RealContent final : public Content {
   // An empty tree withdraws the name.
   Result<bundle::SignedHead> publish(DiskStorage& on, const std::string& name, FileTree tree,
                                      std::optional<std::uint64_t> number = {});
+  // Has that host go back to the previous content.
+  Result<bundle::SignedHead> roll_back(DiskStorage& on, const std::string& name);
 
   [[nodiscard]] const std::map<bundle::VersionId, Truth>& truths() const { return truths_; }
   // Of a version or a patch. A patch has no tree and no lists of chunks.

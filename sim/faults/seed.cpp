@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "sim/faults/faults.hpp"
+#include "sim/faults/patching.hpp"
 
 namespace kestrel::sim {
 
@@ -105,7 +106,9 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   const bool no_holder = arises("no_holder", 0.08);
   const bool liars = arises("liars", 0.15) && !no_holder;
   const bool idle = arises("idle_hours", 0.05) && !no_holder;
-  const bool update = (arises("update", 0.25) || idle) && !no_holder;
+  const auto is_named = [&](std::string_view situation) { return std::ranges::count(options.only, situation) > 0; };
+  const bool patches = is_named("patches") && !no_holder, going_back = is_named("going_back") && !no_holder;
+  const bool update = (arises("update", 0.25) || idle || patches || going_back) && !no_holder;
   const bool nats = arises("nats", 0.3) || arises("nat_forgets", 0) || arises("nat_rebinds", 0);
   outcome.struck = {
       {"no_holder", no_holder}, {"liars", liars}, {"idle_hours", idle}, {"update", update}, {"nats", nats}};
@@ -128,6 +131,10 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   }
   Faults faults(trial, dice.next());
   const Duration storm = from_seconds(seconds * dice.log_between(0.7, 2));
+  std::optional<Ambush> ambush;
+  if (patches || going_back) ambush.emplace(trial, seed);
+  if (patches) publish_patches(trial, dice);
+  if (going_back) go_back(trial, dice, Duration{dice.below(storm.count())});
   for (std::uint32_t i = kinds.empty() ? 0 : dice.from(4, 24); i > 0; --i) {
     const Faults::Kind* kind = kinds[dice.below(kinds.size())];
     ++outcome.struck[std::string(kind->name)];
@@ -140,6 +147,9 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
     faults.calm();
     trial.settle(kCalmTimeMax);
   }
+  if (patches) outcome.struck["patches"] = ambush->cuts();
+  if (going_back && trial.content.newest(RealContent::kName).head->priority > 0)
+    outcome.struck["going_back"] = ambush->cuts();
   outcome.calm_s = to_seconds(trial.fleet.now() - end);
   if (trial.history.violations().empty()) faults.check_writes();
   outcome.violations = trial.history.violations();
@@ -148,7 +158,7 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
 }  // namespace
 
 std::vector<std::string> situations() {
-  std::vector<std::string> names{"liars", "no_holder", "update", "idle_hours", "nats"};
+  std::vector<std::string> names{"liars", "no_holder", "update", "idle_hours", "nats", "patches", "going_back"};
   for (const Faults::Kind& kind : Faults::kinds()) names.emplace_back(kind.name);
   return names;
 }

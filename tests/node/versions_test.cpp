@@ -144,6 +144,14 @@ TEST_F(RepairsAhead, GiveWayToTheVersionThatWasBeingFinished) {
   EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
 }
 
+TEST_F(RepairsAhead, EndOnceTheyTurnOutToNeedMuchThatTheUpdateMayReplace) {
+  rig.b.offer(kOld);
+  ASSERT_TRUE(begins_within(2s));
+  rig.subject.notify(store::Lost{kOld.head.id(), {3}});
+  pass(rig, 1s);
+  EXPECT_EQ(rig.subject.take<store::Adopt>().at(0).head.id(), kNew.head.id());
+}
+
 TEST_F(RepairsAhead, DoNotKeepACorrectionFromTakingOver) {
   save(4);
   ASSERT_TRUE(begins_within(2s));

@@ -1,0 +1,168 @@
+// What an update costs the links when it has a patch, whatever the laptops have and whatever fails.
+#include "records/paths.hpp"
+#include "sim/faults/patching.hpp"
+#include "sim/must.hpp"
+#include "sim/top_of.hpp"
+#include "tests/sim/fleets.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+constexpr double kMb = 3;
+constexpr std::uint32_t kLaptop = 1;
+
+// All have the first version, and only the source is running.
+struct Updated {
+  explicit Updated(Scenario scenario = flat_fleet(1, 1, 4, kMb, 0), bool keeps_patches = true)
+      : trial((scenario.bundle.files = 4, std::move(scenario))), with_patches(keeps_patches) {
+    trial.begin();
+    expect_settles(trial);
+    for (const std::uint32_t peer : peers()) fleet.host(peer).kill(fleet.now());
+  }
+  [[nodiscard]] std::vector<std::uint32_t> peers() const { return fleet.scenario().hosts_with(Role::peer); }
+  [[nodiscard]] const FileTree& newest() const { return trial.content.newest(RealContent::kName).tree; }
+  [[nodiscard]] std::string patches() const { return records::paths::patches("/state", RealContent::kName); }
+  void publish(FileTree tree) {
+    ASSERT_TRUE(trial.publish(0, RealContent::kName, std::move(tree)));
+    if (!with_patches) must(disk::remove_tree(trial.storage(0).disk.outside(), patches()));
+    fleet.run_for(3s);
+  }
+  double patch_bytes() {
+    MemoryDisk& disk = trial.storage(0).disk;
+    std::uint64_t bytes = 0;
+    for (const std::string& path : disk.files(patches())) bytes += must(disk.outside().stat(path)).size;
+    return static_cast<double>(bytes);
+  }
+  void start() {
+    fleet.network().start_clock(fleet.now());
+    for (const std::uint32_t peer : peers()) fleet.host(peer).start_at(fleet.now());
+  }
+  double received(std::uint32_t host = kLaptop) {
+    return static_cast<double>(fleet.network().access(host).down.traffic.bytes);
+  }
+
+  Trial trial;
+  Simulation& fleet = trial.fleet;
+  bool with_patches;
+  Random random{1};
+};
+
+struct Plight {
+  const char* name;
+  void (*prepare)(Updated& it);
+  double most;            // of what the laptop receives without patches
+  double for_tables = 0;  // bytes more, where that is so little that they show
+};
+
+void rot(Updated& it, std::uint64_t gap) {
+  MemoryDisk& disk = it.trial.storage(kLaptop).disk;
+  for (const std::string& path : disk.files(top_of(disk, "/out/bundle"))) {
+    for (std::uint64_t at = gap / 2; at < must(disk.outside().stat(path)).size; at += gap) disk.flip(path, at);
+  }
+  it.trial.checker(kLaptop).excuse_discards();
+  // Nothing shows such decay until the bytes are read, so only the update is held to the promises.
+  auto& inspect = it.trial.storage(kLaptop).inspect;
+  inspect = [&it, check = inspect](Time now, const store::Notice& notice) {
+    const auto* done = std::get_if<store::Completed>(&notice);
+    if (done != nullptr && done->version == it.trial.content.newest(RealContent::kName).head.id()) check(now, notice);
+  };
+  it.publish(sprinkled(it.newest(), it.random, 3000, 1200));
+}
+
+constexpr std::array kPlights{
+    Plight{"Sound", [](Updated& it) { it.publish(sprinkled(it.newest(), it.random, 2000)); }, 0.05},
+    Plight{"WithNoCopy",
+           [](Updated& it) {
+             for (const char* folder : {"/out", "/state"})
+               must(disk::remove_tree(it.trial.storage(kLaptop).disk.outside(), folder));
+             it.trial.checker(kLaptop).forget_reports();
+             it.publish(sprinkled(it.newest(), it.random, 3000, 1200));
+           },
+           1.05},
+    Plight{"DecayedInOnePlace", [](Updated& it) { rot(it, 2'000'000); }, 0.8},
+    Plight{"DecayedAllOver", [](Updated& it) { rot(it, 50'000); }, 1.05},
+    Plight{"FiveBehind",
+           [](Updated& it) {
+             for (int i = 0; i < 5; ++i) it.publish(sprinkled(it.newest(), it.random, 2000));
+           },
+           0.25},
+    Plight{"FiveBehindWithLargePatches",
+           [](Updated& it) {
+             for (int i = 0; i < 5; ++i) it.publish(sprinkled(it.newest(), it.random, 3000, 300));
+           },
+           1.05},
+    Plight{"FiveBehindWithPatchesThatUndoEachOther",
+           [](Updated& it) {
+             for (const int gap : {1000, 1000, 1000, 1000, 50'000})
+               it.publish(sprinkled(it.trial.content.first(), it.random, gap));
+           },
+           1, 5 * 8000},
+};
+
+class ALaptop : public testing::TestWithParam<Plight> {};
+TEST_P(ALaptop, NeverReceivesMuchMoreThanWithoutPatches) {
+  const auto cost = [](bool with_patches) {
+    Updated it(flat_fleet(1, 1, 4, kMb, 0), with_patches);
+    GetParam().prepare(it);
+    it.start();
+    expect_settles(it.trial);
+    return it.received();
+  };
+  EXPECT_LT(cost(true), GetParam().most * cost(false) + GetParam().for_tables);
+}
+INSTANTIATE_TEST_SUITE_P(Patches, ALaptop, testing::ValuesIn(kPlights),
+                         [](const auto& test) { return test.param.name; });
+
+TEST(Patches, CrossASitesLinkOnceAndAreCastOnItsChannel) {
+  Scenario scenario = flat_fleet(1, 0, 50, kMb, 0);
+  scenario.multicast = Multicast::site;
+  scenario.sites = {{}, {.name = "camp", .link = {.up_mbit = 1, .down_mbit = 4, .delay_ms = 100, .medium_mbit = 2}}};
+  scenario.add_hosts(6, {.group = "laptop", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
+  Updated it(scenario);
+  it.publish(sprinkled(it.newest(), it.random, 3000, 1200));
+  it.start();
+  expect_settles(it.trial);
+  EXPECT_LT(static_cast<double>(it.fleet.network().site(1).down.traffic.bytes) / it.patch_bytes(), 1.3);
+  const node::PacketCounts packets = it.fleet.host(4).status().bundles.at(0).packets;
+  EXPECT_GT(packets.cast + packets.sent, packets.innovative / 2);
+  EXPECT_LT(static_cast<double>(it.fleet.network().site(1).medium.traffic.bytes) / it.patch_bytes(), 3);
+}
+
+TEST(Patches, AreTakenUpAgainAfterAnOutageOfTheirOnlyHolder) {
+  Scenario scenario = flat_fleet(1, 2, 1, kMb, 0);
+  Updated it(scenario);
+  it.publish(sprinkled(it.newest(), it.random, 150));
+  const bundle::VersionId second = it.trial.content.newest(RealContent::kName).head.id();
+  Host& other = it.fleet.host(2);
+  other.start_at(it.fleet.now());
+  ASSERT_TRUE(it.fleet.run_until(it.fleet.now() + 1min, [&] { return it.trial.checker(2).complete(second); }));
+  other.kill(it.fleet.now());
+  must(disk::remove_tree(it.trial.storage(2).disk.outside(), it.patches()));
+  it.fleet.apply({.action = Action::set, .hosts = {2}, .to = {{&LinkSpec::up_mbit, 0.05}}});
+  it.start();
+  ASSERT_TRUE(it.fleet.run_until(it.fleet.now() + 1min, [&] { return it.received() > it.patch_bytes() / 2; }));
+  it.fleet.apply({.action = Action::cut, .for_s = 40, .hosts = {0}});
+  it.fleet.run_for(20s);
+  const double before = it.received();
+  it.fleet.run_for(20s);
+  EXPECT_GT(it.received() - before, 50'000) << "it takes the segments meanwhile";
+  expect_settles(it.trial);
+  EXPECT_LT(it.received(), kMb * 1e6 / 2);
+}
+
+TEST(Patches, TheStatusCountsOnlyTheBytesThatWillTravel) {
+  Updated it(flat_fleet(1, 1, 0.3, kMb, 0));
+  it.publish(sprinkled(it.newest(), it.random, 150));
+  it.start();
+  ASSERT_TRUE(it.fleet.run_until(it.fleet.now() + 1min, [&] { return it.received() > it.patch_bytes() / 3; }));
+  const node::BundleStatus status = it.fleet.host(kLaptop).status().bundles.at(0);
+  const Time asked_at = it.fleet.now();
+  expect_settles(it.trial);
+  EXPECT_EQ(status.phase, node::Phase::receiving);
+  const double left =
+      static_cast<double>(status.head->total_bytes - status.saved_bytes) * census::cost_of(status.saving);
+  EXPECT_NEAR(left / status.bytes_per_second / to_seconds(it.fleet.now() - asked_at), 1.25, 0.75);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
