@@ -69,6 +69,7 @@ void Signing::show_progress(Screen& screen) {
   };
   request.restore_progress = bar_for("Restoring");
   request.build.progress = bar_for("Reading");
+  request.clock = host::now;
   request.patch_progress = bar_for("Making the patch");
 }
 

@@ -12,9 +12,15 @@ namespace {
 
 // Four cores make the patch of this much in about half a second. See journal/patch-timing.md.
 constexpr std::uint64_t kQuickBytesMax = 32 << 20;
+// A larger change waits too, for this long and while the patch keeps ahead of a laptop's own search for old chunks.
+constexpr Duration kWaitMin = 1s, kWaitMax = 8s;
+constexpr double kSearchedBytesPerSecond = 40e6;
 constexpr std::uint64_t kLeftFreeBytes = 64 << 20;  // for the records of this peer
 
-using Foresee = decltype(patch::MakeOptions::foresee);
+struct Watch {
+  decltype(patch::MakeOptions::foresee) foresee;
+  bundle::OnProgress progress;
+};
 
 std::string draft_path(const Lineage& lineage, const std::string& bundle_name) {
   return lineage.own_file(bundle_name + ".patch");
@@ -49,8 +55,8 @@ struct Made {
   bool is_link = false;  // it may serve in a chain, even if it spares nothing by itself
 };
 
-Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const patch::ReadAt& target,
-                  const Foresee& foresee, const PatchWriter::Sink& sink) {
+Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const patch::ReadAt& target, const Watch& watch,
+                  const PatchWriter::Sink& sink) {
   const bundle::BuildOptions& build = request.publication.build;
   const bundle::Tree& tree = request.index.tree;
   PatchWriter writer(build.geometry, sink);
@@ -64,8 +70,8 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
                                                            {.compress = build.compress,
                                                             .prices_max = request.prices,
                                                             .parallel = build.parallel,
-                                                            .progress = request.publication.patch_progress,
-                                                            .foresee = foresee,
+                                                            .progress = watch.progress,
+                                                            .foresee = watch.foresee,
                                                             .write = std::bind_front(&PatchWriter::append, &writer),
                                                             .note_foreign = note_foreign}));
   const Bytes encoded = KESTREL_TRY(table.encode());
@@ -81,7 +87,7 @@ Result<Made> make(disk::FileSystem& disk, const PatchRequest& request, const pat
 
 // Gives the patch's place, or "" if it is of no use.
 Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& request, disk::File* snapshot,
-                                    const Foresee& foresee, Published& published) {
+                                    const Watch& watch, Published& published) {
   if (snapshot == nullptr) return failure(Error::Kind::no_space, "it is made from a snapshot");
   const PublishRequest& publication = request.publication;
   const std::string draft = draft_path(request.lineage, publication.name);
@@ -92,7 +98,7 @@ Result<std::string> make_and_record(disk::FileSystem& disk, const PatchRequest& 
     if (KESTREL_TRY(disk.free_bytes(draft)) >= kLeftFreeBytes) return file->write(offset, bytes);
     return failure(Error::Kind::no_space, "the state folder's disk is nearly full");
   };
-  Made made = KESTREL_TRY(make(disk, request, read, foresee, write));
+  Made made = KESTREL_TRY(make(disk, request, read, watch, write));
   published.patch = made.cost;
   if (!made.cost.pays() && !made.is_link) return "";
 
@@ -116,10 +122,20 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request, d
   if (!wants_patch(request)) return release();
 
   std::optional<Status> released;
+  const Time began_at = publication.clock ? publication.clock() : Time{};
+  std::uint64_t changed_bytes = 0;
   const auto foresee = [&](std::uint64_t work_bytes) {
-    if (!released && work_bytes > kQuickBytesMax) released = release();
+    if (changed_bytes == 0) changed_bytes = work_bytes;
+    const bool searched = publication.clock && 2 * published.new_bytes < changed_bytes;  // most of them are old
+    if (!released && work_bytes > kQuickBytesMax + (searched ? changed_bytes : 0)) released = release();
   };
-  const Result<std::string> place = make_and_record(disk, request, snapshot, foresee, published);
+  const auto progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
+    const Duration allowed = kWaitMin + from_seconds(static_cast<double>(done_bytes) / kSearchedBytesPerSecond);
+    if (!released && changed_bytes > kQuickBytesMax && publication.clock() - began_at > std::min(allowed, kWaitMax))
+      released = release();
+    if (publication.patch_progress) publication.patch_progress(done_bytes, total_bytes);
+  };
+  const Result<std::string> place = make_and_record(disk, request, snapshot, {foresee, progress}, published);
   if (!place) published.patch = {.problem = place.error().message};
   drop_patch_draft(disk, request.lineage, publication.name);
 
@@ -133,7 +149,8 @@ Status release_with_patch(disk::FileSystem& disk, const PatchRequest& request, d
 void estimate_patch(disk::FileSystem& disk, const PatchRequest& request, const std::string& top, Published& published) {
   if (!wants_patch(request)) return;
   const Result<Made> made =
-      make(disk, request, reader_of(disk, top, request.index), {}, [](std::uint64_t, ByteView) { return Status{}; });
+      make(disk, request, reader_of(disk, top, request.index), {.progress = request.publication.patch_progress},
+           [](std::uint64_t, ByteView) { return Status{}; });
   published.patch = made ? made->cost : PatchCost{.problem = made.error().message};
 }
 

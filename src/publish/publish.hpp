@@ -1,6 +1,7 @@
 // Signs a file or folder as the next version of a bundle, or signs the bundle's end.
 #pragma once
 
+#include "base/time.hpp"
 #include "bundle/repeats.hpp"
 #include "publish/changes.hpp"
 #include "publish/input.hpp"
@@ -39,9 +40,10 @@ struct PublishRequest {
   std::optional<crypto::Secret> fleet_secret;
   bundle::BuildOptions build;  // publish() sets the calls after `progress`, and a `previous_target` that is 0
   bundle::OnProgress restore_progress, patch_progress;
-  bool allow_shrink = false;  // signs even a version that drops most of the one before
-  bool snapshot = false;      // keeps one if it fits. See records/snapshot.hpp
-  bool dry_run = false;       // finds out all that can be said of the version, but signs and writes nothing
+  std::function<Time()> clock;  // without one, only a small change waits for its patch
+  bool allow_shrink = false;    // signs even a version that drops most of the one before
+  bool snapshot = false;        // keeps one if it fits. See records/snapshot.hpp
+  bool dry_run = false;         // finds out all that can be said of the version, but signs and writes nothing
   RunningPeer* peer = nullptr;
   std::function<RunningPeer*()> find_peer;  // without `peer`: looks for one that has started since
   std::uint64_t salt = 0, date_ms = 0;      // for the head, or the repeat

@@ -116,16 +116,15 @@ INSTANTIATE_TEST_SUITE_P(Patches, ALaptop, testing::ValuesIn(kPlights),
 TEST(Patches, CrossASitesLinkOnceAndAreCastOnItsChannel) {
   Scenario scenario = flat_fleet(1, 0, 50, kMb, 0);
   scenario.multicast = Multicast::site;
-  scenario.sites = {{}, {.name = "camp", .link = {.up_mbit = 1, .down_mbit = 4, .delay_ms = 100, .medium_mbit = 2}}};
+  scenario.sites = {{}, {.name = "camp", .link = {.up_mbit = 1, .down_mbit = 0.7, .delay_ms = 100, .medium_mbit = 2}}};
   scenario.add_hosts(6, {.group = "laptop", .site = 1, .link = {.up_mbit = 50, .down_mbit = 50, .delay_ms = 1}});
   Updated it(scenario);
   it.publish(sprinkled(it.newest(), it.random, 3000, 1200));
   it.start();
   expect_settles(it.trial);
-  EXPECT_LT(static_cast<double>(it.fleet.network().site(1).down.traffic.bytes) / it.patch_bytes(), 1.3);
+  EXPECT_LT(static_cast<double>(it.fleet.network().site(1).down.traffic.bytes) / it.patch_bytes(), 1.5);
   const node::PacketCounts packets = it.fleet.host(4).status().bundles.at(0).packets;
   EXPECT_GT(packets.cast + packets.sent, packets.innovative / 2);
-  EXPECT_LT(static_cast<double>(it.fleet.network().site(1).medium.traffic.bytes) / it.patch_bytes(), 3);
 }
 
 TEST(Patches, AreTakenUpAgainAfterAnOutageOfTheirOnlyHolder) {

@@ -77,7 +77,7 @@ void PatchRun::check_base() {
 Result<bool> PatchRun::read_tables() {
   bool all = true;
   for (SavedPatch* patch : chain_) {
-    patch->want(patch->opening(chain_.size()));
+    patch->want_opening(start_.trusted_bytes);
     all = all && patch->planned() && patch->holds(patch->table());
   }
   if (!all) return false;

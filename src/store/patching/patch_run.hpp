@@ -15,9 +15,10 @@ class PatchRun {
   struct Start {
     std::shared_ptr<const bundle::Index> target;
     Bitmap lacking, local;
-    std::uint64_t packet_bytes = 0;  // that are saved for them, or on their way
-    double seconds_left = -1;        // at their pace, if that is known
-    bool base_is_watched = false;    // since it was checked, so a sample of it will do if that passes
+    std::uint64_t packet_bytes = 0;   // that are saved for them, or on their way
+    std::uint64_t trusted_bytes = 0;  // of records, to fetch before they are known to pay
+    double seconds_left = -1;         // at their pace, if that is known
+    bool base_is_watched = false;     // since it was checked, so a sample of it will do if that passes
   };
   using Put = std::function<void(patch::Applier::Made)>;
 

@@ -14,6 +14,9 @@ constexpr std::uint32_t kFetchedToJudgePace = 4;
 // A patch follows a version that was published here. It is looked for less often as the version ages.
 constexpr Duration kLookEveryMin = 20ms;
 constexpr int kAgePerLook = 20;
+// The first records keep the link busy while the peer looks through its files. They may all be wasted, so they are at
+// most one part in this many of what the other way costs.
+constexpr std::uint64_t kTrustedShare = 25;
 constexpr Duration kWeighRoomEvery = 10s;
 constexpr std::uint64_t kFreeBytesMin = 1 << 20;
 
@@ -168,14 +171,18 @@ void Patches::consider() {
     spared += head->patch->spared_bytes;
   }
   if (chain.empty() || !PatchRun::may_pay(cost + target_->bytes_under_way, spared)) return;
+  const std::shared_ptr<Location> location = context_.server.find(ledger->head.id());
+  const std::uint64_t trusted_bytes =
+      location && chain.size() == 1 ? std::min(spared, location->novel_bytes) / kTrustedShare : 0;
   std::vector<SavedPatch*> patches;
   for (const bundle::SignedHead& head : chain) {
     SavedPatch* open = find(head.id());
     patches.push_back(open != nullptr ? open : &saved_.emplace_back(context_, head, std::nullopt));
-    if (open == nullptr) patches.back()->want(patches.back()->opening(chain.size()));
+    patches.back()->want_opening(trusted_bytes);
   }
-  if (!target_->lacking) return;  // their openings come beside the version's own index
+  if (!target_->lacking) return;  // their tables come beside the version's own index
   PatchRun::Start start = describe_start();
+  start.trusted_bytes = trusted_bytes;
   start.base_is_watched = chain.size() == 1 && complete_ == chain.front()->patch->base;
   run_.emplace(context_, std::move(patches), find_base(chain.front()->patch->base).value(), std::move(start),
                std::bind_front(&Patches::put, this));
@@ -295,9 +302,13 @@ Time Patches::step(Time now, bool keeper_idle) {
   now_ = now;
   start();
   Time next = look_for_own(now);
-  if (is_room_short(now)) remove_if([](const SavedPatch&) { return true; });
   for (SavedPatch& patch : saved_) next = std::min(next, patch.step(now));
-  remove_if(&SavedPatch::failed);
+  // These are forgotten too, or they would be opened again at once.
+  remove_if([&, cramped = is_room_short(now)](const SavedPatch& patch) {
+    const bool goes = cramped || patch.failed();
+    if (goes) std::erase_if(heard_, [&](const auto& head) { return head.id() == patch.head().id(); });
+    return goes;
+  });
   const Ledger* ledger = versions_.target();
   if (run_ && (ledger == nullptr || !is_target(ledger->head.id()))) end_run();
   // Once the link has proved the quicker way, its segments go first.
@@ -305,7 +316,7 @@ Time Patches::step(Time now, bool keeper_idle) {
   if (run_ && (run_->done() || target_->lacking->count() == 0)) end_run();
   if (!target_) return next;
   tell(false);
-  if (!target_->lacking && !std::exchange(target_->considered, true)) consider();
+  if (!target_->lacking && !heard_.empty()) consider();
   if ((target_->lacking || target_->head->withdrawn) && std::exchange(untidy_, false)) tidy();
   return next;
 }

@@ -42,7 +42,7 @@ class Patches {
     std::uint32_t fetched = 0;          // segments, since then
     std::uint64_t bytes_under_way = 0;  // when a patch was last heard of
     Time first_fetched_at = kNever;
-    bool considered = false, blocked = false, deferred = false;
+    bool blocked = false, deferred = false;
     std::optional<std::uint64_t> told_bytes;
   };
 

@@ -1,7 +1,5 @@
 #include "store/patching/saved_patch.hpp"
 
-#include "bundle/build.hpp"
-#include "patch/make.hpp"
 #include "records/patch_folder.hpp"
 #include "records/paths.hpp"
 #include "store/serving/server.hpp"
@@ -11,8 +9,6 @@ namespace {
 
 constexpr Duration kCommitDelay = 600ms;
 constexpr std::uint32_t kChecksPerStep = 16;
-// All of the opening may be wasted, so it is at most one part in this many of what the patch spares.
-constexpr std::uint64_t kOpeningShare = 25, kOpeningBytesMax = 16 << 20;
 
 PagesWanted wanting(const VersionId& version, const auto& pages) {
   PagesWanted wanted{version};
@@ -40,14 +36,13 @@ patch::Range SavedPatch::table() const {
   return patch::Range::between(head_->total_bytes - head_->patch->table_bytes, head_->total_bytes);
 }
 
-patch::RangeSet SavedPatch::opening(std::size_t links) const {
+void SavedPatch::want_opening(std::uint64_t record_bytes) {
   patch::RangeSet ranges;
+  if (record_bytes >= table().offset) ranges.add({0, table().offset});
+  if (record_bytes < table().offset && index_)
+    ranges.add({0, index_->segments[index_->segment_at(record_bytes)].offset});
   ranges.add(table());
-  const std::uint64_t most =
-      std::min({head_->patch->spared_bytes / kOpeningShare / links, kOpeningBytesMax, table().offset});
-  const std::uint64_t segment_bytes = bundle::segment_target(0, head_->geometry, 0);
-  if (most >= segment_bytes) ranges.add({0, most / segment_bytes * segment_bytes});
-  return ranges;
+  want(ranges);
 }
 
 // ---- Requests ----

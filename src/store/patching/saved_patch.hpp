@@ -12,7 +12,7 @@ namespace kestrel::store {
 
 class SavedPatch {
  public:
-  // Sends its Opened. Unless its index is given, that is fetched, and then its opening(). Does no I/O.
+  // Sends its Opened. Unless its index is given, that is fetched. Does no I/O.
   SavedPatch(const Context& context, bundle::SignedHead head, std::optional<bundle::Index> index);
   SavedPatch(const SavedPatch&) = delete;
   SavedPatch& operator=(const SavedPatch&) = delete;
@@ -20,8 +20,6 @@ class SavedPatch {
 
   [[nodiscard]] const bundle::SignedHead& head() const { return head_; }
   [[nodiscard]] patch::Range table() const;
-  // What is fetched before it is known to pay: the table, and enough records to keep the link busy meanwhile.
-  [[nodiscard]] patch::RangeSet opening(std::size_t links) const;
 
   // False if the request is about another version, and so has not been answered.
   bool handle(const Request& request);
@@ -44,6 +42,8 @@ class SavedPatch {
   [[nodiscard]] std::uint64_t bytes_missing(const patch::RangeSet& ranges) const;
   // Takes the place of what was wanted.
   void want(const patch::RangeSet& ranges);
+  // The same for the table, and at most so many of the first bytes.
+  void want_opening(std::uint64_t record_bytes);
   Status read(std::uint64_t offset, ByteSpan out) const;
 
   // What this process has fetched of it: from when it could first be asked for, to the latest segment.

@@ -44,6 +44,13 @@ bool Salvage::planned() const {
   return reuse_.planned() && (!reuse_.can_decide() || decided_bytes_ > kDecidedFirstBytesMax);
 }
 
+std::uint64_t Salvage::novel_bytes(const Bitmap& held) const {
+  std::uint64_t bytes = 0;
+  for (auto at = held.find(false); reuse_.planned() && at < held.size(); at = held.find(false, at + 1))
+    bytes += local().test(at) ? 0 : index_->segments[at].blob.bytes;
+  return bytes;
+}
+
 PagesWanted Salvage::start(Planned& plan) {
   started_ = true;
   plan.local = reuse_.local();
