@@ -1,5 +1,6 @@
 #include "sim/faults/liar.hpp"
 
+#include "cast/cipher.hpp"
 #include "crypto/aead.hpp"
 #include "link/datagram.hpp"
 #include "wire/messages.hpp"
@@ -9,6 +10,7 @@ namespace kestrel::sim {
 namespace {
 
 constexpr std::size_t kSealHeaderBytes = link::kOverheadBytes - crypto::kTagBytes;
+constexpr std::size_t kSpoiledTailBytes = 64;
 
 // The null cipher multiplies each word by an odd number and rotates left by 29 bits. So a flip of one word's top bit
 // becomes a flip of bit 28, which the same flip in the next word undoes. This flips such pairs in the last 64 bytes.
@@ -57,6 +59,17 @@ bool Liar::on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, By
   ++lies_told_;
   if (!claims_all()) spoil_unnoticed(message, random_);
   return lie_ != Lie::mute_holder;
+}
+
+bool CastTap::on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) {
+  const std::optional<cast::Envelope> envelope = cast::Envelope::of(datagram);
+  if (!envelope || envelope->kind != link::Kind::cast_data) return true;
+  ++sent;
+  const ByteSpan message = ByteSpan(datagram).first(datagram.size() - crypto::kTagBytes).subspan(envelope->bytes());
+  if (record_.liars.empty() || message.size() < kSpoiledTailBytes || !random_.chance(forged_share)) return true;
+  ++forged;
+  spoil_unnoticed(message, random_);
+  return true;
 }
 
 }  // namespace kestrel::sim

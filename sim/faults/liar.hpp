@@ -37,4 +37,18 @@ class Liar final : public Tap {
   std::uint64_t lies_told_ = 0;
 };
 
+// Counts the data packets of casts. Any member could forge one and have it heard first, so this can also spoil some.
+class CastTap final : public Tap {
+ public:
+  explicit CastTap(const Record& record) : record_(record) {}
+  bool on_send(Time now, Host& host, const link::Address& to, Bytes& datagram) override;
+
+  double forged_share = 0;  // once a liar has started
+  std::uint64_t sent = 0, forged = 0;
+
+ private:
+  const Record& record_;
+  Random random_{1};
+};
+
 }  // namespace kestrel::sim

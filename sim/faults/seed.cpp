@@ -79,6 +79,28 @@ void add_nats(Scenario& scenario, Dice& dice) {
   scenario.add_hosts(1, roamer);
 }
 
+// Each site's hosts are close together on one channel, which is too slow for a copy each.
+void add_channels(Scenario& scenario, Dice& dice) {
+  HostSpec member = scenario.hosts[scenario.hosts_with(Role::peer).front()];
+  member.group = "member";
+  constexpr int kScale = 4;  // so that there is time to try a cast
+  scenario.bundle.bytes *= kScale;
+  member.link.down_mbit = std::max(2.0, kScale * member.link.down_mbit);
+  scenario.add_hosts(dice.from(1, 3), member);
+  scenario.multicast = dice.chance(0.3) ? Multicast::routed : Multicast::site;
+  for (SiteSpec& site : scenario.sites) {
+    site.link.medium_mbit = member.link.down_mbit * dice.log_between(0.7, 1.5);
+    site.link.multicast_loss_percent = dice.one_of({0, 0, 10});
+    site.link.access_point = dice.chance(0.3);
+    site.link.dtim_ms = site.link.access_point ? dice.one_of({0, 307, 614}) : 0;
+  }
+  for (HostSpec& host : scenario.hosts) {
+    host.link.up_mbit = host.link.down_mbit = 10 * member.link.down_mbit;
+    host.link.delay_ms = dice.log_between(1, 4);
+    host.link.jitter_ms = 0;
+  }
+}
+
 // The clocks part meanwhile.
 void add_idle_hours(Scenario& scenario, Dice& dice) {
   scenario.idle_hours = dice.log_between(0.5, 4);
@@ -110,6 +132,8 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   const bool patches = is_named("patches") && !no_holder, going_back = is_named("going_back") && !no_holder;
   const bool update = (arises("update", 0.25) || idle || patches || going_back) && !no_holder;
   const bool nats = arises("nats", 0.3) || arises("nat_forgets", 0) || arises("nat_rebinds", 0);
+  const bool on_channel = options.on_channel || is_named("casts") || is_named("forged_casts");
+  const bool forger = (is_named("forged_casts") || (on_channel && liars && seed % 2 == 0)) && !no_holder;
   outcome.struck = {
       {"no_holder", no_holder}, {"liars", liars}, {"idle_hours", idle}, {"update", update}, {"nats", nats}};
 
@@ -117,10 +141,13 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
   Scenario scenario = draw_fleet(seed, seconds, dice);
   if (update) scenario.bundle.changed_percent = dice.log_between(2, 50);
   if (idle) add_idle_hours(scenario, dice);
+  if (on_channel) add_channels(scenario, dice);
   if (nats) add_nats(scenario, dice);
   Trial trial(scenario, options.history);
   vary_disks(trial, dice);
-  if (liars) trial.make_liar(scenario.hosts_with(Role::peer).front(), static_cast<Lie>(dice.below(kLieNames.size())));
+  if (forger) trial.forge_casts(scenario.hosts_with(Role::peer).front(), dice.log_between(0.005, 0.5));
+  if (liars && !forger)
+    trial.make_liar(scenario.hosts_with(Role::peer).front(), static_cast<Lie>(dice.below(kLieNames.size())));
   no_holder ? trial.begin_with_no_holder(dice.uniform()) : trial.begin();
 
   // Each seed has only some kinds of fault, so that the harsh ones do not always hide what the mild ones would show.
@@ -152,13 +179,16 @@ void run_trial(std::uint64_t seed, const SeedOptions& options, SeedOutcome& outc
     outcome.struck["going_back"] = ambush->cuts();
   outcome.calm_s = to_seconds(trial.fleet.now() - end);
   if (trial.history.violations().empty()) faults.check_writes();
+  outcome.struck["casts"] = trial.casts().sent > 0 ? 1 : 0;
+  outcome.struck["forged_casts"] = trial.casts().forged > 0 ? 1 : 0;
   outcome.violations = trial.history.violations();
 }
 
 }  // namespace
 
 std::vector<std::string> situations() {
-  std::vector<std::string> names{"liars", "no_holder", "update", "idle_hours", "nats", "patches", "going_back"};
+  std::vector<std::string> names{"liars",   "no_holder",  "update", "idle_hours",  "nats",
+                                 "patches", "going_back", "casts",  "forged_casts"};
   for (const Faults::Kind& kind : Faults::kinds()) names.emplace_back(kind.name);
   return names;
 }

@@ -11,6 +11,7 @@ namespace kestrel::sim {
 struct SeedOptions {
   std::vector<std::string> only;  // names from situations(). Empty lets the seed choose
   std::ostream* history = nullptr;
+  bool on_channel = false;  // each site shares one, so its peers cast
 };
 
 struct SeedOutcome {
@@ -19,7 +20,7 @@ struct SeedOutcome {
   double calm_s = 0;                  // from the end of the faults until all had finished
 };
 
-// Each kind of fault, and "liars", "no_holder", "update", "idle_hours" and "nats".
+// Each kind of fault, and each kind of fleet, such as "liars" and "nats".
 std::vector<std::string> situations();
 SeedOutcome run_seed(std::uint64_t seed, const SeedOptions& options = {});
 

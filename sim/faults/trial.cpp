@@ -40,6 +40,7 @@ Trial::Trial(Scenario scenario, std::ostream* history_out)
       random_(Random::mix(fleet.scenario().seed + 3)) {
   for (Host& host : fleet.hosts()) {
     checkers_.emplace_back(record, host, random_.next());
+    host.taps.push_back(&casts_);
     storage(host.index()).config.publish_poll = 1s;
     if (host.spec().role != Role::bystander) honest_.push_back(host.index());
   }
@@ -49,6 +50,11 @@ const Liar& Trial::make_liar(std::uint32_t host, Lie lie) {
   for (Host& each : fleet.hosts()) each.config.link.cryptography = kNullCipher;
   std::erase(honest_, host);
   return liars_.emplace_back(record, fleet.host(host), lie);
+}
+
+void Trial::forge_casts(std::uint32_t host, double share) {
+  make_liar(host, Lie::wrong_mixes);
+  casts_.forged_share = share;
 }
 
 void Trial::begin() {

@@ -12,6 +12,9 @@ class Trial {
 
   // Before begin(). The host must be a peer, and is honest while the fleet is primed.
   const Liar& make_liar(std::uint32_t host, Lie lie);
+  // As make_liar, for a member that also forges this share of the packets that anyone casts.
+  void forge_casts(std::uint32_t host, double share);
+  [[nodiscard]] const CastTap& casts() const { return casts_; }
   // Primes the fleet, and starts the peers.
   void begin();
   // In place of begin(): the sources publish and are gone for good. They leave each peer the index and packets of every
@@ -47,6 +50,7 @@ class Trial {
   Random random_;
   std::deque<Checker> checkers_;
   std::deque<Liar> liars_;
+  CastTap casts_{record};
   std::vector<std::uint32_t> honest_;
   std::set<std::uint32_t> excused_;
 };

@@ -26,6 +26,36 @@ TEST_P(MixedFaults, KeepThePromises) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, MixedFaults, testing::Range(1, kSeedsInBatch* kBatches, kSeedsInBatch),
                          testing::PrintToStringParamName());
 
+class FaultsOnAChannel : public testing::TestWithParam<int> {};
+TEST_P(FaultsOnAChannel, KeepThePromises) {
+  std::uint64_t casts = 0;
+  for (int seed = GetParam(); seed < GetParam() + kSeedsInBatch; ++seed) {
+    const SeedOutcome outcome = run_seed(seed, {.on_channel = true});
+    EXPECT_THAT(outcome.violations, IsEmpty()) << "seed " << seed;
+    casts += outcome.struck.at("casts");
+  }
+  EXPECT_GE(casts, kSeedsInBatch / 3);
+}
+INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsOnAChannel, testing::Range(1, kSeedsInBatch*(1 + kBatches / 10), kSeedsInBatch),
+                         testing::PrintToStringParamName());
+
+TEST(ForgedCasts, CostOnlyTimeAndNobodyHonestIsBlamed) {
+  int forged = 0;
+  for (int seed = 1; seed <= 12; ++seed) {
+    const SeedOutcome outcome = run_seed(seed, {.only = {"forged_casts"}});
+    EXPECT_THAT(outcome.violations, IsEmpty()) << "seed " << seed;
+    forged += outcome.struck.at("forged_casts");
+  }
+  EXPECT_GE(forged, 4);
+}
+
+// Peers choose for themselves whether to cast.
+std::vector<std::string> sure_situations() {
+  std::vector<std::string> names = situations();
+  std::erase_if(names, [](const std::string& name) { return name.ends_with("casts"); });
+  return names;
+}
+
 class OneSituation : public testing::TestWithParam<std::string> {};
 TEST_P(OneSituation, KeepsThePromises) {
   for (int seed = 1; seed <= 4; ++seed) {
@@ -34,7 +64,7 @@ TEST_P(OneSituation, KeepsThePromises) {
     EXPECT_THAT(outcome.violations, IsEmpty()) << "seed " << seed;
   }
 }
-INSTANTIATE_TEST_SUITE_P(Each, OneSituation, testing::ValuesIn(situations()),
+INSTANTIATE_TEST_SUITE_P(Each, OneSituation, testing::ValuesIn(sure_situations()),
                          [](const auto& test) { return test.param; });
 
 TEST(Seeds, ReplayExactly) {
