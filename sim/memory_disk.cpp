@@ -140,13 +140,13 @@ std::optional<Bytes> MemoryDisk::get(const std::string& path) {
   return bytes;
 }
 
-std::vector<std::string> MemoryDisk::files(const std::string& folder) {
+std::vector<std::string> MemoryDisk::files(const std::string& folder, bool with_links) {
   std::vector<std::string> found;
   for (std::vector todo{folder}; !todo.empty();) {
     const std::string at = std::move(todo.back());
     todo.pop_back();
     for (const disk::Entry& entry : outside().list(at).value_or(std::vector<disk::Entry>{})) {
-      if (entry.kind != Kind::link) (entry.kind == Kind::folder ? todo : found).push_back(disk::join(at, entry.name));
+      if (entry.kind != Kind::link || with_links) (entry.kind == Kind::folder ? todo : found).push_back(disk::join(at, entry.name));
     }
   }
   std::ranges::sort(found);

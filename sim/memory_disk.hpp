@@ -85,8 +85,8 @@ class MemoryDisk final : public disk::FileSystem {
   void put(const std::string& path, ByteView bytes, std::uint32_t mode = 0644);
   // It meets no lease.
   std::optional<Bytes> get(const std::string& path);
-  // The paths of all regular files beneath a folder, sorted. Follows no link beneath it.
-  std::vector<std::string> files(const std::string& folder = "/");
+  // The paths of all regular files beneath a folder, sorted. Follows no link, but may list them.
+  std::vector<std::string> files(const std::string& folder = "/", bool with_links = false);
   // Overwrites part of a file, durably. It can put the time of modification back, but not the time of change.
   void edit(const std::string& path, std::uint64_t offset, ByteView bytes, bool forge_time = false);
   // Inverts a byte as decay of the medium would: no time changes. Does nothing in a hole or past the end.

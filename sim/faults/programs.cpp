@@ -127,7 +127,7 @@ void Programs::follow_advice() {
       continue;
     }
     if (!trial_.checker(host).harmed()) continue;  // so a withdrawal must need no other help
-    for (const std::string& path : disk(host).files("/out")) {
+    for (const std::string& path : disk(host).files("/out", true)) {
       if (left.find(bundle::shown(path)) != std::string::npos && outside.stat(path)) move_away(host, path);
     }
   }
