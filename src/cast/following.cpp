@@ -153,7 +153,8 @@ Time Following::hold_unicast(Time now) {
         on_cast[scope_of(id) == Scope::lan] = true;
       if (member.slot() != assembly.slot) continue;
       on_cast[scope_of(id) == Scope::lan] = true;
-      on_cast.far |= member.has_whole_caster();  // a crowded channel makes some of its members seem far away
+      on_cast.far |= member.has_whole_caster() ||
+                     member.is_busy(now);  // a crowded channel makes some of its members seem far away
     }
     if (on_cast.near == assembly.on_cast.near && on_cast.far == assembly.on_cast.far) continue;
     peer_.assembler.set_on_cast(assembly.slot, on_cast);

@@ -204,7 +204,8 @@ void Site::take_demand(Time now, const Demand& demand, double elapsed) {
     if (packets > 0 && near) fed_inside_at_ = now;
   }
   fed_inside_since_ = now - fed_inside_at_ < kBehindAfter ? std::min(fed_inside_since_, now) : kNever;
-  if (!wanting_ || content_at_ == kLongAgo || demand.cast == InCast::behind) content_at_ = now;
+  // A gateway casts whole segments, so its members get nothing in between. They leave a cast that has run dry.
+  if (!wanting_ || content_at_ == kLongAgo || demand.cast != InCast::none) content_at_ = now;
 }
 
 void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
@@ -318,6 +319,8 @@ Time Site::poll(Time now, const Demand& demand) {
   // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
   const bool could_cast = demand.cast == InCast::casts || (demand.cast != InCast::none && uplink_ > intake_.near / 2);
   const double useful_uplink = could_cast ? ample : std::min(uplink_, ample);
+  // A new gateway would have to start a new cast, and fetch again what this one has yet to pass on.
+  if (demand.cast == InCast::casts && election_.is_gateway() && intake_.far > 0) election_.entrench();
   election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_, hearing_},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand.queue, elapsed);
