@@ -146,7 +146,8 @@ std::vector<std::string> MemoryDisk::files(const std::string& folder, bool with_
     const std::string at = std::move(todo.back());
     todo.pop_back();
     for (const disk::Entry& entry : outside().list(at).value_or(std::vector<disk::Entry>{})) {
-      if (entry.kind != Kind::link || with_links) (entry.kind == Kind::folder ? todo : found).push_back(disk::join(at, entry.name));
+      if (entry.kind != Kind::link || with_links)
+        (entry.kind == Kind::folder ? todo : found).push_back(disk::join(at, entry.name));
     }
   }
   std::ranges::sort(found);

@@ -20,9 +20,10 @@ void BeaconFinder::add(Time now, rate::Stamp sent) {
   // One that was mostly silence is no chance.
   for (int weight = 2 * held > period ? kAlikeMin : 1; weight > 0; --weight) periods_.push_back(period);
   while (periods_.size() > kPeriodsKept) periods_.pop_front();
+  period_ = most_common();
 }
 
-Duration BeaconFinder::period() const {
+Duration BeaconFinder::most_common() const {
   Duration sum{};
   Duration::rep most = 0;
   for (const Duration one : periods_) {
@@ -34,8 +35,11 @@ Duration BeaconFinder::period() const {
     if (alike > most) most = alike, sum = its_sum;
   }
   if (most < kAlikeMin || 3 * most < std::ssize(periods_)) return {};
-  const Duration period = sum / most;
-  return period >= kPeriodMin && heard_at_ - beacon_at_ < kMissedMax * period ? period : Duration{};
+  return sum / most;
+}
+
+Duration BeaconFinder::period() const {
+  return period_ >= kPeriodMin && heard_at_ - beacon_at_ < kMissedMax * period_ ? period_ : Duration{};
 }
 
 }  // namespace kestrel::cast

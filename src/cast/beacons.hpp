@@ -15,9 +15,12 @@ class BeaconFinder {
   [[nodiscard]] Duration period() const;
 
  private:
+  [[nodiscard]] Duration most_common() const;
+
   Time heard_at_ = kLongAgo, beacon_at_ = kLongAgo;
   rate::Stamp sent_ = 0;
   std::deque<Duration> periods_;
+  Duration period_{};
 };
 
 }  // namespace kestrel::cast

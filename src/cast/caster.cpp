@@ -33,7 +33,8 @@ Caster::Caster(Time now, const Settings& settings, const link::Suite& suite, con
       tick_due_(now),
       tick_gap_(kTickGapFirst) {
   review(now);
-  if (settings.fresh) plan_.on_report(now, {.runs = {{0, std::min(stock_.held().size(), kUnaskedSegments)}}}, false);
+  if (settings.fresh)
+    plan_.on_report(now, {}, {.runs = {{0, std::min(stock_.held().size(), kUnaskedSegments)}}}, false);
 }
 
 bool Caster::on_report(Time now, const link::Address& from, const Envelope& envelope, ByteSpan datagram) {
@@ -45,7 +46,7 @@ bool Caster::on_report(Time now, const link::Address& from, const Envelope& enve
   if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
   round_trip_ = from_seconds(quantile({round_trips_.begin(), round_trips_.end()}, 0.5));
   round_trip_min_ = std::min(round_trip_min_, round_trip_);
-  plan_.on_report(now, report, audience_.is_from_behind(report));
+  plan_.on_report(now, from, report, audience_.is_from_behind(report));
   if (!report.stretch || audience_.is_from_deaf(report)) return true;
   // Beyond a LAN, the way back has queues of its own.
   pace_.on_report(now, envelope.member, report, round_trip_, on_lan() ? round_trip_min_ : round_trip_, report_gap());
@@ -96,8 +97,7 @@ void Caster::review(Time now) {
   plan_.review(now, emitter_.counter(), {audience_.loss(), rate() / rate::kPacketBytes, crowd(), answer_time});
   stock_.trim(now);
 
-  const double room =
-      std::min(settings_.direct / settings_.survival * pace_.air_left(), (settings_.cap - pace_.rate()) / 1.5);
+  const double room = std::min(direct_link() * pace_.air_left(), (settings_.cap - pace_.rate()) / 1.5);
   const bool pays = on_lan() && room > kDirectGainMin * pace_.rate() * crowd();
   direct_.set_room(pays ? room : 0);
 
@@ -108,11 +108,32 @@ void Caster::review(Time now) {
   if (now - worthwhile_at_ > patience || emitter_.worn_out()) stop(now);
 }
 
+double Caster::send_copy(const link::Address& to, ByteView datagram) {
+  outputs_.unicast(to, datagram);
+  ++packets_sent_;
+  return static_cast<double>(datagram.size() + to.header_bytes());
+}
+
+bool Caster::send_to_few(Time now, const Plan::Choice& choice) {
+  const auto few = static_cast<double>(choice.only_for.size());
+  const bool has_lane = direct_.ready_at(now) < now + kWaitForSupply;
+  // A multicast would also have helped some who have yet to ask.
+  const bool is_cheaper = has_lane || (std::isinf(settings_.cap) && 2 * (few + 1) * pace_.best_rate() < direct_link());
+  if (few == 0 || !on_lan() || !is_cheaper) return false;
+  const Bytes datagram = emitter_.seal_direct(now, choice, stock_.bytes(choice.blob));
+  for (const link::Address& to : choice.only_for) {
+    const double bytes = send_copy(to, datagram);
+    has_lane ? direct_.on_sent(bytes) : pace_.on_sent(bytes * pace_.best_rate() / direct_link());
+  }
+  return true;
+}
+
 bool Caster::send_batch(Time now) {
   const int count = pace_.batch();
   for (int place = 0; place < count; ++place) {
     const auto choice = plan_.next(now, emitter_.counter());
     if (!choice) return false;
+    if (send_to_few(now, *choice)) continue;
     pace_.on_sent(emitter_.send_data(now, *choice, stock_.bytes(choice->blob), rate::half_of(place, count)));
     packets_sent_ += choice->blob.page ? 0 : 1;
     idle_ = false;
@@ -128,10 +149,8 @@ Time Caster::send_direct(Time now) {
       direct_packet_ = emitter_.seal_direct(now, *choice, stock_.bytes(choice->blob));
       direct_to_ = audience_.addresses();
     }
-    outputs_.unicast(direct_to_.back(), direct_packet_);
-    direct_.on_sent(static_cast<double>(direct_packet_.size() + direct_to_.back().header_bytes()));
+    direct_.on_sent(send_copy(direct_to_.back(), direct_packet_));
     direct_to_.pop_back();
-    ++packets_sent_;
   }
   return direct_.ready_at(now);
 }

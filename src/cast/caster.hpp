@@ -47,7 +47,9 @@ class Caster {
   [[nodiscard]] Tick tick() const;
   [[nodiscard]] bool ended() const { return ended_; }
   // The useful bytes a second that its pace gives a member, and whether that pace is what holds it back.
-  [[nodiscard]] double goodput() const { return rate() * (1 - audience_.loss().share); }
+  [[nodiscard]] double goodput() const {
+    return (rate() - pace_.rate() + pace_.best_rate()) * (1 - audience_.loss().share);
+  }
   [[nodiscard]] bool is_busy() const { return !idle_ && !yielding_; }
   [[nodiscard]] std::size_t members() const { return audience_.size(); }
   [[nodiscard]] std::uint64_t packets_sent() const { return packets_sent_; }
@@ -62,6 +64,10 @@ class Caster {
   void review(Time now);
   // Returns whether it sent a whole batch.
   bool send_batch(Time now);
+  // Returns whether it has sent that by unicast, which is then the cheaper way.
+  bool send_to_few(Time now, const Plan::Choice& choice);
+  double send_copy(const link::Address& to, ByteView datagram);
+  [[nodiscard]] double direct_link() const { return settings_.direct / settings_.survival; }
   Time send_direct(Time now);
   Time send_ticks(Time now);
   void tick_soon(Time now);

@@ -22,7 +22,7 @@ ByteSpan Emitter::begin(const DataHeader& header, std::size_t symbol_bytes) {
 }
 
 void Emitter::write_data(Time now, const Plan::Choice& choice, ByteView blob, rate::Half half, Counter counter) {
-  const auto& [which, layout, group] = choice;
+  const auto& [which, layout, group, only_for] = choice;
   const ByteSpan payload =
       begin({Name::of(which), static_cast<std::uint8_t>(group), rate::stamp_of(now), half}, layout.symbol_bytes());
   code::encode(layout, blob, group, coefficients_.of(counter, layout, group),

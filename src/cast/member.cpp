@@ -8,7 +8,7 @@ constexpr double kSilentRuns = 8;
 constexpr Duration kLookEvery = 20ms;
 // A cast that brings nothing is left for a while: soon if the caster has everything and yet sends nothing, later if it
 // may be waiting for its own source, and last if it is busy with others.
-constexpr Duration kIdlePatience = 2s, kSupplyPatience = 6s, kBusyPatience = 30s;
+constexpr Duration kIdlePatience = 2s, kSupplyPatience = 12s, kBusyPatience = 30s;
 constexpr Duration kRestFirst = 2s, kRestMax = 60s;
 constexpr double kSurvivalMin = 0.1;
 constexpr Duration kSettleTime = 5s;       // for the unicast that may be crowding a cast out to stop

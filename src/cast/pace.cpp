@@ -11,7 +11,7 @@ constexpr double kBucketSeconds = 0.008;
 constexpr double kBatchSeconds = 0.004;  // for which everyone else on the channel must wait
 constexpr double kBatchMax = 64;
 // Linux keeps 128 packets for a beacon. Ticks and other programs need a few, and reports need some of the air.
-constexpr double kBeaconPackets = 123, kBeaconAirMax = 0.88;
+constexpr double kBeaconPackets = 124, kBeaconAirMax = 0.88;
 // The rate that has come out of a queue is remembered for so long. A cast that has no queue under that share of it
 // starts again from there, and believes it less each time.
 constexpr double kProofSeconds = 20, kRecoverBelow = 0.85, kProofDoubt = 0.93;
@@ -21,7 +21,9 @@ constexpr double kQueueMax = 0.016;      // since everything else on the channel
 }  // namespace
 
 Pace::Pace(Time now, double link, double cap)
-    : Pace(now, rate::Controller(rate::End::downlink, std::min(link, kOpeningMax), kQueueMax), cap) {}
+    : Pace(now, rate::Controller(rate::End::downlink, std::min(link, kOpeningMax), kQueueMax), cap) {
+  best_ = link / 2;
+}
 
 // Members behind one dish lose the same packets, which must count once.
 std::optional<rate::Counts> Pace::take_counts() {
@@ -56,7 +58,7 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
                         .link = median([](const Witness& w) { return w.stretch.link; })};
   // Waiting for a beacon is no queue, and goes on whatever the rate. The access point's buffer sets the pace instead.
   if (const double beacon = median([](const Witness& w) { return w.stretch.beacon; }); beacon > 0 && reading.link > 0) {
-    const double weight = beacon_ == 0 ? 1 : 0.1;
+    const double weight = beacon_ == 0 ? 1 : 0.2;
     beacon_ = std::lerp(beacon_, beacon, weight);
     link_ = std::lerp(link_, reading.link, weight);
     beacon_at_ = now;
@@ -74,6 +76,7 @@ void Pace::on_report(Time now, MemberId member, const Report& report, Duration r
   if (const auto counts = take_counts()) reading.fresh.add(0, *counts);
   rate::smooth(busy_, std::exchange(spilled_, false) ? 0 : 1, reading.elapsed, 0.1);
   recover(reading);
+  if (restarted_ && starting()) reading.link = std::min(reading.link, best_);
   own_delay_ += controller_.update(reading, busy_ > 0.5 && controller_.budget() < cap_).value_or(0);
 }
 
@@ -83,9 +86,11 @@ void Pace::recover(const rate::Reading& reading) {
   const bool queued = reading.queue > kQueueMax / 4;
   if (queued)
     rate::smooth(proven_, reading.through, reading.elapsed, reading.through > proven_ ? reading.round : kProofSeconds);
+  best_ = std::max(best_, proven_);
   calm_ = queued || busy_ < 0.5 || rate() > kRecoverBelow * std::min(proven_, cap_) ? 0 : calm_ + reading.elapsed;
   if (calm_ < reading.round) return;
   calm_ = 0;
+  restarted_ = true;
   controller_ = rate::Controller(rate::End::downlink, proven_ *= kProofDoubt, kQueueMax);
 }
 

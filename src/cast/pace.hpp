@@ -28,6 +28,8 @@ class Pace {
   void on_sent(double bytes) { bucket_.spend(bytes); }
 
   [[nodiscard]] double rate() const;
+  // What it has gone at with the channel to itself.
+  [[nodiscard]] double best_rate() const { return beacon_ > 0 ? rate() : std::max(rate(), std::min(best_, cap_)); }
   // For which multicast waits, or zero.
   [[nodiscard]] Duration beacon() const { return from_seconds(beacon_); }
   // The share of the channel's time that the cast leaves, where beacons hold it back.
@@ -50,7 +52,8 @@ class Pace {
   double cap_;
   std::deque<Witness> witnesses_;
   std::optional<std::uint16_t> counted_;  // the end of the packets that have been counted
-  double proven_ = 0, calm_ = 0;
+  bool restarted_ = false;
+  double best_ = 0, proven_ = 0, calm_ = 0;
   double own_delay_ = 0;  // that seemed a queue, and has not answered to the rate
   double beacon_ = 0, link_ = 0;
   Time beacon_at_ = kLongAgo;  // when the witnesses last agreed on one

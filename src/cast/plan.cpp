@@ -16,16 +16,23 @@ constexpr double kRepairMargin = -0.4, kPageMargin = 2, kSpareMargin = 3;
 constexpr double kSpareRuns = 3;  // of losses, which could take all of a short repair
 // A member waits if it lacks more of a segment than chance explains. So that is the most that it can cost the rest.
 constexpr double kPromptDeviations = 2.5, kPromptShareMin = 0.07, kPromptShareMax = 0.2;
-constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96;
+constexpr std::size_t kClaimsMax = 2048, kWholeNeedsMax = 96, kAskersMax = 8;
 constexpr Duration kMemory = 3s, kWorkInHand = 300ms;
 
 }  // namespace
 
 // ---- Needs ----
 
-void Plan::on_report(Time now, const Report& report, bool behind) {
+void Plan::on_report(Time now, const link::Address& from, const Report& report, bool behind) {
   if (report.end < forgotten_) return;
   for (const Need& need : report.needs) take_need(now, report, behind, need);
+  if (const auto repairs = queues_.find(kRepair); repairs != queues_.end()) {
+    for (Claim& claim : repairs->second) {
+      const bool asks = std::ranges::count(report.needs, claim.entry->first, &Need::blob) > 0;
+      if (asks && claim.askers.size() < kAskersMax && std::ranges::count(claim.askers, from) == 0)
+        claim.askers.push_back(from);
+    }
+  }
   take_runs(now, report, behind);
   admit(now);
 }
@@ -110,6 +117,7 @@ void Plan::raise(Rank rank, Claim fresh) {
   for (std::size_t group = 0; group < fresh.needs.size() && rank != kSpare; ++group)
     fresh.needs[group] = std::max(fresh.needs[group], old->needs[group] - survival * old->sent[group]);
   fresh.until = std::max(fresh.until, old->until);
+  fresh.askers = std::move(old->askers);
   *old = std::move(fresh);
 }
 
@@ -152,12 +160,16 @@ void Plan::review(Time now, Counter counter, const Conditions& conditions) {
   drop_claims([&](Rank rank, const Claim& claim) {
     const Job& job = claim.entry->second;
     if (claim.left() <= 0) return true;
-    return rank == kSpare ? job.claims == 1 && now - job.needed_at > conditions.answer_time
+    return rank == kSpare ? job.claims == 1 && now - job.needed_at > 3 * conditions.answer_time
                           : now > claim.lapses_at && now - job.needed_at > kMemory;
   });
   const double remembered = to_seconds(kMemory + conditions.answer_time) * conditions.packets_per_second;
   forgotten_ = std::max<double>(forgotten_, counter - remembered);
-  for (auto& [blob, job] : jobs_) job.log.erase(job.log.begin(), std::ranges::lower_bound(job.log, forgotten_));
+  for (auto& [blob, job] : jobs_) {
+    job.log.erase(job.log.begin(), std::ranges::lower_bound(job.log, forgotten_));
+    // Those went by unicast, and must not seem to be on their way until the next multicast.
+    if (counter > 0) std::fill(std::ranges::lower_bound(job.log, counter), job.log.end(), counter - 1);
+  }
   std::erase_if(jobs_, [](const Entry& entry) { return entry.second.claims == 0 && entry.second.log.empty(); });
   admit(now);
 }
@@ -208,7 +220,7 @@ std::optional<Plan::Choice> Plan::take_turn(Time now, Counter counter, Rank rank
     job.log.push_back(counter);
     if (rank != kSpare) job.needed_at = now;
     any_met_ = any_met_ || claim.left() <= 0;
-    return Choice{blob, *job.layout, job.group};
+    return Choice{blob, *job.layout, job.group, std::span(claim.askers).first(claim.askers.size() % kAskersMax)};
   }
   return std::nullopt;
 }

@@ -38,6 +38,7 @@ class Plan {
     const Blob& blob;
     const code::Layout& layout;
     std::uint32_t group;
+    std::span<const link::Address> only_for{};  // of a repair: those who have asked, unless they are many
   };
 
   explicit Plan(Supply& supply) : supply_(supply), wanted_(supply.held().size()), passed_(wanted_.size()) {}
@@ -45,7 +46,7 @@ class Plan {
   // Also forgets what is old. `counter` is that of the next packet.
   void review(Time now, Counter counter, const Conditions& conditions);
   // A member that is `behind` lacks much more than the rest, so they need not want what it does.
-  void on_report(Time now, const Report& report, bool behind);
+  void on_report(Time now, const link::Address& from, const Report& report, bool behind);
   // What the packet with that counter is to be, if there is anything to send. It is valid until the next call.
   std::optional<Choice> next(Time now, Counter counter);
 
@@ -78,6 +79,7 @@ class Plan {
     std::int64_t until = 0;          // so many have been sent
     std::vector<float> needs, sent;  // for each group, since the needs last changed
     Time lapses_at{};
+    std::vector<link::Address> askers{};  // of a repair
 
     [[nodiscard]] std::int64_t left() const { return until - entry->second.sent; }
   };

@@ -7,6 +7,7 @@ constexpr Duration kSampleTime = 35ms, kFlowLasts = 250ms;
 constexpr Duration kBasePeriod = 15s;  // older transits are forgotten, since clocks drift
 constexpr std::uint32_t kSamplePackets = 8;
 constexpr std::size_t kSamples = 4;
+constexpr int kBeaconsToSettle = 7;
 constexpr Counter kOvertakingMax = 4096;
 
 }  // namespace
@@ -25,7 +26,7 @@ void Sensor::add(Time now, Counter counter, const DataHeader& header, double byt
     direct_base_.add(now, transit, kBasePeriod);
     return direct_lately_.add(now, transit, kFlowLasts);
   }
-  if (heard_ == 0) first_ = end_ = newest_ = counter, sampled_at_ = heard_at_ = now;
+  if (heard_ == 0) first_ = end_ = newest_ = counter, began_at_ = sampled_at_ = heard_at_ = now;
   if (counter < first_ || end_ - std::min(end_, counter) > kOvertakingMax) return;  // a replay
   base_.add(now, transit, kBasePeriod);
   beacons_.add(now, header.stamp);
@@ -34,6 +35,8 @@ void Sensor::add(Time now, Counter counter, const DataHeader& header, double byt
   if (resumes || (now - sampled_at_ >= kSampleTime && heard_ - heard_when_sampled_ >= kSamplePackets)) take_sample(now);
   if (resumes) samples_.clear();
   meter_.add(now, {static_cast<std::uint16_t>(counter - first_), header.stamp, header.half}, bytes);
+  // Until the caster knows of the beacons, it overflows their buffer.
+  if (now < began_at_ + kBeaconsToSettle * beacons_.period()) losses_ = {};
   if (heard_ > 0) losses_.add(counter - std::min(counter, newest_));
   ++heard_;
   heard_at_ = now;

@@ -45,7 +45,7 @@ class Sensor {
   Counter first_ = 0, end_ = 0, newest_ = 0;
   std::uint32_t heard_ = 0, heard_when_sampled_ = 0;
   std::deque<rate::Sample> samples_;
-  Time sampled_at_ = kLongAgo, heard_at_ = kLongAgo;
+  Time began_at_ = kLongAgo, sampled_at_ = kLongAgo, heard_at_ = kLongAgo;
   LeastTransit base_, direct_base_, direct_lately_;
 };
 

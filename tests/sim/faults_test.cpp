@@ -36,7 +36,8 @@ TEST_P(FaultsOnAChannel, KeepThePromises) {
   }
   EXPECT_GE(casts, kSeedsInBatch / 3);
 }
-INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsOnAChannel, testing::Range(1, kSeedsInBatch*(1 + kBatches / 10), kSeedsInBatch),
+INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsOnAChannel,
+                         testing::Range(1, kSeedsInBatch * (1 + kBatches / 10), kSeedsInBatch),
                          testing::PrintToStringParamName());
 
 TEST(ForgedCasts, CostOnlyTimeAndNobodyHonestIsBlamed) {
