@@ -92,7 +92,7 @@ ParentChooser::Survey ParentChooser::survey(Time now, const View& view) const {
     found.parents += parent.active() ? 1 : 0;
     if (parent.reliability.resting(now)) continue;
     const bool has_room = now >= parent.busy_until && parent.promised_rate > kSupplyMargin * parent.inflow.through();
-    if (has_room && parent.reliability.failings() == 0 && view.holds_all(parent))
+    if (has_room && parent.reliability.dependable() && parent.reliability.failings() == 0 && view.holds_all(parent))
       found.closest_with_room = std::min(found.closest_with_room, parent.path().rtt_min());
     if (parent.active()) {
       if (parent.inflow.through() > 0 && view.holds_all(parent)) {
