@@ -11,7 +11,7 @@ namespace kestrel::sim {
 
 namespace {
 constexpr std::size_t kContacts = 3;
-constexpr Duration kPrimingTimeMax = 1h, kRollbackAge = 5s;
+constexpr Duration kPrimingTimeMax = 1h, kRollbackAge = 5s, kSettlingTime = 5min;
 constexpr double kMangledShare = 0.05;
 }  // namespace
 
@@ -93,12 +93,12 @@ bool Simulation::prime() {
   for (const std::uint32_t host : primed) hosts_[host].start_at(now_);
   if (!run_until(now_ + kPrimingTimeMax, [&] { return all_complete(primed); })) return false;
   set_all_links(true);
-  run_for(from_seconds(scenario_.idle_hours * 3600));
+  if (scenario_.watch) keep_watching();
+  if (scenario_.idle_hours > 0) idle(from_seconds(scenario_.idle_hours * 3600));
 
   zero_ = now_;
   network_.start_clock(zero_);
   for (const Host& host : hosts_) tallies_at_zero_[host.index()] = host.tally();
-  if (scenario_.watch) keep_watching();
   cargoes_.front().holders = sources_;
   if (update) {
     cargoes_.clear();
@@ -111,6 +111,18 @@ bool Simulation::prime() {
   }
   schedule_scenario();
   return true;
+}
+
+void Simulation::idle(Duration duration) {
+  const Duration measured = duration - std::min(duration / 2, kSettlingTime);
+  run_for(duration - measured);
+  const auto bytes_of = [&](const Host& host) {
+    const Access& access = network_.access(host.index());
+    return static_cast<double>(access.up.traffic.bytes + access.down.traffic.bytes);
+  };
+  for (const Host& host : hosts_) idle_rates_.push_back(-bytes_of(host) / to_seconds(measured));
+  run_for(measured);
+  for (const Host& host : hosts_) idle_rates_[host.index()] += bytes_of(host) / to_seconds(measured);
 }
 
 void Simulation::set_all_links(bool lossy) {

@@ -51,6 +51,8 @@ class Simulation {
   [[nodiscard]] Content& content() { return *content_; }
   // What a host had counted when the clock started.
   [[nodiscard]] const Tally& tally_at_zero(std::uint32_t host) const { return tallies_at_zero_[host]; }
+  // Bytes a second, both ways and lost ones too, that each host's link carried in the idle hours, once it had settled.
+  [[nodiscard]] const std::vector<double>& idle_rates() const { return idle_rates_; }
   // What each timed publication asks of the network.
   [[nodiscard]] const std::vector<Cargo>& cargoes() const { return cargoes_; }
 
@@ -59,6 +61,7 @@ class Simulation {
   [[nodiscard]] bool all_complete(const std::vector<std::uint32_t>& hosts) const;
   [[nodiscard]] std::vector<std::uint32_t> first_contacts(std::uint32_t host) const;
   [[nodiscard]] std::vector<link::Address> contacts_of(std::uint32_t host) const;
+  void idle(Duration duration);
   void set_all_links(bool lossy);
   void schedule_scenario();
   void keep_watching();
@@ -81,6 +84,7 @@ class Simulation {
   std::map<std::pair<bool, std::uint32_t>, std::list<decltype(EventSpec::to)>> link_changes_;
   std::vector<Cargo> cargoes_;
   std::vector<Tally> tallies_at_zero_;
+  std::vector<double> idle_rates_;
   std::vector<Time> due_;
   std::vector<Host*> active_;
 };

@@ -200,6 +200,11 @@ Json summarise(Simulation& fleet) {
            {"tail_share_p99", rounded(quantile(peers, 0.99, tail), 4)}};
   std::vector<std::uint32_t> members = scenario.hosts_with(Role::source);
   std::ranges::copy(scenario.hosts_with(Role::peer), std::back_inserter(members));
+  if (!fleet.idle_rates().empty()) {
+    const auto monthly_mb = [&](std::uint32_t host) { return fleet.idle_rates()[host] * 30 * 86400 / 1e6; };
+    out["idle_mb_month_p50"] = rounded(quantile(peers, 0.5, monthly_mb), 1);
+    out["idle_mb_month_max"] = rounded(quantile(peers, 1, monthly_mb), 1);
+  }
   add_source_figures(fleet, out);
   add_packet_figures(fleet, members, out);
   add_traffic_figures(fleet, out);

@@ -11,7 +11,8 @@ constexpr Duration kEvictableAfter = 5s;             // without a beat
 constexpr int kRefusalsAtEviction = 4;               // its watcher must soon know that its view is no longer kept up
 constexpr std::uint32_t kWatchChoicesMin = 1 << 20;  // so that no two watchers draw the same
 constexpr std::size_t kFelledMax = 4 * kWatchersMax, kHeadsHeardMax = 4096;
-constexpr Duration kEchoesFor = 30s;  // every peer's tree has withered by then
+constexpr Duration kEchoesFor = 30s + kPause;  // every peer's tree has withered by then
+constexpr Duration kCalmAfter = 10s;           // of a whole count, with no new key
 // The first wave has passed when the list has not grown for this long plus some round trips.
 constexpr Duration kLull = 3s, kSettleMax = 40s;
 constexpr int kLullRoundTrips = 4;
@@ -49,12 +50,18 @@ void Census::on_connected(Time now, link::ConnectionId connection) {
   for (auto& [watch, tree] : trees_) tree.on_connected(now, connection);
 }
 
-void Census::on_closed(Time now, link::ConnectionId connection) {
+void Census::on_dormant(Time now, link::ConnectionId connection, bool is_dormant) {
+  if (!is_dormant) return on_connected(now, connection);
   if (!neighbours_.remove(connection)) return;
   keepers_.on_closed(now, connection);
-  touch_.on_closed(connection);
+  touch_.on_dormant(connection);
   witnesses_.on_closed(connection);
   for (auto& [watch, tree] : trees_) tree.on_closed(now, connection);
+}
+
+void Census::on_closed(Time now, link::ConnectionId connection) {
+  on_dormant(now, connection, true);
+  touch_.on_closed(connection);
 }
 
 void Census::on_cloned(Time now, const link::PeerId& id) {
@@ -103,6 +110,7 @@ Time Census::poll(Time now) {
     lists_.fetch(now, roster_.lists_needed(now));
   }
   if (watching_ && !watching_->settled) settle(now);
+  if (watching_) review_calm(now);
 
   Time next = std::min({keepers_.poll(now), witnesses_.poll(now), sampler_ ? touch_.poll(now) : kNever});
   for (auto rest = trees_.begin(); rest != trees_.end();) {
@@ -124,6 +132,8 @@ void Census::sample(Time now) {
   if (status.publisher) touch_.become_anchor();
   witnesses_.set_own(status);
   status.source = touch_.is_first_contact() || (status.publisher && status.published_elsewhere.empty());
+  const decltype(standing_) standing{status.digest.hash, std::ranges::count_if(status.holdings, &Holding::ready)};
+  if (std::exchange(standing_, standing) != standing) news_at_ = now;
   std::vector<Challenge> challenges;
   challenges.reserve(trees_.size());
   for (const auto& [watch, tree] : trees_) challenges.push_back(tree.challenge());
@@ -132,7 +142,10 @@ void Census::sample(Time now) {
   const bool new_card = entry.card != own_.card;
   own_ = std::move(entry);
   if (new_card) keepers_.set_own(own_.card);
-  for (auto& [watch, tree] : trees_) tree.set_own(now, own_, new_card);
+  for (auto& [watch, tree] : trees_) {
+    tree.set_source(status.source);
+    tree.set_own(now, own_, new_card);
+  }
 }
 
 bool Census::pass(Time now, ByteView card) {
@@ -170,6 +183,11 @@ bool Census::uses(link::ConnectionId connection) const {
   return std::ranges::any_of(trees_, [&](const auto& pair) { return pair.second.uses(connection); });
 }
 
+bool Census::is_busy(Time now) const {
+  return now - news_at_ <= kSampleEvery || witnesses_.is_asking(now) ||
+         std::ranges::any_of(trees_, [&](const auto& pair) { return pair.second.misses_anyone(now); });
+}
+
 Time Census::heard_at() const {
   Time latest = kLongAgo;
   if (!touch_.in_touch()) return latest;
@@ -203,6 +221,7 @@ bool Census::make_room(Time now, WatchId watch) {
   }
   const bool own_is_last = watching_ && watching_->watch > loser;  // and so takes no place
   if (trees_.size() < kWatchersMax + (own_is_last ? 1 : 0)) return true;
+  for (auto& [other, tree] : trees_) tree.stir(now);
   loser = abandoned.value_or(loser);
   if (loser == watch) return false;
   for (const link::ConnectionId each : neighbours_.all()) {
@@ -245,9 +264,28 @@ void Census::fell(Time now, WatchId watch) {
   if (watching_ && watching_->watch == watch) watching_.reset();
 }
 
-void Census::watch(Time now) {
+void Census::watch(Time now, bool live) {
   if (!watching_ || was_paused(now)) count_afresh(now, now + kWatchLease);
   watching_->until = now + kWatchLease;
+  if (live) live_until_ = watching_->until;
+  review_calm(now);
+}
+
+// A peer that has gone during a pause is still listed. That matters to a live count, and if a new key may be that very
+// machine's. So the fleet is then counted again.
+void Census::review_calm(Time now) {
+  Watching& watching = *watching_;
+  const bool has_new_key = std::exchange(watching.keys, roster_.keys()) != roster_.keys();
+  const bool ends = now + kMusterTime > watching.until;  // of which every branch should soon learn
+  if (has_new_key || ends || !watching.settled || now < live_until_) watching.troubled_at = now;
+  const bool calm = now - watching.troubled_at > kCalmAfter;
+  if (std::exchange(watching.calm, calm) && !calm) watching.calm_at = now;
+  if ((has_new_key || now < live_until_) && now - watching.calm_at < kMusterTime && watching.settled) {
+    watching.settled = false;
+    watching.since = now;
+    watching.reached_at.reset();
+  }
+  trees_.at(watching.watch).set_calm(calm);
 }
 
 void Census::count_afresh(Time now, Time until) {
@@ -277,6 +315,7 @@ void Census::settle(Time now) {
   // A peer that is alone is a witness itself. An onlooker knows nothing until it has reached one, and nor does a peer
   // whose neighbours will not take part.
   if (((!sampler_ || has_live_neighbour(now)) && !tree.has_children()) || !tree.caught_up(now)) return;
+  if (now - watching_->calm_at < kMusterTime) return;
   Duration rtt{};
   for (const link::ConnectionId connection : neighbours_.all()) rtt = std::max(rtt, neighbours_.remote(connection).rtt);
   const Time began_at = reached_at.value_or(watching_->since);

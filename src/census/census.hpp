@@ -35,6 +35,8 @@ class Census {
 
   void on_connected(Time now, link::ConnectionId connection);
   void on_message(Time now, link::ConnectionId connection, ByteView message);  // Channel::census
+  // A dormant connection carries nothing, and shows nothing about its other end.
+  void on_dormant(Time now, link::ConnectionId connection, bool is_dormant);
   void on_closed(Time now, link::ConnectionId connection);
   // The link has met this key in two places.
   void on_cloned(Time now, const link::PeerId& id);
@@ -53,14 +55,18 @@ class Census {
   // It is called with what the next run should begin from, whenever that has changed.
   void set_lineage_listener(std::function<void(const Lineage&)> listener) { lineage_changed_ = std::move(listener); }
 
+  // Whether it has lately had work for which it needs all of its neighbours awake.
+  [[nodiscard]] bool is_busy(Time now) const;
+
+  [[nodiscard]] const Touch& touch() const { return touch_; }
   Lists& lists() { return lists_; }
   Keepers& keepers() { return keepers_; }
   Witnesses& witnesses() { return witnesses_; }
   // When a neighbour last sent anything. kLongAgo if this peer is cut off from the fleet, with or without neighbours.
   [[nodiscard]] Time heard_at() const;
 
-  // Has the fleet report to this peer for the next kWatchLease.
-  void watch(Time now);
+  // Has the fleet report to this peer for the next kWatchLease. If `live`, idle peers may not pause meanwhile.
+  void watch(Time now, bool live = false);
   [[nodiscard]] View view(Time now) const;
   // Takes this peer's status afresh. The result rises whenever a card in the view has changed.
   std::uint64_t refresh(Time now);
@@ -89,6 +95,7 @@ class Census {
   [[nodiscard]] bool was_paused(Time now) const;
   [[nodiscard]] bool has_live_neighbour(Time now) const;
   void settle(Time now);
+  void review_calm(Time now);
   void on(Time now, link::ConnectionId from, const HeadRequest& request);
 
   Neighbours neighbours_;
@@ -114,13 +121,16 @@ class Census {
   std::vector<Bytes> heads_heard_;
   Lists lists_{neighbours_};
   Time list_asked_at_ = kLongAgo;
-  Time sampled_at_ = kLongAgo;
+  Time sampled_at_ = kLongAgo, news_at_ = kLongAgo, live_until_ = kLongAgo;
+  std::pair<crypto::Hash, std::size_t> standing_{};  // its list of heads, and how many copies are ready
 
   struct Watching {
     WatchId watch;
     Time since, until, polled_at;
     std::optional<Time> reached_at;
-    bool settled = false;
+    bool settled = false, calm = false;
+    std::size_t keys = 0;
+    Time troubled_at = kLongAgo, calm_at = kLongAgo;
   };
   std::optional<Watching> watching_;
 };

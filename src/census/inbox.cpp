@@ -11,6 +11,8 @@ void Inbox::on_report(Time now, const Report& report, const Put& put) {
     seen_ = step < 64 ? seen_ << step : 0;
     highest_ = report.sequence;
     entries_ = report.entries;
+    pauses_ = report.pauses;
+    paused_until_ = pauses_ ? now + kPause : now;
   }
   if (const std::uint32_t behind = highest_ - report.sequence; behind < 64) seen_ |= std::uint64_t{1} << behind;
 
@@ -42,7 +44,7 @@ bool Inbox::owes_answer(Time now) const {
   return now - answered_at_ > kHeartbeat * 3 / 4 || highest_ - acknowledged_ >= kAckWindow / 4;
 }
 
-bool Inbox::owes_heartbeat(Time now) const { return now - answered_at_ > kHeartbeat * 5 / 4; }
+bool Inbox::owes_heartbeat(Time now) const { return !pauses_ && now - answered_at_ > kHeartbeat * 5 / 4; }
 
 Ack Inbox::acknowledge(Time now, WatchId watch, Route route, Grant grant) {
   answered_at_ = now;

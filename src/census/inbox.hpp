@@ -19,6 +19,8 @@ class Inbox {
   // Marks every entry as gone since the child was last heard.
   void close(const Put& put);
 
+  void end_pause(Time now) { paused_until_ = std::min(paused_until_, now), pauses_ = false; }
+
   // Whether to answer a report now, or to speak unasked.
   [[nodiscard]] bool owes_answer(Time now) const;
   [[nodiscard]] bool owes_heartbeat(Time now) const;
@@ -32,7 +34,10 @@ class Inbox {
   [[nodiscard]] std::uint32_t outstanding() const { return entries_ - std::min(entries_, held_); }
   // When none last had.
   [[nodiscard]] Time complete_at() const { return complete_at_; }
-  [[nodiscard]] Time heard_at() const { return heard_at_; }
+  // A pause counts as hearing.
+  [[nodiscard]] Time heard_at() const { return std::max(heard_at_, paused_until_); }
+  // Whether its latest report announced one.
+  [[nodiscard]] bool pauses() const { return pauses_; }
 
  private:
   struct Place {
@@ -44,7 +49,8 @@ class Inbox {
   std::uint32_t held_ = 0;                  // places that have a slot
   std::uint64_t seen_ = ~std::uint64_t{0};  // bit i: highest_ - i has come
   std::vector<Place> places_;               // by the child's slot, so 1.5 MB at most
-  Time heard_at_{}, answered_at_ = kLongAgo, complete_at_ = kLongAgo;
+  Time heard_at_{}, answered_at_ = kLongAgo, complete_at_ = kLongAgo, paused_until_ = kLongAgo;
+  bool pauses_ = false;
 };
 
 }  // namespace kestrel::census

@@ -69,8 +69,9 @@ WatchId read_watch(Reader& in) { return WatchId{in.fixed<std::uint32_t>()}; }
 
 Report read_report(Time now, Reader& in) {
   Report report{.watch = read_watch(in), .epoch = in.varint32(), .sequence = in.varint32()};
-  const std::uint32_t word = in.varint32(kSlotsMax << 2 | 3);
-  report.entries = word >> 2;
+  const std::uint32_t word = in.varint32(kSlotsMax << 3 | 7);
+  report.entries = word >> 3;
+  report.pauses = (word & 4) != 0;
   report.established = (word & 1) != 0;
   report.urgent = (word & 2) != 0;
   report.records = read_records(now, in);
@@ -153,8 +154,8 @@ std::optional<Message> read_body(Time now, unsigned kind, Reader& in) {
     case 2:
       return read_report(now, in);
     case 3:
-      return Ack{read_watch(in), in.varint32(), read_route(in), {in.varint32(), in.varint32()},
-                 in.varint32(),  in.varint()};
+      return Ack{read_watch(in), in.varint32(), read_route(in),   {in.varint32(), in.varint32()},
+                 in.varint32(),  in.varint(),   in.varint(1) == 1};
     case 4:
       return Deposit{read_card(in), in.varint(1) == 1};
     case 5:
@@ -208,7 +209,8 @@ Bytes encode(Time now, const Message& message) {
                           write_watch(out, report.watch);
                           out.varint(report.epoch);
                           out.varint(report.sequence);
-                          out.varint(report.entries << 2 | (report.urgent ? 2U : 0U) | (report.established ? 1U : 0U));
+                          out.varint(report.entries << 3 | (report.pauses ? 4U : 0U) | (report.urgent ? 2U : 0U) |
+                                     (report.established ? 1U : 0U));
                           write_records(now, out, report.records);
                         },
                         [&](const Ack& ack) {
@@ -219,6 +221,7 @@ Bytes encode(Time now, const Message& message) {
                           out.varint(ack.grant.burst);
                           out.varint(ack.highest);
                           out.varint(ack.missing);
+                          out.u8(ack.calm ? 1 : 0);
                         },
                         [&](const Deposit& deposit) {
                           out.sized(*deposit.card);

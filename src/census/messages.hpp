@@ -54,6 +54,7 @@ struct Report {
   bool established = false;     // the child has had an Ack in this epoch
   bool urgent = false;          // answer at once
   std::vector<Record> records;  // in order of slot
+  bool pauses = false;          // if this one is answered, the next may be kPause later
 };
 // From parent to child.
 struct Ack {
@@ -63,6 +64,7 @@ struct Ack {
   Grant grant;
   std::uint32_t highest = 0;  // the highest sequence seen, or zero for "I have nothing of this epoch"
   std::uint64_t missing = 0;  // bit i: highest - 1 - i has not come
+  bool calm = false;          // the child may pause
 };
 // "Keep my card, and speak for me if I fall silent."
 struct Deposit {

@@ -54,12 +54,12 @@ void Roster::put(Time now, Table& table, std::optional<Slot>& slot, const Entry&
   if (const auto card = entry.card ? Card::parse(*entry.card) : std::nullopt) note(now, entry, *card, Origin::news);
 }
 
-std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challenge challenge) {
+std::vector<SharedBytes> Roster::roll_call(Time now, const Table& table, Challenge challenge, bool all_heard) {
   challenge_ = challenge;
   std::vector<SharedBytes> to_show;
   for (const Table::Cell& cell : table.cells()) {
     const auto card = cell.entry.card ? Card::parse(*cell.entry.card) : std::nullopt;
-    const Known* known = card ? note(now, cell.entry, *card, Origin::roll_call) : nullptr;
+    const Known* known = card ? note(now, cell.entry, *card, all_heard ? Origin::roll_call : Origin::pause) : nullptr;
     if (known == nullptr || card->status.cloned) continue;  // nothing can mend that one
     for (const Run& run : known->runs) {
       if (run.stamp.run != card->stamp.run && !card->stamp.outdates(run.stamp)) to_show.push_back(run.card);
@@ -103,12 +103,14 @@ Roster::Known* Roster::note(Time now, const Entry& entry, const Card& card, Orig
             status.digest, status.unlisted > 0, number,      run->present_at};
   }
   // A branch still lists a peer for some seconds after it has gone.
-  if (is_news || origin != Origin::roll_call) known.heard_at = std::max(known.heard_at, entry.gone_since.value_or(now));
+  if (is_news || origin == Origin::news || origin == Origin::saved)
+    known.heard_at = std::max(known.heard_at, entry.gone_since.value_or(now));
   if (is_present) {
     if (card.stamp.serial == run->stamp.serial) run->pulse = entry.pulse;
     if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
     known.present_at = run->present_at = now;
-    known.answer_number = challenge_.number;
+    known.present_number = challenge_.number;
+    if (origin != Origin::pause) known.answer_number = challenge_.number;
   }
   if (known.runs.size() > 1) drop_outdated(now, known);
   return &known;
@@ -156,7 +158,7 @@ std::vector<Row> Roster::rows(Time now) const {
     PeerStatus status = status_on(runs.front()->card);
     apply_pulse(runs.front()->pulse, status);
     for (const Run* other : std::span(runs).subspan(1)) keep_worst(status, status_on(other->card));
-    std::uint32_t news_number = known.answer_number;
+    std::uint32_t news_number = std::max(known.answer_number, known.present_number);
     for (const Run* run : runs) news_number = std::max(news_number, run->news_number);
     rows.push_back({.id = id,
                     .status = std::move(status),
@@ -193,8 +195,9 @@ Bytes Roster::save(Time now) const {
   Saved saved{challenge_};
   for (const auto& [id, known] : known_) {
     for (const Run* run : standing(now, known))
-      saved.items.push_back(
-          {{run->card, run->pulse, now - unheard_for(now, known)}, known.answer_number, run->news_number});
+      saved.items.push_back({{run->card, run->pulse, now - unheard_for(now, known)},
+                             known.answer_number,
+                             std::max(run->news_number, known.present_number)});
   }
   return saved.encode(now);
 }

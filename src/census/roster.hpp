@@ -24,10 +24,12 @@ class Roster {
   void put(Time now, Table& table, std::optional<Slot>& slot, const Entry& change);
   // Notes that the peers in that table are still there, as of this challenge. Call each second. Returns the cards that
   // those peers have yet to be shown, since their own do not outdate them.
-  std::vector<SharedBytes> roll_call(Time now, const Table& table, Challenge challenge);
+  // Unless `all_heard`, some of them may have gone during a pause, so none counts as having answered.
+  std::vector<SharedBytes> roll_call(Time now, const Table& table, Challenge challenge, bool all_heard = true);
 
   [[nodiscard]] bool authentic(const Bytes& card) const;
   [[nodiscard]] std::vector<Row> rows(Time now) const;
+  [[nodiscard]] std::size_t keys() const { return known_.size(); }
   [[nodiscard]] ListsNeeded lists_needed(Time now) const;
   // When a peer last came onto the list, or came back.
   [[nodiscard]] Time grew_at() const { return grew_at_; }
@@ -59,10 +61,10 @@ class Roster {
     std::vector<Run> runs;  // never empty
     double last_rate = 0;
     Time heard_at = kLongAgo, present_at = kLongAgo;
-    std::uint32_t answer_number = 0;
+    std::uint32_t answer_number = 0, present_number = 0;
     bool only_saved = true;  // restored, and nobody has spoken for it since
   };
-  enum class Origin : std::uint8_t { news, roll_call, saved };
+  enum class Origin : std::uint8_t { news, roll_call, pause, saved };
 
   Known* note(Time now, const Entry& entry, const Card& card, Origin origin);
   void drop_outdated(Time now, Known& known);

@@ -24,21 +24,26 @@ void Touch::on_reached(const link::Address& address, const link::PeerId& peer) {
 }
 
 void Touch::on_connected(link::ConnectionId connection) {
-  known_.try_emplace(connection);
+  Known& known = known_[connection];
+  known.woken = std::exchange(known.dormant, false);
   changed_ = true;
 }
 
-void Touch::on_closed(link::ConnectionId connection) {
-  set_hops(known_.at(connection), Bearing::kCutOff);
-  known_.erase(connection);
+void Touch::on_dormant(link::ConnectionId connection) {
+  Known& known = known_.at(connection);
+  set_hops(known, Bearing::kCutOff);
+  known.dormant = true;
 }
+
+void Touch::on_closed(link::ConnectionId connection) { known_.erase(connection); }
 
 void Touch::on(Time now, link::ConnectionId from, const Bearing& bearing) {
   Known& known = known_.at(from);
-  if (bearing.serial > known.own.heard) {
+  if (bearing.serial >= known.own.heard) {
     known.own.heard = bearing.serial;
     set_hops(known, bearing.hops);
   }
+  named_ |= bearing.as_contact.has_value();
   // A machine may know its own name by another address than others do.
   const auto is_this_peer = [&](const link::Address& it) { return it == bearing.as_contact || neighbours_.is_own(it); };
   if (bearing.as_contact && (!has_contacts_ || std::ranges::any_of(contacts_, is_this_peer))) {
@@ -63,9 +68,10 @@ Time Touch::poll(Time now) {
   repeat_at_ = kNever;
   const std::uint32_t own_hops = hops();
   for (auto& [connection, known] : known_) {
+    if (known.dormant) continue;
     const link::Remote& remote = neighbours_.remote(connection);
     const auto as_contact = this->as_contact(connection);
-    if (known.own.hops != own_hops || known.own.as_contact != as_contact) {
+    if (std::exchange(known.woken, false) || known.own.hops != own_hops || known.own.as_contact != as_contact) {
       known.own.hops = own_hops;
       known.own.as_contact = as_contact;
       tell(now, connection, known);

@@ -24,11 +24,16 @@ class Touch {
 
   void on_reached(const link::Address& address, const link::PeerId& peer);
   void on_connected(link::ConnectionId connection);
+  // It counts for nothing until on_connected is called again. Call this before on_closed too.
+  void on_dormant(link::ConnectionId connection);
   void on_closed(link::ConnectionId connection);
   void on(Time now, link::ConnectionId from, const Bearing& bearing);
   // A peer that is never polled only answers, and nobody is in touch through it.
   Time poll(Time now);
 
+  [[nodiscard]] std::uint32_t hops() const;
+  // Whether some peer has had this one as a first contact.
+  [[nodiscard]] bool is_named() const { return named_; }
   [[nodiscard]] bool in_touch() const { return hops() < Bearing::kCutOff; }
   [[nodiscard]] bool may_have_missed_news() const { return has_contacts_ && !in_touch(); }
   [[nodiscard]] bool has_nobody_to_ask() const { return last_contact_ || !has_contacts_; }
@@ -53,9 +58,9 @@ class Touch {
     std::uint32_t hops = Bearing::kCutOff;
     Time repeat_at = kNever;
     Duration gap{};
+    bool dormant = false, woken = false;
   };
 
-  [[nodiscard]] std::uint32_t hops() const;
   void set_hops(Known& known, std::uint32_t hops);
   void tell(Time now, link::ConnectionId connection, Known& known);
 
@@ -64,7 +69,7 @@ class Touch {
   std::map<link::Address, link::PeerId> answerers_;  // of the latest dial to each of them
   std::map<link::ConnectionId, Known> known_;
   std::array<std::uint32_t, Bearing::kCutOff> at_hops_{};  // how many neighbours are so far from an anchor
-  bool has_contacts_ = false, anchor_ = false;
+  bool has_contacts_ = false, anchor_ = false, named_ = false;
   bool last_contact_ = false;  // it is an anchor as a first contact
   bool changed_ = false;       // some neighbour may have to be told something new
   Time polled_at_ = kLongAgo, repeat_at_ = kNever;

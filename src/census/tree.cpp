@@ -12,6 +12,8 @@ constexpr std::uint32_t kBeatsBehindMax = 10;  // a parent that lags more has be
 // Beats come one a second, so a sound one cannot be far from the last. One that is wrong by less than this is soon
 // overtaken, and draws no peer away from its parent.
 constexpr std::uint32_t kBeatsSlack = kBeatsBehindMax - 2;
+// In a calm tree a beat may wait for a pause at each hop, and miss a few.
+constexpr Duration kLagMax = Bearing::kCutOff * kPause, kCalmBeatGapMax = 3 * kPause;
 
 // What all of a peer's children may send it together. 0.5% of 10 Mbit/s is 6,250 bytes a second.
 constexpr Grant kIntake{.steady = 5'400, .burst = 96'000};
@@ -23,10 +25,11 @@ constexpr Duration kDelayPerCost = 300ms;
 constexpr std::uint32_t kSwitchGain = 4;  // a new parent means sending every card again
 
 constexpr std::size_t kNeighboursUsual = 64;  // a first contact can have thousands
-constexpr unsigned kOffersPerNeighbour = 4, kTicksPerLateOffer = 8, kSeeksPerTick = 6;
+constexpr unsigned kOffersPerNeighbour = 4, kTicksPerLateOffer = 8, kTicksPerCalmOffer = 120, kSeeksPerTick = 6;
 
 // A neighbour is given up on when it has been silent for kEdgeTimeout and two round trips, or called for this long.
 constexpr Duration kCallFor = 20s;
+constexpr Duration kMissedAfter = 2s;  // of that silence
 // A large fleet always has newcomers, so a count awaits only the connections made by so long after it began.
 constexpr Duration kFirstWave = 20s;
 // While peers keep restarting, some branch is always being sent again. So once the first wave has been called and given
@@ -84,16 +87,18 @@ void Tree::on_closed(Time now, link::ConnectionId connection) {
 void Tree::on(Time now, link::ConnectionId from, const Offer& offer) {
   awaited_.erase(from);
   // Twice the time, so that a peer which has fallen behind comes to believe the others.
-  if (route_.beat > 0 && offer.route.beat > route_.beat + kBeatsSlack + 2 * (beatless_for(now) / kHeartbeat)) return;
+  const Duration lag = 2 * beatless_for(now) + (beats_may_lag(now) ? kLagMax : 0s);
+  if (route_.beat > 0 && offer.route.beat > route_.beat + kBeatsSlack + lag / kHeartbeat) return;
   const Route route = through(from, offer.route);
   // A neighbour with a much worse way than through this peer should still hear of it.
   if ((roster_ == nullptr && !uplink_) || offer.route.cost < through(from, route_).cost + kSwitchGain)
     offers_left_.erase(from);
-  if (roster_ != nullptr || (uplink_ && uplink_->parent() == from) || !improves(route)) return;
+  if (roster_ != nullptr || (uplink_ && uplink_->parent() == from) || !improves(now, route)) return;
   if (!candidate_ || route.cost < candidate_->route.cost) candidate_ = {from, route};
 }
 
 void Tree::on(Time now, link::ConnectionId from, const Seek& /*seek*/) {
+  stir(now);  // the seeker needs a fresh beat
   if (rooted()) neighbours_.send(now, from, own_offer());
 }
 
@@ -162,9 +167,11 @@ Time Tree::poll(Time now) {
 
 void Tree::tick(Time now) {
   ++ticks_;
+  follow_calm(now);
   count_entries();
   for (auto next = children_.begin(); next != children_.end();) {
     auto& [child, inbox] = *next++;
+    if (!calm_) inbox.end_pause(now);
     if (now - inbox.heard_at() > kEdgeTimeout) {
       if (outstanding(now, inbox) > 0) awaited_[child] = now;
       drop_child(now, child);
@@ -175,7 +182,7 @@ void Tree::tick(Time now) {
 
   if (roster_ != nullptr) {
     route_.beat = static_cast<std::uint32_t>((now - started_at_) / kHeartbeat) + 1;
-    if (ticks_ % 2 == 0) remind_some(now, roster_->roll_call(now, table_, challenge()));
+    if (ticks_ % 2 == 0) remind_some(now, roster_->roll_call(now, table_, challenge(), now - calm_at_ > kMusterTime));
   } else {
     choose_parent(now);
   }
@@ -189,24 +196,36 @@ void Tree::tick(Time now) {
   }
 }
 
+void Tree::follow_calm(Time now) {
+  if (calm_) calm_at_ = now;
+  if (roster_ != nullptr) return;
+  const bool calm = uplink_ && uplink_->is_calm();
+  if (std::exchange(calm_, calm) && !calm) beat_at_ = now;
+}
+
 void Tree::send_up(Time now) {
-  uplink_->announce(static_cast<std::uint32_t>(std::min<std::uint64_t>(table_.size() + outstanding(now), kSlotsMax)));
+  const bool may_pause = !source_ && awaited_.empty() && now - stirred_at_ > kWitherAfter &&
+                         std::ranges::all_of(children_, [](const auto& child) { return child.second.pauses(); });
+  uplink_->announce(static_cast<std::uint32_t>(std::min<std::uint64_t>(table_.size() + outstanding(now), kSlotsMax)),
+                    may_pause);
   uplink_->send(now, table_, neighbours_, std::exchange(send_at_once_, false));
 }
 
 void Tree::choose_parent(Time now) {
   if (uplink_ && now - uplink_->heard_at() > kEdgeTimeout) uplink_.reset();
   const auto candidate = std::exchange(candidate_, std::nullopt);
-  if (!candidate || !improves(candidate->route)) return;
+  if (!candidate || !improves(now, candidate->route)) return;
   advance(now, candidate->route);
   attach(now, candidate->connection);
 }
 
-bool Tree::improves(const Route& route) const {
+bool Tree::improves(Time now, const Route& route) const {
   if (!uplink_) return route.beat > route_.beat;
-  return route.beat >= route_.beat &&
-         (route.cost + kSwitchGain <= route_.cost || route.beat - route_.beat > kBeatsBehindMax);
+  return route.beat >= route_.beat && (route.cost + kSwitchGain <= route_.cost ||
+                                       (route.beat - route_.beat > kBeatsBehindMax && !beats_may_lag(now)));
 }
+
+bool Tree::beats_may_lag(Time now) const { return now - calm_at_ < kWitherAfter; }
 
 void Tree::attach(Time now, link::ConnectionId parent) { uplink_.emplace(now, watch_, parent, ++epoch_); }
 
@@ -222,12 +241,13 @@ Route Tree::through(link::ConnectionId connection, Route theirs) const {
 }
 
 void Tree::spread_offers(Time now) {
-  if (ticks_ % kTicksPerLateOffer == 0 && neighbours_.all().size() > kNeighboursUsual) {
+  const bool late_offer = ticks_ % (calm_ ? kTicksPerCalmOffer : kTicksPerLateOffer) == 0;
+  if (late_offer && neighbours_.all().size() > kNeighboursUsual) {
     // For most of a first contact's crowd, this is the only way to hear of the watch.
     for (const link::ConnectionId connection : neighbours_.all()) {
       if (!uses(connection)) offers_left_.emplace(connection, 1);
     }
-  } else if (ticks_ % kTicksPerLateOffer == 0) {
+  } else if (late_offer) {
     if (const link::ConnectionId connection = neighbours_.any(); !uses(connection)) offers_left_.emplace(connection, 1);
   }
   if (ticks_ % 2 == 0 && !offers_left_.empty() && roster_ == nullptr) return;
@@ -249,6 +269,7 @@ void Tree::call_roll(Time now) {
       next = awaited_.erase(next);
       continue;
     }
+    if (now - std::max(since, remote.heard_at) > kMissedAfter + remote.rtt) missed_at_ = now;
     if (!first) {  // most come unasked
       neighbours_.send(now, connection, Seek{watch_});
       if (!offers_left_.contains(connection)) neighbours_.send(now, connection, own_offer());
@@ -270,7 +291,9 @@ void Tree::answer(Time now, link::ConnectionId child, Inbox& inbox) {
       std::max(kIntake.steady - static_cast<double>(children_.size() * kHeartbeatBytes), kIntake.steady / 2.0);
   const Grant grant{.steady = kSteadyMin + static_cast<std::uint32_t>(spare * share),
                     .burst = kHeartbeatBytes + static_cast<std::uint32_t>(kIntake.burst * share)};
-  neighbours_.send(now, child, inbox.acknowledge(now, watch_, route_, grant));
+  Ack ack = inbox.acknowledge(now, watch_, route_, grant);
+  ack.calm = calm_;
+  neighbours_.send(now, child, ack);
 }
 
 void Tree::drop_child(Time now, link::ConnectionId child) {
@@ -307,6 +330,12 @@ std::uint64_t Tree::outstanding(Time now) const {
 
 bool Tree::caught_up(Time now) const {
   return outstanding(now) <= table_.size() / 1000;  // a large fleet always has a few on the move
+}
+
+bool Tree::misses_anyone(Time now) const { return now - missed_at_ < kHeartbeat; }
+
+Duration Tree::beatless_for(Time now) const {
+  return roster_ != nullptr ? 0s : std::max<Duration>(0s, now - beat_at_ - (calm_ ? kCalmBeatGapMax : 0s));
 }
 
 bool Tree::withered(Time now) const { return beatless_for(now) > kWitherAfter; }

@@ -8,6 +8,9 @@
 // Silence does not end a count. A peer offers a way only once its parent has its card, and tells its own parent that
 // more is to come until each of its neighbours has reported to it, offered, or been given up on and spoken for. One
 // that refuses the watch is never given up on.
+//
+// Once a count is whole the watcher may declare the tree *calm*. A branch in which nothing changes then pauses between
+// its reports, from the leaves up, so its beats lag. One with a source never does: a go needs its fresh word.
 #pragma once
 
 #include "census/inbox.hpp"
@@ -17,6 +20,9 @@
 
 namespace kestrel::census {
 
+// From the end of a calm until every branch that had paused has reported, or been given up on.
+constexpr Duration kMusterTime = 12s;
+
 class Tree {
  public:
   // The watcher itself passes its roster, which gets all that arrives. `first` tells of the watch.
@@ -24,6 +30,11 @@ class Tree {
 
   // With `at_once`, the next poll sends it.
   void set_own(Time now, const Entry& entry, bool at_once);
+  void set_source(bool source) { source_ = source; }
+  // Only for the watcher.
+  void set_calm(bool calm) { calm_ = calm; }
+  // Pauses no more for a while, so that it shows whether the watcher is still there.
+  void stir(Time now) { stirred_at_ = now; }
   // The gone entry of a peer that has fallen silent.
   void vouch(Time now, const Entry& entry);
 
@@ -42,6 +53,8 @@ class Tree {
   void close(Time now);
 
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
+  // Whether it has lately called a neighbour in vain, which may have been some peer's only way into the fleet.
+  [[nodiscard]] bool misses_anyone(Time now) const;
   [[nodiscard]] const Table& table() const { return table_; }
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
   // Whether nearly all the entries that are to come are here.
@@ -51,7 +64,8 @@ class Tree {
   [[nodiscard]] Challenge challenge() const {
     return {first_.challenge.watcher, first_.challenge.number + std::max(route_.beat, first_.route.beat)};
   }
-  [[nodiscard]] Duration beatless_for(Time now) const { return roster_ != nullptr ? 0s : now - beat_at_; }
+  // Beyond what pauses explain.
+  [[nodiscard]] Duration beatless_for(Time now) const;
   [[nodiscard]] bool withered(Time now) const;
 
  private:
@@ -61,6 +75,7 @@ class Tree {
   };
 
   void tick(Time now);
+  void follow_calm(Time now);
   void send_up(Time now);
   void choose_parent(Time now);
   void attach(Time now, link::ConnectionId parent);
@@ -77,7 +92,8 @@ class Tree {
   // Entries that are still on their way from below, and neighbours that are awaited.
   [[nodiscard]] std::uint64_t outstanding(Time now) const;
   [[nodiscard]] std::uint64_t outstanding(Time now, const Inbox& inbox) const;
-  [[nodiscard]] bool improves(const Route& route) const;
+  [[nodiscard]] bool improves(Time now, const Route& route) const;
+  [[nodiscard]] bool beats_may_lag(Time now) const;
   [[nodiscard]] Offer own_offer() const { return {watch_, route_, first_.challenge}; }
   [[nodiscard]] bool rooted() const { return roster_ != nullptr || (uplink_ && joined_); }
 
@@ -97,7 +113,8 @@ class Tree {
   Route route_;
   std::uint32_t epoch_, ticks_ = 0;
   Time began_at_, started_at_, beat_at_, tick_at_;
-  bool send_at_once_ = false;
+  Time stirred_at_ = kLongAgo, calm_at_ = kLongAgo, missed_at_ = kLongAgo;
+  bool send_at_once_ = false, calm_ = false, source_ = false;
   bool joined_ = false;  // some parent has had this peer's card
 };
 

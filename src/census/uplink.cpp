@@ -12,6 +12,7 @@ constexpr std::size_t kFlightsMax = 256;
 constexpr Duration kAnswerSlack = 300ms;
 constexpr Duration kDoubtAfter = 2200ms,
                    kDesperateAfter = 4200ms;  // since the last report that is known to have arrived
+constexpr Duration kPauseAfter = 10s;         // without a change
 constexpr double kEmptyReportBytes = kPacketOverheadBytes + 12;
 
 std::size_t content_bytes(const Entry& entry) { return (entry.card ? entry.card->size() : 0) + entry.pulse.size(); }
@@ -44,6 +45,14 @@ void Uplink::send(Time now, const Table& table, Neighbours& neighbours, bool at_
   steady_tokens_ = std::min(steady_tokens_ + seconds * grant_.steady, 1.5 * grant_.steady + kPulseBytesMax);
   burst_tokens_ = std::min(burst_tokens_ + seconds * grant_.burst, 1.0 * grant_.burst);
   copies_.resize(table.cells().size());
+  if (!unconfirmed(now, table).empty()) changed_at_ = now;
+  if (may_pause_ && calm_ && now - changed_at_ > kPauseAfter) {
+    pauses_from_ = pauses_from_.value_or(sequence_ + 1);
+  } else {
+    pauses_from_.reset();
+    paused_until_ = std::min(paused_until_, now);
+  }
+  if (now < paused_until_) return;
 
   // A report between heartbeats pays for its own headers, so it is worth sending only if it carries all that waits.
   const bool due = at_once || now - sent_at_ > kHeartbeat * 3 / 4 || in_doubt(now);
@@ -66,10 +75,12 @@ void Uplink::send(Time now, const Table& table, Neighbours& neighbours, bool at_
   }
   sent_at_ = now;
   // To be taken for dead would mean sending every card again.
-  if (now - confirmed_at_ > kDesperateAfter) transmit(now, table, neighbours, {});
+  if (unconfirmed_for(now) > kDesperateAfter) transmit(now, table, neighbours, {});
 }
 
-bool Uplink::in_doubt(Time now) const { return now - confirmed_at_ > kDoubtAfter + rtt_; }
+Duration Uplink::unconfirmed_for(Time now) const { return now - std::max(confirmed_at_, paused_until_); }
+
+bool Uplink::in_doubt(Time now) const { return unconfirmed_for(now) > kDoubtAfter + rtt_; }
 
 // In the order of sending: the living before the gone, and what is still on its way last.
 std::vector<Slot> Uplink::unconfirmed(Time now, const Table& table) const {
@@ -129,18 +140,21 @@ std::size_t Uplink::transmit(Time now, const Table& table, Neighbours& neighbour
                       .entries = entries_,
                       .established = established_,
                       .urgent = in_doubt(now),
-                      .records = {records.begin(), records.end()}};
+                      .records = {records.begin(), records.end()},
+                      .pauses = pauses_from_.has_value()};
   return neighbours.send(now, parent_, report);
 }
 
 void Uplink::on_ack(Time now, const Ack& ack, Table& table) {
   heard_at_ = now;
   established_ = true;
+  calm_ = ack.calm;
   grant_ = {std::min(ack.grant.steady, kGrantMax.steady), std::min(ack.grant.burst, kGrantMax.burst)};
   const auto latest = std::ranges::find(flights_, ack.highest, &Flight::sequence);
   if (latest != flights_.end()) {
     rtt_ = std::min(now - latest->sent_at, rtt_ + rtt_ / 16 + 1ms);
     confirmed_at_ = std::max(confirmed_at_, latest->sent_at);
+    if (pauses_from_ && ack.highest >= *pauses_from_) paused_until_ = confirmed_at_ + kPause;
   }
   std::erase_if(flights_, [&](const Flight& flight) {
     if (flight.sequence > ack.highest) return false;

@@ -11,16 +11,16 @@
 
 namespace kestrel::census {
 
-// Each end of a tree's edge speaks at least this often.
-constexpr Duration kHeartbeat = 1s;
+// Each end of a tree's edge speaks at least this often, unless the child has announced a pause.
+constexpr Duration kHeartbeat = 1s, kPause = 30s;
 
 class Uplink {
  public:
   // Starts from nothing. `epoch` must be above any used on this connection for this watch.
   Uplink(Time now, WatchId watch, link::ConnectionId parent, std::uint32_t epoch);
 
-  // Sets Report::entries.
-  void announce(std::uint32_t entries) { entries_ = entries; }
+  // Sets Report::entries, and says whether nothing but its table can keep it from pausing.
+  void announce(std::uint32_t entries, bool may_pause = false) { entries_ = entries, may_pause_ = may_pause; }
   // Sends what is due and affordable. With `at_once`, does not wait for the next heartbeat.
   void send(Time now, const Table& table, Neighbours& neighbours, bool at_once);
   // Releases the gone entries that the parent now has.
@@ -31,7 +31,10 @@ class Uplink {
   [[nodiscard]] std::uint32_t sequence() const { return sequence_; }  // of the latest report
   // Whether the parent has confirmed an entry in that slot.
   [[nodiscard]] bool has_delivered(Slot slot) const { return slot < copies_.size() && copies_[slot].version > 0; }
-  [[nodiscard]] Time heard_at() const { return heard_at_; }
+  // A pause counts as hearing.
+  [[nodiscard]] Time heard_at() const { return std::max(heard_at_, paused_until_); }
+  // Whether the parent allows pauses.
+  [[nodiscard]] bool is_calm() const { return calm_; }
 
  private:
   struct Copy {                     // the parent's, of one slot
@@ -51,6 +54,7 @@ class Uplink {
     bool cut_short = false;  // by the steady grant
   };
 
+  [[nodiscard]] Duration unconfirmed_for(Time now) const;
   [[nodiscard]] bool in_doubt(Time now) const;
   [[nodiscard]] std::vector<Slot> unconfirmed(Time now, const Table& table) const;
   [[nodiscard]] Choice choose(Time now, const Table& table, double header_bytes) const;
@@ -64,7 +68,9 @@ class Uplink {
   std::deque<Flight> flights_;
   Grant grant_;
   double steady_tokens_ = 0, burst_tokens_ = 0;  // bytes
-  bool established_ = false;
+  bool established_ = false, calm_ = false, may_pause_ = false;
+  std::optional<std::uint32_t> pauses_from_;  // the reports from this one on have announced a pause
+  Time paused_until_ = kLongAgo, changed_at_ = kLongAgo;
   Duration rtt_ = kHeartbeat;
   Time heard_at_, confirmed_at_, refilled_at_, sent_at_ = kLongAgo;
 };

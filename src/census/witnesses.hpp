@@ -53,6 +53,8 @@ class Witnesses {
   // for other dials.
   std::vector<link::Address> contacts_to_seek(Time now);
 
+  // Whether it asks, for itself or for a neighbour.
+  [[nodiscard]] bool is_asking(Time now) const { return role_.enquires || now < checks_until_; }
   [[nodiscard]] Currency currency(Time now) const;
 
  private:

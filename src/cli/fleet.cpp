@@ -45,9 +45,10 @@ struct Watch {
   verdict::Inquiry& inquiry;
   console::Onlooker& onlooker;
   host::StopSignals& signals;
+  bool live;
 
   void run_for(Duration duration) const {
-    if (!onlooker.run_until(host::now() + duration, signals)) inquiry.interrupt();
+    if (!onlooker.run_until(host::now() + duration, signals, live)) inquiry.interrupt();
   }
   [[nodiscard]] verdict::Assessment look() const { return inquiry.look(host::now(), onlooker.census()); }
 
@@ -128,7 +129,7 @@ class ShowFleet final : public Command {
       console::SavedRoster(path).restore_to(onlooker.census(), host::now());
     }
 
-    const Watch watch{inquiry, onlooker, signals};
+    const Watch watch{inquiry, onlooker, signals, goal_.live};
     const verdict::Assessment last = KESTREL_TRY(follow(watch, screen));
     screen.show({});
     if (json_) {

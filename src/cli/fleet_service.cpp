@@ -100,20 +100,20 @@ std::optional<node::NodeStatus> FleetService::status() {
   return ask<node::NodeStatus>([](node::Node& node, Time now) { return node.status(now); });
 }
 
-std::optional<census::View> FleetService::view() {
+std::optional<census::View> FleetService::view(bool live) {
   struct News {
     Look look;
     std::optional<census::View> view;
     std::optional<Bytes> roster;
   };
-  auto news = ask<News>([viewed = viewed_, saved = saved_](node::Node& node, Time now) {
+  auto news = ask<News>([live, viewed = viewed_, saved = saved_](node::Node& node, Time now) {
     census::Census& census = node.census();
-    census.watch(now);
+    census.watch(now, live);
     News found{{census.refresh(now), now}};
     const auto outdates = [&](const Look& last, Duration lifetime) {
       return found.look.edition != last.edition || now - last.at >= lifetime;
     };
-    if (outdates(viewed, kViewLifetime)) found.view = census.view(now);
+    if (live || outdates(viewed, kViewLifetime)) found.view = census.view(now);
     if (found.view && found.view->settled && outdates(saved, kSaveEvery)) found.roster = census.save(now);
     return found;
   });

@@ -31,7 +31,7 @@ class FleetService final : private console::Source {
 
  private:
   std::optional<node::NodeStatus> status() override;
-  std::optional<census::View> view() override;
+  std::optional<census::View> view(bool live) override;
   void save(ByteView roster);
   // Runs `task` on the daemon's thread, and waits for its result.
   template <class Value>

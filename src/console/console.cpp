@@ -89,7 +89,7 @@ Response Console::fleet(Time now, const Request& request) {
   Listing listing;
   if (const Status read = read_query(request, goal, listing); !read)
     return {.status = 400, .body = read.error().message + '\n'};
-  std::optional<census::View> view = source_.view();
+  std::optional<census::View> view = source_.view(goal.live);
   if (!view) return unanswered();
   if (view->settled && history_.is_due(now)) history_.add(now, verdict::assess(*view, {}).fleet);
   const verdict::Assessment assessment = verdict::assess(std::move(*view), goal);

@@ -12,7 +12,7 @@ class Source {
   virtual ~Source() = default;
   virtual std::optional<node::NodeStatus> status() = 0;
   // Also starts or prolongs the watching, so the fleet pays only while someone looks.
-  virtual std::optional<census::View> view() = 0;
+  virtual std::optional<census::View> view(bool live) = 0;
 };
 
 // For one thread at a time.

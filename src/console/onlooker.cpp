@@ -30,9 +30,9 @@ Onlooker::~Onlooker() {
   network_.flush(now_);
 }
 
-bool Onlooker::run_until(Time until, host::StopSignals& signals) {
+bool Onlooker::run_until(Time until, host::StopSignals& signals, bool live) {
   now_ = host::now();
-  census_.watch(now_);
+  census_.watch(now_, live);
   resolver_.poll(now_, membership_.contacts() == 0);
 
   host::Waiter waiter;

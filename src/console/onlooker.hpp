@@ -16,8 +16,8 @@ class Onlooker final : private link::Wire, private link::Listener, private membe
   // Tells its neighbours that it is going.
   ~Onlooker() override;
 
-  // Watches until then. Returns false if a signal came first.
-  bool run_until(Time until, host::StopSignals& signals);
+  // Watches until then, as Census::watch. Returns false if a signal came first.
+  bool run_until(Time until, host::StopSignals& signals, bool live = false);
   census::Census& census() { return census_; }
 
  private:

@@ -23,7 +23,7 @@ constexpr Duration kChallengeTime = 3s;
 constexpr Duration kValidationGap = 50ms;
 constexpr Duration kGoodbyeGap = 40ms;  // each gap is four times the last
 constexpr std::uint8_t kGoodbyes = 4;
-constexpr unsigned kValidationRepeats = 7;
+constexpr unsigned kValidationRepeats = 13;
 
 constexpr std::uint64_t kSizeToken = 1;  // in a ping that belongs to the SizeCheck
 constexpr std::size_t kPingBytes = kOverheadBytes + 1 + sizeof(std::uint64_t);
@@ -76,7 +76,7 @@ void Connection::send(Time now, ByteView message) {
   if (!transmit(local_, remote_.address, message)) return;
   if (remote_.vigil == Vigil::dormant) return;
   size_check_.on_sent(now, message.size() + kOverheadBytes);
-  if (remote_.vigil != Vigil::passive) signal_at_ = std::min(signal_at_, now + kOwedTime);
+  if (remote_.vigil == Vigil::active) signal_at_ = std::min(signal_at_, now + kOwedTime);
 }
 
 std::optional<Connection::Arrival> Connection::receive(Time now, const Address& from, const Local& at,

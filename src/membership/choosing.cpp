@@ -39,7 +39,6 @@ void Membership::review(Time now) {
   dialler_.retry(now, {.alone = tally.total() + others_.live == 0,
                        .lonely = is_lonely(now) || (!site_.empty() && tally.near == 0),
                        .starved = need_ == Need::starved && post_ != Post::sheltered,
-                       .enquiring = enquiring_,
                        .resting = resting_});
   review_at_ = std::min(review_at_, dialler_.due(now));
 }

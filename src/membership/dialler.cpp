@@ -243,7 +243,6 @@ void Dialler::retry(Time now, Situation situation) {
       dial_missing(now, 1, now - company_at_ < kLongAloneTime ? link::DialOptions{} : kQuietDial);
     return;
   }
-  if (situation.enquiring) dial_first_contacts(now, kNewContactsMax, kContactDial, false);
   if (std::exchange(woken_, false) && situation.lonely)
     dial_first_contacts(now, kContactsAtOnce, quick_dial(kFirstContact), false);
   if (situation.resting) return retry_resting(now);

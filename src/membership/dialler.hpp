@@ -66,10 +66,9 @@ class Dialler {
   void on_woken() { woken_ = true; }
 
   struct Situation {
-    bool alone = false;      // it has no live contact
-    bool lonely = false;     // it has too few neighbours
-    bool starved = false;    // and may fetch from outside its site
-    bool enquiring = false;  // it needs a word from every first contact
+    bool alone = false;    // it has no live contact
+    bool lonely = false;   // it has too few neighbours
+    bool starved = false;  // and may fetch from outside its site
     bool resting = false;
   };
   // Asks for introductions, and dials first contacts and missing peers as is due: often when alone or starved, and

@@ -109,12 +109,6 @@ void Membership::set_need(Need need, double remaining_bytes) {
   if (std::exchange(need_, need) != need) tend_soon();
 }
 
-void Membership::set_enquiring(Time now, bool enquiring) {
-  if (std::exchange(enquiring_, enquiring) == enquiring) return;
-  review_at_ = now;
-  tend_soon();
-}
-
 void Membership::set_link_rate(double rate) {
   endpoint_.set_link_rate(on_cast_ ? kOnCastLinkRate : rate);
   link_rate_ = rate;
@@ -160,7 +154,7 @@ void Membership::leave(Time now) {
 
 Time Membership::poll(Time now) {
   if (now >= tend_at_) tend(now);
-  if (now >= review_at_ && quiet_ && need_ != Need::starved && !enquiring_) review_at_ = now + kOnCastGap;
+  if (now >= review_at_ && quiet_ && need_ != Need::starved) review_at_ = now + kOnCastGap;
   if (now >= review_at_) review(now);
   const Time contacts_due = contacts_.poll(now);
   return std::min({review_at_, tend_at_, contacts_due, endpoint_.due()});
@@ -252,7 +246,8 @@ void Membership::on_closed(Time now, link::ConnectionId connection) {
   const link::Remote& remote = *contact->remote;
   const Neighbour* neighbour = neighbours_.find(connection);
   const bool near = neighbour != nullptr && neighbour->standing.near;
-  const bool needed = neighbour != nullptr || contact->own.keeps;
+  // A dormant one has made room for a newcomer. To dial it again would only displace another.
+  const bool needed = (neighbour != nullptr && remote.vigil != link::Vigil::dormant) || contact->own.keeps;
   const bool can_dial = near || contact->theirs.access != Access::closed;
   if (needed && can_dial) dialler_.add_missing(now, remote.address, near);
   if (contact->neighbour) remove_neighbour(now, *contact);

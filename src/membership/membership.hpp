@@ -76,8 +76,6 @@ class Membership final : Enclosures {
   void set_need(Need need, double remaining_bytes = 0);
   // A cast on a shared channel feeds it, and handshakes take that channel too. So a few neighbours are enough.
   void set_on_cast(bool on_cast, bool awaits_key);
-  // Meanwhile it dials and keeps all its first contacts.
-  void set_enquiring(Time now, bool enquiring);
   // Call at least every few seconds. A peer that is never told this never rests.
   void set_activity(Time now, const Activity& activity);
   // In bytes a second. A thin link affords fewer neighbours outside the site.
@@ -211,7 +209,7 @@ class Membership final : Enclosures {
   bool takes_turns_ = false;    // it has waited for one since it last needed nothing
   double needed_bytes_ = 0;     // the most that remained since it last needed nothing
   std::uint8_t remaining_ = 0;  // of that, as in Terms
-  bool enquiring_ = false, resting_ = false;
+  bool resting_ = false;
   Activity activity_;
   Time busy_at_ = kNever;
   WayIn way_in_;

@@ -53,6 +53,13 @@ Membership::Lifelines Membership::choose_lifelines(Time now) {
     return std::tuple(contact.theirs.full, contact.id != way_in_.detour, !each.first,
                       !(contact.own.keeps && contact.own.rests), contact.remote->salt);
   });
+  // A whole site can go dark at once, so one lifeline leads out of it. The other spares the site's link.
+  for (const bool inside : {true, false}) {
+    const auto best = std::ranges::find_if(candidates, [&](const Candidate& each) {
+      return !each.contact->theirs.full && has_own_label(*each.contact->remote) == inside;
+    });
+    if (best != candidates.end()) std::rotate(candidates.begin(), best, best + 1);
+  }
   Lifelines lifelines;
   for (const auto& [contact, first] : candidates) {
     if (lifelines.own.size() >= kOwnLifelines && !(first && activity_.is_first_contact)) continue;
@@ -110,7 +117,7 @@ void Membership::find_way_in(Time now, const Lifelines& lifelines) {
   way_in_.gap = std::clamp(2 * way_in_.gap, kWayInSpread, kWayInGapMax);
   way_in_.at = now + way_in_.gap;
   if (needs_contact) dialler_.dial_lifeline(now, activity_.is_first_contact);
-  if (!cut_off || way_in_.detours == kDetoursMax) return;
+  if (!cut_off || lifelines.to_first_contact || way_in_.detours == kDetoursMax) return;
   const Neighbour* outsider =
       neighbours_.pick(random_, [](const Neighbour& n) { return is_dormant(*n.contact) && !n.standing.near; });
   if (outsider == nullptr) return;

@@ -67,11 +67,11 @@ void Membership::state_terms(Time now, Tally tally) {
     const link::Remote& remote = *contact->remote;
     const bool live = !is_silent(now, remote);
     const Neighbour* neighbour = contact->neighbour ? neighbours_.find(contact->id) : nullptr;
-    const bool is_first = (enquiring_ || (remote.dialled && !sheltered && (lonely || starved))) &&
-                          dialler_.is_first_contact(remote.address);
+    const bool is_first =
+        remote.dialled && !sheltered && (lonely || starved) && dialler_.is_first_contact(remote.address);
     // A silent one is kept as well, since the outage may end, but it does not count.
     bool keeps = is_first || (neighbour != nullptr ? lonely && !neighbour->standing.near : others_.kept < kept_max);
-    const bool rests = resting_ && !(enquiring_ && is_first);
+    const bool rests = resting_;
     if (rests) keeps = !live || lifelines.own.contains(contact->id);
     if (!live) keeps = keeps && contact->own.keeps;
     if (const Time from = contact->connected_at + kKeepAfter + 2 * remote.rtt; keeps && !rests && now < from) {

@@ -127,6 +127,12 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
 
   void on_staying(Time now, link::ConnectionId connection) override { census_.on_connected(now, connection); }
 
+  void on_dormant(Time now, link::ConnectionId connection, bool is_dormant) override {
+    census_.on_dormant(now, connection, is_dormant);
+    relay_.on_neighbour(connection, !is_dormant);
+    if (!is_dormant) timers_.set(Timer::upkeep, now);  // reports have been waiting
+  }
+
   [[nodiscard]] bool carries_status(link::ConnectionId connection) const override { return census_.uses(connection); }
 
   membership::Enclosures::News news(std::uint64_t first, std::size_t bytes_max) override {
@@ -204,6 +210,11 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
     membership_.set_news_end(news_.end());
     relay_.erase_stale();
+    const bool has_repeat = relay_.take_news();
+    const census::Touch& touch = census_.touch();
+    membership_.set_activity(now, {.busy = has_repeat || swarm_.assembler().wanting() || census_.is_busy(now),
+                                   .is_first_contact = touch.is_named(),
+                                   .hops = touch.in_touch() ? std::optional(touch.hops()) : std::nullopt});
   }
 
   [[nodiscard]] bool is_stale(const bundle::Repeat& repeat) const {

@@ -1,5 +1,7 @@
 #include "node/repeat_relay.hpp"
 
+#include <utility>
+
 namespace kestrel::node {
 namespace {
 
@@ -14,6 +16,11 @@ void RepeatRelay::add(const bundle::Repeat& repeat) {
   if (is_stale_(repeat)) return;
   repeats_.add(repeat);
   due_at_ = kLongAgo;
+}
+
+bool RepeatRelay::take_news() {
+  const std::uint64_t end = repeats_.log().empty() ? news_end_ : repeats_.log().rbegin()->first + 1;
+  return std::exchange(news_end_, end) < end;
 }
 
 void RepeatRelay::on_neighbour(link::ConnectionId connection, bool is_neighbour) {

@@ -21,6 +21,8 @@ class RepeatRelay {
   void on_neighbour(link::ConnectionId connection, bool is_neighbour);
   void on_message(Time now, link::ConnectionId connection, ByteView message);
   // Returns when it is next due.
+  // Whether a new one has come since the last call.
+  bool take_news();
   Time poll(Time now);
 
  private:
@@ -34,6 +36,7 @@ class RepeatRelay {
   IsStale is_stale_;
   bundle::Repeats repeats_;
   std::map<link::ConnectionId, Told> neighbours_;
+  std::uint64_t news_end_ = 0;
   Time due_at_ = kNever;
 };
 

@@ -16,7 +16,7 @@ using verdict::fetching, verdict::peer, verdict::settled, verdict::verified;
 
 struct ConsoleTest : testing::Test, Source {
   std::optional<node::NodeStatus> status() override { return node::NodeStatus{.neighbours = 7}; }
-  std::optional<census::View> view() override { return ++views, fleet; }
+  std::optional<census::View> view(bool /*live*/) override { return ++views, fleet; }
 
   Response get(std::string path, std::map<std::string, std::string> query = {}) {
     return console.respond(now += 1s, {std::move(path), std::move(query)});
