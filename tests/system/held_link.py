@@ -18,6 +18,7 @@ import threading
 from harness import wait_until
 
 DATA_BYTES_MIN = 1000  # only the packets of a bundle's index and files are this large
+DATA_BYTES = 1152
 BUFFER_BYTES = 4 << 20
 
 
@@ -32,7 +33,7 @@ class HeldLink:
     """A relay on loopback to the Machine `source`, at whatever address that has now. Give it as one of `peers`.
 
     It passes `allowance` bytes of the source's data packets, to all receivers together. Those include headers, the
-    index and a few packets that add nothing, so wait for clearly less progress than that.
+    index and packets that add nothing, so wait for clearly less progress than that, with wait_for_progress.
     """
 
     def __init__(self, source, allowance=0):
@@ -60,6 +61,22 @@ class HeldLink:
     def wait_until_held(self):
         """Returns once a packet has been dropped. The receiver may not yet have saved all that came before it."""
         wait_until(lambda: self._dropped, "the link to hold a packet")
+
+    def wait_for_progress(self, receiver, where, **fields):
+        """As its wait_for("progress"), but packets that add nothing there do not count. A busy machine takes many."""
+        made_up = 0
+
+        def is_reached(event):
+            nonlocal made_up
+            if where(event):
+                return True
+            useless = max(made_up, event["packets_received"] - event["packets_innovative"])
+            with self._lock:
+                self._allowance += (useless - made_up) * DATA_BYTES
+            made_up = useless
+            return False
+
+        return receiver.wait_for("progress", is_reached, **fields)
 
     def close(self):
         self._closed = True

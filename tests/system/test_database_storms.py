@@ -38,15 +38,20 @@ for n in itertools.takewhile(lambda _: not os.path.exists(stop), itertools.count
     database.close()"""
 
 
-def wait_until_complete_beside_clerks(site, rest):
+def update_beside_clerks(site, barrier, rest):
     """A file that a clerk changes before the peer calls it complete is not, and its repair waits for a rest."""
 
     def said(**fields):
         return any({"version": site.version, **fields}.items() <= event.items() for event in site.peer.events())
 
-    wait_until(lambda: said(event="complete") or said(event="discarded") or said(phase="modified"))
-    if not said(event="complete"):
-        rest.touch()
+    # Or else the clerks could use up the version's restores before they are told to rest.
+    with barrier.before("rename", f"*/_versions/maps/{site.version + 1}-*", skip=1) as repair:
+        site.update()
+        wait_until(
+            lambda: repair.arrivals or said(event="complete") or said(event="discarded") or said(phase="modified")
+        )
+        if not said(event="complete"):
+            rest.touch()
     site.peer.wait_for("complete", version=site.version)
     assert version_of(site.database) == site.version
     rest.unlink(missing_ok=True)
@@ -82,8 +87,7 @@ def test_programs_that_open_commit_and_close_lose_no_row_across_many_switches(fl
                     # A version that was installed before the kill has been changed since, and is not complete.
                     wait_until(lambda: version_of(site.database) == site.version)
                 else:
-                    site.update()
-                    wait_until_complete_beside_clerks(site, tmp_path / "rest")
+                    update_beside_clerks(site, barrier, tmp_path / "rest")
             wait_until((tmp_path / "committed").read_text)
         finally:
             (tmp_path / "stop").touch()

@@ -86,7 +86,7 @@ def test_progress_survives_a_restart(fleet, held, tmp_path, how):
     file = write_random(tmp_path / "file", 5_000_000)
     source = fleet.source(file)
     peer = fleet.machine().start(peers=[link := held(source, 2_500_000)])
-    peer.wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    link.wait_for_progress(peer, lambda event: event["decoded_bytes"] > 0)
     peer.stop(how)
     link.release()
     before = peer.events("progress")[-1]

@@ -9,7 +9,7 @@ def test_a_download_stays_at_its_allowance_until_it_is_released(fleet, tmp_path)
     with HeldLink(fleet.source(maps), 1_000_000) as link:
         laptop = fleet.machine().start(peers=[link])
         link.wait_until_held()
-        laptop.wait_for("progress", lambda event: event["saved_bytes"] > 500_000, phase="no peer has it")
+        link.wait_for_progress(laptop, lambda event: event["saved_bytes"] > 500_000, phase="no peer has it")
         assert laptop.events("progress")[-1]["saved_bytes"] < 1_000_000
         link.release()
         laptop.wait_for("complete")

@@ -62,7 +62,7 @@ def test_an_unfinished_version_gives_its_room_to_a_small_correction(fleet, held,
     with mounted("tmpfs", peer.out):
         run("mount", "-o", "remount,size=50m", peer.out)
         peer.start(peers=[link := held(source, 18_000_000)])
-        wait_until(lambda: any(bundle["decoded_bytes"] > 14_000_000 for bundle in peer.status()))
+        link.wait_for_progress(peer, lambda event: event["decoded_bytes"] > 14_000_000)
         peer.stop()
         link.release()
         write_random(tree / "zones", 100)

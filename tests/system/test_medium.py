@@ -289,7 +289,7 @@ def test_what_status_shows_while_the_peers_syncs_fail_outlasts_a_power_cut(make_
     source = fleet.source(write_random(tmp_path / "maps", 30_000_000))
     laptop = laptop_on(volume, fleet, with_state=True)
     link = held(source, 2_000_000)
-    laptop.start(peers=[link]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    link.wait_for_progress(laptop.start(peers=[link]), lambda event: event["decoded_bytes"] > 0)
     with tampered(laptop, "fsync,fdatasync,syncfs", "error=EIO") as entered:
         link.hold(after=20_000_000)
         entered("INJECTED")

@@ -85,7 +85,7 @@ def test_a_bundle_is_never_installed_over_the_published_files_of_another(fleet, 
 def test_files_in_the_way_of_a_download_are_not_published_and_not_lost(fleet, held, tmp_path):
     source, office = fleet.source(write_tree(tmp_path / "tree", 3_000_000)), fleet.machine()
     link = held(source, 2_000_000)
-    office.start(peers=[link]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    link.wait_for_progress(office.start(peers=[link]), lambda event: event["decoded_bytes"] > 0)
     leave = write_random(office.out / "maps/leave", 5000)
     written = leave.read_bytes()
     assert "output folder" in kestrel("publish", leave, "--name", "forms", *office.places[:6], code=2).stderr
@@ -109,7 +109,7 @@ def test_an_install_goes_ahead_once_the_published_files_in_its_way_have_been_mov
 def test_a_users_file_with_the_inode_of_a_removed_download_is_not_taken_for_its_install(fleet, held, tmp_path):
     source, peer = fleet.source(write_random(tmp_path / "file", 4_000_000)), fleet.machine()
     link = held(source, 2_000_000)
-    peer.start(peers=[link]).wait_for("progress", lambda event: event["decoded_bytes"] > 0)
+    link.wait_for_progress(peer.start(peers=[link]), lambda event: event["decoded_bytes"] > 0)
     peer.stop()
     link.release()
     # A new file often gets the number of one that was just removed. This makes sure of it.

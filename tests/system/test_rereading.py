@@ -51,9 +51,10 @@ def test_a_changed_file_does_not_count_as_complete_while_it_is_read_again(copy, 
     machine, tiles = copy
     machine.start(env=barrier.env()).wait_for("complete")  # it has read in order, and begins at the start
     with stop_rereading(barrier, tiles):
+        earlier = len(machine.events("progress"))
         edit(tiles, forged)
         assert_incomplete_before_the_edit_is_read(machine)
-        wait_until(lambda: machine.events("progress")[-1]["phase"] == "checking files")
+        wait_until(lambda: any(event["phase"] == "checking files" for event in machine.events("progress")[earlier:]))
 
 
 def test_nor_does_one_that_was_changed_while_the_peer_was_stopped(copy, barrier):

@@ -63,7 +63,7 @@ def test_a_version_that_is_mostly_fetched_is_finished_though_its_folder_is_edite
     office = fleet.source(records.parent)
     with HeldLink(office, 3_200_000) as link:
         laptop = fleet.machine().start(peers=[link])
-        laptop.wait_for("progress", lambda event: event["saved_bytes"] > 2_200_000)
+        link.wait_for_progress(laptop, lambda event: event["saved_bytes"] > 2_200_000)
         write_random(records, 4_000_000, seed=2)
         office.publish(records.parent)
         link.release()
@@ -168,7 +168,7 @@ def test_a_withdrawal_removes_every_snapshot_of_its_bundle_and_no_other(fleet, t
     office.publish(records.parent)
     with HeldLink(office, 3_200_000) as link:
         laptop = fleet.machine().start(peers=[link])
-        laptop.wait_for("progress", lambda event: event["saved_bytes"] > 2_200_000, name="maps")
+        link.wait_for_progress(laptop, lambda event: event["saved_bytes"] > 2_200_000, name="maps")
         office.publish(write_random(records, 4_000_000, seed=2).parent)
         wait_until(lambda: len(snapshots(office.state)) == 3, "the replaced version to be kept for the laptop")
         if not peer_runs:

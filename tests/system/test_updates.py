@@ -70,7 +70,7 @@ def test_a_version_published_in_mid_transfer_keeps_what_was_decoded(fleet, held,
     tree = write_tree(tmp_path / "tree", SIZE)
     source = fleet.source(tree)
     peer = fleet.machine().start(peers=[link := held(source, SIZE // 2)])
-    decoded = peer.wait_for("progress", lambda e: e["decoded_bytes"] > SIZE // 4)["decoded_bytes"]
+    decoded = link.wait_for_progress(peer, lambda e: e["decoded_bytes"] > SIZE // 4)["decoded_bytes"]
     peer.stop()
     link.release()
     (tree / "news.txt").write_text("the bridge is down\n")

@@ -133,7 +133,7 @@ def test_a_version_that_is_mostly_fetched_is_finished_however_late_its_ledger_is
     source = fleet.source(records.parent)
     with HeldLink(source, 3_200_000 if fetched else 100_000) as link:
         peer = fleet.machine().start(peers=[link])
-        peer.wait_for("progress", lambda event: event["saved_bytes"] > fetched)
+        link.wait_for_progress(peer, lambda event: event["saved_bytes"] > fetched)
         peer.stop()
     write_random(records, 4_000_000, seed=2)
     source.publish(records.parent)
