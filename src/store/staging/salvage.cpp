@@ -92,6 +92,9 @@ std::optional<Origin> Salvage::origin_of(std::uint32_t segment) const {
 
 void Salvage::settle(std::uint32_t segment, bool held) {
   reuse_.settle(segment, held);
+  // The list of a held segment is no longer fetched, so a recall after its loss must not wait for that.
+  const BlobRef& page = index_->segments[segment].chunk_list;
+  if (held && lists_.contains(page) && !ready(segment)) put_list(page, nullptr);
   const auto answered = [&](const Recalled& answer) { return held && answer.segment == segment; };
   if (std::erase_if(waiting_, answered) > 0) context_.outputs.notify(Recalled{version_, segment});
 }
