@@ -71,7 +71,7 @@ def test_a_later_releases_state_folder_is_refused_and_left_alone(fleet, tmp_path
 
 
 @pytest.mark.parametrize(
-    ("offset", "cause"), [(4, "has format 3"), (9, "needs a later release")], ids=["the export", "its signed head"]
+    ("offset", "cause"), [(4, "has format 4"), (9, "needs a later release")], ids=["the export", "its signed head"]
 )
 def test_a_later_releases_export_is_refused(offset, cause):
     """Only an export of format 1 has its head in the clear, where a test can change it."""
@@ -79,7 +79,7 @@ def test_a_later_releases_export_is_refused(offset, cause):
         restore(STATES / "0.1.0.tar.gz")
         path = next(HOME.glob("stick/*/head"))
         label = bytearray(path.read_bytes())
-        label[offset] = 3
+        label[offset] = 4
         path.write_bytes(label)
         refusal = kestrel("import", HOME / "stick", *fleet.machine().places, code=2).stderr
         assert cause in refusal
