@@ -3,6 +3,7 @@
 #include <zstd.h>
 
 #include "bundle/cuts.hpp"
+#include "bundle/recogniser.hpp"
 
 namespace kestrel::bundle {
 namespace {
@@ -22,9 +23,15 @@ SharedBytes pack(const Segment& segment, SharedBytes plain) {
 }
 
 Result<SharedBytes> unpack(const Segment& segment, SharedBytes blob) {
+  std::optional<crypto::Fingerprint> unused;
+  return unpack(segment, std::move(blob), unused);
+}
+
+Result<SharedBytes> unpack(const Segment& segment, SharedBytes blob, std::optional<crypto::Fingerprint>& fingerprint) {
   if (!segment.packed() || segment.plain.matches(*blob)) return blob;
   std::optional<Bytes> plain = read_frames(*blob, segment.plain.bytes);
-  if (!plain || !segment.plain.matches(*plain)) {
+  fingerprint = plain ? check(segment.plain, *plain) : std::nullopt;
+  if (!fingerprint) {
     return failure(Error::Kind::bad_input, "a signed segment does not unpack to its signed bytes: publish again");
   }
   return std::make_shared<const Bytes>(std::move(*plain));
@@ -41,8 +48,11 @@ void append_frame(Bytes& out, ByteView plain) {
 }
 
 std::optional<Bytes> read_frames(ByteView frames, std::size_t bytes_max) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  if (!context) throw std::bad_alloc();
   Bytes plain(bytes_max);
-  const std::size_t length = ZSTD_decompress(plain.data(), plain.size(), frames.data(), frames.size());
+  const std::size_t length =
+      ZSTD_decompressDCtx(context.get(), plain.data(), plain.size(), frames.data(), frames.size());
   if (ZSTD_isError(length) != 0) return std::nullopt;
   plain.resize(length);
   return plain;

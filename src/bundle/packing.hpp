@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bundle/index.hpp"
+#include "crypto/fingerprint.hpp"
 
 namespace kestrel::bundle {
 
@@ -20,6 +21,8 @@ SharedBytes pack(const Segment& segment, SharedBytes plain);
 // The plain bytes of a blob that has passed its hash: the same pointer unless it is packed. They pass their own hash,
 // or this fails, which means that the publisher signed a malformed version. Plain bytes may be given for the blob.
 Result<SharedBytes> unpack(const Segment& segment, SharedBytes blob);
+// The same. `fingerprint` is that of the blob or empty, and becomes that of the result or empty.
+Result<SharedBytes> unpack(const Segment& segment, SharedBytes blob, std::optional<crypto::Fingerprint>& fingerprint);
 
 // Appends one zstd frame.
 void append_frame(Bytes& out, ByteView plain);

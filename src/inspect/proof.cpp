@@ -145,12 +145,13 @@ std::optional<std::uint32_t> Proof::next_suspect() {
 }
 
 Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                   std::uint32_t segment, Proof& proof, const OnPass& on_pass) {
+                                   std::uint32_t segment, Proof& proof, const OnPass& on_pass,
+                                   bundle::Recogniser& recogniser) {
   const auto observe = [&](std::uint32_t entry, const disk::Stat& stat) { proof.observe(entry, stat); };
   SegmentCheck check;
   if (!proof.has_passed(segment)) {
-    const auto checks =
-        KESTREL_TRY(read_back(disk, top, index, segment, proof.end_of_suspects(segment), observe, on_pass));
+    const auto checks = KESTREL_TRY(
+        read_back(disk, top, index, segment, proof.end_of_suspects(segment), observe, on_pass, &recogniser));
     proof.note_run(segment, checks);
     check = checks.front();
   }

@@ -107,6 +107,7 @@ class Proof {
 
 // Reads back a segment of the copy at `top`, and tells `proof`.
 Result<SegmentCheck> check_segment(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
-                                   std::uint32_t segment, Proof& proof, const OnPass& on_pass);
+                                   std::uint32_t segment, Proof& proof, const OnPass& on_pass,
+                                   bundle::Recogniser& recogniser);
 
 }  // namespace kestrel::inspect

@@ -53,7 +53,7 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 // NOLINTNEXTLINE(misc-no-recursion): one level deep
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                             std::uint32_t first, std::uint32_t end, const OnOpen& on_open,
-                                            const OnPass& on_pass) {
+                                            const OnPass& on_pass, bundle::Recogniser* recogniser) {
   const std::uint64_t start = index.segments[first].offset;
   Bytes run(index.segments[end - 1].end() - start);
   const std::vector<bundle::Slice> slices = index.tree.slices(start, run.size());
@@ -71,13 +71,14 @@ Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::s
   for (std::uint32_t segment = first; segment < end; ++segment) {
     // A part of a file that could not be read must cost only its own segment.
     if (end - first > 1 && std::ranges::any_of(index.slices(segment), troubled)) {
-      checks.push_back(KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open, on_pass)).front());
+      checks.push_back(
+          KESTREL_TRY(read_back(disk, top, index, segment, segment + 1, on_open, on_pass, recogniser)).front());
       continue;
     }
     std::vector<Flaw>& flaws = checks.emplace_back(end - first > 1 ? SegmentCheck{} : of_run).flaws;
     const bundle::BlobRef& wanted = index.segments[segment].plain;
     const ByteView plain = ByteView(run).subspan(index.segments[segment].offset - start, wanted.bytes);
-    if (!wanted.matches(plain)) {
+    if (!(recogniser != nullptr ? recogniser->matches(segment, wanted, plain) : wanted.matches(plain))) {
       for (const std::uint32_t entry : bundle::damaged_entries(index, segment, plain)) {
         if (std::ranges::count(flaws, entry, &Flaw::entry) == 0) flaws.push_back({entry, Flaw::Kind::wrong});
       }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "bundle/index.hpp"
+#include "bundle/recogniser.hpp"
 #include "disk/file_system.hpp"
 
 namespace kestrel::inspect {
@@ -39,7 +40,7 @@ std::uint32_t end_of_run(const bundle::Index& index, std::uint32_t first, std::u
 // `busy` while another program has a lease on a file, which the kernel now asks it to give up.
 Result<std::vector<SegmentCheck>> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                             std::uint32_t first, std::uint32_t end, const OnOpen& on_open = {},
-                                            const OnPass& on_pass = {});
+                                            const OnPass& on_pass = {}, bundle::Recogniser* recogniser = nullptr);
 Result<SegmentCheck> read_back(disk::FileSystem& disk, const std::string& top, const bundle::Index& index,
                                std::uint32_t segment);
 

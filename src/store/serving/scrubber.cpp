@@ -19,7 +19,8 @@ Scrubber::Scrubber(disk::FileSystem& disk, const Location& location)
     : disk_(disk), location_(location), index_(*location.index), proof_(index_) {}
 
 Result<inspect::SegmentCheck> Scrubber::check(std::uint32_t segment, const inspect::OnPass& on_pass) {
-  Result<inspect::SegmentCheck> check = inspect::check_segment(disk_, location_.top, index_, segment, proof_, on_pass);
+  Result<inspect::SegmentCheck> check =
+      inspect::check_segment(disk_, location_.top, index_, segment, proof_, on_pass, location_.recogniser);
   if (check || check.error().kind != Error::Kind::busy) return check;
   proof_.review(segment);
   proof_.put_off(kLeasePause);

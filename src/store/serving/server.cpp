@@ -106,7 +106,7 @@ SharedBytes Server::read(Location& location, std::uint32_t segment) {
     };
     const bool filled = guarded(location.guard, disk_, *top, fill).value_or(false);
     gate.unlock();
-    if (filled && wanted.plain.matches(*plain)) return plain;
+    if (filled && location.recogniser.matches(segment, wanted.plain, *plain)) return plain;
   }
   const std::shared_lock gate(location.gate);
   if (location.snapshot.empty()) return nullptr;

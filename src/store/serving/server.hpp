@@ -6,6 +6,7 @@
 #include <shared_mutex>
 
 #include "bundle/index.hpp"
+#include "bundle/recogniser.hpp"
 #include "store/store.hpp"
 
 namespace kestrel::store {
@@ -20,6 +21,7 @@ struct Location {
   std::uint64_t novel_bytes = 0;  // of the segments that no local copy holds, if that was plain from the start
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
   bundle::Guard guard;                       // while `top` is a seed that would be given up if it hung
+  mutable bundle::Recogniser recogniser;     // both lanes teach it and ask it
   // The serve lane holds this shared while it has a file open. The work lane holds it to change `top` or `guard`, and
   // for the length of a lease, which no other open handle may overlap.
   std::shared_mutex gate;

@@ -52,8 +52,10 @@ Status Stager::put(const PutSegment& request) {
 Status Stager::store(const PutSegment& request) {
   Status stored;
   if (planned_ && request.segment < held_.size() && !held_.test(request.segment)) {
-    const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes);
+    std::optional<crypto::Fingerprint> fingerprint = request.fingerprint;
+    const auto plain = bundle::unpack(index_.segments[request.segment], request.bytes, fingerprint);
     stored = plain ? write(request.segment, **plain, nullptr) : tl::unexpected(plain.error());
+    if (stored && fingerprint) location_.recogniser.learn(request.segment, *fingerprint);
     if (stored) shelve(context_.disk, location_.shelf, index_, request.segment, *plain, *request.bytes);
   }
   if (!held_.test(request.segment)) context_.outputs.notify(Lost{request.version, {request.segment}});
