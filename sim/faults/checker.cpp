@@ -88,7 +88,9 @@ void Checker::on_event(Time now, Host& /*host*/, const node::Event& event) {
 
 void Checker::on_request(Time now, Host& /*host*/, store::Request& request) {
   std::visit(Overloaded{
-                 [&](const store::PutPage& put) { check_blob(now, put.page, put.bytes, "a page to store"); },
+                 [&](const store::PutPage& put) {
+                   if (put.bytes) check_blob(now, put.page, put.bytes, "a page to store");
+                 },
                  [&](const store::PutSegment& put) {
                    check_blob(now, truth(put.version).index.segments.at(put.segment).blob, put.bytes, "a segment");
                    check_resumes(now, put.version, put.segment);

@@ -332,7 +332,9 @@ site::Sides<std::uint64_t> Swarm::useful_packets() const {
 
 bool Swarm::needs_way_in() const {
   return std::ranges::any_of(assembler_.assemblies(), [&](const assemble::Assembly& assembly) {
-    return assembly.wanting() && !casts_.feeds_inside(assembly.slot);
+    // A gateway that left office while it weighs a patch would leave the site to one whose rate starts from nothing.
+    const bool weighing = assembly.deferral.deferred && !assembly.deferral.bytes_to_fetch && assembly.takes_data();
+    return (assembly.wanting() || weighing) && !casts_.feeds_inside(assembly.slot);
   });
 }
 

@@ -149,6 +149,26 @@ TEST(Patches, AreTakenUpAgainAfterAnOutageOfTheirOnlyHolder) {
   EXPECT_LT(it.received(), kMb * 1e6 / 2);
 }
 
+TEST(Patches, WhatTheDiskLosesOfTheirWorkIsFetched) {
+  Updated it;
+  it.publish(sprinkled(it.newest(), it.random, 50'000));
+  struct Spoiler final : Tap {
+    bool on_notice(Time /*now*/, Host& /*host*/, store::Notice& notice) override {
+      const auto* deferred = std::get_if<store::Deferred>(&notice);
+      if (deferred != nullptr) disk->options().lying_write = deferred->deferred ? 1 : 0;
+      return true;
+    }
+    MemoryDisk* disk = nullptr;
+  } spoiler;
+  spoiler.disk = &it.trial.storage(kLaptop).disk;
+  spoiler.disk->options().lies_beneath = "/out";
+  it.fleet.host(kLaptop).taps.push_back(&spoiler);
+  it.trial.checker(kLaptop).excuse_discards();
+  it.start();
+  expect_settles(it.trial);
+  EXPECT_GT(it.received(), 5 * it.patch_bytes());
+}
+
 TEST(Patches, TheStatusCountsOnlyTheBytesThatWillTravel) {
   Updated it(flat_fleet(1, 1, 0.3, kMb, 0));
   it.publish(sprinkled(it.newest(), it.random, 150));

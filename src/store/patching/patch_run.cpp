@@ -17,6 +17,9 @@ constexpr std::uint64_t kTimedBytesMin = 128 << 10;  // fewer may come in one bu
 constexpr double kRampSeconds = 1, kRampFactor = 3;
 constexpr std::uint64_t kSpareBytes = 1 << 20;
 constexpr std::uint64_t kCheckStepBytes = 4 << 20;
+// The first records keep the link busy while the peer checks its copy. They may all be wasted, so they are at
+// most one part in this many of what the other way costs.
+constexpr std::uint64_t kTrustedShare = 25;
 constexpr std::size_t kSamples = 32;
 
 double share(std::uint64_t bytes, double factor) { return static_cast<double>(bytes) * factor; }
@@ -38,10 +41,19 @@ PatchRun::PatchRun(const Context& context, std::vector<SavedPatch*> chain, Patch
   for (std::size_t i = 0; unchecked_.size() > kSamples && i < kSamples; ++i)
     std::swap(unchecked_[i], unchecked_[i * unchecked_.size() / kSamples]);
   std::ranges::reverse(unchecked_);
+  if (chain_.size() == 1)
+    trusted_bytes_ = std::min(chain_.front()->head()->patch->spared_bytes, bytes_left_to_segments()) / kTrustedShare;
 }
 
 bool PatchRun::may_pay(std::uint64_t cost_bytes, std::uint64_t spared_bytes) {
   return share(cost_bytes, 1) <= share(spared_bytes, kCostMax);
+}
+
+void PatchRun::on_planned(const Bitmap& lacking) {
+  planned_ = true;
+  for (auto at = lacking.find_difference(start_.lacking); at < lacking.size();
+       at = lacking.find_difference(start_.lacking, at + 1))
+    drop(at);
 }
 
 void PatchRun::drop(std::uint32_t segment) {
@@ -77,7 +89,7 @@ void PatchRun::check_base() {
 Result<bool> PatchRun::read_tables() {
   bool all = true;
   for (SavedPatch* patch : chain_) {
-    patch->want_opening(start_.trusted_bytes);
+    patch->want_opening(trusted_bytes_);
     all = all && patch->planned() && patch->holds(patch->table());
   }
   if (!all) return false;
@@ -97,7 +109,11 @@ std::uint64_t PatchRun::bytes_missing() const {
 
 std::optional<std::uint64_t> PatchRun::bytes_to_fetch() const {
   if (!applier_ || overtaken_) return std::nullopt;
-  std::uint64_t bytes = bytes_missing();
+  return bytes_missing() + bytes_left_to_segments();
+}
+
+std::uint64_t PatchRun::bytes_left_to_segments() const {
+  std::uint64_t bytes = 0;
   const Bitmap& lacking = start_.lacking;
   for (auto at = lacking.find(true); at < lacking.size(); at = lacking.find(true, at + 1)) {
     if (!plan_.segments.test(at)) bytes += start_.target->segments[at].blob.bytes;
@@ -179,13 +195,13 @@ Time PatchRun::apply(Time now) {
   auto made = applier_->step();
   busy_since_ = made ? now : kNever;
   for (patch::Applier::Made& one : made.value_or(std::vector<patch::Applier::Made>{})) put_(std::move(one));
-  if (applier_->done() || (!made && overtaken_)) end();
+  if (applier_->done() || (!made && (overtaken_ || bytes_missing() == 0))) end();
   return made || done_ ? now : kNever;
 }
 
 Result<Time> PatchRun::advance(Time now) {
   if (std::ranges::any_of(chain_, &SavedPatch::failed)) return failure(Error::Kind::io, "a patch cannot be saved");
-  if (applier_) return apply(now);
+  if (applier_) return planned_ ? apply(now) : kNever;
   const bool has_tables = !tables_.empty() || KESTREL_TRY(read_tables());
   if (!unchecked_.empty()) return check_base(), now;
   if (!has_tables) return kNever;

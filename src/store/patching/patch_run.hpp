@@ -15,10 +15,9 @@ class PatchRun {
   struct Start {
     std::shared_ptr<const bundle::Index> target;
     Bitmap lacking, local;
-    std::uint64_t packet_bytes = 0;   // that are saved for them, or on their way
-    std::uint64_t trusted_bytes = 0;  // of records, to fetch before they are known to pay
-    double seconds_left = -1;         // at their pace, if that is known
-    bool base_is_watched = false;     // since it was checked, so a sample of it will do if that passes
+    std::uint64_t packet_bytes = 0;  // that are saved for them, or on their way
+    double seconds_left = -1;        // at their pace, if that is known
+    bool base_is_watched = false;    // since it was checked, so a sample of it will do if that passes
   };
   using Put = std::function<void(patch::Applier::Made)>;
 
@@ -33,6 +32,8 @@ class PatchRun {
 
   // Does one short piece of work, and returns when to come back.
   Time step(Time now);
+  // Until this, it only fetches. The plan may lack fewer segments than Start did.
+  void on_planned(const Bitmap& lacking);
   // The segment has come some other way.
   void drop(std::uint32_t segment);
   // Stops the fetch of the patches, and frees the scratch file.
@@ -52,6 +53,7 @@ class PatchRun {
   void check_base();
   Status begin_applying();
   [[nodiscard]] std::uint64_t bytes_missing() const;
+  [[nodiscard]] std::uint64_t bytes_left_to_segments() const;
   [[nodiscard]] bool has_room(std::uint64_t bytes) const;
   Time apply(Time now);
   void weigh_link();
@@ -61,7 +63,8 @@ class PatchRun {
   PatchBase base_;
   Start start_;
   Put put_;
-  bool done_ = false;
+  std::uint64_t trusted_bytes_ = 0;  // of records, to fetch before they are known to pay
+  bool planned_ = false, done_ = false;
 
   std::vector<const bundle::Segment*> unchecked_;  // of the base
   std::size_t passed_ = 0;

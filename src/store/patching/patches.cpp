@@ -14,9 +14,6 @@ constexpr std::uint32_t kFetchedToJudgePace = 4;
 // A patch follows a version that was published here. It is looked for less often as the version ages.
 constexpr Duration kLookEveryMin = 20ms;
 constexpr int kAgePerLook = 20;
-// The first records keep the link busy while the peer looks through its files. They may all be wasted, so they are at
-// most one part in this many of what the other way costs.
-constexpr std::uint64_t kTrustedShare = 25;
 constexpr Duration kWeighRoomEvery = 10s;
 constexpr std::uint64_t kFreeBytesMin = 1 << 20;
 
@@ -94,18 +91,19 @@ void Patches::observe(const Notice& notice) {
 }
 
 void Patches::on_planned(const Planned& planned) {
-  end_run();
+  if (target_->lacking) end_run();
   Bitmap& lacking = target_->lacking.emplace(planned.held.size());
   for (auto at = planned.held.find(false); at < lacking.size(); at = planned.held.find(false, at + 1)) {
     if (!planned.local.test(at)) lacking.set(at);
   }
   target_->local = planned.local;
+  if (run_) run_->on_planned(lacking);
   consider();
   for (SavedPatch& patch : saved_) {
     if (!patch.failed() && !(run_ && run_->uses(patch))) patch.want({});
   }
   untidy_ = true;
-  if (!heard_.empty()) tell(true);
+  tell(target_->awaits_answer);
 }
 
 void Patches::on_gained(std::uint32_t segment) {
@@ -119,7 +117,7 @@ bool Patches::handle(const Request& request) {
     start();
     hear(heard->head);
     const VersionId& version = heard->head->patch->target;
-    if (is_target(version)) target_->bytes_under_way = heard->bytes_under_way;
+    if (is_target(version)) target_->bytes_under_way = heard->bytes_under_way, target_->awaits_answer = true;
     consider();
     if (!is_target(version)) context_.outputs.notify(Deferred{version, false});
     if (is_target(version) && target_->lacking) tell(true);
@@ -148,9 +146,13 @@ std::optional<PatchBase> Patches::find_base(const VersionId& version) const {
   return PatchBase{location->index, std::bind_front(read_location, std::ref(context_.disk), location)};
 }
 
-PatchRun::Start Patches::describe_start() const {
+PatchRun::Start Patches::describe_start(const Location& location) const {
   const Ledger& ledger = *versions_.target();
-  PatchRun::Start start{context_.server.find(target_->head.id())->index, *target_->lacking, target_->local,
+  const Bitmap& lacking = target_->lacking ? *target_->lacking : location.novel.value();
+  Bitmap local(lacking.size());
+  for (auto at = lacking.find(false); at < lacking.size(); at = lacking.find(false, at + 1))
+    local.set(at, target_->lacking ? target_->local.test(at) : !ledger.held.test(at));
+  PatchRun::Start start{location.index, lacking, local,
                         std::max(ledger.saved_bytes - ledger.decoded_bytes, target_->bytes_under_way)};
   if (target_->fetched >= kFetchedToJudgePace) {
     start.seconds_left = to_seconds(now_ - target_->first_fetched_at) * start.lacking.count() / (target_->fetched - 1);
@@ -172,20 +174,19 @@ void Patches::consider() {
   }
   if (chain.empty() || !PatchRun::may_pay(cost + target_->bytes_under_way, spared)) return;
   const std::shared_ptr<Location> location = context_.server.find(ledger->head.id());
-  const std::uint64_t trusted_bytes =
-      location && chain.size() == 1 ? std::min(spared, location->novel_bytes) / kTrustedShare : 0;
   std::vector<SavedPatch*> patches;
   for (const bundle::SignedHead& head : chain) {
     SavedPatch* open = find(head.id());
     patches.push_back(open != nullptr ? open : &saved_.emplace_back(context_, head, std::nullopt));
-    patches.back()->want_opening(trusted_bytes);
+    if (open == nullptr) patches.back()->want_opening(0);
   }
-  if (!target_->lacking) return;  // their tables come beside the version's own index
-  PatchRun::Start start = describe_start();
-  start.trusted_bytes = trusted_bytes;
+  if (!location || !(target_->lacking || location->novel)) return;  // their tables come beside the version's own index
+  PatchRun::Start start = describe_start(*location);
   start.base_is_watched = chain.size() == 1 && complete_ == chain.front()->patch->base;
   run_.emplace(context_, std::move(patches), find_base(chain.front()->patch->base).value(), std::move(start),
                std::bind_front(&Patches::put, this));
+  target_->tried = true;
+  if (target_->lacking) run_->on_planned(*target_->lacking);
 }
 
 void Patches::put(const patch::Applier::Made& made) {
@@ -313,10 +314,10 @@ Time Patches::step(Time now, bool keeper_idle) {
   if (run_ && (ledger == nullptr || !is_target(ledger->head.id()))) end_run();
   // Once the link has proved the quicker way, its segments go first.
   if (run_ && !target_->blocked && (run_->defers() || keeper_idle)) next = std::min(next, run_->step(now));
-  if (run_ && (run_->done() || target_->lacking->count() == 0)) end_run();
+  if (run_ && (run_->done() || (target_->lacking && target_->lacking->count() == 0))) end_run();
   if (!target_) return next;
   tell(false);
-  if (!target_->lacking && !heard_.empty()) consider();
+  if (!target_->lacking && !target_->tried) consider();
   if ((target_->lacking || target_->head->withdrawn) && std::exchange(untidy_, false)) tidy();
   return next;
 }

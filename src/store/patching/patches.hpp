@@ -42,7 +42,8 @@ class Patches {
     std::uint32_t fetched = 0;          // segments, since then
     std::uint64_t bytes_under_way = 0;  // when a patch was last heard of
     Time first_fetched_at = kNever;
-    bool blocked = false, deferred = false;
+    bool tried = false, blocked = false, deferred = false;
+    bool awaits_answer = false;  // the Node has deferred it by itself
     std::optional<std::uint64_t> told_bytes;
   };
 
@@ -57,10 +58,10 @@ class Patches {
   Time look_for_own(Time now);
   void on_planned(const Planned& planned);
   void on_gained(std::uint32_t segment);
-  // Opens a chain that leads to the target and may pay, and starts a run once the target is planned. Does no I/O.
+  // Opens a chain that leads to the target and may pay, and starts a run once it is known what that lacks. Does no I/O.
   void consider();
   [[nodiscard]] std::optional<PatchBase> find_base(const VersionId& version) const;
-  [[nodiscard]] PatchRun::Start describe_start() const;
+  [[nodiscard]] PatchRun::Start describe_start(const Location& location) const;
   void put(const patch::Applier::Made& made);
   void end_run();
   // Says whether the target's own segments should wait, if that is news or `always`.

@@ -15,10 +15,10 @@ namespace kestrel::store {
 struct Location {
   std::shared_ptr<const bundle::Index> index;
   std::string top;
-  std::string origin;             // the published files, while they are being copied to `top`
-  std::string snapshot;           // see snapshot.hpp. Only once the version is replaced or edited
-  std::string shelf;              // see shelf.hpp
-  std::uint64_t novel_bytes = 0;  // of the segments that no local copy holds, if that was plain from the start
+  std::string origin;           // the published files, while they are being copied to `top`
+  std::string snapshot;         // see snapshot.hpp. Only once the version is replaced or edited
+  std::string shelf;            // see shelf.hpp
+  std::optional<Bitmap> novel;  // the segments that no local copy holds, if that is plain before the plan is made
   std::atomic<bool> told_of_packer = false;  // that some segment can be served only as plain bytes
   bundle::Guard guard;                       // while `top` is a seed that would be given up if it hung
   mutable bundle::Recogniser recogniser;     // both lanes teach it and ask it

@@ -44,11 +44,11 @@ bool Salvage::planned() const {
   return reuse_.planned() && (!reuse_.can_decide() || decided_bytes_ > kDecidedFirstBytesMax);
 }
 
-std::uint64_t Salvage::novel_bytes(const Bitmap& held) const {
-  std::uint64_t bytes = 0;
-  for (auto at = held.find(false); reuse_.planned() && at < held.size(); at = held.find(false, at + 1))
-    bytes += local().test(at) ? 0 : index_->segments[at].blob.bytes;
-  return bytes;
+std::optional<Bitmap> Salvage::novel(const Bitmap& held) const {
+  if (!reuse_.planned()) return std::nullopt;
+  Bitmap novel = complement(held);
+  for (auto at = local().find(true); at < novel.size(); at = local().find(true, at + 1)) novel.set(at, false);
+  return novel;
 }
 
 PagesWanted Salvage::start(Planned& plan) {

@@ -18,8 +18,8 @@ class Salvage {
 
   // Call step() until planned(), then start() once.
   [[nodiscard]] bool planned() const;
-  // Of the segments that are neither `held` nor in a copy. Zero until every copy has an index.
-  [[nodiscard]] std::uint64_t novel_bytes(const Bitmap& held) const;
+  // The segments that are neither `held` nor in a copy. Nothing until every copy has an index.
+  [[nodiscard]] std::optional<Bitmap> novel(const Bitmap& held) const;
   // Fills in `local` and `reusable`, and returns the lists of chunks to fetch.
   PagesWanted start(Planned& plan);
   // Reads some of the local files. False if none need be read now.

@@ -38,7 +38,7 @@ Stager::Stager(const Context& context, Account& account, Location& location, Scr
   for (auto at = held_.find(true); at < held_.size(); at = held_.find(true, at + 1)) held_bytes_ += bytes_of(at);
   if (ledger_.place == Place::staged && !held_.all())
     salvage_.emplace(context, ledger_.head, location_, held_, std::move(copies));
-  if (salvage_) location_.novel_bytes = salvage_->novel_bytes(held_);
+  if (salvage_) location_.novel = salvage_->novel(held_);
 }
 
 // ---- Requests ----
