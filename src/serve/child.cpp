@@ -25,7 +25,8 @@ void Child::settle(std::uint16_t sequence, Time horizon) {
   const std::size_t unseen = static_cast<std::uint16_t>(next_sequence - sequence);
   auto end = in_flight.begin();
   if (unseen < in_flight.size()) end = in_flight.end() - static_cast<std::ptrdiff_t>(unseen);
-  while (end != in_flight.end() && end->at < horizon) ++end;
+  // A link that stands still for a moment holds packets past the horizon. While more follow, their numbers will tell.
+  while (drained && end != in_flight.end() && end->at < horizon) ++end;
 
   for (auto sent = in_flight.begin(); sent != end; ++sent) {
     Upload* open = upload(sent->request);

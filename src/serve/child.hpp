@@ -53,8 +53,8 @@ struct Child {
     const auto found = std::ranges::find(uploads, id, [](const Upload& known) { return known.request.id; });
     return found == uploads.end() ? nullptr : &*found;
   }
-  // Forgets the packets that a report accounts for, whether they arrived or not: those before `sequence`, and those
-  // sent before `horizon`.
+  // Forgets the packets that a report accounts for, whether they arrived or not: those before `sequence` and, if
+  // it is drained, those sent before `horizon`.
   void settle(std::uint16_t sequence, Time horizon);
 };
 

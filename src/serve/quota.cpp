@@ -4,7 +4,7 @@ namespace kestrel::serve {
 namespace {
 
 // In standard deviations of the number that arrive. A sender stays under the need and tops up, unless it is eager.
-constexpr double kCaution = 1.0, kEagerness = 1.2, kRecodingCaution = 1.5;
+constexpr double kCaution = 2, kEagerness = 1.2, kRecodingCaution = 1.5;
 // One packet too many costs less than one more round trip.
 constexpr double kSurplus = 0.4;
 // Of what a group is likely to take. The rest is left for a second pass, which evens the groups out.

@@ -89,10 +89,10 @@ void Uploader::take_feedback(Time now, Child& child, const wire::Report& report)
   admission_.outlet(child.near)
       .on_feedback(now, static_cast<rate::FlowId>(neighbour.connection()), child.outflow, neighbour.path(), feedback);
   child.requested_at = now;
-  child.drained = false;
   // Packets can overtake each other, and a queue can grow: only those well before the echo are surely lost.
   const Duration doubt = 10ms + child.path().rtt() / 16 + feedback.patience;
   child.settle(feedback.sample.totals.settled, report.echo ? now - rate::age_of(*report.echo, now) - doubt : kLongAgo);
+  child.drained = false;
 }
 
 void Uploader::take_request(Time now, Child& child, wire::Request request) {
@@ -246,7 +246,8 @@ void Uploader::serve_round(Time now) {
 }
 
 Time Uploader::serve(Time now, Child& child) {
-  if (child.drained || !listening(child, now) || child.in_flight.size() > kInFlightMax) return kNever;
+  child.drained |= child.in_flight.size() > kInFlightMax;
+  if (child.drained || !listening(child, now)) return kNever;
   const rate::Outlet::Batch batch = transmitter_.next_batch(now, child);
   if (batch.ready_at > now) return batch.ready_at;
   child.drained = work_through(child, batch.packets) < batch.packets;
