@@ -10,7 +10,7 @@ using wire::Stage;
 
 // Wide enough that peers have plenty for each other, and narrow enough to stay in the page cache.
 constexpr std::uint64_t kWindowBytes = 400'000'000, kWindowSegmentsMin = 256;
-constexpr int kParentsOfPieceMax = 4;   // more gained nothing
+constexpr int kParentsOfPieceMax = 4;   // more gain nothing, unless all are slow
 constexpr std::size_t kGuessesMax = 3;  // at who may have a list of chunks, before it is left to sure holders
 
 // After a failed hash, a piece takes packets from complete holders alone, for as long as that gets anywhere. After a
@@ -232,12 +232,14 @@ std::optional<Pick> BlobChooser::straggler(const Parent& parent, const Offer& of
   double longest = 2 * to_seconds(parent.path().rtt()) + 0.1;
   std::optional<Pick> pick;
   const auto consider = [&](const std::shared_ptr<Piece>& piece) {
-    if (piece->senders() == 0 || piece->senders() >= kParentsOfPieceMax) return;
+    if (piece->senders() == 0) return;
     const auto segment = piece->segment();
     if (segment && !offer.holds(*segment)) return;
     const Attempt& attempt = view_.attempts.of(*piece);
     if (attempt.seconds_left <= longest || careful(now_, *piece, 2) || attempt.avoids(parent.connection(), now_))
       return;
+    const bool far_faster = 2 * piece->missing() < parent.goodput({}) * attempt.seconds_left;
+    if (piece->senders() >= kParentsOfPieceMax && !far_faster) return;
     if (segment && !reachable(parent, *segment)) return;
     if (std::ranges::find(parent.requests, piece, &OpenRequest::piece) != parent.requests.end()) return;
     longest = attempt.seconds_left;

@@ -23,6 +23,8 @@ class Inflow {
   [[nodiscard]] double through() const { return share_.through; }
   // The rate to plan with: the grant, unless the sender has shown that it cannot fill it.
   [[nodiscard]] double expected() const { return held_back() ? std::min(grant(), through()) : grant(); }
+  // Whether the sender has more to send than its grant or its uplink allows.
+  [[nodiscard]] bool keeps_busy() const { return sender_queues_ || !held_back(); }
   // How good a parent this is: one whose packets queue has little more to give.
   [[nodiscard]] double merit() const;
   // How long the sender can do without a report.
