@@ -95,7 +95,8 @@ ParentChooser::Survey ParentChooser::survey(Time now, const View& view) const {
     if (has_room && parent.reliability.dependable() && parent.reliability.failings() == 0 && view.holds_all(parent))
       found.closest_with_room = std::min(found.closest_with_room, parent.path().rtt_min());
     if (parent.active()) {
-      if (parent.inflow.through() > 0 && view.holds_all(parent)) {
+      const bool delivers = parent.inflow.through() > 0 || (view.intake.starting() && now >= parent.busy_until);
+      if (delivers && view.holds_all(parent)) {
         found.supply += parent.promised_rate;
         found.closest_supplier = std::min(found.closest_supplier, parent.path().rtt_min());
       }

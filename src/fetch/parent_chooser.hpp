@@ -35,7 +35,7 @@ class ParentChooser {
   struct Survey {
     Choice choice;
     std::size_t parents = 0;  // resting ones too
-    double supply = 0;        // the rate promised by the complete holders that are delivering
+    double supply = 0;        // the rate promised by the complete holders that deliver, or are about to
     Duration closest_supplier = 10s, closest_with_room = 10s;  // round trips to one of those, and to one with room
     Duration closest = 10s;                                    // round trip to one that has something
   };

@@ -33,6 +33,10 @@ class Controller {
   [[nodiscard]] double burst() const { return target_.burst(); }
   // Whether the link has a queue, and so is full.
   [[nodiscard]] bool queued() const { return latest_.queue > 0.4 * target(); }
+  // Whether it has lately been full, or has overflowed.
+  [[nodiscard]] bool at_limit() const {
+    return state_ != State::start && (ceiling_.stands() || queue_peak_ > 0.4 * target());
+  }
 
  private:
   // A few rounds at one rate, after which the queue should have answered.

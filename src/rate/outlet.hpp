@@ -50,6 +50,8 @@ class Outlet {
   [[nodiscard]] double delivered(Time now) const { return through(now) * (1 - loss_.loss().share); }
   // Whether flows have lately been kept waiting for the budget.
   [[nodiscard]] bool saturated() const { return waiting_ > 0.5; }
+  // And whether the link is the reason, not a budget that has yet to grow.
+  [[nodiscard]] bool full() const { return saturated() && controller_.at_limit(); }
 
  private:
   Gauge gauge_;

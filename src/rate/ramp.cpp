@@ -5,7 +5,8 @@
 namespace kestrel::rate {
 
 void Ramp::update(const Reading& reading, bool binding, bool empty) {
-  arrivals_ = arrivals_ * std::exp(-reading.elapsed / (reading.round_trip + 0.2)) + reading.fresh.all.received;
+  const double memory = reading.round_trip + 0.2;
+  arrivals_ = arrivals_ * std::exp(-reading.elapsed / memory) + reading.fresh.all.received;
   arrivals_peak_ = std::max(arrivals_peak_, arrivals_);
   arrivals_total_ += reading.fresh.all.received;
   const double link = reading.link == 0                                                  ? opening_
@@ -17,14 +18,18 @@ void Ramp::update(const Reading& reading, bool binding, bool empty) {
     idle_rounds_ += reading.elapsed / reading.round;
     carried_ = std::max(carried_, reading.through);
   }
-  const double gain =
-      std::clamp(reading.spaced() ? kStartGainPerRoundTrip * reading.round_trip : 0, kStartGainMin, kStartGainMax);
+  const double gain = reading.spaced() ? std::min(kLeapGainPerRoundTrip * reading.round_trip, kLeapGainMax) : 0;
+  const double leap = std::min(gain * arrivals_peak_, kLeapPackets / memory);
   // An uplink hears of its arrivals later.
-  const double proven = (end_ == End::uplink ? 2 : 1) * gain * arrivals_peak_ * kPacketBytes;
+  const double proven =
+      (end_ == End::uplink ? 2 : 1) * std::max(leap, kStartFactor * arrivals_peak_ / memory) * kPacketBytes;
   capacity_ = std::min(std::max(proven, opening_), std::max({link, reading.through, carried_}));
 }
 
-double Ramp::rate() const { return capacity_ * (1.05 + std::min(kStartGrowth * idle_rounds_ * idle_rounds_, 1.5)); }
+double Ramp::rate() const {
+  const double growth = kStartGrowth * idle_rounds_ + (end_ == End::uplink ? kUplinkGrowth : 0);
+  return capacity_ * (1.05 + std::min(growth * idle_rounds_, 1.5));
+}
 
 bool Ramp::under_way() const { return arrivals_total_ >= kOpeningPackets; }
 

@@ -71,8 +71,8 @@ bool Admission::overstays(Time now, const Child& child) const { return has_had(k
 double Admission::child_rate(bool near) const {
   const Side& side = sides_[near];
   const double rate = usable_rate(near);
-  // A budget grows only as far as it is used, so one that keeps nobody waiting says little of what is left.
-  const double sharers = is_limiting(near) ? side.load.children : std::min(side.load.children, 1U);
+  // A budget grows only as far as it is used, so it says little of what is left until the link or a cap binds.
+  const double sharers = side.outlet.full() || rate < side.outlet.rate() ? side.load.children : std::min(side.load.children, 1U);
   return std::max(rate / (sharers + 1), rate - side.load.granted);
 }
 
