@@ -22,6 +22,7 @@ void Controller::observe() {
   clock_ += elapsed;
   smooth(carried_, latest_.through, elapsed, 2 * latest_.round);
   carried_peak_ = std::max(carried_, carried_peak_ * std::exp(-elapsed / kPeakMemory));
+  target_.observe(latest_);
   if (empty()) empty_at_ = clock_;
   if (!ceiling_.stands() || queued()) target_.widen(elapsed);
   spell_.queue_min = std::min(spell_.queue_min, queue);

@@ -19,7 +19,7 @@ class Controller {
   };
 
   Controller(End end, double opening, double queue_max = kTargetMax)
-      : end_(end), ramp_(end, opening), target_(end == End::uplink ? kUplinkMargin : kDownlinkMargin, queue_max) {}
+      : end_(end), ramp_(end, opening), target_(end, queue_max) {}
 
   // `wanted` says that the flows would take more if the budget allowed. Returns the seconds of delay, if any, that have
   // turned out to be the path's own.

@@ -66,6 +66,7 @@ std::optional<Reading> Gauge::read(Time now) {
   if (now - read_at_ < kReadEvery || std::ranges::none_of(flows_, &Flow::renewed)) return std::nullopt;
   Reading next{.elapsed = std::min(to_seconds(now - std::exchange(read_at_, now)), long_enough(kFilterTime)),
                .queue = kUnlimited,
+               .queued_before = 0,
                .fresh = std::exchange(fresh_, {})};
   for (Flow& flow : flows_) measure(flow, next.elapsed);
   // Each flow also meets the queue of its other end, so several must be heard, however seldom each is.
@@ -77,6 +78,7 @@ std::optional<Reading> Gauge::read(Time now) {
     const bool needed = ++witnesses <= kWitnesses || next.through < kWitnessShare * reading_.through;
     next.through += flow.share.through;
     next.sent += flow.share.sent;
+    if (flow.last.sender_queues) next.queued_before += flow.share.through;
     next.round_trip += (flow.share.through + 1) * to_seconds(flow.last.round_trip);
     next.jittery |= flow.last.patience > 2ms;
     if (flow.last.link > 0) links.push_back(flow.last.link);
@@ -87,6 +89,7 @@ std::optional<Reading> Gauge::read(Time now) {
   if (!queues.empty()) next.queue = queues[queues.size() < kCrowdFlows ? 0 : queues.size() / 2];
   if (next.queue == kUnlimited) next.queue = 0;
   next.round_trip /= next.through + witnesses;
+  next.queued_before /= next.through + 1;
   std::ranges::sort(links);
   next.link = links.empty() ? reading_.link : links.back();
   next.link_median = links.empty() ? reading_.link_median : links[(links.size() - 1) / 2];

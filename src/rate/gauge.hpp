@@ -10,6 +10,8 @@ namespace kestrel::rate {
 // A batch that arrives this fast was held up and let go at once, and shows nothing of the link.
 constexpr double kUnspaced = 1e5 * kPacketBytes;
 
+enum class End : std::uint8_t { uplink, downlink };
+
 struct Reading {
   double elapsed = 0;      // since the last one. A silence counts only as a moment, since it shows nothing
   double through = 0;      // how fast sequence numbers come out of the link, whatever is lost after its queue
@@ -19,6 +21,7 @@ struct Reading {
   double round = 0.1;      // from a change of rate until it shows here
   double link = 0;         // the best rate that any flow's batches show, or zero
   double link_median = 0;  // of those flows, which jitter misleads less
+  double queued_before = 1;  // the share of the throughput whose senders may keep a queue of their own
   bool jittery = false;    // packets overtake each other, so batches show too little
   FlowCounts fresh;        // since the last one
 
@@ -37,6 +40,7 @@ class Gauge {
     double queue;  // that the anchor met. Unlimited if this flow cannot tell
     double link, packet_bytes;
     Duration round_trip, patience;
+    bool sender_queues = false;
   };
 
   void add(Time now, FlowId id, const Observation& seen);

@@ -88,10 +88,11 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     double queue =
         path->inbound.on_data(now, sample.anchor->transit(), std::max(sample.link, through_), sample.anchor->small);
     // Yielding to the queue that a busy sender keeps would only leave this share of it to others.
-    if (in->sender_queues_ && gauge_.reading().spaced() && !gauge_.reading().filled())
+    const Reading& link = gauge_.reading();
+    if (in->sender_queues_ && link.spaced() && !link.jittery && !link.filled())
       queue = std::max(0.0, queue - kTargetMax);
     gauge_.add(now, id,
-               {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience()});
+               {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience(), in->sender_queues_});
   }
   if (const auto reading = gauge_.read(now)) {
     smooth(queue_trend_, reading->queue, reading->elapsed, kTrendSeconds);

@@ -60,7 +60,7 @@ Outlet::Batch Outlet::next_batch(Time now, Outflow& flow) {
   const double burst = opening ? flow.feedback_.burst : std::min(flow.feedback_.burst, controller_.burst());
   // Two packets are the fewest that show skew.
   const double fewest = (grant < kPairRateMin ? 1 : 2) * kPacketBytes;
-  flow.queued_ = saturated() && !gauge_.reading().shared();
+  flow.queued_ = saturated() && (!starting() || controller_.queued()) && !gauge_.reading().shared();
   flow.rest_ = std::max(burst, fewest / usable);
 
   const double depth = opening ? std::max(burst * grant, fewest) : depth_for(burst, grant) + fewest;

@@ -9,8 +9,6 @@
 
 namespace kestrel::rate {
 
-enum class End : std::uint8_t { uplink, downlink };
-
 class Ramp {
  public:
   Ramp(End end, double opening) : end_(end), opening_(opening), capacity_(opening) {}

@@ -8,7 +8,7 @@ namespace kestrel::rate {
 
 class Target {
  public:
-  Target(double margin_min, double queue_max) : margin_min_(margin_min), queue_max_(queue_max) {}
+  Target(End end, double queue_max) : end_(end), queue_max_(queue_max) {}
 
   // The part of the target that is a few packets' time.
   [[nodiscard]] static double packets(const Reading& reading) {
@@ -18,12 +18,17 @@ class Target {
   // The standing queue to aim at.
   [[nodiscard]] double queue(const Reading& reading) const {
     const double room = narrowed() ? std::max(room_, kTargetMin) : kUnlimited;
-    const double wanted = packets(reading) + std::min(margin_ + kTargetBursts * burst(), room);
+    const double wanted = packets(reading) + std::min(margin(), room);
     return std::min({wanted, std::max(queue_max_, 2 * packets(reading)), kTargetMax});
   }
   // The seconds of its rate that the link can be sent at once.
   [[nodiscard]] double burst() const { return std::min(room_, kBurstMax); }
 
+  void observe(const Reading& reading) {
+    // Time slots hide whose queue it is.
+    const double doubt = reading.spaced() ? std::min(1.0, 2 * reading.queued_before) : 1;
+    smooth(doubt_, doubt, reading.elapsed, (doubt > doubt_ ? kDoubtRiseRounds : kDoubtFallRounds) * reading.round);
+  }
   // The link has gone on for so long without overflowing.
   void widen(double seconds) { room_ = std::min(kTargetMax, room_ * std::exp(seconds / room_time_)); }
   // It has overflowed at a queue that long.
@@ -34,14 +39,19 @@ class Target {
   // For so many rounds, the queue was or was not too short to keep the link busy.
   void adapt(double rounds, bool too_short) {
     margin_ *= std::exp(kMarginRise * ((too_short ? 1 : 0) - kDryShare) * rounds);
-    margin_ = std::clamp(margin_, margin_min_, kMarginMax);
+    margin_ = std::clamp(margin_, kMarginMin, kMarginMax);
   }
 
  private:
   [[nodiscard]] bool narrowed() const { return room_time_ > kRoomTime; }
+  [[nodiscard]] double margin() const {
+    return end_ == End::uplink ? margin_ + kTargetBursts * burst() : std::max(margin_, kMarginOverSenders * doubt_);
+  }
 
-  double margin_min_, queue_max_;
-  double margin_ = margin_min_, room_ = kRoomFirst, room_time_ = kRoomTime;
+  End end_;
+  double queue_max_;
+  double doubt_ = 0;  // from 0 to 1, that the delay which all flows show is this link's and not their senders'
+  double margin_ = kMarginMin, room_ = kRoomFirst, room_time_ = kRoomTime;
 };
 
 }  // namespace kestrel::rate

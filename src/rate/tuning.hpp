@@ -36,11 +36,13 @@ constexpr double kStartPatienceMax = 2;  // or this long
 
 // The target queue is a packet at the link's rate, so many at this peer's own rate, a share of a burst, and a margin.
 constexpr double kTargetPackets = 0.55;  // which evens out a crowd's shares
-constexpr double kTargetBursts = 0.5;
+constexpr double kTargetBursts = 0.5;  // of an uplink
 constexpr double kTargetMin = 0.005;
 constexpr double kTargetMax = 0.08;
-constexpr double kUplinkMargin = 0.004;
-constexpr double kDownlinkMargin = 0.025;  // more, since it is measured on top of the least of the parents' queues
+constexpr double kMarginMin = 0.004;
+constexpr double kMarginOverSenders = 0.037;  // a downlink's queue is measured on top of the least of theirs
+constexpr double kDoubtRiseRounds = 0.5;      // in which that margin comes,
+constexpr double kDoubtFallRounds = 3;        // and goes
 constexpr double kMarginMax = 0.05;
 constexpr double kMarginRise = 0.35;  // in a round in which the link runs dry. It falls in the others,
 constexpr double kDryShare = 0.04;    // so as to leave it dry for this share of the time
