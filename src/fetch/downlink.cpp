@@ -52,6 +52,7 @@ void Downlink::update_grants(Time now, Parents& parents) {
   const double guess = std::max(kOverLinkRate * link_rate_.by_spacing(), kPageRate * page_packets);
   intakes_.far.update(now, flows.far, intakes_.far.starting() ? std::min(far_cap, guess) : far_cap);
   const double left = std::max(cap / 20, cap - intakes_.far.through());
+  intakes_.near.share_with(std::ranges::count_if(parents, &Parent::near));
   intakes_.near.update(now, flows.near, caps_.exempt_site ? rate::kUnlimited : left);
   for (rate::Inflow* stray : strays) stray->limit_grant(left / static_cast<double>(strays.size()));
 }

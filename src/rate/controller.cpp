@@ -146,13 +146,13 @@ std::optional<double> Controller::end_spell() {
 
 // TCP's queue falls now and then by itself, which can pass for an answer. But the share that it leaves keeps shrinking.
 void Controller::watch_rival() {
-  if (capacity_ > 0.8 * kShareBesideTcp * link_ || empty()) unsqueezed_at_ = clock_;
+  if (capacity_ > 0.8 * share_beside_tcp_ * link_ || empty()) unsqueezed_at_ = clock_;
   if (clock_ - unsqueezed_at_ > std::max(kSqueezeTime, 4 * latest_.round) && latest_.queue > kRivalQueue)
     try_to_compete();
 }
 
 bool Controller::try_to_compete() {
-  const bool squeezed = capacity_ < (spell_.unanswered > 1 ? 0.85 : 0.8 * kShareBesideTcp) * link_;
+  const bool squeezed = capacity_ < (spell_.unanswered > 1 ? 1.93 : 0.8) * share_beside_tcp_ * link_;
   if (!squeezed || !knows_link() || !overflow_.link_is_clean()) return false;
   ceiling_.lift();
   trial_.reset();
@@ -169,7 +169,7 @@ std::optional<double> Controller::compete() {
     spell_ = {clock_, queue, queue, queue, capacity_};
     yielding_ = !yielding_;
   }
-  capacity_ = rate_ = kShareBesideTcp * link_ * (yielding_ ? 0.85 : 1);
+  capacity_ = rate_ = share_beside_tcp_ * link_ * (yielding_ ? 0.85 : 1);
   unsqueezed_at_ = clock_;
   if (queue > std::min(target(), kFlatQueue)) busy_at_ = clock_;
   if (latest_.through > 0.85 * latest_.sent) kept_up_at_ = clock_;

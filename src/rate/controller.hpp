@@ -24,6 +24,8 @@ class Controller {
   // `wanted` says that the flows would take more if the budget allowed. Returns the seconds of delay, if any, that have
   // turned out to be the path's own.
   std::optional<double> update(const Reading& reading, bool wanted);
+  // So many other peers may share the link. Beside TCP, they all claim one share together.
+  void share_with(std::size_t others) { share_beside_tcp_ = kShareBesideTcp / std::max(1.0, static_cast<double>(others)); }
   // A flow's other end competes for a link at this rate.
   void vouch_for(double rate) { capacity_ = std::max(capacity_, std::min(rate, link_ / 2)); }
 
@@ -82,6 +84,7 @@ class Controller {
   State state_ = State::start;
   Ramp ramp_;
   double rate_ = ramp_.rate(), capacity_ = ramp_.capacity();
+  double share_beside_tcp_ = kShareBesideTcp;
   Reading latest_;
   bool binding_ = false;  // the flows want more, and do use what they have
   double clock_ = 0;      // the sum of the readings' times, which the next two lines are in

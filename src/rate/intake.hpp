@@ -61,6 +61,7 @@ class Intake {
 
   // Measures, then sets the grant of each of `flows`, which are all that have requests. Call every few milliseconds.
   void update(Time now, std::span<const Flow> flows, double cap);
+  void share_with(std::size_t others) { controller_.share_with(others); }
 
   [[nodiscard]] double rate() const { return rate_; }
   // A parent sends at least a packet a second, so the cap has room for only so many.

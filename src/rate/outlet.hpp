@@ -42,6 +42,7 @@ class Outlet {
   // later.
   Batch next_batch(Time now, Outflow& flow);
   void on_sent(Outflow& flow, int packets, double bytes, Random& random);
+  void share_with(std::size_t others) { controller_.share_with(others); }
 
   [[nodiscard]] double rate() const;
   [[nodiscard]] double capacity() const { return controller_.capacity(); }

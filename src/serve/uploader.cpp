@@ -181,6 +181,7 @@ void Uploader::take_stock(Time now) {
     return false;
   });
   serving_ = !turns_.empty();
+  admission_.outlet(true).share_with(std::ranges::count_if(children_, &Child::near));
   admission_.update(now, loads);
   for (const bool near : {false, true}) {
     if (admission_.is_scarce(near)) refuse_second_copies(near);
