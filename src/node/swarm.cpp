@@ -357,6 +357,7 @@ void Swarm::keep_house(Time now) {
                                             .unopened_bytes = fetcher_.unopened_bytes(),
                                             .useful = useful_packets(),
                                             .uplink = uploader_.admission().capacity(true),
+                                            .channel = uploader_.admission().outlet(true).shared_link(),
                                             .loss = fetcher_.downlink().loss().share,
                                             .queue = fetcher_.downlink().intake(true).queue(),
                                             .uplink_found = uploader_.admission().has_met_limit(true),

@@ -51,6 +51,7 @@ void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const F
     gauge_.forget_queue(longer_by_ = *delay);
     longer_at_ = now;
   }
+  if (controller_.queued()) smooth(queued_link_, reading->shared() ? reading->link_median : 0, reading->elapsed, 1);
 }
 
 Outlet::Batch Outlet::next_batch(Time now, Outflow& flow) {

@@ -46,6 +46,8 @@ class Outlet {
 
   [[nodiscard]] double rate() const;
   [[nodiscard]] double capacity() const { return controller_.capacity(); }
+  // The rate of the whole link, if others take most of it, and else about zero.
+  [[nodiscard]] double shared_link() const { return queued_link_; }
   [[nodiscard]] bool starting() const { return controller_.state() == Controller::State::start; }
   [[nodiscard]] double through(Time now) const { return gauge_.through(now); }
   [[nodiscard]] double delivered(Time now) const { return through(now) * (1 - loss_.loss().share); }
@@ -61,6 +63,7 @@ class Outlet {
   Bucket bucket_;
   bool spilled_ = true;  // since the last reading
   double waiting_ = 0, packets_sent_ = 0;
+  double queued_link_ = 0;  // the rate of batches that met a queue, which no policer or shaper has let off
   // The latest delay that turned out to be the paths' own. Each flow that was running takes it with its next report.
   double longer_by_ = 0;
   Time longer_at_ = kLongAgo;

@@ -208,8 +208,10 @@ void Site::take_demand(Time now, const Demand& demand, double elapsed) {
   if (!wanting_ || content_at_ == kLongAgo || demand.cast != InCast::none) content_at_ = now;
 }
 
+double Site::relay_cap() const { return std::min(caps_.down, caps_.exempt_site ? rate::kUnlimited : caps_.up); }
+
 void Site::measure_uplink(Time now, const Demand& demand, double elapsed) {
-  const double cap = std::min(caps_.down, caps_.exempt_site ? rate::kUnlimited : caps_.up);
+  const double cap = relay_cap();
   rate::smooth(uplink_, std::min(demand.uplink, cap), elapsed, 1);
   if (demand.uplink_found) return;
   uplink_probed_ = std::max(uplink_probed_, std::min(probes_.result().rate, kProbedRateMax));
@@ -318,9 +320,11 @@ Time Site::poll(Time now, const Demand& demand) {
   const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
   // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
   const bool could_cast = demand.cast == InCast::casts || (demand.cast != InCast::none && uplink_ > intake_.near / 2);
-  const double useful_uplink = could_cast ? ample : std::min(uplink_, ample);
   // A new gateway would have to start a new cast, and fetch again what this one has yet to pass on.
   if (demand.cast == InCast::casts && election_.is_gateway() && intake_.far > 0) election_.entrench();
+  // No other member would get more of a channel than the gateway does.
+  const double channel = std::min(demand.channel, relay_cap());
+  const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
   election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_, hearing_},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
   try_outside(now, demand.queue, elapsed);

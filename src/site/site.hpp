@@ -34,6 +34,7 @@ class Site {
     double unopened_bytes = 0;         // of those, that it has not begun on
     Sides<std::uint64_t> useful = {};  // packets so far
     double uplink = 0;                 // the rate at which it can send inside the site
+    double channel = 0;  // the rate of a channel, if that is only its share of one
     double loss = 0;                   // the share of what is sent to it
     double queue = 0;                  // the seconds that all data from inside the site has lately waited
     bool uplink_found = false;         // its uploads have met that limit, so it is more than a guess
@@ -108,6 +109,8 @@ class Site {
   void find_edge();
   void survey(Time now);
   void take_demand(Time now, const Demand& demand, double elapsed);
+  // The most that the caps let it pass on to the site.
+  [[nodiscard]] double relay_cap() const;
   void measure_uplink(Time now, const Demand& demand, double elapsed);
   bool suspects_gateway(Time now, bool check, double own_loss);
   void challenge(Time now, const Demand& demand, double elapsed);
