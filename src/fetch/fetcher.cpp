@@ -5,6 +5,10 @@ namespace {
 
 using Testimony = assemble::Reputation::Testimony;
 
+// Where losses come in runs, a parent misses many reports in a row. While it seems to, they go up to so many times as
+// often.
+constexpr double kHasteMax = 8, kOverdue = 2;
+constexpr Duration kHastenedMin = 8ms;
 constexpr std::size_t kEagerPagesMax = 4;
 
 }  // namespace
@@ -90,7 +94,11 @@ std::optional<Duration> Fetcher::report_interval(const Parent& parent) const {
   const assemble::Piece& first = *parent.requests.front().piece;
   const bool hurry = first.is_page() || transfers_.at(first.slot()).ending;
   const Duration interval = parent.inflow.report_interval() / (hurry ? 2 : 1);
-  return std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
+  const Duration usual = std::max<Duration>({interval, std::min<Duration>(parent.path().rtt() / 8, 50ms), 2ms});
+  const bool overdue = parent.neighbour->reported_at() - parent.delivered_at > parent.path().rtt() + kOverdue * usual;
+  if (!overdue && !parent.inflow.sender_deaf()) return usual;
+  const double haste = std::min(1 + downlink_.intake(parent.near).loss().burstiness(), kHasteMax);
+  return std::max(from_seconds(to_seconds(usual) / haste), std::min(usual, kHastenedMin));
 }
 
 bool Fetcher::is_eager(const assemble::Piece& piece) const {

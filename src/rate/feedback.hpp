@@ -22,6 +22,7 @@ struct Label {
   Half half = Half::neither;
   bool spare = false;   // the sender is not using all of its grant
   bool queued = false;  // the sender fills its uplink, and keeps a queue there
+  bool deaf = false;    // it has missed several reports in a row
 };
 
 // Running Counts, modulo 2^16, so that a lost report costs nothing but time.

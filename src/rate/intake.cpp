@@ -16,6 +16,7 @@ void Inflow::on_data(Time now, const Label& label, double bytes) {
       ((label.spare ? 1 : 0) - spare_) / std::max(8.0, 2 * std::min(next_.burst, kBurstMax) * through() / kPacketBytes);
   flowing_ = true;
   sender_queues_ = label.queued;
+  sender_deaf_ = label.deaf;
 }
 
 void Inflow::restart() {

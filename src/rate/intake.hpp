@@ -25,6 +25,7 @@ class Inflow {
   [[nodiscard]] double expected() const { return held_back() ? std::min(grant(), through()) : grant(); }
   // Whether the sender has more to send than its grant or its uplink allows.
   [[nodiscard]] bool keeps_busy() const { return sender_queues_ || !held_back(); }
+  [[nodiscard]] bool sender_deaf() const { return sender_deaf_; }
   // How good a parent this is: one whose packets queue has little more to give.
   [[nodiscard]] double merit() const;
   // How long the sender can do without a report.
@@ -48,7 +49,7 @@ class Inflow {
   double silence_ = 0;      // while other flows have been heard
   double limit_ = kUnlimited;
   double queued_for_ = -kUnlimited;  // at its own queue. Negative: since it has met one
-  bool flowing_ = false, sender_queues_ = false;
+  bool flowing_ = false, sender_queues_ = false, sender_deaf_ = false;
 };
 
 class Intake {

@@ -7,6 +7,7 @@ namespace kestrel::rate {
 namespace {
 
 constexpr double kMemoryPackets = 1000, kPriorPackets = 60, kPriorRuns = 8;
+constexpr double kLostReportsTime = 0.5, kLostReportsMax = 3;
 constexpr double kRunMax = 256;  // a longer one is an outage, which says nothing about the coming packets
 
 }  // namespace
@@ -43,6 +44,8 @@ double Loss::burstiness() const {
 double Loss::deviation(double sent) const {
   return std::sqrt(sent * share * (1 - share) * std::min(clumping(), std::max(1.0, sent)));
 }
+
+double lost_report_seconds(double burstiness) { return std::min(kLostReportsMax, kLostReportsTime * burstiness); }
 
 void LossMeter::add(Counts fresh) {
   if (fresh.settled - fresh.received > kRunMax * fresh.gaps) fresh.settled = fresh.received;

@@ -44,7 +44,7 @@ struct Loss {
 };
 
 // Where data is lost in runs, so are reports. This is how long a parent may then hear none, in seconds.
-inline double lost_report_seconds(double burstiness) { return std::min(2.0, burstiness / 2); }
+double lost_report_seconds(double burstiness);
 
 class LossMeter {
  public:

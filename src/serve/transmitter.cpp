@@ -3,6 +3,11 @@
 #include "code/encoder.hpp"
 
 namespace kestrel::serve {
+namespace {
+
+constexpr Duration kDeafAfter = 50ms;
+
+}  // namespace
 
 rate::Outlet::Batch Transmitter::next_batch(Time now, Child& child) {
   const rate::Outlet::Batch batch = admission_.outlet(child.near).next_batch(now, child.outflow);
@@ -67,6 +72,7 @@ void Transmitter::transmit(Time now, Child& child, const Upload& upload, code::P
   const wire::DataHeader header{.recoded = !packet.coefficients.empty(),
                                 .spare = child.outflow.spare(),
                                 .queued = child.outflow.queued(),
+                                .deaf = child.silence(now) > kDeafAfter,
                                 .request = upload.request.id,
                                 .group = static_cast<std::uint8_t>(packet.group),
                                 .sequence = child.next_sequence++,

@@ -16,14 +16,9 @@ constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
 constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
 
-// A thin flow is reported on seldom.
-Duration silence_of(const Child& child, Time now) {
-  return now - child.requested_at - 2 * rate::report_interval(child.feedback().grant);
-}
-
 bool listening(const Child& child, Time now) {
   const Duration lost_reports = from_seconds(rate::lost_report_seconds(child.feedback().loss.burstiness()));
-  return silence_of(child, now) < 1s + child.path().rtt() + lost_reports;
+  return child.silence(now) < 1s + child.path().rtt() + lost_reports;
 }
 
 // A request ends by being left out, unless the report had no room for it.
@@ -170,7 +165,7 @@ void Uploader::take_stock(Time now) {
   site::Sides<Admission::Load> loads;
   std::erase_if(turns_, [&](link::ConnectionId connection) {
     Child& child = children_.at(connection);
-    if (silence_of(child, now) > kAbandonAfter || admission_.overstays(now, child))
+    if (child.silence(now) > kAbandonAfter || admission_.overstays(now, child))
       refuse_uploads(child, [](const Upload&) { return true; });
     explain_slow_disk(now, child);
     if (child.uploads.empty()) {

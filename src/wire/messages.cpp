@@ -11,7 +11,8 @@ namespace {
 constexpr double kShareUnit = 1.0 / 256, kShareMax = 240, kRunUnit = 0.25, kRunMax = 1023;
 constexpr double kQueueUnit = 1.0 / 128;
 constexpr double kBurstUnit = 0.001, kBurstStep = 0.27;
-constexpr std::uint8_t kBurstMax = 31;
+constexpr std::uint8_t kBurstMax = 31, kGroupMask = 63;
+static_assert(code::kGroupsMax <= kGroupMask + 1);
 constexpr Duration kPatienceUnit = 500us;
 
 std::uint32_t scaled(double value, double unit, double max) {
@@ -141,7 +142,7 @@ std::uint64_t DataHeader::seed(std::uint64_t connection_salt) const {
 void DataHeader::write(Writer& out) const {
   out.u8(link::first_byte(link::Channel::data, bit(recoded, 0) | bit(spare, 1) | static_cast<std::uint8_t>(half) << 2));
   out.fixed(request);
-  out.u8(group | bit(queued, 7));
+  out.u8(group | bit(deaf, 6) | bit(queued, 7));
   out.fixed(sequence);
   out.fixed(stamp);
 }
@@ -154,8 +155,9 @@ DataHeader DataHeader::read(Reader& in) {
   return {.recoded = has(first, 0),
           .spare = has(first, 1),
           .queued = has(group, 7),
+          .deaf = has(group, 6),
           .request = request,
-          .group = static_cast<std::uint8_t>(group & 0x7f),
+          .group = static_cast<std::uint8_t>(group & kGroupMask),
           .sequence = in.fixed<std::uint16_t>(),
           .stamp = in.fixed<rate::Stamp>(),
           .half = half};

@@ -20,13 +20,14 @@ struct DataHeader {
   bool recoded = false;  // coefficients follow the header. Otherwise they come from seed()
   bool spare = false;    // the sender is not using all of its grant
   bool queued = false;   // it keeps a queue at its uplink
+  bool deaf = false;     // it has missed several reports in a row
   RequestId request = 0;
   std::uint8_t group = 0;
   std::uint16_t sequence = 0;
   rate::Stamp stamp = 0;
   rate::Half half = rate::Half::neither;
 
-  [[nodiscard]] rate::Label label() const { return {sequence, stamp, half, spare, queued}; }
+  [[nodiscard]] rate::Label label() const { return {sequence, stamp, half, spare, queued, deaf}; }
   [[nodiscard]] std::uint64_t seed(std::uint64_t connection_salt) const;
   void write(Writer& out) const;
   static DataHeader read(Reader& in);
