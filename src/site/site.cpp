@@ -287,9 +287,10 @@ double Site::queue_from_outside(Time now) {
 // Where members share one radio channel, copies from outside cross it too, and gain only what they take from others.
 // The signs are an uplink that is far faster in a probe than what the member gets, and a queue that delays insiders and
 // outsiders alike. A gateway may also be waiting for a weak member, so its own uploads must have been squeezed too.
-bool Site::is_held_by_channel(Time now, double queue) {
-  const double uplink = std::min(uplink_probed_, caps_.exempt_site ? rate::kUnlimited : caps_.up);
-  const double achieved = std::max(intake_.far + intake_.near, election_.is_gateway() ? uplink_ : 0);
+bool Site::is_held_by_channel(Time now, const Demand& demand) {
+  const double queue = demand.queue;
+  const double uplink = std::min(std::max(uplink_probed_, demand.channel), caps_.exempt_site ? rate::kUnlimited : caps_.up);
+  const double achieved = std::max(intake_.far + intake_.near, election_.is_gateway() && demand.uplink_found ? uplink_ : 0);
   if (!wanting_ || uplink <= kCrowdedRatio * achieved) return false;
   // Its own data from outside would make a queue too.
   const bool long_queue = !may_fetch_outside(now) && intake_.far < intake_.near && queue > kCrowdedSeconds;
@@ -297,8 +298,8 @@ bool Site::is_held_by_channel(Time now, double queue) {
   return now - crowded_at_ < kCrowdedLasts;
 }
 
-void Site::try_outside(Time now, double queue, double elapsed) {
-  const bool held_by_channel = is_held_by_channel(now, queue);
+void Site::try_outside(Time now, const Demand& demand, double elapsed) {
+  const bool held_by_channel = is_held_by_channel(now, demand);
   // One that loses most of what it is sent would waste as much of the site's link.
   const bool deaf = hearing_.heard < hearing_.sent / 2;
   const Trials::Reading reading{.behind = !deaf && !held_by_channel && now - behind_at_ < kBehindLasts &&
@@ -327,7 +328,7 @@ Time Site::poll(Time now, const Demand& demand) {
   const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
   election_.stand(now, {wanting_ && inside_ > 0 && met_outside_, useful_uplink, intake_.far, fed_inside_at_, hearing_},
                   [&](const link::PeerId& peer) { return find(peer) != nullptr; });
-  try_outside(now, demand.queue, elapsed);
+  try_outside(now, demand, elapsed);
   redirect(now);
   appeal(now);
 

@@ -116,8 +116,8 @@ class Site {
   void challenge(Time now, const Demand& demand, double elapsed);
   bool steps_forward(Time now, double expected);
   double queue_from_outside(Time now);
-  bool is_held_by_channel(Time now, double queue);
-  void try_outside(Time now, double queue, double elapsed);
+  bool is_held_by_channel(Time now, const Demand& demand);
+  void try_outside(Time now, const Demand& demand, double elapsed);
   void hear_list(Time now, Member& from, std::vector<wire::Candidate> list);
   void gossip(Time now);
   void send_list(Time now, wire::Neighbour& to) const;
