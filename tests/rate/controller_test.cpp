@@ -51,7 +51,7 @@ class Steering : public testing::Test {
 };
 
 TEST_F(Steering, FillsALinkWithAShortQueueAndFollowsItsChanges) {
-  EXPECT_LT(run(1).queue_max, kDownlinkMargin + 0.02);
+  EXPECT_LT(run(1).queue_max, 0.045);
   for (const double next : {2e6, 5e5, 8e6, 1e5}) {
     capacity = next;
     run(next < 2e5 ? 120 : 5);

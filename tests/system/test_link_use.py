@@ -1,8 +1,9 @@
 """How much of a link a peer uses, in the simulator."""
 
-from statistics import median
+from statistics import mean, median
 
-from simulated import SCENARIOS, cost_of_loss, median_of, run_scenario, simulate
+import pytest
+from simulated import MATRIX, SCENARIOS, cost_of_loss, median_of, run_scenario, simulate
 
 
 def test_a_very_small_up_holds_among_many_holders():
@@ -35,3 +36,21 @@ def test_laptops_with_a_small_cap_are_not_named_as_culprits():
     logs = [run_scenario(SCENARIOS / "capped_laptops.toml", "--log", "--set", f"seed={seed}") for seed in (1, 2, 3)]
     assert all(log.count(": complete") >= 20 for log in logs)
     assert not any("culprit" in log for log in logs)
+
+
+@pytest.mark.parametrize(("scenario", "seeds"), [("thin_bursts", 25), ("long_bursts", 75)])
+def test_loss_in_very_long_runs_costs_at_most_half_as_much_time_again(scenario, seeds):
+    ratio = cost_of_loss(SCENARIOS / f"{scenario}.toml", "source.burst=64", "laptop.burst=64", seeds=seeds)
+    assert ratio <= 1.5, f"it took {ratio:.3f} times as long"
+
+
+@pytest.mark.parametrize("scenario", ["short_queue", "policer", "slots", "one_channel"])
+def test_under_a_tenth_of_what_is_sent_overflows_a_link(scenario):
+    dropped = median_of("dropped_percent", simulate(MATRIX / f"{scenario}.toml"))
+    assert dropped < 10, f"{dropped}% of what was sent was dropped"
+
+
+def test_a_starved_peer_takes_under_2_percent_useless_packets():
+    results = simulate(SCENARIOS / "starved.toml")
+    useless = mean(host["useless_share"] for result in results for host in result["hosts"][-2:])
+    assert useless < 0.02, f"{useless:.1%} of their packets were useless"
