@@ -53,6 +53,7 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
   was_local_ = sample < local_rtt_limit();
   if (was_local_ && now - local_at_ >= kLocalProofsApart) earlier_local_at_ = std::exchange(local_at_, now);
   rtt_min_ = std::min(rtt_min_, rtt_latest_ = sample);
+  rtt_best_ = std::min(rtt_best_, sample);
   first_timed_at_ = std::min(first_timed_at_, timed_at_ = now);
   // A pause makes a few samples huge, so the average is quick to fall and slow to rise.
   rtt_ += sample < rtt_ ? (sample - rtt_) / 2 : (std::min(sample, 2 * rtt_ + 50ms) - rtt_) / 8;
@@ -66,7 +67,7 @@ void Path::on_report(Time now, Stamp stamp, std::optional<Stamp> echo) {
       std::max(0.0, to_seconds(sample - rtt_min_ - 4 * kStampUnit) - inbound.over_any_ - outbound.over_any_) / 2;
 }
 
-Duration Path::local_rtt_limit() const { return std::min(kLocalRtt, rtt_min_ + kLocalGrowth); }
+Duration Path::local_rtt_limit() const { return std::min(kLocalRtt, rtt_best_ + kLocalGrowth); }
 
 bool Path::young(Time now) const { return timed_at_ == now && now - first_timed_at_ < kYouth; }
 

@@ -83,6 +83,7 @@ class Path {
 
   Duration rtt_, rtt_min_;
   Duration rtt_latest_ = rtt_;
+  Duration rtt_best_ = rtt_;  // which lengthen() leaves alone
   Time first_timed_at_ = kNever, timed_at_ = kLongAgo, heard_at_ = kLongAgo;
   Stamp transit_ = 0;                                       // of the latest message
   Time local_at_ = kLongAgo, earlier_local_at_ = kLongAgo;  // the latest two short round trips
