@@ -28,7 +28,7 @@ TEST(Quota, WithoutLossIsExactlyTheNeed) {
 
 TEST(Quota, StaysJustUnderTheNeedUnlessEager) {
   Upload careful = upload_for(Mode::whole), eager = upload_for(Mode::whole, true);
-  EXPECT_NEAR(0.7 * send_all(careful, {0.3, 1}), 122, 5);
+  EXPECT_NEAR(0.7 * send_all(careful, {0.3, 1}), 117, 5);
   EXPECT_NEAR(0.7 * send_all(eager, {0.3, 1}), 136, 6);
 }
 
@@ -49,6 +49,9 @@ TEST(Quota, SettlesBySequenceAcrossTheWrapAndThenByAge) {
   EXPECT_EQ(child.uploads[0].in_flight_total, 10);
   child.settle(65533, kLongAgo);
   EXPECT_EQ(child.uploads[0].in_flight[2], 7);
+  child.settle(65533, Time{8ms});  // later packets will tell
+  EXPECT_EQ(child.uploads[0].in_flight[2], 7);
+  child.drained = true;
   child.settle(65533, Time{8ms});
   EXPECT_EQ(child.uploads[0].in_flight[2], 2);
 }
