@@ -12,8 +12,11 @@ double depth_for(double burst, double rate) { return std::max(1.5 * burst, burst
 
 double Outlet::rate() const {
   const bool untimed = starting() && gauge_.reading().link == 0 && packets_sent_ > kOpeningUplinkPackets;
-  return untimed ? std::min(controller_.budget(), std::max(kUntimedUplink, 2 * gauge_.reading().through))
-                 : controller_.budget();
+  if (!untimed) return controller_.budget();
+  // A flooded queue lets no two packets of a batch through, so the guess falls until it can be timed.
+  const double guess = std::max(kUntimedUplink * std::pow(kOpeningUplinkPackets / packets_sent_, 2), 3 * kRateMin);
+  const double delivered = gauge_.reading().through * (1 - loss_.loss().share);
+  return std::min(controller_.budget(), std::max(guess, 3 * delivered));
 }
 
 void Outlet::on_feedback(Time now, FlowId id, Outflow& flow, Path& path, const Feedback& feedback) {
