@@ -22,7 +22,7 @@ struct OpenRequest {
   std::uint32_t priority;                                // its version's. All of one parent's requests have the same
   std::array<std::uint8_t, code::kGroupsMax> useless{};  // recoded packets of each group that added nothing
   double seconds_left = 0;                               // were this parent to finish the piece alone
-  Time waited_at = kLongAgo;  // the parent was last busy with an earlier request
+  Time waited_at = kLongAgo;                             // the parent was last busy with an earlier request
   double share = 1;                                      // its part of the need, when parents split a piece
 };
 

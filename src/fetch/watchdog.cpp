@@ -84,7 +84,8 @@ bool Watchdog::stops_following(Time now, Parent& parent, const Offer& offer, con
   const Piece& piece = *request.piece;
   // A holder that is still receiving may have nothing new through no fault of its own.
   const Duration wait = offer.marks[wire::Mark::claimed].test(*piece.segment()) ? 4s : 1s;
-  const bool dry = now - std::max({request.made_at, request.waited_at, piece.gained_at()}) > wait + 2 * parent.path().rtt();
+  const bool dry =
+      now - std::max({request.made_at, request.waited_at, piece.gained_at()}) > wait + 2 * parent.path().rtt();
   if (!dry) return piece.senders() > 1;
   requests_.avoid(request, parent, now + (request.mode == Mode::probe ? 10s : 1s));
   if (piece.decoder().rank() == 0) back_off(now, parent, false);

@@ -25,7 +25,9 @@ class Controller {
   // turned out to be the path's own.
   std::optional<double> update(const Reading& reading, bool wanted);
   // So many other peers may share the link. Beside TCP, they all claim one share together.
-  void share_with(std::size_t others) { share_beside_tcp_ = kShareBesideTcp / std::max(1.0, static_cast<double>(others)); }
+  void share_with(std::size_t others) {
+    share_beside_tcp_ = kShareBesideTcp / std::max(1.0, static_cast<double>(others));
+  }
   // A flow's other end competes for a link at this rate.
   void vouch_for(double rate) { capacity_ = std::max(capacity_, std::min(rate, link_ / 2)); }
 

@@ -13,17 +13,17 @@ constexpr double kUnspaced = 1e5 * kPacketBytes;
 enum class End : std::uint8_t { uplink, downlink };
 
 struct Reading {
-  double elapsed = 0;      // since the last one. A silence counts only as a moment, since it shows nothing
-  double through = 0;      // how fast sequence numbers come out of the link, whatever is lost after its queue
-  double sent = 0;         // how fast the same packets went in
-  double queue = 0;        // the delay that all the flows have in common
-  double round_trip = 0;   // with empty queues
-  double round = 0.1;      // from a change of rate until it shows here
-  double link = 0;         // the best rate that any flow's batches show, or zero
-  double link_median = 0;  // of those flows, which jitter misleads less
+  double elapsed = 0;        // since the last one. A silence counts only as a moment, since it shows nothing
+  double through = 0;        // how fast sequence numbers come out of the link, whatever is lost after its queue
+  double sent = 0;           // how fast the same packets went in
+  double queue = 0;          // the delay that all the flows have in common
+  double round_trip = 0;     // with empty queues
+  double round = 0.1;        // from a change of rate until it shows here
+  double link = 0;           // the best rate that any flow's batches show, or zero
+  double link_median = 0;    // of those flows, which jitter misleads less
   double queued_before = 1;  // the share of the throughput whose senders may keep a queue of their own
-  bool jittery = false;    // packets overtake each other, so batches show too little
-  FlowCounts fresh;        // since the last one
+  bool jittery = false;      // packets overtake each other, so batches show too little
+  FlowCounts fresh;          // since the last one
 
   // Whether these flows are the main users of the tightest link that they all cross.
   [[nodiscard]] bool filled() const { return through > link / 2 && !jittery; }

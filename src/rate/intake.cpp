@@ -93,7 +93,8 @@ void Intake::measure(Time now, std::span<const Flow> flows) {
     if (in->sender_queues_ && link.spaced() && !link.jittery && !link.filled())
       queue = std::max(0.0, queue - kTargetMax);
     gauge_.add(now, id,
-               {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience(), in->sender_queues_});
+               {*sample.anchor, fresh, queue, sample.link, in->packet_bytes_, path->rtt_min(), in->meter_.patience(),
+                in->sender_queues_});
   }
   if (const auto reading = gauge_.read(now)) {
     smooth(queue_trend_, reading->queue, reading->elapsed, kTrendSeconds);

@@ -27,16 +27,16 @@ constexpr double kOpeningUplinkPackets = 200;  // after which one that has not b
 constexpr double kUntimedUplink = 150 * kPacketBytes;
 constexpr double kLeapGainPerRoundTrip = 1000;  // towards the batches' rate. Long round trips make a slow start dear
 constexpr double kLeapGainMax = 150;
-constexpr double kLeapPackets = 1700;  // the most that are staked on that rate, until they can have been heard of
-constexpr double kStartFactor = 3.3;   // by which the rate may otherwise pass what has arrived
-constexpr double kUplinkGrowth = 4;    // an uplink's batches show only a child's link, so it grows by this in a round
+constexpr double kLeapPackets = 1700;    // the most that are staked on that rate, until they can have been heard of
+constexpr double kStartFactor = 3.3;     // by which the rate may otherwise pass what has arrived
+constexpr double kUplinkGrowth = 4;      // an uplink's batches show only a child's link, so it grows by this in a round
 constexpr double kStartGrowth = 0.15;    // times the square of the rounds spent above the batches' rate with no queue
 constexpr double kStartPatience = 3;     // rounds for which a queue may be put down to the other ends,
 constexpr double kStartPatienceMax = 2;  // or this long
 
 // The target queue is a packet at the link's rate, so many at this peer's own rate, a share of a burst, and a margin.
 constexpr double kTargetPackets = 0.55;  // which evens out a crowd's shares
-constexpr double kTargetBursts = 0.5;  // of an uplink
+constexpr double kTargetBursts = 0.5;    // of an uplink
 constexpr double kTargetMin = 0.005;
 constexpr double kTargetMax = 0.08;
 constexpr double kMarginMin = 0.004;

@@ -72,7 +72,8 @@ double Admission::child_rate(bool near) const {
   const Side& side = sides_[near];
   const double rate = usable_rate(near);
   // A budget grows only as far as it is used, so it says little of what is left until the link or a cap binds.
-  const double sharers = side.outlet.full() || rate < side.outlet.rate() ? side.load.children : std::min(side.load.children, 1U);
+  const double sharers =
+      side.outlet.full() || rate < side.outlet.rate() ? side.load.children : std::min(side.load.children, 1U);
   return std::max(rate / (sharers + 1), rate - side.load.granted);
 }
 

@@ -49,7 +49,9 @@ struct Child {
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
   [[nodiscard]] const rate::Feedback& feedback() const { return outflow.feedback(); }
   // Since the second report that did not come was due. A thin flow is reported on seldom.
-  [[nodiscard]] Duration silence(Time now) const { return now - requested_at - 2 * rate::report_interval(feedback().grant); }
+  [[nodiscard]] Duration silence(Time now) const {
+    return now - requested_at - 2 * rate::report_interval(feedback().grant);
+  }
   [[nodiscard]] bool admitted() const { return admitted_at != kLongAgo; }
   [[nodiscard]] Upload* upload(wire::RequestId id) {
     const auto found = std::ranges::find(uploads, id, [](const Upload& known) { return known.request.id; });

@@ -289,8 +289,10 @@ double Site::queue_from_outside(Time now) {
 // outsiders alike. A gateway may also be waiting for a weak member, so its own uploads must have been squeezed too.
 bool Site::is_held_by_channel(Time now, const Demand& demand) {
   const double queue = demand.queue;
-  const double uplink = std::min(std::max(uplink_probed_, demand.channel), caps_.exempt_site ? rate::kUnlimited : caps_.up);
-  const double achieved = std::max(intake_.far + intake_.near, election_.is_gateway() && demand.uplink_found ? uplink_ : 0);
+  const double uplink =
+      std::min(std::max(uplink_probed_, demand.channel), caps_.exempt_site ? rate::kUnlimited : caps_.up);
+  const double achieved =
+      std::max(intake_.far + intake_.near, election_.is_gateway() && demand.uplink_found ? uplink_ : 0);
   if (!wanting_ || uplink <= kCrowdedRatio * achieved) return false;
   // Its own data from outside would make a queue too.
   const bool long_queue = !may_fetch_outside(now) && intake_.far < intake_.near && queue > kCrowdedSeconds;

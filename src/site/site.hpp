@@ -34,7 +34,7 @@ class Site {
     double unopened_bytes = 0;         // of those, that it has not begun on
     Sides<std::uint64_t> useful = {};  // packets so far
     double uplink = 0;                 // the rate at which it can send inside the site
-    double channel = 0;  // the rate of a channel, if that is only its share of one
+    double channel = 0;                // the rate of a channel, if that is only its share of one
     double loss = 0;                   // the share of what is sent to it
     double queue = 0;                  // the seconds that all data from inside the site has lately waited
     bool uplink_found = false;         // its uploads have met that limit, so it is more than a guess
