@@ -3,7 +3,8 @@
 #include <cstdlib>
 
 #include "base/overloaded.hpp"
-#include "cast/cipher.hpp"
+#include "cast/calls.hpp"
+#include "cast/caster.hpp"
 #include "tests/node/mixes.hpp"
 
 using namespace kestrel;
@@ -16,7 +17,7 @@ constexpr code::Geometry kGeometry{.symbol_bytes = 16, .own = 4, .borrowed = 1};
 const Version kLacked(kSegments, kSegmentBytes, "maps", 1, kGeometry),
     kHeld(kSegments, kSegmentBytes, "forms", 1, kGeometry);
 
-class Play {
+class Play final : public cast::Outputs {
  public:
   Play() {
     rig_.subject.open(kLacked, kLacked.plan());
@@ -24,17 +25,25 @@ class Play {
     plan.held.set_range(0, kSegments, true);
     rig_.subject.open(kHeld, plan);
     rig_.a.say(cast::encode(heard_));
-    for (Puppet* puppet : {&rig_.a, &rig_.b})
-      puppet->say(cast::encode(cast::Wish{.version = kHeld.head.id(), .bar = 1}));
     wait(20ms);
-    if (!own_) std::abort();
+    caster_.emplace(rig_.net.now,
+                    cast::Caster::Settings{.invitation = own_,
+                                           .slot = rig_.subject.swarm.catalogue().find(kHeld.head.id())->slot,
+                                           .towards = link::testing::address_of(1),
+                                           .members = 4,
+                                           .link = 1e5,
+                                           .survival = 0.7,
+                                           .direct = 1e6,
+                                           .round_trip = 5ms,
+                                           .cap = rate::kUnlimited},
+                    *suite_, rig_.subject.swarm.assembler(), *this);
   }
 
   void step(Reader& in) {
     const std::uint8_t choice = in.u8();
     switch (choice % 8) {
       case 0:
-        hear(choice < 128 ? link::Kind::cast_tick : link::Kind::cast_call, in.raw(in.u8() % 32));
+        choice < 128 ? hear(link::Kind::cast_tick, in.raw(in.u8() % 32)) : hear_probing(choice, in.raw(in.u8() % 64));
         break;
       case 1:
         hear(link::Kind::cast_tick, cast::Tick{.stage = cast::Tick::Stage::running,
@@ -46,13 +55,13 @@ class Play {
                                         .encode());
         break;
       case 2:
-        hear(choice < 192 ? link::Kind::cast_data : link::Kind::cast_probe, in.raw(in.u8() % 48));
+        hear(link::Kind::cast_data, in.raw(in.u8() % 48));
         break;
       case 3:
         hear_mixes(in.u8());
         break;
       case 4:
-        report(choice / 64, in.raw(in.u8()));
+        report(choice / 64, choice % 16 < 8 ? to_bytes(in.raw(in.u8())) : draw_report(in).encode(1000));
         break;
       case 5:
         if (const auto notice = cast::parse_notice(in.raw(in.u8() % 128))) rig_.b.say(cast::encode(*notice));
@@ -68,18 +77,43 @@ class Play {
   }
 
  private:
-  void deliver(cast::Cipher cipher, const cast::Envelope& envelope, ByteView message) {
-    if (message.empty()) return;
-    Bytes datagram = to_bytes(cipher.seal(envelope, message));
+  void tell(Time /*now*/, link::ConnectionId /*connection*/, const cast::Notice& /*notice*/) override {}
+  void unicast(const link::Address& /*to*/, ByteView /*datagram*/) override {}
+  void on_announced(Time /*now*/, const link::Address& /*from*/, ByteView /*head*/) override {}
+  void on_heard(const link::Address& /*peer*/) override {}
+  void submit(store::Request request) override { rig_.subject.requests.push_back(std::move(request)); }
+
+  void deliver(Bytes datagram) {
     rig_.subject.swarm.on_cast_datagram(rig_.net.now, link::testing::address_of(1), datagram);
     rig_.subject.attend();
   }
   void hear(link::Kind kind, ByteView message) {
-    deliver({*suite_, heard_.key}, {kind, heard_.id, counter_++}, message);
+    if (message.empty()) return;
+    deliver(to_bytes(cast::Cipher(*suite_, heard_.key).seal({kind, heard_.id, counter_++}, message)));
   }
-  void report(cast::MemberId member, ByteView message) {
-    deliver(cast::Cipher::of_member(*suite_, own_->key, member),
-            {link::Kind::cast_report, own_->id, counter_++, member}, message);
+  void hear_probing(std::uint8_t how, ByteView message) {
+    constexpr std::array kKinds{link::Kind::cast_call, link::Kind::cast_answer, link::Kind::cast_probe};
+    if (!message.empty()) deliver(to_bytes(calls_.seal(kKinds.at(how / 8 % kKinds.size()), heard_.id, message)));
+  }
+  void report(std::uint8_t member, ByteView message) {
+    if (message.empty() || !caster_) return;
+    const cast::Envelope envelope{link::Kind::cast_report, own_.id, counter_++, member};
+    Bytes datagram = to_bytes(cast::Cipher::of_member(*suite_, own_.key, member).seal(envelope, message));
+    caster_->on_report(rig_.net.now, link::testing::address_of(member), envelope, datagram);
+  }
+
+  // One that parses, so that its figures reach the plan and the pace.
+  static cast::Report draw_report(Reader& in) {
+    const auto amount = [&] { return std::exp2(in.u8() / 8.0) - 1; };
+    const std::uint8_t flags = in.u8();
+    cast::Report report{.in_turn = flags % 2 == 0, .end = in.u8(), .echo = in.u8()};
+    report.hearing = {amount(), in.u8() / 255.0, 1 + amount()};
+    report.lack = static_cast<std::uint32_t>(amount());
+    report.stretch = {in.u8(),        in.u8(),        amount() / 1e3, amount() / 1e3,
+                      amount() / 1e3, amount() / 1e3, amount() / 1e3, amount()};
+    report.runs.push_back({in.u8() % 8U, in.u8() % 8U});
+    report.needs.push_back({{in.u8() % 8U}, wire::GroupCounts(flags / 64, in.u8() % 8), flags % 4 < 2});
+    return report;
   }
 
   // Of the segment that they name, or of the next.
@@ -101,11 +135,7 @@ class Play {
 
   void wait(Duration duration) {
     rig_.net.run(duration);
-    for (const Bytes& message : std::exchange(rig_.a.messages, {})) {
-      const auto notice = cast::parse_notice(message);
-      const auto* invitation = notice ? std::get_if<cast::Invitation>(&*notice) : nullptr;
-      if (invitation != nullptr && invitation->version == kHeld.head.id()) own_ = *invitation;
-    }
+    if (caster_) caster_->poll(rig_.net.now);
     Subject& peer = rig_.subject;
     const auto truth = [](std::uint32_t segment) { return Version::content(segment, kSegmentBytes); };
     const auto reply = Overloaded{
@@ -114,7 +144,9 @@ class Play {
           peer.notify(store::Stored{put.version, put.segment});
         },
         [&](const store::ReadSegment& read) {
-          peer.notify(store::BlobRead{read.version, read.blob, std::make_shared<const Bytes>(truth(read.segment))});
+          const store::BlobRead bytes{read.version, read.blob, std::make_shared<const Bytes>(truth(read.segment))};
+          peer.notify(bytes);
+          if (caster_) caster_->on_read(bytes);
         },
         [&](const store::ReadPage& read) {
           peer.notify(store::BlobRead{read.version, read.blob});
@@ -131,7 +163,9 @@ class Play {
   const link::EndpointConfig config_ = config_for(1, "");
   std::unique_ptr<link::Suite> suite_ = config_.cryptography.suite(config_);
   const cast::Invitation heard_{.id = 2, .key = {1}, .version = kLacked.head.id(), .caster = {1}};
-  std::optional<cast::Invitation> own_;
+  const cast::Invitation own_{.id = 4, .key = {2}, .version = kHeld.head.id()};
+  std::optional<cast::Caster> caster_;
+  cast::CallCipher calls_{*suite_, config_.fleet_secret};
   cast::Counter counter_ = 0;
 };
 

@@ -1,7 +1,7 @@
 // What casters and members say. Whatever parses must come back the same from its own encoding.
 #include <cstdlib>
 
-#include "cast/cipher.hpp"
+#include "cast/calls.hpp"
 
 using namespace kestrel;
 using namespace kestrel::cast;
@@ -23,6 +23,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ByteView input{data, std::min(size, link::kDatagramBytesMax)};
   check_stable(input, parse_notice, [](const Notice& notice) { return encode(notice); });
   check_stable(input, Tick::parse, [](const Tick& tick) { return tick.encode(); });
+  check_stable(input, Call::parse, [](const Call& call) { return call.encode(); });
+  check_stable(input, Answer::parse, [](const Answer& answer) { return answer.encode(); });
+  std::ignore = TrainPacket::parse(input);
   check_stable(input, Report::parse, [](const Report& report) { return report.encode(2 * link::kDatagramBytesMax); });
   if (const auto envelope = Envelope::of(input); envelope && envelope->bytes() + crypto::kTagBytes >= size)
     std::abort();
