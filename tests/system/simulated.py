@@ -8,12 +8,13 @@ from statistics import median
 from harness import KESTREL, PATIENCE_S, ROOT
 
 SCENARIOS, MATRIX = Path(__file__).with_name("scenarios"), ROOT / "sim/matrix/scenarios"
+SIMULATION_PATIENCE_S = 5 * PATIENCE_S  # a run is all computing, so it slows with the machine's load
 
 
 def run_scenario(scenario, *options):
     """What the simulator printed. It fails unless every peer finished."""
     command = [Path(KESTREL).with_name("kestrel-sim"), scenario, *options]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=True).stdout
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=SIMULATION_PATIENCE_S, check=True).stdout
 
 
 def simulate(scenario, *changes, seeds=3):

@@ -99,9 +99,19 @@ def test_a_long_search_of_the_old_files_is_not_blamed_on_the_neighbours(fleet, b
     source = fleet.source(write_random(tmp_path / "v1/tiles", 20_000_000).parent)
     laptop = fleet.machine().start(peers=[source], env=barrier.env())
     laptop.wait_for("complete")
-    with barrier.before("read", (laptop.out / "maps/tiles").resolve()):
-        source.publish(write_random(tmp_path / "v2/tiles", 20_000_000, 2).parent)
-        wait_until(lambda: sum(event["phase"] == "checking files" for event in laptop.events("progress")) > 10)
+    # Until it stages the update, the peer may read that file just to check it.
+    staging = barrier.before("open", laptop.out / ".kestrel/_staging.*.2")
+    source.publish(write_random(tmp_path / "v2/tiles", 20_000_000, 2).parent)
+    staging.wait()
+
+    def phases():
+        return [event["phase"] for event in laptop.events("progress") if event["version"] == 2]
+
+    with barrier.before("read", (laptop.out / "maps/tiles").resolve()) as search:
+        staging.release()
+        search.wait()
+        wait_until(lambda: phases().count("checking files") > 10 or "disk error" in phases())  # as after 15 s
+    assert "checking files" in phases()
     laptop.wait_for("complete", version=2)
     assert "has the missing parts" not in laptop.log()
 
