@@ -28,7 +28,8 @@ Result<SharedBytes> unpack(const Segment& segment, SharedBytes blob) {
 }
 
 Result<SharedBytes> unpack(const Segment& segment, SharedBytes blob, std::optional<crypto::Fingerprint>& fingerprint) {
-  if (!segment.packed() || segment.plain.matches(*blob)) return blob;
+  const bool is_checked_plain = fingerprint && blob->size() != segment.blob.bytes;
+  if (!segment.packed() || is_checked_plain || segment.plain.matches(*blob)) return blob;
   std::optional<Bytes> plain = read_frames(*blob, segment.plain.bytes);
   fingerprint = plain ? check(segment.plain, *plain) : std::nullopt;
   if (!fingerprint) {

@@ -124,7 +124,8 @@ std::vector<Applier::Made> Applier::collect(std::uint64_t offset, ByteView bytes
     std::ranges::copy(bytes.subspan(some.offset - offset, some.size), &one.plain[some.offset - segment.offset]);
     one.filled += some.size;
     if (one.filled < segment.plain.bytes) continue;
-    if (segment.plain.matches(one.plain)) made.push_back({at, std::make_shared<const Bytes>(std::move(one.plain))});
+    if (const auto fingerprint = bundle::check(segment.plain, one.plain))
+      made.push_back({at, std::make_shared<const Bytes>(std::move(one.plain)), *fingerprint});
     drop(at);
   }
   return made;

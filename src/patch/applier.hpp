@@ -7,6 +7,7 @@
 #include <deque>
 #include <list>
 
+#include "bundle/recogniser.hpp"
 #include "disk/file_system.hpp"
 #include "patch/plan.hpp"
 #include "patch/record.hpp"
@@ -23,6 +24,7 @@ class Applier {
   struct Made {
     std::uint32_t segment;
     SharedBytes plain;
+    crypto::Fingerprint fingerprint;
   };
 
   // The tables, `target` and `scratch` must outlive it. A single patch needs no scratch file.

@@ -191,7 +191,7 @@ void Patches::consider() {
 
 void Patches::put(const patch::Applier::Made& made) {
   putting_ = true, put_lost_ = false;
-  versions_.put({target_->head.id(), made.segment, made.plain});
+  versions_.put({target_->head.id(), made.segment, made.plain, made.fingerprint});
   putting_ = false;
   if (!put_lost_) context_.outputs.notify(Held{target_->head.id(), {made.segment}});
 }
