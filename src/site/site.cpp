@@ -196,6 +196,8 @@ void Site::survey(Time now) {
 }
 
 void Site::take_demand(Time now, const Demand& demand, double elapsed) {
+  // The next version's gateway is chosen after a few dozen packets, and the air may be quite different by then.
+  if (std::exchange(lacking_, demand.lacking) && !lacking_) hearing_ = {}, intake_ = {};
   wanting_ = demand.wanting;
   for (const bool near : {false, true}) {
     const std::uint64_t packets = demand.useful[near] - std::exchange(useful_[near], demand.useful[near]);
