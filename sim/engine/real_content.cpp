@@ -41,12 +41,14 @@ Release RealContent::publish(Time now, Storage& on) {
 }
 
 Result<bundle::SignedHead> RealContent::publish(DiskStorage& on, const std::string& name, FileTree tree,
-                                                std::optional<std::uint64_t> number) {
+                                                std::optional<std::uint64_t> number,
+                                                std::optional<std::uint32_t> priority) {
   const publish::PublishRequest request{.path = fmt::format("/source/{}", publications_++),
                                         .name = name,
                                         .state = on.config.state,
                                         .key = publisher_key(),
                                         .number = number,
+                                        .priority = priority,
                                         .build = {.geometry = spec_.geometry, .segment_groups = spec_.segment_groups},
                                         .allow_shrink = true,
                                         .snapshot = true};

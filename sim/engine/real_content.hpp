@@ -29,7 +29,8 @@ class RealContent final : public Content {
   // Writes the tree to a new path and publishes that, as the next number that the host knows unless one is given.
   // An empty tree withdraws the name.
   Result<bundle::SignedHead> publish(DiskStorage& on, const std::string& name, FileTree tree,
-                                     std::optional<std::uint64_t> number = {});
+                                     std::optional<std::uint64_t> number = {},
+                                     std::optional<std::uint32_t> priority = {});
   // Has that host go back to the previous content.
   Result<bundle::SignedHead> roll_back(DiskStorage& on, const std::string& name);
 

@@ -185,6 +185,10 @@ void Following::review(Time now) {
       if (!assembly.wanting() || !peer_.speaks(now, scope) || !trusts(now, slot)) {
         wishes.close(slot);
       } else if (!is_followed(slot, scope) && !feeds_inside(slot)) {
+        const auto yields = [&](const assemble::Assembly& other) {
+          return other.head->priority < assembly.head->priority && is_followed(other.slot, scope);
+        };
+        if (assembly.head->priority > 0 && std::ranges::any_of(assemblies, yields)) wishes.succeed(now, slot);
         const auto round_trip = wishes.consider(now, assembly);
         // By the time that a call could come, unicast would have filled the link for a round trip.
         if (round_trip && !near) hush(now, scope, 2 * *round_trip + 100ms);

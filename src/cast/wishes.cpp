@@ -75,6 +75,8 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
     seek_stronger(now, slot, series);
 }
 
+void Wishes::succeed(Time now, wire::Slot slot) { series_[slot].resumes_until = now + kResumeWithin; }
+
 void Wishes::seek_stronger(Time now, wire::Slot slot, const Series& series) {
   if (scope_ != Scope::lan) return;
   std::vector<Holder> others = holders(peer_.assembler.at(slot));

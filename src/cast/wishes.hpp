@@ -16,6 +16,8 @@ class Wishes {
   // Then call this for each version of which a cast would be welcome.
   // It returns the round trip to the holder if it has just sent a first wish.
   std::optional<Duration> consider(Time now, const assemble::Assembly& assembly);
+  // The version takes the channel from a cast that pays, so unicast need not be tested for it.
+  void succeed(Time now, wire::Slot slot);
   void close(wire::Slot slot) { series_.erase(slot); }
 
   void on_call(Time now, wire::Slot slot, const link::Address& from, const Call& call);

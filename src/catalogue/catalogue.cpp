@@ -19,6 +19,7 @@ bool Catalogue::hear(const bundle::SignedHead& head) {
   const auto [known, first] = bundles_.try_emplace(head->name, Bundle{head});
   if (!first && !head.supersedes(known->second.newest)) return false;
   known->second.newest = head;
+  ++newest_count_;
   return true;
 }
 

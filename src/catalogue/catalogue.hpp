@@ -48,6 +48,8 @@ class Catalogue {
   // In the order in which they were opened.
   [[nodiscard]] const IdMap<wire::Slot, Version>& versions() const { return versions_; }
   [[nodiscard]] const std::map<std::string, Bundle>& bundles() const { return bundles_; }
+  // How many heads have been the newest of their name.
+  [[nodiscard]] std::uint64_t newest_count() const { return newest_count_; }
   [[nodiscard]] const Version* find(const bundle::VersionId& id) const;
   [[nodiscard]] const Version* target_of(const std::string& name) const;
   // By bundle, oldest first.
@@ -63,6 +65,7 @@ class Catalogue {
   std::map<std::string, Bundle> bundles_;
   std::map<std::string, std::vector<wire::Slot>> patches_;
   wire::Slot next_slot_ = 0;
+  std::uint64_t newest_count_ = 0;
 };
 
 }  // namespace kestrel::catalogue

@@ -14,6 +14,12 @@ Offer* Offers::in_slot(wire::Slot slot) {
   return found == offers_.end() ? nullptr : &*found;
 }
 
+void Offers::erase_if(const std::function<bool(const Offer&)>& goes) {
+  if (std::erase_if(offers_, goes) == 0) return;
+  places_.clear();
+  for (std::size_t at = 0; at < offers_.size(); ++at) places_[offers_[at].version] = at;
+}
+
 bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first, bool greeted) {
   if (Offer* known = in_slot(slot); known != nullptr && known->version == head.id()) {
     known->greeted = known->greeted && greeted;
@@ -22,18 +28,19 @@ bool Offers::on_head(wire::Slot slot, const bundle::SignedHead& head, bool first
   const auto of_name = [&](const Offer& offer) {
     return offer.head->name == head->name && offer.head->patch.has_value() == head->patch.has_value();
   };
-  std::erase_if(offers_, [&](const Offer& offer) {
+  erase_if([&](const Offer& offer) {
     return offer.slot == slot || offer.version == head.id() ||
            (offer.greeted && of_name(offer) && head.supersedes(offer.head));
   });
   if (std::ranges::count_if(offers_, of_name) >= kVersionsOfNameMax)
-    offers_.erase(std::ranges::find_if(offers_, of_name));
+    on_close(std::ranges::find_if(offers_, of_name)->slot);
+  places_[head.id()] = offers_.size();
   offers_.push_back({slot, head, head.id(), wire::Marks(head->segment_count), wire::Stage::head, first, greeted});
   return true;
 }
 
 void Offers::on_close(wire::Slot slot) {
-  std::erase_if(offers_, [&](const Offer& offer) { return offer.slot == slot; });
+  erase_if([&](const Offer& offer) { return offer.slot == slot; });
 }
 
 void Offers::on_only_plain(wire::Slot slot) {

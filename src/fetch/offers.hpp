@@ -1,6 +1,9 @@
 // What one neighbour has said that it holds.
 #pragma once
 
+#include <functional>
+#include <map>
+
 #include "wire/marks.hpp"
 
 namespace kestrel::fetch {
@@ -32,8 +35,8 @@ class Offers {
   const Offer* on_marks(const wire::MarkNote& note);
 
   [[nodiscard]] const Offer* find(const bundle::VersionId& version) const {
-    const auto found = std::ranges::find(offers_, version, &Offer::version);
-    return found == offers_.end() ? nullptr : &*found;
+    const auto found = places_.find(version);
+    return found == places_.end() ? nullptr : &offers_[found->second];
   }
   [[nodiscard]] const std::vector<Offer>& all() const { return offers_; }
   [[nodiscard]] bool empty() const { return offers_.empty(); }
@@ -41,8 +44,10 @@ class Offers {
 
  private:
   Offer* in_slot(wire::Slot slot);
+  void erase_if(const std::function<bool(const Offer&)>& goes);
 
   std::vector<Offer> offers_;
+  std::map<bundle::VersionId, std::size_t> places_;  // in offers_
 };
 
 }  // namespace kestrel::fetch

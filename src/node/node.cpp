@@ -207,7 +207,9 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
     for (const link::Address& contact : census_.witnesses().contacts_to_seek(now)) {
       endpoint_.dial(now, contact, {.gap_first = 200ms, .gap_max = 200ms, .note = link::kLastCall});
     }
-    for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
+    if (std::exchange(newest_count_, swarm_.catalogue().newest_count()) != swarm_.catalogue().newest_count()) {
+      for (const auto& [name, bundle] : swarm_.catalogue().bundles()) news_.add(bundle.newest);
+    }
     membership_.set_news_end(news_.end());
     relay_.erase_stale();
     const bool has_repeat = relay_.take_news();
@@ -241,9 +243,9 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
                               .delivered = swarm_.uploader().delivered()};
     for (const assemble::Assembly& assembly : swarm_.assembler().assemblies()) {
       upload.offers |= assembly.segments.marks()[wire::Mark::held].count() > 0 || !assembly.lacking();
+      if (assembly.head->patch || !assembly.is_source()) continue;
       const catalogue::Version& version = swarm_.catalogue().versions().at(assembly.slot);
-      const bool is_latest = &swarm_.catalogue().latest_of(version) == &version;
-      if (!is_latest || assembly.head->patch || !assembly.is_source()) continue;
+      if (&swarm_.catalogue().latest_of(version) != &version) continue;
       upload.source_bytes += assembly.head->total_bytes;
       upload.source_edition = assembly.slot + 1;
     }
@@ -259,6 +261,7 @@ class Node::Parts final : link::Listener, membership::Surroundings, Swarm::Surro
   Holdings holdings_;
   RepeatRelay relay_;
   News news_;
+  std::uint64_t newest_count_ = 0;  // the catalogue's, when the news was last brought up to date
   census::Census census_;
   link::Counters cast_;  // of the datagrams that belong to no connection
   Time fed_at_ = kLongAgo;

@@ -12,6 +12,7 @@ constexpr Duration kTickEvery = 1s, kStalledAfter = 5s, kParentsTrustedFor = 10s
 constexpr Duration kSilentAfter = 5s;   // of pings. The connection itself lasts for over a minute
 constexpr Duration kNarrowLasts = 30s;  // the sender repeats its finding every 5 s
 constexpr double kSavingStepsKept = 2;  // a new value takes a new signed card, so it follows only large changes
+constexpr int kFewMax = 16;
 
 Phase phase_for(Error::Kind refusal) {
   switch (refusal) {
@@ -44,8 +45,7 @@ bool Progress::notify(Time now, const store::Notice& notice) {
                           if (opened.head->patch) return false;
                           forget_closed();
                           records_[swarm_.catalogue().find(opened.head.id())->slot] = {.opened_at = now};
-                          if (opened.target) doubt(opened.head);
-                          return true;
+                          return (opened.target && doubt(opened.head)) || !has_many_under_way();
                         },
                         [&](const store::Closed&) {
                           forget_closed();
@@ -81,7 +81,10 @@ void Progress::forget_closed() {
 }
 
 bool Progress::doubt(const bundle::SignedHead& head) {
-  return std::erase_if(sound_, [&](const auto& copy) { return copy.second.id() == head.id(); }) != 0;
+  const auto copy = sound_.find(head->name);
+  if (copy == sound_.end() || copy->second.id() != head.id()) return false;
+  sound_.erase(copy);
+  return true;
 }
 
 void Progress::announce(Time now, const bundle::SignedHead& head, const std::string& path) {
@@ -118,11 +121,21 @@ bool Progress::take(Time now, const assemble::Assembly& assembly, const store::N
                  [](const auto&) {},
              },
              notice);
-  return record.complete != was_complete;
+  return record.complete != was_complete && (was_complete || !has_many_under_way());
+}
+
+bool Progress::is_under_way(wire::Slot slot, const Record& record) const {
+  return !record.complete && swarm_.assembler().at(slot).fetched;
+}
+
+bool Progress::has_many_under_way() const {
+  int count = 0;
+  return std::ranges::any_of(records_,
+                             [&](const auto& r) { return is_under_way(r.first, r.second) && ++count > kFewMax; });
 }
 
 Time Progress::poll(Time now) {
-  const auto under_way = [&](const auto& r) { return !r.second.complete && swarm_.assembler().at(r.first).fetched; };
+  const auto under_way = [&](const auto& r) { return is_under_way(r.first, r.second); };
   if (std::ranges::none_of(records_, under_way)) return kNever;
   if (now < ticked_at_ + kTickEvery) return ticked_at_ + kTickEvery;
   const double elapsed = to_seconds(now - std::exchange(ticked_at_, now));

@@ -12,7 +12,8 @@ class Progress {
  public:
   Progress(const Swarm& swarm, Ports& ports) : swarm_(swarm), ports_(ports) {}
 
-  // Call after the swarm has had the notice. Returns whether a bundle became complete, or stopped being so.
+  // Call after the swarm has had the notice. Returns whether a bundle became complete, or stopped being so. Each such
+  // answer costs a look at all bundles, so while many are under way, good news is left to the next regular look.
   bool notify(Time now, const store::Notice& notice);
   Time poll(Time now);
   // The path to this peer drops full-size packets. Returns whether that is news.
@@ -41,6 +42,8 @@ class Progress {
   [[nodiscard]] PacketCounts count_packets(const assemble::Assembly& version) const;
   [[nodiscard]] cast::Tally cast_of(const assemble::Assembly& version) const;
   void note_patches(Record& record, const assemble::Assembly& version) const;
+  [[nodiscard]] bool is_under_way(wire::Slot slot, const Record& record) const;
+  [[nodiscard]] bool has_many_under_way() const;
   void forget_closed();
   // Returns whether that copy had counted as sound.
   bool doubt(const bundle::SignedHead& head);

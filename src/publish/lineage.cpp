@@ -28,6 +28,7 @@ Result<Lineage> Lineage::open(disk::FileSystem& disk, const PublishRequest& requ
   KESTREL_TRY(bundle::check_bundle_name(request.name));
   Lineage lineage(disk, request);
   if (!request.dry_run) KESTREL_TRY(lineage.lock());
+  KESTREL_TRY(records::check_state_format(disk, request.state));
   KESTREL_TRY(lineage.refresh());
   return lineage;
 }
@@ -88,7 +89,7 @@ std::uint64_t Lineage::highest_lost() const {
   const crypto::PublicKey publisher = crypto::public_key(request_.key);
   const auto last = records::read_publication(disk_, request_.state, request_.name);
   std::uint64_t highest = last && last->publisher == publisher ? last->number : 0;
-  const auto versions = records::read_versions(disk_, request_.state, publisher);
+  const auto versions = records::read_versions_named(disk_, request_.state, request_.name, publisher);
   if (!versions || versions->without_ledger.empty()) return highest;
   const records::Report report = records::read_report(disk_, request_.state, publisher).value_or(records::Report{});
   for (const records::DamagedRecord& record : report.damaged) {
@@ -100,7 +101,9 @@ std::uint64_t Lineage::highest_lost() const {
 Status Lineage::refresh() {
   std::vector<records::BundleStatus> bundles;
   if (!request_.dry_run || disk_.stat(request_.state)) {
-    bundles = KESTREL_TRY(records::read_bundles(disk_, request_.state, crypto::public_key(request_.key)));
+    records::Versions versions = KESTREL_TRY(
+        records::read_versions_named(disk_, request_.state, request_.name, crypto::public_key(request_.key)));
+    bundles = KESTREL_TRY(records::bundles_of(std::move(versions)));
   }
   const auto name_of = [](const records::BundleStatus& bundle) { return bundle.newest.head->name; };
   if (const auto known = std::ranges::find(bundles, request_.name, name_of); known != bundles.end()) recorded_ = *known;

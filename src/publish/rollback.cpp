@@ -17,7 +17,8 @@ using Kind = bundle::Entry::Kind;
 // A machine that did not sign the newest version may still have installed the one before it.
 std::optional<Lineage::Indexed> find_installed_before(disk::FileSystem& disk, const PublishRequest& request,
                                                       const bundle::Head& newest) {
-  const auto versions = records::read_versions(disk, request.state, crypto::public_key(request.key));
+  const auto versions =
+      records::read_versions_named(disk, request.state, request.name, crypto::public_key(request.key));
   if (!versions || newest.ancestry.marks.empty()) return std::nullopt;
   for (const records::Ledger& ledger : versions->ledgers) {
     if (bundle::Ancestry::mark_of(ledger.head.id()) != newest.ancestry.marks.front()) continue;

@@ -42,7 +42,8 @@ void drop_snapshots(disk::FileSystem& disk, const std::string& state, const std:
   const auto drop = [&](const std::string& path) {
     if (disk.stat(path) && disk.remove(path)) std::ignore = disk.sync_folder(disk::parent_of(path));
   };
-  const Versions versions = read_versions(disk, state, std::nullopt, IfDenied::leave_out).value_or(Versions{});
+  const Versions versions =
+      read_versions_named(disk, state, bundle_name, std::nullopt, IfDenied::leave_out).value_or(Versions{});
   for (const Ledger& ledger : versions.ledgers) {
     if (ledger.head->name == bundle_name) drop(snapshot_path(state, ledger.head.id()));
   }

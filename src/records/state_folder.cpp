@@ -19,11 +19,7 @@ Status check_state_format(disk::FileSystem& disk, const std::string& state) {
 
 Result<std::vector<BundleStatus>> read_bundles(disk::FileSystem& disk, const std::string& state,
                                                const std::optional<crypto::PublicKey>& publisher) {
-  Versions versions = KESTREL_TRY(read_versions(disk, state, publisher));
-  for (const auto& [folder, error] : versions.without_ledger) {
-    if (error.kind == Error::Kind::io) return tl::unexpected(error);
-  }
-  return group_by_name(std::move(versions.ledgers));
+  return bundles_of(KESTREL_TRY(read_versions(disk, state, publisher)));
 }
 
 Result<bool> has_several_publishers(disk::FileSystem& disk, const std::string& state) {

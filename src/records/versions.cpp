@@ -1,19 +1,35 @@
 #include "records/versions.hpp"
 
+#include <cctype>
+
 #include "bundle/target.hpp"
 #include "records/paths.hpp"
 
 namespace kestrel::records {
+namespace {
 
-Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
-                               const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied) {
+bool is_labelled_otherwise(disk::FileSystem& disk, const std::string& folder, const std::string& name) {
+  const auto folded = [](unsigned char letter) { return std::tolower(letter); };
+  bool labelled = false;
+  for (const disk::Entry& entry : disk.list(folder).value_or(std::vector<disk::Entry>{})) {
+    const std::size_t mark = entry.name.find(paths::kLabelMark);
+    if (mark == std::string::npos) continue;
+    if (std::ranges::equal(entry.name.substr(0, mark), name, {}, folded, folded)) return false;
+    labelled = true;
+  }
+  return labelled;
+}
+
+// Of every bundle, if `name` is empty.
+Result<Versions> read_ledgers(disk::FileSystem& disk, const std::string& state, const std::string& name,
+                              const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied) {
   KESTREL_TRY(disk.resolve(state));
-  KESTREL_TRY(check_state_format(disk, state));
   Versions versions;
   const auto folders = disk.list(paths::versions(state));
   if (!folders && folders.error().kind == Error::Kind::not_found) return versions;
   if (!folders) return tl::unexpected(folders.error());
   for (const disk::Entry& folder : *folders) {
+    if (!name.empty() && is_labelled_otherwise(disk, disk::join(paths::versions(state), folder.name), name)) continue;
     auto ledger = read_ledger(disk, state, folder.name);
     if (!ledger && ledger.error().kind == Error::Kind::denied && if_denied == IfDenied::fail)
       return tl::unexpected(ledger.error());
@@ -21,6 +37,26 @@ Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
     if (ledger && (!publisher || ledger->publisher == *publisher)) versions.ledgers.push_back(std::move(*ledger));
   }
   return versions;
+}
+
+}  // namespace
+
+Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
+                               const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied) {
+  KESTREL_TRY(check_state_format(disk, state));
+  return read_ledgers(disk, state, "", publisher, if_denied);
+}
+
+Result<Versions> read_versions_named(disk::FileSystem& disk, const std::string& state, const std::string& name,
+                                     const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied) {
+  return read_ledgers(disk, state, name, publisher, if_denied);
+}
+
+Result<std::vector<BundleStatus>> bundles_of(Versions versions) {
+  for (const auto& [folder, error] : versions.without_ledger) {
+    if (error.kind == Error::Kind::io) return tl::unexpected(error);
+  }
+  return group_by_name(std::move(versions.ledgers));
 }
 
 std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers) {

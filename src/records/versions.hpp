@@ -16,6 +16,14 @@ enum class IfDenied : std::uint8_t { fail, leave_out };  // of a ledger that thi
 Result<Versions> read_versions(disk::FileSystem& disk, const std::string& state,
                                const std::optional<crypto::PublicKey>& publisher, IfDenied if_denied = IfDenied::fail);
 
+// For a command about one bundle. It does not read a version whose label has another name, letter case apart, and does
+// not check the folder's format.
+Result<Versions> read_versions_named(disk::FileSystem& disk, const std::string& state, const std::string& name,
+                                     const std::optional<crypto::PublicKey>& publisher,
+                                     IfDenied if_denied = IfDenied::fail);
+// Fails if the disk has kept a ledger from being read.
+Result<std::vector<BundleStatus>> bundles_of(Versions versions);
+
 // In order of name.
 std::vector<BundleStatus> group_by_name(std::vector<Ledger> ledgers);
 

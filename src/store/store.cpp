@@ -12,6 +12,8 @@ namespace {
 
 // On a machine that has never published, Config::publish_poll is stretched by this much, to spare its battery.
 constexpr int kIdlePollFactor = 5;
+// A look lists every version, so the pause grows with each so many bundles.
+constexpr int kBundlesPerPoll = 100;
 
 constexpr Duration kReviewEvery = 2s;
 
@@ -96,7 +98,8 @@ class Store::Parts {
       }
     }
     if (lanes_.closing.load()) return kNever;
-    return now + config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor);
+    return now +
+           config_.publish_poll * (has_published_ ? 1 : kIdlePollFactor) * (1 + std::ssize(bundles_) / kBundlesPerPoll);
   }
 
   // A job of its own, so that an output folder which hangs does not hold up the look.

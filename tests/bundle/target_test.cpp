@@ -38,6 +38,15 @@ TEST(Target, NoFallBackToANumberThatThePublisherPassedUnseen) {
   EXPECT_EQ(target({{.head = &kV2, .obtainable = true}, {&blind}}), 2);
 }
 
+TEST(Target, IsNotFinishedFirstIfANewerOneThatCanBeHadIsMoreUrgent) {
+  const Candidate nearly_done{.head = &kV1, .obtainable = true, .current = true, .worth_finishing = true};
+  bundle::Head head = *kV2;
+  head.priority = 1;
+  const SignedHead urgent = must(SignedHead::parse(must(SignedHead::sign(head, {1})).bytes(), crypto::public_key({1})));
+  EXPECT_EQ(target({nearly_done, {.head = &urgent, .obtainable = true}}), 2);
+  EXPECT_EQ(target({nearly_done, {.head = &urgent}}), 1);
+}
+
 TEST(Target, IsNeverBelowAFloorAWithdrawalOrAWholeVersion) {
   const Candidate nearly_done{.head = &kV1, .obtainable = true, .current = true, .worth_finishing = true};
   const SignedHead raised = version(3, 2), withdrawal = version(2, 2, true);
