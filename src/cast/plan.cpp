@@ -87,11 +87,13 @@ void Plan::claim(Time now, Entry& entry, Rank rank, const wire::GroupCounts& cou
     entry.second.first_need = std::max(entry.second.first_need, total);
   }
   // A member that waits may have gone by the time that its turn comes. If it has not, it asks again.
-  const Time lapses_at = rank >= kWaiting ? now + kMemory + conditions_.answer_time : kNever;
+  const Time lapses_at = rank >= kWaiting ? now + kMemory + 2 * conditions_.answer_time : kNever;
   raise(rank, {&entry, until(margin), needs, {}, lapses_at});
   // With nothing else to send, more packets cost nothing and may save a round trip.
+  const double spare = kSpareMargin * (1 + std::min(1.0, to_seconds(conditions_.answer_time)));
+  if (rank == kFirst) std::ranges::fill(needs, 0.5F);  // so that what members go on to ask for outweighs it
   if (supply_.held().all())
-    raise(kSpare, {&entry, until(margin + kSpareMargin) + std::llround(kSpareRuns * std::min(loss.run, 8.0)), needs});
+    raise(kSpare, {&entry, until(margin + spare) + std::llround(kSpareRuns * std::min(loss.run, 8.0)), needs});
 }
 
 std::int64_t Plan::packets_for(double need, double deviations, const rate::Loss& loss) const {
@@ -114,7 +116,7 @@ void Plan::raise(Rank rank, Claim fresh) {
     return queue.push_back(std::move(fresh));
   }
   const auto survival = static_cast<float>(1 - conditions_.loss.share);
-  for (std::size_t group = 0; group < fresh.needs.size() && rank != kSpare; ++group)
+  for (std::size_t group = 0; group < fresh.needs.size(); ++group)
     fresh.needs[group] = std::max(fresh.needs[group], old->needs[group] - survival * old->sent[group]);
   fresh.until = std::max(fresh.until, old->until);
   fresh.askers = std::move(old->askers);
@@ -249,7 +251,7 @@ std::optional<Plan::Choice> Plan::next(Time now, Counter counter) {
 bool Plan::lasts(const Queue& queue) const {
   double packets = 0;
   for (const Claim& claim : queue) packets += static_cast<double>(claim.left());
-  return packets > to_seconds(kWorkInHand + conditions_.answer_time) * conditions_.packets_per_second;
+  return packets > to_seconds(kWorkInHand + 2 * conditions_.answer_time) * conditions_.packets_per_second;
 }
 
 bool Plan::running_out() const {

@@ -36,6 +36,24 @@ TEST(CastMember, ThatIsLateRestartedLossyOrSlowCostsTheRestUnderATenth) {
   }
 }
 
+TEST(CastMembers, ThatLoseInRunsTakeLittleLongerThanOthers) {
+  Scenario scenario = one_channel(6, 64);
+  const double usual = last_s(scenario);
+  for (HostSpec& host : scenario.hosts) host.link.burst = 64;
+  EXPECT_LT(run_to_end(scenario)["p50_s"], 1.12 * usual);
+}
+
+TEST(CastMembers, EachReportLessAsTheyGrowMany) {
+  const auto reports = [](std::uint32_t laptops) {
+    Simulation fleet(one_channel(laptops, 12));
+    CastCounter counter;
+    counter.watch(fleet);
+    EXPECT_TRUE(fleet.prime() && fleet.finish());
+    return counter.sent[link::Kind::cast_report];
+  };
+  EXPECT_LT(reports(64), 4 * reports(8));
+}
+
 std::vector<std::uint32_t> casters(Simulation& fleet) {
   std::vector<std::uint32_t> found;
   for (const Host& host : fleet.hosts()) {

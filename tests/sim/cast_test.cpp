@@ -37,6 +37,41 @@ TEST(Cast, CarriesRealBytesUnderRealKeys) {
   EXPECT_LT(result["source_copies_out"], 2.2);
 }
 
+TEST(Cast, UnderBeaconsFillsTheirBufferAndUsesTheRestOfTheAir) {
+  Scenario scenario = one_channel(16, 24, 20);
+  scenario.sites[0].link = {.medium_mbit = 60, .multicast_mbit = 24, .dtim_ms = 205, .access_point = true};
+  scenario.hosts[0].link.wired = true;
+  const double by_beacons_alone_s = 24e6 / 1152 / 0.8 / 128 * 0.205;
+  const Json result = run_to_end(scenario);
+  EXPECT_LT(result["last_s"], 0.9 * by_beacons_alone_s);
+  EXPECT_LT(result["dropped_percent"], 3);
+}
+
+TEST(Cast, TellsAStrangerOnTheChannelNothing) {
+  struct Recorder final : Tap {
+    bool on_send(Time /*now*/, Host& /*host*/, const link::Address& /*to*/, Bytes& datagram) override {
+      if (link::is_of_cast(datagram)) heard.insert(heard.end(), datagram.begin(), datagram.end());
+      return true;
+    }
+    Bytes heard;
+  } recorder;
+  Scenario scenario = one_channel(6, 2);
+  scenario.payloads = true;
+  Simulation fleet(scenario);
+  Host& stranger = fleet.host(6);
+  stranger.config.link.fleet_secret = {1};
+  for (Host& host : fleet.hosts()) host.taps.push_back(&recorder);
+  ASSERT_TRUE(fleet.prime());
+  fleet.run_for(20s);
+  EXPECT_EQ(fleet.host(5).share(), 1);
+  EXPECT_GT(recorder.heard.size(), 2e6);
+  EXPECT_THAT(stranger.status().bundles, testing::IsEmpty());
+  const bundle::SignedHead head = fleet.host(0).status().bundles.at(0).head;
+  const Bytes zeros(16);  // which a train's packets are full of before they are sealed
+  for (const ByteView secret : {as_bytes(head->name), ByteView(head.id()).first(8), ByteView(zeros)})
+    EXPECT_TRUE(std::ranges::search(recorder.heard, secret).empty());
+}
+
 TEST(Cast, LeavesOneCasterAmongSeveralHolders) {
   Simulation fleet(one_channel(12, 20, 30, 3));
   ASSERT_TRUE(fleet.prime());
