@@ -49,7 +49,8 @@ void Downlink::update_grants(Time now, Parents& parents) {
   const double counted_inside = caps_.exempt_site ? stray_rate : intakes_.near.through();
   const double far_cap = std::max(cap / 2, cap - counted_inside);
   // The first guess at the link's rate may be far too low, and must not hold up the index.
-  const double guess = std::max(kOverLinkRate * link_rate_.by_spacing(), kPageRate * page_packets);
+  const double guess =
+      std::max({kOverLinkRate * link_rate_.by_spacing(), kPageRate * page_packets, rate::Feedback::kGrantMin});
   intakes_.far.update(now, flows.far, intakes_.far.starting() ? std::min(far_cap, guess) : far_cap);
   const double left = std::max(cap / 20, cap - intakes_.far.through());
   intakes_.near.share_with(std::ranges::count_if(parents, &Parent::near));

@@ -182,7 +182,7 @@ link::Reception Membership::screen(Time now, const link::Remote& caller) {
   // A crowd that has lasted long is likely to last as long again.
   return {.kind = link::Reception::Kind::defer,
           .wait = has_room ? std::clamp(allowance_.short_for(now) / 2, kWaitMin, kWaitMax) : kWaitMax,
-          .advice = encode_advice(directory_.advice_for(now, caller))};
+          .advice = last_call ? Bytes{} : encode_advice(directory_.advice_for(now, caller))};
 }
 
 void Membership::on_deferred(Time now, const link::Address& address, Duration wait, ByteView advice) {
