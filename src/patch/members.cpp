@@ -214,6 +214,7 @@ ChangedMembers find_changed_members(const Side& base, const Side& target, const 
                                     const std::function<void(std::uint64_t)>& foresee) {
   const std::vector<Found> before = find_all(base, parallel);
   if (before.empty()) return {};
+  if (foresee) foresee(work_of(without(before, {})) / 2);  // they may not all have changed
   const std::vector<Found> after = find_all(target, parallel);
   ChangedMembers changed{without(before, after), without(after, before)};
   if (changed.base.empty() || changed.target.empty()) return {};
