@@ -33,6 +33,7 @@ class Reuse {
   // Those of the others that the copies may have a part of. Each needs its list of chunks fetched.
   [[nodiscard]] const Bitmap& reusable() const { return reusable_; }
 
+  [[nodiscard]] bool awaits_any() const { return !waiters_.empty(); }
   [[nodiscard]] bool can_decide() const { return !decidable_.empty(); }
   // Returns a segment that was undecided, if one could be decided now. It may have become local or reusable.
   std::optional<std::uint32_t> decide();

@@ -155,7 +155,12 @@ Status PatchRun::begin_applying() {
   }
   const std::uint64_t cost_bytes = bytes_missing();
   const std::uint64_t scratch_bytes = patch::Applier::scratch_bytes(plan_);
-  if (cost_bytes > 0 && !may_pay(cost_bytes + start_.packet_bytes, plan_.spared_bytes)) return declined;
+  // Members of a site have all passed the same test of the heads. Their own sums differ a little, which must not split
+  // them between two ways.
+  std::uint64_t spent_bytes = cost_bytes + start_.packet_bytes;
+  const bool pays = cost_bytes == 0 || may_pay(spent_bytes, plan_.spared_bytes);
+  for (const SavedPatch* patch : chain_) spent_bytes += patch->fetched().bytes;
+  if (!pays && share(spent_bytes, 1) > share(plan_.spared_bytes, 1 + kWasteMax)) return declined;
   if (!has_room(cost_bytes + scratch_bytes)) return declined;
   if (scratch_bytes > 0) {
     const std::string path = paths::patch_scratch(context_.config.state, chain_.front()->head()->name);

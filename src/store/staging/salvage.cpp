@@ -45,7 +45,7 @@ bool Salvage::planned() const {
 }
 
 std::optional<Bitmap> Salvage::novel(const Bitmap& held) const {
-  if (!reuse_.planned()) return std::nullopt;
+  if (!reuse_.planned() || reuse_.awaits_any()) return std::nullopt;
   Bitmap novel = complement(held);
   for (auto at = local().find(true); at < novel.size(); at = local().find(true, at + 1)) novel.set(at, false);
   return novel;

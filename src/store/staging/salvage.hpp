@@ -18,7 +18,7 @@ class Salvage {
 
   // Call step() until planned(), then start() once.
   [[nodiscard]] bool planned() const;
-  // The segments that are neither `held` nor in a copy. Nothing until every copy has an index.
+  // The segments that are neither `held` nor in a copy. Nothing if a copy has no index, or some repeat others.
   [[nodiscard]] std::optional<Bitmap> novel(const Bitmap& held) const;
   // Fills in `local` and `reusable`, and returns the lists of chunks to fetch.
   PagesWanted start(Planned& plan);
