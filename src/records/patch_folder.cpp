@@ -39,11 +39,14 @@ Status record_patch(disk::FileSystem& disk, const std::string& state, const std:
 
 Result<PatchIndex> read_patch_index(disk::FileSystem& disk, const std::string& folder,
                                     const crypto::PublicKey& publisher) {
-  const Bytes bytes = KESTREL_TRY(disk::read_file(disk, index_path(folder), kIndexBytesMax));
+  return PatchIndex::parse(KESTREL_TRY(disk::read_file(disk, index_path(folder), kIndexBytesMax)), publisher);
+}
+
+Result<PatchIndex> PatchIndex::parse(ByteView bytes, const crypto::PublicKey& publisher) {
   Reader in(bytes);
   if (in.u8() != kFormat) in.fail();
   const bundle::SignedHead head = KESTREL_TRY(bundle::SignedHead::parse(in.sized(), publisher));
-  if (!head->patch) return failure(Error::Kind::damaged, "{} holds no patch", folder);
+  if (!head->patch) return failure(Error::Kind::damaged, "this is no patch");
   bundle::Index index = KESTREL_TRY(bundle::load_index(*head, bundle::split_pages(in.rest())));
   return PatchIndex{head, std::move(index)};
 }

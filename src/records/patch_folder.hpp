@@ -12,6 +12,8 @@ constexpr std::size_t kChainMax = 8;
 struct PatchIndex {
   bundle::SignedHead head;
   bundle::Index index;
+
+  static Result<PatchIndex> parse(ByteView bytes, const crypto::PublicKey& publisher);
 };
 
 // Durable. A folder counts from then on, and its data is checked whenever it is opened.
