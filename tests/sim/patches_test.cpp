@@ -141,11 +141,24 @@ TEST(Patches, AreTakenUpAgainAfterAnOutageOfTheirOnlyHolder) {
   it.start();
   ASSERT_TRUE(it.fleet.run_until(it.fleet.now() + 1min, [&] { return it.received() > it.patch_bytes() / 2; }));
   it.fleet.apply({.action = Action::cut, .for_s = 40, .hosts = {0}});
-  it.fleet.run_for(20s);
-  const double before = it.received();
-  it.fleet.run_for(20s);
-  EXPECT_GT(it.received() - before, 50'000) << "it takes the segments meanwhile";
+  struct Course final : Tap {
+    bool on_notice(Time /*now*/, Host& /*host*/, store::Notice& notice) override {
+      const auto* deferred = std::get_if<store::Deferred>(&notice);
+      if (deferred != nullptr && deferred->deferred != by_patch.back()) by_patch.push_back(deferred->deferred);
+      return true;
+    }
+    void on_request(Time /*now*/, Host& /*host*/, store::Request& request) override {
+      lists += std::holds_alternative<store::PutPage>(request) ? 1 : 0;
+    }
+    std::vector<bool> by_patch{true};
+    int lists = 0;
+  } course;
+  it.fleet.host(kLaptop).taps.push_back(&course);
+  it.fleet.run_for(39s);
+  EXPECT_THAT(course.by_patch, testing::ElementsAre(true, false));
+  EXPECT_GT(course.lists, 0) << "it starts on the segments meanwhile";
   expect_settles(it.trial);
+  EXPECT_THAT(course.by_patch, testing::ElementsAre(true, false, true, false));
   EXPECT_LT(it.received(), kMb * 1e6 / 2);
 }
 
