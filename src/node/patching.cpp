@@ -7,6 +7,7 @@ constexpr std::size_t kHeardMax = 1 << 14;
 // A patch is given up once nothing of it has come for this long, while its version's own segments are on offer. One
 // that no neighbour even names is given up sooner.
 constexpr Duration kStarvedAfter = 10s, kUnnamedPatience = 1s;
+constexpr Duration kSilentAfter = 5s;
 
 bool offers_any_of(const fetch::Offer& offer, const assemble::Assembly& assembly) {
   const Bitmap &its = offer.marks[wire::Mark::held], &own = assembly.segments.marks()[wire::Mark::held];
@@ -75,10 +76,12 @@ void Patching::on_deferred(Time now, wire::Slot slot, const store::Deferred& def
   hopeful_at_.try_emplace(slot, now);
 }
 
-bool Patching::any_parent(const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test) const {
+bool Patching::any_parent(Time now, const bundle::VersionId& id,
+                          const std::function<bool(const fetch::Offer&)>& test) const {
   return std::ranges::any_of(fetcher_.parents(), [&](const fetch::Parent& parent) {
     const fetch::Offer* offer = parent.offers.find(id);
-    return offer != nullptr && parent.reliability.dependable() && test(*offer);
+    const bool silent = parent.remote().unanswered_since < now - kSilentAfter;
+    return offer != nullptr && !silent && parent.reliability.dependable() && test(*offer);
   });
 }
 
@@ -87,12 +90,12 @@ void Patching::review(Time now, const assemble::Assembly& version, Time& hopeful
   bool named = true;
   for (const assemble::Assembly* patch : patches_for(version, catalogue_, assembler_)) {
     hopeful_at = std::max(hopeful_at, patch->gained_at);
-    if (!patch->lacking() || any_parent(patch->head.id(), &fetch::Offer::whole)) continue;
+    if (!patch->lacking() || any_parent(now, patch->head.id(), &fetch::Offer::whole)) continue;
     out_of_reach.push_back(patch->head);
-    named &= any_parent(patch->head.id(), [](const fetch::Offer&) { return true; });
+    named &= any_parent(now, patch->head.id(), [](const fetch::Offer&) { return true; });
   }
   const auto has_segments = [&](const fetch::Offer& offer) { return offers_any_of(offer, version); };
-  if (out_of_reach.empty() || !any_parent(version.head.id(), has_segments)) hopeful_at = now;
+  if (out_of_reach.empty() || !any_parent(now, version.head.id(), has_segments)) hopeful_at = now;
   if (now - hopeful_at < (named ? kStarvedAfter : kUnnamedPatience)) return;
   outputs_.submit(store::ForgoPatches{version.head.id()});
   forgone_[version.slot] = std::move(out_of_reach);
@@ -107,7 +110,9 @@ void Patching::review(Time now) {
   for (auto& [slot, hopeful_at] : hopeful_at_) review(now, assembler_.at(slot), hopeful_at);
   // An outage must not turn a small update into a large one.
   std::erase_if(forgone_, [&](const auto& entry) {
-    const auto is_back = [&](const bundle::SignedHead& patch) { return any_parent(patch.id(), &fetch::Offer::whole); };
+    const auto is_back = [&](const bundle::SignedHead& patch) {
+      return any_parent(now, patch.id(), &fetch::Offer::whole);
+    };
     const bool back = !is_over(entry) && std::ranges::all_of(entry.second, is_back);
     if (back) tell_store(now, entry.second.back());
     return back || is_over(entry);

@@ -38,8 +38,8 @@ class Patching {
 
  private:
   void tell_store(Time now, const bundle::SignedHead& patch);
-  // Of the dependable ones.
-  bool any_parent(const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test) const;
+  // Of those that answer and are dependable.
+  bool any_parent(Time now, const bundle::VersionId& id, const std::function<bool(const fetch::Offer&)>& test) const;
   void review(Time now, const assemble::Assembly& version, Time& hopeful_at);
 
   const catalogue::Catalogue& catalogue_;
