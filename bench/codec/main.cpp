@@ -130,7 +130,8 @@ void cost_table(std::string_view title, const std::vector<std::pair<Geometry, st
 
 void speed() {
   const Geometry disjoint{.borrowed = 0};
-  cost_table("By length of segment", {{{}, 1}, {{}, 4}, {{}, 12}, {{}, 20}, {{}, 32}, {disjoint, 12}});
+  cost_table("By length of segment",
+             {{{}, 1}, {{}, 4}, {{}, 12}, {{}, 20}, {{}, 32}, {{}, 45}, {{}, 64}, {disjoint, 12}});
 }
 
 void cliff() {

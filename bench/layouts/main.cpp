@@ -34,7 +34,7 @@ struct Options {
 
 Trial trial_of(Overlap overlap, std::uint32_t borrowed, Schedule schedule, Method method) {
   return {{.own = 50, .borrowed = overlap == Overlap::disjoint ? 0 : borrowed, .overlap = overlap},
-          schedule == Schedule::feedback ? code::kGroupsMax : kBlindSegmentGroups,
+          schedule == Schedule::feedback ? 32 : kBlindSegmentGroups,
           schedule,
           method,
           kLoss};

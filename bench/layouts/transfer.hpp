@@ -15,7 +15,7 @@ enum class Schedule {
 
 struct Trial {
   code::Geometry geometry;
-  std::uint32_t segment_groups = code::kGroupsMax;
+  std::uint32_t segment_groups = 32;
   Schedule schedule = Schedule::feedback;
   Method method = Method::joint;
   double loss = 0.3;

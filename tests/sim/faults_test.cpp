@@ -26,29 +26,30 @@ TEST_P(MixedFaults, KeepThePromises) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, MixedFaults, testing::Range(1, kSeedsInBatch* kBatches, kSeedsInBatch),
                          testing::PrintToStringParamName());
 
-class FaultsOnAChannel : public testing::TestWithParam<int> {};
-TEST_P(FaultsOnAChannel, KeepThePromises) {
-  std::uint64_t casts = 0;
-  for (int seed = GetParam(); seed < GetParam() + kSeedsInBatch; ++seed) {
-    const SeedOutcome outcome = run_seed(seed, {.on_channel = true});
-    EXPECT_THAT(outcome.violations, IsEmpty()) << "seed " << seed;
-    casts += outcome.struck.at("casts");
-  }
-  EXPECT_GE(casts, kSeedsInBatch / 3);
-}
-INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsOnAChannel,
-                         testing::Range(1, kSeedsInBatch * (1 + kBatches / 10), kSeedsInBatch),
-                         testing::PrintToStringParamName());
+// These fleets are larger, so a batch has fewer.
+constexpr int kChannelSeedsInBatch = 3, kChannelBatches = kBatches / 2;
 
-TEST(ForgedCasts, CostOnlyTimeAndNobodyHonestIsBlamed) {
-  int forged = 0;
-  for (int seed = 1; seed <= 12; ++seed) {
-    const SeedOutcome outcome = run_seed(seed, {.only = {"forged_casts"}});
+void expect_promises_kept(int first_seed, const SeedOptions& options, const std::string& situation) {
+  int arisen = 0;
+  for (int seed = first_seed; seed < first_seed + kChannelSeedsInBatch; ++seed) {
+    const SeedOutcome outcome = run_seed(seed, options);
     EXPECT_THAT(outcome.violations, IsEmpty()) << "seed " << seed;
-    forged += outcome.struck.at("forged_casts");
+    arisen += outcome.struck.at(situation);
   }
-  EXPECT_GE(forged, 4);
+  EXPECT_GT(arisen, 0);
 }
+
+auto first_seeds(int batches) { return testing::Range(1, kChannelSeedsInBatch * batches, kChannelSeedsInBatch); }
+
+class FaultsOnAChannel : public testing::TestWithParam<int> {};
+TEST_P(FaultsOnAChannel, KeepThePromises) { expect_promises_kept(GetParam(), {.on_channel = true}, "casts"); }
+INSTANTIATE_TEST_SUITE_P(FromSeed, FaultsOnAChannel, first_seeds(kChannelBatches), testing::PrintToStringParamName());
+
+class ForgedCasts : public testing::TestWithParam<int> {};
+TEST_P(ForgedCasts, CostOnlyTimeAndNobodyHonestIsBlamed) {
+  expect_promises_kept(GetParam(), {.only = {"forged_casts"}}, "forged_casts");
+}
+INSTANTIATE_TEST_SUITE_P(FromSeed, ForgedCasts, first_seeds(kChannelBatches / 2), testing::PrintToStringParamName());
 
 // Peers choose for themselves whether to cast.
 std::vector<std::string> sure_situations() {
