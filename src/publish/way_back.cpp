@@ -4,6 +4,7 @@
 #include "publish/segment_sources.hpp"
 #include "publish/snapshot_draft.hpp"
 #include "records/snapshot.hpp"
+#include "records/versions.hpp"
 
 namespace kestrel::publish {
 
@@ -49,13 +50,21 @@ Status WayBack::copy_dropped() {
 }
 
 void WayBack::trim(std::uint64_t number) {
+  // A peer that serves a rollback's files would take their loss for damage. It removes them with the version's record.
+  const auto is_served = [&](std::uint64_t it) {
+    if (!disk_.stat(past_.files_path(it)) || !records::peer_is_running(disk_, request_.state)) return false;
+    const auto versions = records::read_versions(disk_, request_.state, crypto::public_key(request_.key));
+    return versions && std::ranges::any_of(versions->ledgers, [&](const records::Ledger& ledger) {
+             return ledger.head->name == request_.name && ledger.head->number == it;
+           });
+  };
   const auto previous = past_.before(next_.head.root.hash, crypto::public_key(request_.key));
-  std::ignore =
-      past_.drop_if([&](std::uint64_t it) { return it != number && (!previous || it != previous->head->number); });
+  std::ignore = past_.drop_if(
+      [&](std::uint64_t it) { return it != number && !is_served(it) && (!previous || it != previous->head->number); });
   if (!is_linked_) return;
   // A copy, since the peer may still serve the snapshot to those who are finishing that version.
   if (2 * dropped_bytes_ <= old_->head->total_bytes) std::ignore = copy_dropped();
-  std::ignore = disk::remove_tree(disk_, past_.files_path(old_->head->number));
+  if (!is_served(old_->head->number)) std::ignore = disk::remove_tree(disk_, past_.files_path(old_->head->number));
 }
 
 }  // namespace kestrel::publish

@@ -275,6 +275,9 @@ Status History::drop(std::size_t at) {
   if (ledger.place == Place::staged) {
     KESTREL_TRY(disk::remove_tree(context_.disk, paths::staged(context_.config.out, ledger.head)));
   }
+  const records::Past past(context_.disk, context_.config.state, ledger.head->name);
+  if (ledger.was_published_here() && context_.disk.stat(past.bytes_path(ledger.head->number)))
+    KESTREL_TRY(disk::remove_tree(context_.disk, past.files_path(ledger.head->number)));  // if `rollback` made it
   // A label without its ledger would tell of damage.
   if (const std::string label = paths::label(version.folder(), *ledger.head);
       KESTREL_TRY(exists(context_.disk, label))) {
