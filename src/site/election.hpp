@@ -35,8 +35,6 @@ class Election {
   // This peer has proved a better way in than the gateway, or has failed to.
   void win();
   void lose();
-  // From now on only a challenge displaces this gateway, and no score.
-  void entrench() { wins_ = std::max<std::uint8_t>(wins_, 1); }
   // Puts this peer on the list or takes it off, and decides whether it is the gateway.
   void stand(Time now, const Standing& standing, const IsNeighbour& is_neighbour);
   // Whether a newcomer has come to lead the list since the last call.

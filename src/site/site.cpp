@@ -325,8 +325,6 @@ Time Site::poll(Time now, const Demand& demand) {
   const double ample = std::max(kProbedRateMax, kAmpleUplink * (intake_.far + intake_.near));
   // Where there is a cast, an uplink need carry only one copy, whatever unicast has measured.
   const bool could_cast = demand.cast == InCast::casts || (demand.cast != InCast::none && uplink_ > intake_.near / 2);
-  // A new gateway would have to start a new cast, and fetch again what this one has yet to pass on.
-  if (demand.cast == InCast::casts && election_.is_gateway() && intake_.far > 0) election_.entrench();
   // No other member would get more of a channel than the gateway does.
   const double channel = std::min(demand.channel, relay_cap());
   const double useful_uplink = could_cast ? ample : std::min(std::max(uplink_, channel), ample);
