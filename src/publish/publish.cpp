@@ -231,7 +231,11 @@ Result<Published> withdraw(disk::FileSystem& disk, const PublishRequest& request
   SnapshotDraft::sweep(disk, lineage.own_file(""));
   records::drop_snapshots(disk, request.state, request.name);  // first, since that makes room for the record
   drop_patch_draft(disk, lineage, request.name);
-  std::ignore = records::Past(disk, request.state, request.name).drop_if([](std::uint64_t) { return true; });
+  records::Past past(disk, request.state, request.name);
+  // A peer may be serving a rollback's files, and removes them itself.
+  std::ignore = past.drop_if([&](std::uint64_t number) {
+    return !disk.stat(past.files_path(number)) || !records::peer_is_running(disk, request.state);
+  });
   const auto record = [&] {
     return unchanged ? lineage.reaffirm() : sign_and_record(lineage, request, empty.index, top, published);
   };
