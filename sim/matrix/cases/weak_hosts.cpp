@@ -29,7 +29,7 @@ Json finish_with_cpu(const Run& run, const Scenario& scenario) {
 }
 
 void starved_peers_ask_for_less_serve_less_and_hold_nobody_back(Run& run) {
-  constexpr double kCpuPercent = 0.7;
+  constexpr double kCpuPercent = 0.6;
   const auto of_rest = [](const Json& result, const char* key) { return mean_of_hosts(result, key, 3, 11); };
   const auto of_starved = [](const Json& result, const char* key) { return mean_of_hosts(result, key, 11, 13); };
   Scenario scenario = flat_fleet(3, 10, 20, 48);
