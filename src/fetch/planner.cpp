@@ -7,6 +7,7 @@ constexpr std::size_t kRequestsMax = 96;  // of one parent
 static_assert(kRequestsMax <= wire::Report::kRequestsMax);
 // A parent's requests must outlast the round trip that the next one takes, and the wait for the report that carries
 // it. That wait is allowed 20 ms and the time of 100 packets, up to kReportWaitMax, and a run of lost reports.
+// Some more packets cover the ends of earlier requests, which wait to be topped up.
 constexpr double kRoundTripsAhead = 1.3, kReportWaitMax = 0.15, kPacketsAheadMin = 16;
 // What an unfinished holder will deliver is unknown, so this many such requests count as enough, whatever their size.
 constexpr double kFollowedMax = 3;
@@ -217,7 +218,7 @@ bool Planner::needs_work(const Parent& parent, Work work) const {
   const double report_wait = std::min(kReportWaitMax, 0.02 + 100 / rate);
   const double lost_reports = rate::lost_report_seconds(intake.loss().burstiness());
   const double seconds_ahead = kRoundTripsAhead * to_seconds(parent.path().rtt()) + report_wait + lost_reports;
-  const double enough = std::max(rate * seconds_ahead, kPacketsAheadMin);
+  const double enough = rate * seconds_ahead + kPacketsAheadMin;
   // Inside a site, a few pieces that reach the gateway slowly must not hold up what it already has.
   const bool ignores_followed = work == Work::whole && parent.near;
   const double of_followed_max = ignores_followed ? 0 : enough / kFollowedMax + 0.01;  // more, in case of rounding
