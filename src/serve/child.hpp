@@ -42,6 +42,7 @@ struct Child {
   int highest_request = -1;
   rate::Outflow outflow;
   Time requested_at = kLongAgo, sent_at = kLongAgo, admitted_at = kLongAgo;
+  Time refused_since = kNever, refused_at = kLongAgo;  // for want of a place
   Time reading_since = kNever;  // some upload has awaited its read since
   bool awaits_disk = false;     // and it has been sent nothing for a while
   bool drained = false;         // nothing to send until a report, a read or a new packet changes that

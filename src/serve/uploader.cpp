@@ -10,6 +10,7 @@ namespace {
 using Reason = wire::RefuseNote::Reason;
 
 constexpr Duration kAbandonAfter = 5s, kHungAfter = 5s;
+constexpr Duration kAsksAgainWithin = 4s, kLongWait = 20s;  // of a child that is refused
 constexpr Duration kExplainEvery = 100ms;     // a quarter of the least patience of a child
 constexpr std::size_t kInFlightMax = 30'000;  // under half of the sequence numbers
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
@@ -99,7 +100,13 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
   // The top page is small, and nobody can do anything without it.
   if (upload->blob != assembly.head->root) {
     if (!child.admitted()) take_stock(now);
-    if (is_outranked(child, *upload) || !admission_.admit(now, child)) return refuse(child, id, Reason::busy);
+    if (is_outranked(child, *upload)) return refuse(child, id, Reason::busy);
+    if (now - child.refused_at > kAsksAgainWithin) child.refused_since = now;
+    if (jumps_the_line(now, child) || !admission_.admit(now, child)) {
+      child.refused_at = now;
+      return refuse(child, id, Reason::busy);
+    }
+    child.refused_at = kLongAgo;
   }
 
   const link::ConnectionId connection = child.neighbour->connection();
@@ -110,6 +117,15 @@ void Uploader::take_request(Time now, Child& child, wire::Request request) {
     assembler_.give(assembly.slot, *upload->request.segment, true);
   }
   child.uploads.push_back(std::move(*upload));
+}
+
+// A free place goes to whoever asks first, unless one that has nowhere else to go has long been asking.
+bool Uploader::jumps_the_line(Time now, const Child& child) const {
+  if (child.admitted() || admission_.children() < 2) return false;
+  return std::ranges::any_of(children_, [&](const Child& other) {
+    return other.dependent && other.near == child.near && now - other.refused_at < kAsksAgainWithin &&
+           other.refused_since < child.refused_since - kLongWait;
+  });
 }
 
 // A full uplink is kept for the most urgent bundle that any child wants.

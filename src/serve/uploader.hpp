@@ -63,6 +63,7 @@ class Uploader {
 
   void take_feedback(Time now, Child& child, const wire::Report& report);
   void take_request(Time now, Child& child, wire::Request request);
+  [[nodiscard]] bool jumps_the_line(Time now, const Child& child) const;
   [[nodiscard]] bool is_outranked(const Child& child, const Upload& upload) const;
   void end_uploads(Child& child, const Selector& ends);
   void refuse_uploads(Child& child, const Selector& ends);
