@@ -4,6 +4,11 @@ namespace kestrel::rate {
 
 std::optional<double> Controller::update(const Reading& reading, bool wanted) {
   latest_ = reading;
+  // The throughput counts what a flooded queue drops.
+  if (queued() && overflow_.seems_flooded()) {
+    const double taken = reading.through * overflow_.survival() / kPresumedSurvival;
+    latest_.through = std::min(reading.through, std::max(reading.link, taken));
+  }
   binding_ = wanted && reading.sent > 0.8 * std::min(capacity_, budget());
   observe();
   watch_overflow();
@@ -65,8 +70,9 @@ void Controller::adapt_margin() {
   if (!binding_) return;
   // After a round or so, an empty queue says that the capacity has grown, and nothing about the margin.
   const bool dry = state_ == State::cruise && latest_.queue < kDryQueue && idle_rounds_ < 1;
-  const bool outbid = clock_ - under_target_at_ > kOutbidRounds * latest_.round && !latest_.filled();
-  const bool starved = queued() && !latest_.filled() && carried_ < carried_peak_ / 2;
+  const bool others = !latest_.filled() && !latest_.jittery;
+  const bool outbid = others && clock_ - under_target_at_ > kOutbidRounds * latest_.round;
+  const bool starved = others && queued() && carried_ < carried_peak_ / 2;
   target_.adapt(latest_.elapsed / latest_.round, dry || outbid || starved);
 }
 
@@ -86,7 +92,7 @@ void Controller::follow_capacity() {
   capacity_ = std::max(capacity_, through);
   idle_rounds_ = std::max(0.0, idle_rounds_ + (binding_ ? 1 : -0.5) * elapsed / latest_.round);
   // A downlink with few parents may have taken their queues for its own.
-  const bool mistaken = end_ == End::downlink && knows_link() && !has_overflowed() && capacity_ < 0.9 * link_;
+  const bool mistaken = end_ == End::downlink && knows_link() && !target_.narrowed() && capacity_ < 0.9 * link_;
   if (mistaken && latest_.sent > 0.4 * capacity_) capacity_ *= std::exp(elapsed / kRecoveryTime);
 }
 
@@ -96,7 +102,7 @@ double Controller::gain_towards(double goal) const {
 
 void Controller::cruise() {
   follow_capacity();
-  const double growth_max = has_overflowed() ? kGrowthMaxAfterOverflow : kGrowthMax;
+  const double growth_max = target_.narrowed() ? kGrowthMaxAfterOverflow : kGrowthMax;
   rate_ = capacity_ * (gain_towards(target()) + std::min(kGrowth * idle_rounds_ * idle_rounds_, growth_max));
   if (latest_.queue > 2 * target() || stale()) enter(State::drain);
 }

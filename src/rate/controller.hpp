@@ -78,8 +78,10 @@ class Controller {
   [[nodiscard]] double target() const { return target_.queue(latest_); }
   [[nodiscard]] bool has_overflowed() const { return cut_at_ >= 0; }
   [[nodiscard]] bool empty() const { return latest_.queue < target() / 4; }
-  // Drifting clocks can hide a queue that is never emptied.
-  [[nodiscard]] bool stale() const { return clock_ - empty_at_ > std::max(kDrainEvery, 5 * latest_.round); }
+  // Drifting clocks can hide a queue that is never emptied, and jitter can hide that one is full.
+  [[nodiscard]] bool stale() const {
+    return clock_ - empty_at_ > std::max(latest_.jittery ? kDrainEveryInJitter : kDrainEvery, 5 * latest_.round);
+  }
   [[nodiscard]] bool knows_link() const { return latest_.spaced() && link_agreement_ > 0.3; }
 
   End end_;

@@ -41,9 +41,10 @@ class Target {
     margin_ *= std::exp(kMarginRise * ((too_short ? 1 : 0) - kDryShare) * rounds);
     margin_ = std::clamp(margin_, kMarginMin, kMarginMax);
   }
+  // Whether it has overflowed at a queue too short to steer by.
+  [[nodiscard]] bool narrowed() const { return room_time_ > kRoomTime; }
 
  private:
-  [[nodiscard]] bool narrowed() const { return room_time_ > kRoomTime; }
   [[nodiscard]] double margin() const {
     return end_ == End::uplink ? margin_ + kTargetBursts * burst() : std::max(margin_, kMarginOverSenders * doubt_);
   }

@@ -65,6 +65,7 @@ constexpr double kGrowthMaxAfterOverflow = 0.2;
 constexpr double kRecoveryTime = 1;   // in which a downlink far under its link's rate grows by a factor of e
 constexpr double kDrainEvery = 12;    // the queue must be seen empty this often,
 constexpr double kDrainDepth = 0.02;  // for which it aims this far under nothing
+constexpr double kDrainEveryInJitter = 2;
 constexpr double kSpells = 3;         // of cuts that a delay must ignore to count as the path's,
 constexpr double kCrowdSpells = 6;    // or this many, for a peer with less than the next share of its link
 constexpr double kCrowdShare = 0.3;
