@@ -47,7 +47,7 @@ void Requests::make(Time now, Parent& parent, std::shared_ptr<Piece> piece, Mode
   assert(offer != nullptr && !parent.out_of_ids());
   if (!parent.active()) {
     parent.delivered_at = now;
-    parent.inflow.restart();
+    parent.inflow.restart(parent.reliability.failings() > 0);
   }
   if (!parent.active() || mode != Mode::whole || piece->senders() > 0) parent.neighbour->report_soon();
   assembler_.add_sender(*piece, !parent.near);

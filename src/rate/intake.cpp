@@ -19,9 +19,10 @@ void Inflow::on_data(Time now, const Label& label, double bytes) {
   sender_deaf_ = label.deaf;
 }
 
-void Inflow::restart() {
+void Inflow::restart(bool failed) {
   flowing_ = false;
-  spare_ = silence_ = 0;
+  spare_ = 0;
+  if (!failed) silence_ = 0;
   share_ = {};
 }
 

@@ -13,8 +13,8 @@ namespace kestrel::rate {
 class Inflow {
  public:
   void on_data(Time now, const Label& label, double bytes);
-  // The flow begins again after a rest.
-  void restart();
+  // The flow begins again after a rest. If it has `failed`, no share is kept for it until it is heard.
+  void restart(bool failed);
   void limit_grant(double rate) { next_.grant = std::min(next_.grant, rate); }
   // For the next report.
   Feedback feedback(Time now);
