@@ -29,6 +29,9 @@ bool Election::hear(Time now, const link::PeerId& member, std::span<const Candid
   for (const Candidate& candidate : list) {
     if (candidate.id != own_id_ && now - candidate.alive_at < kForgetAfter) consider(candidate);
   }
+  // One whose score has fallen off the list can say so only by leaving itself out.
+  if (is_candidate(member) && std::ranges::find(list, member, &Candidate::id) == list.end())
+    consider({.id = member, .alive_at = now});
   const auto place = [&](const auto& in) { return std::ranges::find(in, member, &Candidate::id) - in.begin(); };
   return place(list) < place(best_) && place(list) < std::ssize(list);
 }
