@@ -1,8 +1,7 @@
-# A second rate controller, built and set aside
+# A second rate controller
 
-**It is not in the product.** Commit `5c5db1b` has it, with its unit tests, its page and its formats, and `95b6215`
-reverts it. To restore it, run `git revert 95b6215`. It has much better manners than [the first](rate-control.md), and is about 1.5%
-slower on the headline fleet over real sockets, which must not get slower.
+It is now the product's. It was first built as `5c5db1b` and set aside in `95b6215`, because it was 1.5% slower than [the first](rate-control.md) on the
+headline fleet. The sections up to "What stands in the way" describe it as it was then. The later ones say what changed once it was restored.
 
 ## The problem
 
@@ -113,3 +112,26 @@ set of seeds to the next, so only the large differences are sure.
 5. **Nothing guards a single flow.** A bottleneck in the middle of a path, which the other flows of both ends avoid, is seen by neither. It was not tested.
 6. **`thin` is not the controller's.** Control traffic fills those links for the first 16 s, and is about 30% of what laptops send after that.
 7. **Not run:** the system tests, the fuzzers, the sanitizers, and a part of `sim_test`. The figures above are from just before the commit's last two rebases.
+
+## After it was restored
+
+The figures of each change by itself were not kept. [matrix.md](matrix.md) has what they did together, and the last faults.
+
+| What we saw | Change |
+|---|---|
+| A thin, short path never left Start | Found by running the test of filling a link at three round trips again |
+| A peer could not rest between packets | Pacing by credit, in batches of up to 24 ms that grow with the queue's room |
+| A peer yielded for good to its busy parents' queues, and a source to those of its thin children | Each end says what queue it keeps |
+| A source with 200 children in turns dropped up to 65% | A flow that begins in a standing queue cannot see it, so a crowd's queue is read by its median flow |
+| On real sockets some peers ran 2% under their link | A downlink aims at a longer queue than an uplink. Median waits about doubled, to 40 to 50 ms |
+| With that target, dips of TCP's queue passed for an answer to a cut, and the peer kept 4% of the link | TCP is also found by the share that it leaves |
+
+Its mechanisms have not been removed one by one, so some may earn nothing.
+
+## A peer that crawled after a pause
+
+The audit left one laptop at two packets a second for four minutes, and the fault suite had seeds that took ten. A trace of one such seed showed a
+constant "queue" of 12.4 s. Stamps wrap after 16.4 s, so a message that a pause had held for over 8 s passed for an early one, and became the base. The rule that takes a lasting
+queue for a longer path counts in rounds, and a round includes the queue, so it needed minutes. A direction cannot have more queue than the round trip, and
+that fact already corrected slow drift. It now also corrects any error over a second at once. That seed went from 159 s to 78 s, and the worst of 400 seeds of
+pauses and cuts is 89 s. The audit's own case was not replayed, so the same cause there is inferred.
