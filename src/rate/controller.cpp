@@ -53,7 +53,8 @@ void Controller::start(bool wanted) {
   rate_ = ramp_.rate();
   if (latest_.queue <= 2 * target()) empty_at_ = clock_;
   if (latest_.queue <= target() || latest_.through == 0) return;
-  if (latest_.queue > 2 * target() && overflow_.seems_flooded()) return cut(overflow_.survival());
+  const bool telling = ramp_.under_way() || !latest_.shared();  // a first page may lose half by chance
+  if (telling && latest_.queue > 2 * target() && overflow_.seems_flooded()) return cut(overflow_.survival());
   // A short queue that these flows cannot have made is at their other ends, unless it lasts.
   const bool filling = wanted && latest_.sent > std::max(rate_ / 4, 1.1 * latest_.through);
   const bool ours = ramp_.under_way() && (binding_ || filling || latest_.queue > 8 * target());

@@ -18,7 +18,7 @@ class Target {
   // The standing queue to aim at.
   [[nodiscard]] double queue(const Reading& reading) const {
     const double room = narrowed() ? std::max(room_, kTargetMin) : kUnlimited;
-    const double wanted = packets(reading) + std::min(margin(), room);
+    const double wanted = packets(reading) + std::max(std::min(margin(), room), kMarginUnderLink * slack_);
     return std::min({wanted, std::max(queue_max_, 2 * packets(reading)), kTargetMax});
   }
   // The seconds of its rate that the link can be sent at once.
@@ -28,6 +28,9 @@ class Target {
     // Time slots hide whose queue it is.
     const double doubt = reading.spaced() ? std::min(1.0, 2 * reading.queued_before) : 1;
     smooth(doubt_, doubt, reading.elapsed, (doubt > doubt_ ? kDoubtRiseRounds : kDoubtFallRounds) * reading.round);
+    const bool slack = end_ == End::downlink && !reading.jittery && reading.through < 0.85 * reading.link_median &&
+                       reading.through > reading.link_median / 5;
+    smooth(slack_, slack ? 1 : 0, reading.elapsed, kDoubtFallRounds * reading.round);
   }
   // The link has gone on for so long without overflowing.
   void widen(double seconds) { room_ = std::min(kTargetMax, room_ * std::exp(seconds / room_time_)); }
@@ -52,6 +55,7 @@ class Target {
   End end_;
   double queue_max_;
   double doubt_ = 0;  // from 0 to 1, that the delay which all flows show is this link's and not their senders'
+  double slack_ = 0;  // and that it is no queue at all, since batches show that the link has room
   double margin_ = kMarginMin, room_ = kRoomFirst, room_time_ = kRoomTime;
 };
 

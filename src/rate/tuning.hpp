@@ -43,6 +43,7 @@ constexpr double kMarginMin = 0.004;
 constexpr double kMarginOverSenders = 0.037;  // a downlink's queue is measured on top of the least of theirs
 constexpr double kDoubtRiseRounds = 0.5;      // in which that margin comes,
 constexpr double kDoubtFallRounds = 3;        // and goes
+constexpr double kMarginUnderLink = 0.025;  // a path's own delay can wander by more than the least margin
 constexpr double kMarginMax = 0.05;
 constexpr double kMarginRise = 0.35;  // in a round in which the link runs dry. It falls in the others,
 constexpr double kDryShare = 0.04;    // so as to leave it dry for this share of the time

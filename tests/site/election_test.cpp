@@ -40,6 +40,13 @@ TEST_F(Electing, KeepsTheGatewayUntilAnotherIsClearlyFaster) {
   EXPECT_FALSE(election.is_gateway());
 }
 
+TEST_F(Electing, DoesNotWaitForALeaderThatHasLeftItsOwnList) {
+  run(100ms, 60);
+  election.hear(now, kRival, std::vector<wire::Candidate>{{kOwn, {}, 39, now, 0}});
+  run(200ms);
+  EXPECT_TRUE(election.is_gateway());
+}
+
 TEST_F(Electing, ReplacesAGatewayThatFallsSilent) {
   run(2s, 60);
   run(1400ms);
