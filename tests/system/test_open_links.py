@@ -6,7 +6,13 @@ on nothing but the build and the seed."""
 from statistics import median
 
 from harness import expect, known_bug
-from simulated import SCENARIOS, simulate
+from simulated import MATRIX, SCENARIOS, simulate
+
+
+@known_bug("with no cast, a crowd floods its shared channel")
+def test_under_a_tenth_of_what_is_sent_overflows_a_channel():
+    dropped = max(result["dropped_percent"] for result in simulate(MATRIX / "one_channel.toml", seeds=8))
+    expect(dropped < 10, f"{dropped}% of what was sent was dropped")
 
 
 @known_bug("a peer starves a TCP download on a link with a short queue")
