@@ -27,7 +27,7 @@ void Controller::observe() {
   clock_ += elapsed;
   smooth(carried_, latest_.through, elapsed, 2 * latest_.round);
   carried_peak_ = std::max(carried_, carried_peak_ * std::exp(-elapsed / kPeakMemory));
-  target_.observe(latest_);
+  target_.observe(latest_, overflow_.link_is_clean());
   if (empty()) empty_at_ = clock_;
   if (!ceiling_.stands() || queued()) target_.widen(elapsed);
   spell_.queue_min = std::min(spell_.queue_min, queue);

@@ -24,11 +24,13 @@ class Target {
   // The seconds of its rate that the link can be sent at once.
   [[nodiscard]] double burst() const { return std::min(room_, kBurstMax); }
 
-  void observe(const Reading& reading) {
+  void observe(const Reading& reading, bool clean) {
     // Time slots hide whose queue it is.
     const double doubt = reading.spaced() ? std::min(1.0, 2 * reading.queued_before) : 1;
     smooth(doubt_, doubt, reading.elapsed, (doubt > doubt_ ? kDoubtRiseRounds : kDoubtFallRounds) * reading.round);
-    const bool slack = end_ == End::downlink && !reading.jittery && reading.through < 0.85 * reading.link_median &&
+    // The rest of a clean link that overflows is likely TCP's.
+    const bool sure = end_ == End::downlink && !reading.jittery && !(clean && narrowed());
+    const bool slack = sure && reading.through < 0.85 * reading.link_median &&
                        reading.through > reading.link_median / 5;
     smooth(slack_, slack ? 1 : 0, reading.elapsed, kDoubtFallRounds * reading.round);
   }
