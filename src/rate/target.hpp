@@ -30,8 +30,8 @@ class Target {
     smooth(doubt_, doubt, reading.elapsed, (doubt > doubt_ ? kDoubtRiseRounds : kDoubtFallRounds) * reading.round);
     // The rest of a clean link that overflows is likely TCP's.
     const bool sure = end_ == End::downlink && !reading.jittery && !(clean && narrowed());
-    const bool slack = sure && reading.through < 0.85 * reading.link_median &&
-                       reading.through > reading.link_median / 5;
+    const bool slack =
+        sure && reading.through < 0.85 * reading.link_median && reading.through > reading.link_median / 5;
     smooth(slack_, slack ? 1 : 0, reading.elapsed, kDoubtFallRounds * reading.round);
   }
   // The link has gone on for so long without overflowing.

@@ -43,9 +43,9 @@ struct Child {
   rate::Outflow outflow;
   Time requested_at = kLongAgo, sent_at = kLongAgo, admitted_at = kLongAgo;
   Time refused_since = kNever, refused_at = kLongAgo;  // for want of a place
-  Time reading_since = kNever;  // some upload has awaited its read since
-  bool awaits_disk = false;     // and it has been sent nothing for a while
-  bool drained = false;         // nothing to send until a report, a read or a new packet changes that
+  Time reading_since = kNever;                         // some upload has awaited its read since
+  bool awaits_disk = false;                            // and it has been sent nothing for a while
+  bool drained = false;  // nothing to send until a report, a read or a new packet changes that
 
   [[nodiscard]] const rate::Path& path() const { return neighbour->path(); }
   [[nodiscard]] const rate::Feedback& feedback() const { return outflow.feedback(); }

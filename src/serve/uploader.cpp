@@ -11,8 +11,8 @@ using Reason = wire::RefuseNote::Reason;
 
 constexpr Duration kAbandonAfter = 5s, kHungAfter = 5s;
 constexpr Duration kAsksAgainWithin = 4s, kLongWait = 20s;  // of a child that is refused
-constexpr Duration kExplainEvery = 100ms;     // a quarter of the least patience of a child
-constexpr std::size_t kInFlightMax = 30'000;  // under half of the sequence numbers
+constexpr Duration kExplainEvery = 100ms;                   // a quarter of the least patience of a child
+constexpr std::size_t kInFlightMax = 30'000;                // under half of the sequence numbers
 constexpr double kReadAheadSeconds = 0.3, kReadAheadBytesMax = 8e6;
 constexpr std::uint64_t kChildBlobBytesMax = 40 << 20;  // however little it needs of each blob
 constexpr int kRoundsMax = 4;                           // in one poll, so that input is read between them
