@@ -97,7 +97,9 @@ void Checker::on_request(Time now, Host& /*host*/, store::Request& request) {
                  },
                  [&](const store::SavePackets& save) {
                    check_packets(now, save.version, save.segment, save.packets);
-                   if (!save.spooled) check_resumes(now, save.version, save.segment);
+                   // A broadcast's packets are logged without reading the earlier ones.
+                   if (!save.spooled || known_[save.version].held.contains(save.segment))
+                     check_resumes(now, save.version, save.segment);
                  },
                  [&](const store::Recall& recall) { known_[recall.version].unrecalled.erase(recall.segment); },
                  [](const auto&) {},

@@ -35,7 +35,7 @@ Broadcast::Broadcast(Time now, const Settings& settings, const link::Suite& suit
     round_.emplace(stock_, segments, static_cast<std::uint32_t>(settings.salt % segments));
   for (const bundle::BlobRef& blob : *assembler.at(settings.slot).blobs) data_bytes_ += blob.bytes;
   bucket_.fill(now, settings.medium.rate, 0);
-  read_pages(std::array{head_->root});
+  read_pages(std::vector(index_.wanted().begin(), index_.wanted().end()));
 }
 
 void Broadcast::read_pages(std::span<const bundle::BlobRef> pages) {

@@ -83,6 +83,7 @@ class Swarm final : wire::Transport, site::Outputs, assemble::Outputs, serve::Ou
   void multicast(cast::Scope scope, const link::Address& towards, ByteView datagram) override;
   void on_heard(const link::Address& peer) override { site_.add_heard(peer); }
   void on_announced(Time now, const link::Address& from, ByteView head) override {
+    targets_.on_broadcast(now);
     on_news(now, {.address = from}, head);
   }
   void listen(bool on) override { surroundings_.listen(on); }

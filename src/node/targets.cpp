@@ -103,7 +103,8 @@ bundle::Candidate Targets::judge_target(Time now, const catalogue::Version& targ
   const assemble::Assembly& assembly = assembler_.at(target.slot);
   const bool planning = target.stage != wire::Stage::head && (!assembly.blobs || assembly.awaits_store());
   const Activity activity = activity_of(assembly, catalogue_, assembler_);
-  const bool excused = !activity.wanting || planning || assembler_.disk_behind() || fetcher_.parents().empty();
+  const bool cut_off = fetcher_.parents().empty() && now - broadcast_at_ > kStarvedAfter;
+  const bool excused = !activity.wanting || planning || assembler_.disk_behind() || cut_off;
   pursuit.quiet_since = excused ? now : std::max(pursuit.quiet_since, activity.gained_at);
   const Duration quiet = now - pursuit.quiet_since;
   // After a pause the store would do all this again.

@@ -23,6 +23,8 @@ class Targets {
   void on_modified(const bundle::SignedHead& head, bool stands);
   void on_watched(const store::Watched& watched);
   void on_completed(Time now, const bundle::SignedHead& head);
+  // A broadcast has been heard, so this peer is not cut off even if it has no neighbour.
+  void on_broadcast(Time now) { broadcast_at_ = now; }
 
   // Looks again at the bundles that are not up to date, and at what neighbours fetch. Call it every second or so.
   void review(Time now);
@@ -82,6 +84,7 @@ class Targets {
   serve::Outputs& outputs_;
   std::map<std::string, Pursuit> pursuits_;
   std::set<bundle::VersionId> pinned_;
+  Time broadcast_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::node

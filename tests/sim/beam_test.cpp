@@ -80,6 +80,18 @@ TEST(Broadcast, LosesToAFadeOrARestartOnlyTheTimeThatItLasted) {
   }
 }
 
+TEST(Broadcast, OfANewVersionTakesThePlaceOfOneThatIsNearlyHere) {
+  const Scenario scenario = one_way(1, 1, 3);
+  Simulation fleet(scenario);
+  ASSERT_TRUE(fleet.prime());
+  const auto is_nearly_here = [&] {
+    return fleet.host(1).tally().packets.innovative * scenario.bundle.geometry.symbol_bytes > 2'400'000;
+  };
+  ASSERT_TRUE(fleet.run_until(fleet.now() + 1min, is_nearly_here));
+  fleet.publish();
+  EXPECT_TRUE(fleet.finish());
+}
+
 // Counts the packets that go to the disk unexamined, and the segments that are read back.
 class SpoolWatch final : public Tap {
  public:

@@ -63,6 +63,16 @@ def test_a_listener_needs_no_way_back_and_may_have_many_interfaces(beam, office,
     beam.wait_for_all()
 
 
+def test_a_bundle_with_repeated_bytes_arrives(fleet, lab, tmp_path):
+    first = write_random(tmp_path / "maps" / "a", 400_000)
+    first.with_name("b").write_bytes(b"x" * 777 + first.read_bytes())
+    beam = Beam(fleet, lab, first.parent)
+    beam.plug()
+    beam.listen()
+    beam.send()
+    beam.wait_for_all()
+
+
 def test_what_was_heard_before_both_ends_were_killed_still_counts(beam):
     held, saved = beam.deliver_part()
     beam.laptop.kill()
