@@ -80,6 +80,17 @@ Side side_of(const Version& version, CheckedStream& stream, const Offsets& other
   return side;
 }
 
+// A file may have been edited while a copy of it stays, so a segment that has become rarer counts as dropped, once.
+Side base_side_of(const Version& base, CheckedStream& stream, const bundle::Index& target) {
+  Side side = side_of(base, stream, offsets_of(target));
+  std::map<bundle::BlobRef, std::int64_t> left;
+  for (const bundle::Segment& segment : target.segments) ++left[segment.plain];
+  for (const bundle::Segment& segment : base.index.segments) {
+    if (left[segment.plain]-- == 0) side.changed.add(range_of(segment));
+  }
+  return side;
+}
+
 std::vector<const bundle::Segment*> changed_segments(const Side& side) {
   std::vector<const bundle::Segment*> changed;
   for (const Range& range : side.changed.all()) {
@@ -105,7 +116,7 @@ class Maker {
         base_stream_(base),
         target_stream_(target),
         in_base_(offsets_of(base.index)),
-        base_(side_of(base, base_stream_, offsets_of(target.index))),
+        base_(base_side_of(base, base_stream_, target.index)),
         target_(side_of(target, target_stream_, in_base_)),
         meter_(options.parallel, options.progress, announce_work()),
         each_(meter_.pass(kPassShare)),

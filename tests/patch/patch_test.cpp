@@ -46,6 +46,14 @@ TEST(Patches, CostAboutWhatChangedAndCopyTheRest) {
   EXPECT_NEAR(whole.spared_bytes, 2'000'000, 100'000);
 }
 
+TEST(Patches, MakeAnEditedFileWhoseCopyStaysAsItWas) {
+  const Bytes file = noise(1'500'000, 1);
+  const Stream base(bundle::inserted(file, 0, file)), target(bundle::inserted(file, 0, sprinkled(file, 50'000, 2)));
+  const Patch patch(base, target);
+  EXPECT_LT(patch.records.size(), 2000);
+  EXPECT_TRUE(apply(base.bytes, {&patch}, target).all());
+}
+
 TEST(Patches, LeaveLongRunsOfNewNoiseToTheirSegments) {
   const Stream base(noise(300'000, 1)), target(bundle::inserted(base.bytes, 300'000, noise(9'000'000, 2)));
   const Patch patch(base, target);
