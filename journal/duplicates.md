@@ -42,3 +42,6 @@ bundle five times, and took 1.2 s beside 900 others. It now goes by the labels.
 Fetching 1,000 bundles of 20 kB still grows faster than the job. We made the look-up of a neighbour's offer logarithmic, and stopped describing
 all bundles at each completion. On a busy machine neither showed in the total. Each turn of the loop still walks every version in several places,
 such as `Announcer::has_news`, `Targets::waiting` and `Planner::wanted_versions`. The cure would be a set of active versions for all of them.
+
+At rest, 1,000 bundles took 6.3% of a core, and 5.6% after those changes. Most of that is the look at each one's files every 2 s.
+Taking those looks together, four times a second, gave 4.0%. Each figure is one run on a busy machine.

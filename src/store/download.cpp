@@ -17,6 +17,7 @@ constexpr std::size_t kFilesCountedMax = 1000;    // in the ledger. All others s
 constexpr std::size_t kFilesNamedMax = 4;
 constexpr std::uint64_t kWaitingBytesMax = 64 << 20;
 constexpr Duration kSurveyDelayMax = 5s;
+constexpr Duration kSurveyGrid = 250ms;  // so that many bundles are looked at in one waking
 constexpr Duration kTendSoon = 100ms;
 constexpr Duration kModifiedCheckPause = 50ms;  // a database in use would otherwise be read without end
 
@@ -209,7 +210,7 @@ Result<Time> Download::survey(Time now) {
   if (scrubber_.surveyed_once() && scrubber_.proof().has_suspects() && !overdue) return kNever;
   if (now < scrubber_.survey_at()) return scrubber_.survey_at();
   if (!KESTREL_TRY(installed() ? watcher_.step() : stager_.files().survey_step())) return now;
-  scrubber_.end_survey(now + watcher_.pause());
+  scrubber_.end_survey(now + watcher_.pause() - now.time_since_epoch() % kSurveyGrid);
   // Pruning moves the time of change of each file that an earlier tree shared.
   if (completed() && !damaged() && stager_.whole() && account_.note_proven(watcher_.changed_ns()))
     stager_.mark_unsaved();
