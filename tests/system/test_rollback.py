@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
 from harness import events_in, kestrel, snapshot, write_random
 
 MB = 1_000_000
+SYMBOL_BYTES = 1152
 
 
 def sign(machine, command):
@@ -30,15 +32,25 @@ def after_a_bad_update(fleet, folder):
     return source, laptop, first
 
 
-def test_going_back_needs_no_old_folder_and_moves_almost_nothing(fleet, tmp_path):
+@pytest.mark.parametrize("with_patch", [False, True])
+def test_going_back_needs_no_old_folder_and_moves_almost_nothing(fleet, tmp_path, with_patch):
+    """A laptop may begin on the patch before it has found that it needs nothing."""
     source, laptop, first = after_a_bad_update(fleet, tmp_path / "maps")
+    patches = source.state / "patches/maps"
+    earlier = set(patches.glob("*/*"))
+    if not with_patch:
+        source.stop()
     event = sign(source, "rollback")
+    if not with_patch:
+        shutil.rmtree(patches)
+        source.start(peers=[laptop])
+    patch_packets = sum(file.stat().st_size // SYMBOL_BYTES + 2 for file in set(patches.glob("*/*")) - earlier)
     assert (event["version"], event["content_of"]) == (3, 1)
     assert event["content_hash"] == laptop.events("complete")[0]["content_hash"]
     assert (event["changed"], event["removed"]) == (["maps/north"], ["only-in-2"])
     laptop.wait_for("complete", version=3)
     assert snapshot(laptop.out / "maps") == first
-    assert laptop.events("progress")[-1]["packets_innovative"] == 0
+    assert laptop.events("progress")[-1]["packets_innovative"] <= patch_packets < 0.05 * MB / SYMBOL_BYTES
     laptop.stop()
 
     newcomer = fleet.machine().start(peers=[source])
