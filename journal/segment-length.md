@@ -30,6 +30,15 @@ A repair that sums mixes of several segments would waste less with short ones. I
 decoding costs 0.2 ms more for each MB. The limit on open segments is in bytes, and is unchanged. A bundle that is already
 published keeps its target, since a new one would move every cut.
 
+**What that cost unicast.** The table above stopped at 48 MB, and hid a loss at 128 MB, where a 64th is 45 groups. Simulated, two fresh seeds each:
+
+| Groups | `field` | `radio` |
+|---|---|---|
+| 45, as in 8caae8a | 1.157, 1.135 | 1.106, 1.113 |
+| **27** | 1.111, 1.106 | 1.116, 1.117 |
+
+So segments now stay at 27 groups until there are 256 of them, and only then grow on to 45.
+
 **Not measured.** An update reuses chunks or applies a patch, so its new bytes should not depend on the length, though each changed
 segment's list of chunks is longer. Packing shortens what is cast, and the target does not allow for that.
 

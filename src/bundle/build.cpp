@@ -125,8 +125,11 @@ Status check_same_first_bytes(disk::FileSystem& disk, const std::string& top, co
 std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& geometry, std::uint32_t previous) {
   // Enough segments to spread well, and each as long as that allows: a cast wastes what its unluckiest member lacks of
   // each, which is a smaller share of a longer one (journal/segment-length.md).
-  constexpr std::uint64_t kSegments = 64, kGroupsMin = 4;
-  const std::uint32_t target = fit(std::max(total_bytes / kSegments / fit(1, geometry), kGroupsMin), geometry);
+  // Past kGroupsEnough a cast gains little, so from there the number of segments grows first.
+  constexpr std::uint64_t kSegments = 64, kSegmentsPlenty = 256, kGroupsMin = 4, kGroupsEnough = 27;
+  const std::uint64_t groups = total_bytes / fit(1, geometry);
+  const std::uint32_t target =
+      fit(std::max({std::min(groups / kSegments, kGroupsEnough), groups / kSegmentsPlenty, kGroupsMin}), geometry);
   // A new target moves every cut, so that an update must fetch every list of chunks.
   const bool keep = previous >= target / 8 && previous <= target * 2 && previous <= fit(code::kGroupsMax, geometry);
   return keep && previous != 0 ? previous : target;
