@@ -58,6 +58,7 @@ Time Answers::poll(Time now) {
   Time due = kNever;
   for (auto& [key, caller] : callers_) {
     if (!caller.address) continue;
+    if (now >= caller.due) caller.due = peer_.may_send_at(now, scope_of(key.second));
     if (now >= caller.due) {
       Answer& answer = caller.answer;
       answer.caller = key.first;

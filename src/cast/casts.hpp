@@ -17,6 +17,7 @@ class Casts {
     const catalogue::Catalogue& catalogue;
     const fetch::Fetcher& fetcher;
     const site::Site& site;
+    link::UpCap& up_cap;
   };
 
   Casts(const Settings& settings, const site::Caps& caps, const link::EndpointConfig& link, const link::PeerId& own_id,

@@ -17,6 +17,7 @@ constexpr std::uint32_t kCrowd = 24;
 struct Peer {
   const Settings& settings;
   site::Caps caps;
+  link::UpCap& account;  // of --up, to which all that the parts send is charged
   const catalogue::Catalogue& catalogue;
   const fetch::Fetcher& fetcher;
   const site::Site& site;
@@ -35,6 +36,9 @@ struct Peer {
   }
   [[nodiscard]] double down_cap(Scope scope) const {
     return caps.apply(scope == Scope::lan) ? caps.down : rate::kUnlimited;
+  }
+  [[nodiscard]] Time may_send_at(Time now, Scope scope) const {
+    return up_cap(scope) == rate::kUnlimited ? now : account.data_ready_at(now);
   }
   // Beyond the LAN, a site's gateway speaks for it.
   [[nodiscard]] bool speaks(Time now, Scope scope) const {

@@ -19,7 +19,7 @@ void Presence::review(Time now) {
     if (neighbour.near || !peer_.site.is_doubtful(neighbour.connection())) continue;
     const Call call{.stage = Call::Stage::present, .port = peer_.settings.port};
     // The first round trip to a neighbour is often too long, so the first doubt only starts the clock.
-    if (gap_ > 0s)
+    if (gap_ > 0s && peer_.may_send_at(now, Scope::lan) <= now)
       peer_.outputs.multicast(Scope::lan, neighbour.remote().address,
                               peer_.calls.seal(link::Kind::cast_call, 0, call.encode()));
     gap_ = std::clamp(gap_ * 3 / 2, kGapFirst, kGapMax);

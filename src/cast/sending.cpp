@@ -81,6 +81,10 @@ Time Sending::poll(Time now) {
     if (now - entry.eligible_at > kLinger) bid.stop(now);
     const bool trains_due = std::ranges::any_of(
         bids_, [here = place](const auto& one) { return one.first.first == here && one.second.bid.is_timing(); });
+    if (const Time ready_at = peer_.may_send_at(now, scope); ready_at > now) {
+      due = std::min(due, ready_at);
+      continue;
+    }
     const bool was_casting = bid.caster() != nullptr;
     const std::uint64_t sent_before = was_casting ? bid.caster()->packets_sent() : 0;
     if (was_casting) bid.caster()->set_yielding((scope == Scope::lan && trains_due) || priority_of(slot) < urgent);

@@ -27,7 +27,7 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       reporter_(settings.caps, endpoint.up_cap(), fetcher_, uploader_, announcer_),
       beat_(assembler_, fetcher_, uploader_),
       targets_(catalogue_, assembler_, fetcher_, uploader_, *this),
-      casts_(settings.casts, settings.caps, settings.link, endpoint.id(), {catalogue_, fetcher_, site_}, assembler_,
+      casts_(settings.casts, settings.caps, settings.link, endpoint.id(), {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_,
              Random::mix(settings.seed), *this) {
   endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);
