@@ -6,7 +6,7 @@ namespace kestrel::cast {
 namespace {
 
 constexpr Duration kWellTested = 2s;  // before then, unicast may still be speeding up
-constexpr double kUnicastUse = 0.85;  // of the rate that a train shows
+constexpr double kUnicastUse = 0.85, kUnicastUseMin = 0.5;  // of the rate that a train shows
 constexpr double kGain = 1.4;
 // Members that together get this many times what one link carries have links of their own. A switch may send a cast to
 // every port, slow ones too, so there it must gain far more.
@@ -15,7 +15,7 @@ constexpr double kSwitchedRatio = 1.4, kSwitchedGain = 3;
 }  // namespace
 
 double Finding::without_cast() const {
-  return std::max(unicast * static_cast<double>(members), tested < kWellTested ? kUnicastUse * direct : 0);
+  return std::max(unicast * static_cast<double>(members), (tested < kWellTested ? kUnicastUse : kUnicastUseMin) * direct);
 }
 
 Obstacle judge(Scope scope, const Finding& found, double promise) {
