@@ -108,8 +108,10 @@ std::vector<Wishes::Holder> Wishes::holders(const assemble::Assembly& assembly) 
     const bool may_cast = !assembly.blobs || (on_lan && peer_.site.is_candidate(remote.id));
     if (offer->whole() || may_cast) all.push_back({&parent, offer});
   }
-  std::ranges::sort(all, std::greater{}, [](const Holder& holder) {
-    return std::tuple(holder.parent->near, holder.offer->marks[wire::Mark::held].count(), holder.parent->remote().id);
+  std::ranges::sort(all, std::greater{}, [&](const Holder& holder) {
+    const link::PeerId& id = holder.parent->remote().id;
+    return std::tuple(holder.parent->near, holder.offer->whole(), peer_.site.is_leader(id),
+                      holder.offer->marks[wire::Mark::held].count(), id);
   });
   return all;
 }
@@ -137,9 +139,15 @@ void Wishes::send(Time now, const Holder& holder, double rival) {
 std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& assembly) {
   const std::vector<Holder> all = holders(assembly);
   Series& series = series_[assembly.slot];
+  const bool was_behind = series.behind;
   series.behind = !all.empty() && goodput_ < kAmpleRate && is_behind(assembly, *all.front().offer);
   series.keeps_up =
       !all.empty() && !series.behind && assembly.blobs && (now >= series.resumes_until || all.front().offer->whole());
+  if (series.behind && (!was_behind || series.asked != all.front().parent->connection()) && series.told != Obstacle::unheard) {
+    series.asked = all.front().parent->connection();
+    series.due = std::min(series.due, now + kGapFirst);
+    series.sent = std::min(series.sent, 1);
+  }
   if (all.empty() || series.keeps_up || now < std::max(series.due, series.called_at + kCallLasts)) return std::nullopt;
 
   send(now, all.front(), 0);

@@ -38,6 +38,7 @@ class Wishes {
     bool behind = false, keeps_up = false;  // neither, if no neighbour is a holder
     Time due = kLongAgo;
     int sent = 0;
+    link::ConnectionId asked{};
     Obstacle told = Obstacle::none;
     Time called_at = kLongAgo;
     Time awaited_since = kNever;  // a holder has said that it calls

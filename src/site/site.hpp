@@ -67,6 +67,9 @@ class Site {
   [[nodiscard]] bool shares_link() const { return inside_ > 0 && (met_outside_ || !election_.candidates().empty()); }
   // Whether it fetches from outside on behalf of other members.
   [[nodiscard]] bool represents(Time now) const { return wanting_ && shares_link() && may_fetch_outside(now); }
+  [[nodiscard]] bool is_leader(const link::PeerId& peer) const {
+    return !election_.candidates().empty() && election_.candidates().front().id == peer;
+  }
   [[nodiscard]] bool is_candidate(const link::PeerId& peer) const { return election_.is_candidate(peer); }
   // Also true of a namesake that only a queue may make seem far away.
   [[nodiscard]] bool may_be_near(link::ConnectionId connection) const { return !is_outsider(members_.at(connection)); }
