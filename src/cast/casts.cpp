@@ -25,7 +25,8 @@ Casts::Casts(const Settings& settings, const site::Caps& caps, const link::Endpo
       random_(seed),
       suite_(suite_for(link)),
       calls_(*suite_, link.fleet_secret),
-      peer_{settings_, caps, view.up_cap, view.catalogue, view.fetcher, view.site, assembler, *suite_, calls_, random_, outputs},
+      peer_{settings_, caps,    view.up_cap, view.catalogue, view.fetcher, view.site,
+            assembler, *suite_, calls_,      random_,        outputs},
       keyring_(*suite_, view.fetcher.parents(), random_, outputs),
       sending_(peer_, [this](Scope scope, wire::Slot slot) { return invite(scope, slot); }) {
   if (!settings.group || settings.broadcast_bits_per_second == 0) return;

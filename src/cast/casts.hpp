@@ -50,6 +50,10 @@ class Casts {
   }
   // Whether a cast from inside the site brings all of that version.
   [[nodiscard]] bool feeds_inside(wire::Slot slot) const { return following_.is_held_inside(polled_at_, slot); }
+  // Whether a cast inside the site has more to send than the channel carries.
+  [[nodiscard]] bool is_channel_full(Time now) const {
+    return sending_.fills_lan(now) || following_.part_inside(now) == site::InCast::behind;
+  }
   [[nodiscard]] site::InCast part_inside(Time now) const;
   // Of casts inside the site, since the last call.
   wire::Neighbour::Hearing take_hearing() { return following_.take_hearing(); }

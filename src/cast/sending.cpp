@@ -123,6 +123,10 @@ std::optional<CastId> Sending::crowded_cast() const {
   return std::nullopt;
 }
 
+bool Sending::fills_lan(Time now) const {
+  return std::ranges::any_of(bids_, [&](const auto& one) { return one.second.bid.fills_lan(now); });
+}
+
 bool Sending::is_crowded_out(Time now) const {
   return std::ranges::any_of(bids_, [&](const auto& one) { return one.second.bid.is_crowded_out(now); });
 }

@@ -23,6 +23,7 @@ class Sending {
   Bid* find(CastId id);
   [[nodiscard]] std::size_t active() const;
   [[nodiscard]] bool casts_inside() const;
+  [[nodiscard]] bool fills_lan(Time now) const;
   [[nodiscard]] std::optional<CastId> crowded_cast() const;
   // Whether its trains on the LAN fail to get through.
   [[nodiscard]] bool is_crowded_out(Time now) const;

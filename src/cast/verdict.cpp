@@ -5,7 +5,7 @@
 namespace kestrel::cast {
 namespace {
 
-constexpr Duration kWellTested = 2s;  // before then, unicast may still be speeding up
+constexpr Duration kWellTested = 2s;                        // before then, unicast may still be speeding up
 constexpr double kUnicastUse = 0.85, kUnicastUseMin = 0.5;  // of the rate that a train shows
 constexpr double kGain = 1.4;
 // Members that together get this many times what one link carries have links of their own. A switch may send a cast to
@@ -15,7 +15,8 @@ constexpr double kSwitchedRatio = 1.4, kSwitchedGain = 3;
 }  // namespace
 
 double Finding::without_cast() const {
-  return std::max(unicast * static_cast<double>(members), (tested < kWellTested ? kUnicastUse : kUnicastUseMin) * direct);
+  return std::max(unicast * static_cast<double>(members),
+                  (tested < kWellTested ? kUnicastUse : kUnicastUseMin) * direct);
 }
 
 Obstacle judge(Scope scope, const Finding& found, double promise) {

@@ -27,8 +27,8 @@ Swarm::Swarm(const Settings& settings, link::Endpoint& endpoint, Timers& timers,
       reporter_(settings.caps, endpoint.up_cap(), fetcher_, uploader_, announcer_),
       beat_(assembler_, fetcher_, uploader_),
       targets_(catalogue_, assembler_, fetcher_, uploader_, *this),
-      casts_(settings.casts, settings.caps, settings.link, endpoint.id(), {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_,
-             Random::mix(settings.seed), *this) {
+      casts_(settings.casts, settings.caps, settings.link, endpoint.id(),
+             {catalogue_, fetcher_, site_, endpoint.up_cap()}, assembler_, Random::mix(settings.seed), *this) {
   endpoint.up_cap().set_rate(caps_.up);
   timers_.set(Timer::upkeep, kNever);
 }
@@ -366,6 +366,7 @@ void Swarm::keep_house(Time now) {
   timers_.set(Timer::target, targets_.waiting() || patching_.waiting() ? targeted_at_ + kTargetEvery : kNever);
   timers_.set(Timer::plan, plan(now));
   // The site waits for its gateway, so that serves on.
+  uploader_.set_channel_full(casts_.is_channel_full(now));
   uploader_.set_strained(strain_.strained() && assembler_.wanting() && !site_.represents(now));
   for (const assemble::Assembly& assembly : assembler_.assemblies()) {
     if (assembly.fetches_lists && !assembly.wants_pages())

@@ -31,6 +31,7 @@ class Uploader {
   }
   // An unfinished segment gained a packet, or a segment was finished or lost.
   void on_holdings_changed();
+  void set_channel_full(bool full) { admission_.set_channel_full(full); }
   void set_strained(bool strained) { admission_.set_strained(strained); }
   // Says whether there is room for the neighbour as a child, and whether it waits for the disk.
   void fill(link::ConnectionId connection, wire::Report& report) const;
