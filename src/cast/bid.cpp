@@ -14,6 +14,12 @@ constexpr Duration kSlowPatience = 4s;
 constexpr double kPartialStrength = 0.25;  // a holder that is still fetching can cast no faster than it fetches
 constexpr double kSurvivalMin = 0.5;       // a train that loses more has met a full queue
 
+// The further a cast fell short, the less likely that another probe will find otherwise.
+Duration pause_after(const Finding& found, Duration cost) {
+  const double shortfall = found.without_cast() / (found.cast * static_cast<double>(found.members) + 1);
+  return from_seconds(kPausePerCost * to_seconds(cost) * std::clamp(shortfall, 1.0, 4.0));
+}
+
 }  // namespace
 
 double Bid::strength_of(double promise) const { return promise * (assembly_.holds_all() ? 1 : kPartialStrength); }
@@ -92,7 +98,7 @@ Time Bid::poll(Time now) {
 void Bid::end(Time now, Obstacle why) {
   if (!probe_ && !casting_) return;
   const bool has_verdict = why == Obstacle::slower || why == Obstacle::needless;
-  const Duration least = !has_verdict ? 0s : probe_ ? kPausePerCost * probe_->cost(now) : kSlowPatience;
+  const Duration least = !has_verdict ? 0s : probe_ ? pause_after(probe_->finding(), probe_->cost(now)) : kSlowPatience;
   pause_ = why == Obstacle::none ? 0s : std::min(std::max({2 * pause_, kPauseFirst, least}), kPauseMax);
   obstacle_ = why;
   ended_at_ = now;

@@ -59,19 +59,21 @@ Finding Probe::finding() const {
   answers.reserve(witnesses_.size());
   for (const auto& [id, witness] : witnesses_) answers.push_back(witness.answer);
   const auto most = [&](auto holds) { return 2 * std::ranges::count_if(answers, holds) > std::ssize(witnesses_); };
-  const auto middling = [&](auto value_of) {  // of those that know
+  const auto middling = [&](auto value_of, double share = 0.5) {  // of those that know
     std::vector<double> values;
     for (const Answer& answer : answers) values.push_back(std::invoke(value_of, answer));
     std::erase(values, 0);
-    return quantile(std::move(values), 0.5);
+    return quantile(std::move(values), share);
   };
+  // Other traffic can only slow a train. But for very few members, one lucky train would tip the verdict.
+  const double direct_share = witnesses_.size() > kDirectWanted ? 1 : 0.5;
   // Lots are uniform, so the highest of the lowest few tells the size of the crowd.
   Finding found{.members = witnesses_.size() * (UINT16_MAX + 1) / (limit() + 1U),
                 .keeps_up = most([](const Answer& one) { return one.unicast.keeps_up; }),
                 .fresh = most(&Answer::fresh),
                 .tested = from_seconds(middling([](const Answer& one) { return to_seconds(one.unicast.tested); })),
                 .cast = train_length_ == 0 ? peer_.up_cap(scope()) : std::min(middling(&Answer::cast), kRateMax),
-                .direct = std::min(middling(&Answer::direct), kRateMax),
+                .direct = std::min(middling(&Answer::direct, direct_share), kRateMax),
                 .survival = train_length_ == 0 ? 1 : middling(&Answer::survival),
                 .rival = most([](const Answer& one) { return one.rival > 0; }) ? middling(&Answer::rival) : 0};
   std::vector<double> goodputs;

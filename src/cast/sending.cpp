@@ -8,16 +8,16 @@ constexpr Duration kLinger = 1s;  // since a gateway may be out of office for a 
 
 }  // namespace
 
-bool Sending::is_eligible(Time now, Scope scope, wire::Slot slot) const {
+bool Sending::is_eligible(Scope scope, wire::Slot slot) const {
   const assemble::Assembly& assembly = peer_.assembler.at(slot);
   if (assembly.holds_all()) return scope == Scope::lan || peer_.settings.broadcast_bits_per_second == 0;
-  return scope == Scope::lan && assembly.fetched && (peer_.site.policy(now).gateway || !assembly.lacking()) &&
+  return scope == Scope::lan && assembly.fetched && (peer_.site.leads() || !assembly.lacking()) &&
          peer_.catalogue.versions().at(slot).stage != wire::Stage::head;
 }
 
 void Sending::on_wish(Time now, link::ConnectionId connection, const Wish& wish) {
   const catalogue::Version* version = peer_.catalogue.find(wish.version);
-  if (version == nullptr || !peer_.is_on(wish.scope) || !is_eligible(now, wish.scope, version->slot)) return;
+  if (version == nullptr || !peer_.is_on(wish.scope) || !is_eligible(wish.scope, version->slot)) return;
   if (wish.scope == Scope::routed && peer_.site.is_near(connection)) return;
   const Place place = place_of(wish.scope, peer_.fetcher.parents().at(connection).remote().address);
   Channel& channel = channels_[place];
@@ -77,7 +77,7 @@ Time Sending::poll(Time now) {
     const Scope scope = place.scope;
     Bid& bid = entry.bid;
     if (bid.invitation() == nullptr) continue;
-    if (is_eligible(now, scope, slot)) entry.eligible_at = now;
+    if (is_eligible(scope, slot)) entry.eligible_at = now;
     if (now - entry.eligible_at > kLinger) bid.stop(now);
     const bool trains_due = std::ranges::any_of(
         bids_, [here = place](const auto& one) { return one.first.first == here && one.second.bid.is_timing(); });

@@ -51,7 +51,7 @@ class Sending {
   [[nodiscard]] Place place_of(Scope scope, const link::Address& other) const {
     return {scope, scope == Scope::lan ? peer_.outputs.network_of(other) : 0};
   }
-  [[nodiscard]] bool is_eligible(Time now, Scope scope, wire::Slot slot) const;
+  [[nodiscard]] bool is_eligible(Scope scope, wire::Slot slot) const;
   [[nodiscard]] std::uint32_t priority_of(wire::Slot slot) const { return peer_.assembler.at(slot).head->priority; }
   // The highest priority of the versions that are new, are arriving here, or are being cast.
   [[nodiscard]] std::uint32_t priority_under_way(Time now) const;

@@ -70,6 +70,7 @@ class Site {
   [[nodiscard]] bool is_leader(const link::PeerId& peer) const {
     return !election_.candidates().empty() && election_.candidates().front().id == peer;
   }
+  [[nodiscard]] bool leads() const { return election_.is_gateway() || is_leader(own_id_); }
   [[nodiscard]] bool is_candidate(const link::PeerId& peer) const { return election_.is_candidate(peer); }
   // Also true of a namesake that only a queue may make seem far away.
   [[nodiscard]] bool may_be_near(link::ConnectionId connection) const { return !is_outsider(members_.at(connection)); }
