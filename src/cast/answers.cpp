@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::size_t kCallersMax = 32;
 constexpr Duration kSpread = 20ms, kTrainEndsAfter = 5ms, kForgetAfter = 2s;
-constexpr Duration kSpacingMin = 1us;
+constexpr Duration kSpacingMin = 1us, kBeaconMin = 40ms;
 constexpr int kTimedMin = 3;
 
 }  // namespace
@@ -13,15 +13,20 @@ constexpr int kTimedMin = 3;
 void TrainTimer::add(Time at, const TrainPacket& packet) {
   // Packets that waited while this peer was busy all bear one time, which says nothing of the channel.
   if (std::exchange(train_, packet.train) != packet.train || at - first_at_ < kSpacingMin) {
-    first_at_ = at;
+    first_at_ = last_at_ = at;
+    longest_ = 0s;
     lowest_ = highest_ = packet.place;
     timed_ = 0;
     return;
   }
   lowest_ = std::min(lowest_, packet.place);
   highest_ = std::max(highest_, packet.place);
+  longest_ = std::max(longest_, at - std::exchange(last_at_, at));
   if (++timed_ < kTimedMin) return;
-  rate_ = timed_ * rate::kPacketBytes / to_seconds(at - first_at_);
+  // Part of a train may have waited for the next beacon.
+  const Duration rest = at - first_at_ - longest_;
+  const bool split = longest_ > std::max(kBeaconMin, 2 * rest) && rest >= kSpacingMin;
+  rate_ = (timed_ - (split ? 1 : 0)) * rate::kPacketBytes / to_seconds(split ? rest : at - first_at_);
   survival_ = 1.0 * timed_ / std::max(timed_, highest_ - lowest_);
 }
 

@@ -15,7 +15,8 @@ class TrainTimer {
 
  private:
   std::uint8_t train_ = 0, lowest_ = 0, highest_ = 0;
-  Time first_at_;
+  Time first_at_, last_at_;
+  Duration longest_{};  // between two packets
   int timed_ = 0;
   double rate_ = 0, survival_ = 0;
 };

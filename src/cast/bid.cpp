@@ -5,9 +5,9 @@
 namespace kestrel::cast {
 namespace {
 
-// After a failure it pauses, for twice as long each time, and for so long that probes take a small share of the time.
+// After a failure it pauses, for longer each time, and for so long that probes take a small share of the time.
 constexpr Duration kPauseFirst = 500ms, kPauseMax = 60s;
-constexpr int kPausePerCost = 30;
+constexpr int kPausePerCost = 50;
 constexpr Duration kSharedLasts = 10min, kWishLasts = 20s;
 constexpr Duration kCallGapMin = 15ms, kCallGapMax = 250ms;
 constexpr Duration kSlowPatience = 4s;
@@ -99,7 +99,7 @@ void Bid::end(Time now, Obstacle why) {
   if (!probe_ && !casting_) return;
   const bool has_verdict = why == Obstacle::slower || why == Obstacle::needless;
   const Duration least = !has_verdict ? 0s : probe_ ? pause_after(probe_->finding(), probe_->cost(now)) : kSlowPatience;
-  pause_ = why == Obstacle::none ? 0s : std::min(std::max({2 * pause_, kPauseFirst, least}), kPauseMax);
+  pause_ = why == Obstacle::none ? 0s : std::min(std::max({(has_verdict ? 4 : 2) * pause_, kPauseFirst, least}), kPauseMax);
   obstacle_ = why;
   ended_at_ = now;
   wishers_at_end_ = std::max(wishers_.size(), probe_ ? probe_->finding().members : 0);

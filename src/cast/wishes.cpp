@@ -6,7 +6,7 @@ namespace {
 // Unicast keeps up if it is this fast, or would fetch all that the holder has within that many seconds.
 constexpr double kAmpleRate = 100e6 / 8, kBacklogSeconds = 1, kBacklogBytesMin = 16e3;
 constexpr Duration kGapFirst = 50ms, kGapMax = 4s;
-constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms, kResumeWithin = 10s;
+constexpr Duration kCallLasts = 800ms, kCallAwaited = 1500ms, kResumeWithin = 10s, kRestAfterVerdict = 10s;
 constexpr Duration kMeetingTime =
     40ms;  // for each member of a cast, before which the channel has no room for a rival's trains
 constexpr int kWishesToBest = 2;  // after which another holder is asked as well
@@ -56,6 +56,7 @@ void Wishes::on_call(Time now, wire::Slot slot, const link::Address& from, const
   series.called_at = call.stage == Call::Stage::over ? kLongAgo : now;
   const link::Address caller{from.ip, call.port};
   if (call.stage != Call::Stage::casting) {
+    if (series.told == Obstacle::slower) series.due = now + kRestAfterVerdict;  // or each holder would probe in turn
     if (series.told != Obstacle::none) series.resumes_until = kLongAgo;
     if (caller == series.caster) series.cast_at = kLongAgo;
     return;
@@ -144,7 +145,7 @@ std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& ass
   series.keeps_up =
       !all.empty() && !series.behind && assembly.blobs && (now >= series.resumes_until || all.front().offer->whole());
   if (series.behind && (!was_behind || series.asked != all.front().parent->connection()) &&
-      series.told != Obstacle::unheard) {
+      series.told != Obstacle::unheard && series.told != Obstacle::slower) {
     series.asked = all.front().parent->connection();
     series.due = std::min(series.due, now + kGapFirst);
     series.sent = std::min(series.sent, 1);
