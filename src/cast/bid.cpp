@@ -99,7 +99,8 @@ void Bid::end(Time now, Obstacle why) {
   if (!probe_ && !casting_) return;
   const bool has_verdict = why == Obstacle::slower || why == Obstacle::needless;
   const Duration least = !has_verdict ? 0s : probe_ ? pause_after(probe_->finding(), probe_->cost(now)) : kSlowPatience;
-  pause_ = why == Obstacle::none ? 0s : std::min(std::max({(has_verdict ? 4 : 2) * pause_, kPauseFirst, least}), kPauseMax);
+  pause_ =
+      why == Obstacle::none ? 0s : std::min(std::max({(has_verdict ? 4 : 2) * pause_, kPauseFirst, least}), kPauseMax);
   obstacle_ = why;
   ended_at_ = now;
   wishers_at_end_ = std::max(wishers_.size(), probe_ ? probe_->finding().members : 0);

@@ -90,7 +90,8 @@ void Wishes::seek_stronger(Time now, wire::Slot slot, const Series& series) {
 void Wishes::on_outlook(Time now, wire::Slot slot, link::ConnectionId from, Obstacle obstacle) {
   const auto found = series_.find(slot);
   // Nothing is amiss if a holder that may be far away is not heard.
-  if (found == series_.end() || (scope_ == Scope::lan && !peer_.site.is_near(from))) return;
+  const bool nearby = peer_.site.is_near(from) || (peer_.site.may_be_near(from) && peer_.site.policy(now).has_inside);
+  if (found == series_.end() || (scope_ == Scope::lan && !nearby)) return;
   Series& series = found->second;
   series.awaited_since = obstacle == Obstacle::none ? std::min(series.awaited_since, now) : kNever;
   if (obstacle != Obstacle::none) series.told = obstacle;

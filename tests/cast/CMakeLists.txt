@@ -1,0 +1,1 @@
+kestrel_test(cast kestrel_cast)
