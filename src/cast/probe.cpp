@@ -61,6 +61,7 @@ Finding Probe::finding() const {
   const auto most = [&](auto holds) { return 2 * std::ranges::count_if(answers, holds) > std::ssize(witnesses_); };
   const auto middling = [&](auto value_of, double share = 0.5) {  // of those that know
     std::vector<double> values;
+    values.reserve(answers.size());
     for (const Answer& answer : answers) values.push_back(std::invoke(value_of, answer));
     std::erase(values, 0);
     return quantile(std::move(values), share);

@@ -55,11 +55,10 @@ ParentChooser::Choice ParentChooser::choose(Time now, const View& view) {
   // A complete holder with room is held back only by the way here, which those beyond it must take too.
   const auto is_beyond = [&](link::ConnectionId connection) {
     const Parent& parent = view.parents.at(connection);
-    const Duration rtt = parent.path().rtt_min();
-    // Nor is an outsider needed that promises next to nothing beside it.
-    const bool negligible = !near_ && parent.promised_rate < kNegligibleShare * found.most_room;
-    return is_much_further(rtt, found.closest_with_room) ||
-           (negligible && !is_much_further(found.closest_with_room, rtt));
+    // Nor is an outsider needed that promises next to nothing of what is already coming from complete holders.
+    const bool negligible =
+        !near_ && found.supply > 0 && parent.promised_rate < kNegligibleShare * view.intake.through();
+    return negligible || is_much_further(parent.path().rtt_min(), found.closest_with_room);
   };
   std::erase_if(choice.kept, is_beyond);
   std::erase_if(choice.idle, is_beyond);
@@ -97,10 +96,8 @@ ParentChooser::Survey ParentChooser::survey(Time now, const View& view) const {
     found.parents += parent.active() ? 1 : 0;
     if (parent.reliability.resting(now)) continue;
     const bool has_room = now >= parent.busy_until && parent.promised_rate > kSupplyMargin * parent.inflow.through();
-    if (has_room && parent.reliability.dependable() && parent.reliability.failings() == 0 && view.holds_all(parent)) {
+    if (has_room && parent.reliability.dependable() && parent.reliability.failings() == 0 && view.holds_all(parent))
       found.closest_with_room = std::min(found.closest_with_room, parent.path().rtt_min());
-      found.most_room = std::max(found.most_room, parent.promised_rate);
-    }
     if (parent.active()) {
       const bool delivers = parent.inflow.through() > 0 || (view.intake.starting() && now >= parent.busy_until);
       if (delivers && view.holds_all(parent)) {

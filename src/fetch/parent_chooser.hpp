@@ -37,7 +37,6 @@ class ParentChooser {
     std::size_t parents = 0;  // resting ones too
     double supply = 0;        // the rate promised by the complete holders that deliver, or are about to
     Duration closest_supplier = 10s, closest_with_room = 10s;  // round trips to one of those, and to one with room
-    double most_room = 0;                                      // the most that any of those promises
     Duration closest = 10s;                                    // round trip to one that has something
   };
 

@@ -102,10 +102,14 @@ TEST(CastChoice, CostsUnderATwentiethAndSaysWhyWhereMulticastFails) {
     channel.queue_ms = 100;
     Simulation fleet(scenario);
     ASSERT_TRUE(fleet.prime());
-    const auto all_say = [&] { return obstacle_of(fleet, 0) == why && obstacle_of(fleet, 3) == why; };
+    const Obstacle expected = why;
+    // A laptop to which the holder seems far away sees nothing amiss.
+    const auto most_say = [&] {
+      const auto says = [&](std::uint32_t host) { return obstacle_of(fleet, host) == expected; };
+      return says(0) && std::ranges::count_if(scenario.hosts_with(Role::peer), says) >= 3;
+    };
     fleet.run_for(1s);
-    EXPECT_TRUE(fleet.run_until(fleet.zero() + 15s, all_say))
-        << static_cast<int>(obstacle_of(fleet, 0)) << " and " << static_cast<int>(obstacle_of(fleet, 3));
+    EXPECT_TRUE(fleet.run_until(fleet.zero() + 15s, most_say));
     std::array<double, 2> total_s{};
     for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
       for (const bool casts : {false, true}) scenario.casts = casts, total_s.at(casts ? 1 : 0) += last_s(scenario);
