@@ -37,7 +37,7 @@ published keeps its target, since a new one would move every cut.
 | 45, as in 8caae8a | 1.157, 1.135 | 1.106, 1.113 |
 | **27** | 1.111, 1.106 | 1.116, 1.117 |
 
-So segments now stay at 27 groups until there are 256 of them, and only then grow on to 45.
+So segments now stay at 27 groups until there are 128 of them, and only then grow on to 45. With 256, a one-way broadcast of a few hundred MB failed its test, at 1.30 times the bound.
 
 **Not measured.** An update reuses chunks or applies a patch, so its new bytes should not depend on the length, though each changed
 segment's list of chunks is longer. Packing shortens what is cast, and the target does not allow for that.

@@ -126,7 +126,7 @@ std::uint32_t segment_target(std::uint64_t total_bytes, const code::Geometry& ge
   // Enough segments to spread well, and each as long as that allows: a cast wastes what its unluckiest member lacks of
   // each, which is a smaller share of a longer one (journal/segment-length.md).
   // Past kGroupsEnough a cast gains little, so from there the number of segments grows first.
-  constexpr std::uint64_t kSegments = 64, kSegmentsPlenty = 256, kGroupsMin = 4, kGroupsEnough = 27;
+  constexpr std::uint64_t kSegments = 64, kSegmentsPlenty = 128, kGroupsMin = 4, kGroupsEnough = 27;
   const std::uint64_t groups = total_bytes / fit(1, geometry);
   const std::uint32_t target =
       fit(std::max({std::min(groups / kSegments, kGroupsEnough), groups / kSegmentsPlenty, kGroupsMin}), geometry);
