@@ -433,7 +433,7 @@ Result<Time> Keeper::step_holding(Time now) {
   const auto standing = [&] { return std::pair(version_->ledger().place, holding()->completed()); };
   const auto before = standing();
   Result<Time> next = holding()->step(now);
-  if (next && *next > now && source_) next = std::min(*next, look_at_places_at_);
+  if (next && *next > now && (source_ || !lapsed_seed_.empty())) next = std::min(*next, look_at_places_at_);
   if (next && *next > now && feed_) next = std::min(*next, KESTREL_TRY(feed_->step(now, *download_)));
   if (standing() != before) history_.restart_pruning();
   if (standing() != before && version_->ledger().in_out()) context_.installed.note(version_->ledger(), index_);
