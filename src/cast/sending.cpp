@@ -81,7 +81,7 @@ Time Sending::poll(Time now) {
     if (now - entry.eligible_at > kLinger) bid.stop(now);
     const bool trains_due = std::ranges::any_of(
         bids_, [here = place](const auto& one) { return one.first.first == here && one.second.bid.is_timing(); });
-    if (const Time ready_at = peer_.may_send_at(now, scope); ready_at > now) {
+    if (const Time ready_at = peer_.may_send_at(now, scope); ready_at > now && entry.bid.running() != nullptr) {
       due = std::min(due, ready_at);
       continue;
     }

@@ -145,7 +145,7 @@ std::optional<Duration> Wishes::consider(Time now, const assemble::Assembly& ass
   series.behind = !all.empty() && goodput_ < kAmpleRate && is_behind(assembly, *all.front().offer);
   series.keeps_up =
       !all.empty() && !series.behind && assembly.blobs && (now >= series.resumes_until || all.front().offer->whole());
-  if (series.behind && (!was_behind || series.asked != all.front().parent->connection()) &&
+  if (all.size() > 1 && series.behind && (!was_behind || series.asked != all.front().parent->connection()) &&
       series.told != Obstacle::unheard && series.told != Obstacle::slower) {
     series.asked = all.front().parent->connection();
     series.due = std::min(series.due, now + kGapFirst);

@@ -3,7 +3,7 @@
 namespace kestrel::fetch {
 namespace {
 
-constexpr double kOtherShare = 0.004;   // of a capped downlink, left for what is neither data nor a report
+constexpr double kOtherShare = 0.001;   // of a capped downlink, left for what is neither data nor a report
 constexpr double kIdleRate = 8;         // and for the pings of each neighbour
 constexpr double kOverLinkRate = 1.05;  // at the start, so that a thin link is not sent a fast one's first burst
 constexpr double kPageRate = 7 * rate::kPacketBytes;  // for each packet: enough for a page to fit the opening burst
