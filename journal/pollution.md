@@ -72,3 +72,9 @@ closed the connection cannot know who holds what.
 
 With real processes, three laptops took 8.5 s from such a source, and 7.8 s from a sound one. The tests of 1 liar in 20 and 2
 in 40 pass unchanged, as did 40 seeds of the fault suite with liars.
+
+## A sole holder that trickles
+
+With the second rate controller, two liars in forty took 1.65 times the clean run on the test's seed. The median peer was not late. The last one had a segment fail twice, took it from
+one holder alone so as to leave no doubt, and that holder gave it about nine packets a second for 14 s. Such a piece now gets help if it would take over a second, and four times as long after each further failure,
+so a liar is still cornered in the end. The last peer's time on seeds 1 to 8 went from 25 to 36 s, to 25 to 29 s (simulated; the clean run takes 22 s).

@@ -1,5 +1,7 @@
 #include "fetch/blob_chooser.hpp"
 
+#include <cmath>
+
 namespace kestrel::fetch {
 namespace {
 
@@ -17,6 +19,11 @@ constexpr std::size_t kGuessesMax = 3;  // at who may have a list of chunks, bef
 // second, from just one, which is slow if that one is but leaves no doubt who is at fault.
 bool careful(Time now, const Piece& piece, int after_failures) {
   return piece.failures() >= after_failures && now - piece.gained_at() < 10s;
+}
+
+// A sole holder that only trickles is helped all the same, though it may take four times as long after each failure.
+bool is_left_to_one(Time now, const Piece& piece, double seconds_left) {
+  return careful(now, piece, 2) && seconds_left < std::pow(4.0, static_cast<double>(piece.failures()) - 2);
 }
 
 // A word of the segments that follow an open one.
@@ -236,7 +243,8 @@ std::optional<Pick> BlobChooser::straggler(const Parent& parent, const Offer& of
     const auto segment = piece->segment();
     if (segment && !offer.holds(*segment)) return;
     const Attempt& attempt = view_.attempts.of(*piece);
-    if (attempt.seconds_left <= longest || careful(now_, *piece, 2) || attempt.avoids(parent.connection(), now_))
+    if (attempt.seconds_left <= longest || is_left_to_one(now_, *piece, attempt.seconds_left) ||
+        attempt.avoids(parent.connection(), now_))
       return;
     const bool far_faster = 2 * piece->missing() < parent.goodput({}) * attempt.seconds_left;
     if (piece->senders() >= kParentsOfPieceMax && !far_faster) return;
