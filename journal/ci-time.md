@@ -28,3 +28,8 @@ for up to 6 s, after a wait or a command. That found one fault of the peer, [in 
 | A call that is held for 15 s counts as hung, which changes the phase | Look at every report, not the latest |
 | A barrier on reading an installed file catches the peer's routine check | Set it while the peer stands at an earlier barrier |
 | One peer's view is taken for another's | Wait for the one that the test goes on to ask |
+
+## One file of slow tests
+
+With lanes, a run on a busy machine took 842 s, and its last three minutes were one worker going through `test_hung_share.py`, of which three tests were failing at 150 s each. Workers
+are dealt runs of neighbouring tests. They are now ordered by a hash of their names, and have 24 workers in place of 16.
