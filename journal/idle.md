@@ -50,3 +50,8 @@ The 12,900 was a chain reaction. A full peer closes a dormant neighbour for a ne
 success dialled eight more. The last step mixes three changes, one of them to the scenario, and we did not measure them apart.
 
 Our wrong guess was that keepalives were the cost. They were 3 MB. The rest was peers that believed themselves cut off, and kept trading lifelines.
+
+## A false no-go
+
+The recorded check of real processes saw `--live` lose a healthy laptop in two runs of five, about 12 s after the start. Its edge of the tree had gone dormant as both ends came to rest,
+and it took seconds to find another parent. A connection that a tree uses now stays awake. That raised the watched camp to 4.6 to 6.6 MB a day.

@@ -131,7 +131,7 @@ void Membership::set_vigil(Time now, Contact& contact, std::size_t lifelines) {
   Vigil vigil = Vigil::active;
   if (has_work(contact, contact.own) || has_work(contact, contact.theirs)) {
     if (!contact.neighbour && !contact.own.keeps) vigil = Vigil::passive;
-  } else if (contact.own.keeps || contact.theirs.keeps) {
+  } else if (contact.own.keeps || contact.theirs.keeps || surroundings_.carries_status(contact.id)) {
     vigil = contact.own.keeps && lifelines == 1 ? Vigil::sole : Vigil::quiet;
   } else if (contact.neighbour && contacts_.has_heard(contact)) {
     vigil = Vigil::dormant;

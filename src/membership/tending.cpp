@@ -116,7 +116,7 @@ void Membership::close_unneeded(Time now) {
     if (contact->neighbour || contact->own.keeps || contact->theirs.keeps) continue;
     const link::Remote& remote = *contact->remote;
     const Time ends_at = contact->since + (remote.dialled ? kDiallerLingers : kResponderLingers) + 4 * remote.rtt;
-    if (now >= ends_at && (resting_ || !surroundings_.carries_status(contact->id))) close(now, *contact);
+    if (now >= ends_at && !surroundings_.carries_status(contact->id)) close(now, *contact);
   }
 }
 

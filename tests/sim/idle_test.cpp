@@ -146,6 +146,23 @@ TEST(AnIdleCamp, UsesUnderTenMegabytesOfItsLinkADayAndHearsOfAnUpdate) {
   }
 }
 
+TEST(AWatchedFleet, GoesOnAnsweringWhileItComesToRest) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Scenario scenario = flat_fleet(kSources, 30, 10, 2, 20);
+    scenario.seed = seed;
+    Simulation fleet(scenario);
+    deliver(fleet);
+    Host& watcher = fleet.host(7);
+    watcher.watch(fleet.now());
+    for (int step = 0; step < 60; ++step) {
+      fleet.run_for(500ms);
+      for (const census::Row& row : watcher.view().rows)
+        ASSERT_TRUE(!row.answered || row.unheard_for == 0s) << seed << " " << step << " " << row.status.name;
+    }
+    EXPECT_TRUE(watcher.view().settled);
+  }
+}
+
 TEST(AnIdleCamp, ThatWatchesSoonKnowsThatItIsCutOff) {
   Simulation fleet(camps(false));
   deliver(fleet);
