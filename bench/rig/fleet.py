@@ -43,6 +43,12 @@ class Site:
     link: Link = Link()  # shared by its hosts, to all other sites
     medium_mbit: float = math.inf
     radio: Radio | None = None
+    via: "Site | None" = None  # where its link leads
+    labelled: bool = True  # False is for the simulator only
+
+    @property
+    def way_out(self) -> list["Site"]:
+        return [self, *(self.via.way_out if self.via else [])]
 
 
 @dataclass(frozen=True)
@@ -80,9 +86,13 @@ class Fleet:
         cuts = [group.start_s + mbit / (group.link.down_mbit * group.link.kept) for group in served]
         cuts.append(mbit / (_uplinks([self.sources]) * max(group.link.kept for group in self.peers)))
         cuts.append(mbit * copies(served) / _uplinks([self.sources, *self.peers]))
-        for site in {group.site for group in served}:
-            cleanest = max(group.link.kept for group in self.peers if group.site == site)
+        for site in (sites := _sites_of(served)):
+            cleanest = max(group.link.kept for group in self.peers if site in group.site.way_out)
             cuts.append(mbit / (site.link.down_mbit * site.link.kept * cleanest))
+            inner = [other.link for other in sites if other.via == site]
+            supply = site.link.down_mbit * site.link.kept + sum(link.up_mbit * link.kept for link in inner)
+            supply += _uplinks([group for group in self.peers if group.site == site])
+            cuts.append(mbit * sum(1 / link.kept for link in inner) / supply)
             listeners = [group for group in served if group.site == site and not group.wired]
             airtime_s = mbit * copies(listeners) / site.medium_mbit
             if site.radio and listeners:
@@ -92,7 +102,9 @@ class Fleet:
 
     def allowed_s(self, group: Group) -> float:
         """A class's own bound, and time to start: 3 s at a round trip of 100 ms to the sources, 8 s at 600 ms."""
-        one_way_ms = self.sources.link.delay_ms + group.site.link.delay_ms + group.link.delay_ms
+        one_way_ms = (
+            sum(part.link.delay_ms for part in group.site.way_out) + self.sources.link.delay_ms + group.link.delay_ms
+        )
         return self.bound_s([group]) + 2 + 10 * 2 * one_way_ms / 1000
 
     def to_toml(self) -> str:
@@ -103,9 +115,10 @@ class Fleet:
             ("", {"multicast": "site"} if any(group.site.radio for group in self.peers) else {}),
             ("\n[bundle]", {"mb": self.mb}),
         ]
-        for site in dict.fromkeys(group.site for group in self.peers):
+        for site in _sites_of(self.peers):
+            place = ({"via": site.via.name} if site.via else {}) | ({} if site.labelled else {"labelled": False})
             medium = {"medium_mbit": site.medium_mbit} | (asdict(site.radio) if site.radio else {})
-            tables.append(("\n[[site]]", {"name": site.name, **asdict(site.link), **medium}))
+            tables.append(("\n[[site]]", {"name": site.name, **place, **asdict(site.link), **medium}))
         for group in (self.sources, *self.peers):
             role = "source" if group is self.sources else "peer"
             keys = {"name": group.name, "role": role, "count": group.count, "site": group.site.name}
@@ -114,6 +127,11 @@ class Fleet:
             tables.append(("\n[[group]]", keys))
         tables += [("\n[[event]]", event) for event in self.events]
         return "".join(f"{line}\n" for head, keys in tables for line in (head, *_pairs(keys)) if line)
+
+
+def _sites_of(groups: list[Group]) -> list[Site]:
+    """Theirs and those around them, the outer ones first."""
+    return list(dict.fromkeys(site for group in groups for site in reversed(group.site.way_out)))
 
 
 def _uplinks(groups: list[Group]) -> float:

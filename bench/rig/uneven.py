@@ -32,7 +32,7 @@ def generate(seed: int) -> Fleet:
         if late_class:
             peers[-1] = replace(peers[-1], start_s=dice.randint(10, 40))
         if _fits(fleet):
-            _add_events(dice, fleet)
+            add_events(dice, fleet)
             return fleet
 
 
@@ -81,7 +81,7 @@ def _camp(dice: Random, name: str, kind: str) -> list[Group]:
     return [relays, replace(laptops, link=replace(local, up_mbit=round(mbit / 10, 2)))]
 
 
-def _add_events(dice: Random, fleet: Fleet) -> None:
+def add_events(dice: Random, fleet: Fleet) -> None:
     """Rates that fall for a while, and outages. They are short, because the bound allows nothing for them."""
     for _ in range(dice.randint(0, 3)):
         group = dice.choice(fleet.peers)

@@ -95,7 +95,6 @@ class Expander {
     out_.sites.clear();
     top.each("bundle", [&](Table& table) { read_bundle(table); });
     top.each("geometry", [&](Table& table) { read_geometry(table); });
-    top.each("region", [&](Table& table) { add_sites(table); });
     top.each("site", [&](Table& table) { add_sites(table); });
     top.each("group", [&](Table& table) { add_group(table); });
     top.each("event", [&](Table& table) { add_event(table); });
@@ -149,16 +148,16 @@ class Expander {
     read_nat(table, site.nat);
     table.read("lan", site.lan);
     std::vector<std::optional<std::uint32_t>> regions{std::nullopt};
-    if (std::string name; table.read("region", name)) {
+    if (std::string name; table.read("via", name)) {
       const std::vector<std::uint32_t> named = sites_named(name);
-      if (named.empty()) refuse("no region is named \"{}\"", name);
+      if (named.empty()) refuse("via names \"{}\", which is no earlier site", name);
       regions.assign(named.begin(), named.end());
     }
     std::uint32_t count = 1;
-    const bool numbered = table.read("count", count) || regions.size() > 1;
-    for (std::uint32_t i = 0; i < count * regions.size(); ++i) {
+    const bool numbered = table.read("count", count);
+    for (std::uint32_t i = 0; i < count; ++i) {
       if (numbered) site.name = site.family + std::to_string(i);
-      site.region = regions[i / count];
+      site.region = regions[i % regions.size()];
       draw_start(site.recording);
       out_.sites.push_back(site);
     }

@@ -16,10 +16,8 @@ Value from_toml(std::string_view text) {
 
 void set_all_loss(Value& top, const Value& value) {
   for (Value& group : top["group"]) group["loss_percent"] = value;
-  for (const char* kind : {"site", "region"}) {
-    for (Value& site : top[kind]) {
-      if (site.contains("loss_percent")) site["loss_percent"] = value;
-    }
+  for (Value& site : top["site"]) {
+    if (site.contains("loss_percent")) site["loss_percent"] = value;
   }
   for (Value& event : top["event"]) {
     if (event.contains("to") && event["to"].contains("loss_percent")) event["to"]["loss_percent"] = value;
@@ -41,7 +39,7 @@ void override_with(Value& top, const std::string& setting) {
     (owner.empty() ? top : top[owner])[field] = value;
     return;
   }
-  for (const char* kind : {"group", "site", "region"}) {
+  for (const char* kind : {"group", "site"}) {
     bool found = false;
     for (Value& table : top[kind]) {
       if (table["name"] != owner) continue;
@@ -57,7 +55,7 @@ void override_with(Value& top, const std::string& setting) {
 
 Table parse_tables(std::string_view toml, const std::vector<std::string>& overrides) {
   Value top = from_toml(toml);
-  for (const char* list : {"group", "site", "region", "event"}) top.emplace(list, Value::array());
+  for (const char* list : {"group", "site", "event"}) top.emplace(list, Value::array());
   for (const std::string& setting : overrides) override_with(top, setting);
   return Table(std::move(top));
 }

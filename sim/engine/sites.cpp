@@ -144,16 +144,18 @@ bool Sites::cross_near_medium(DatagramPtr& datagram) {
 bool Sites::cross_up(Datagram& datagram) {
   const std::uint32_t index = datagram.position.site;
   Site& site = sites_[index];
-  if (!survives_leaving(datagram) || site.spec.one_way || !site.up.pass(datagram)) return false;
+  if (site.spec.one_way || !site.up.pass(datagram)) return false;
   add_delay(datagram, site);
   datagram.position.just_left = index;
+  if (branches_[index].region != kTop && !site.up.survives(datagram, site.outbound_loss, site.random)) return false;
   return route(datagram, branches_[index].region);
 }
 
 bool Sites::cross_down(Datagram& datagram) {
   Site& site = sites_[datagram.position.site];
   const std::uint32_t left = std::exchange(datagram.position.just_left, kNoSite);
-  const bool left_is_worse = left != kNoSite && sites_[left].loss.share() > site.loss.share();
+  const bool left_is_worse =
+      left != kNoSite && branches_[left].region == kTop && sites_[left].loss.share() > site.loss.share();
   netem::Loss& loss = left_is_worse ? sites_[left].outbound_loss : site.loss;
   if (!site.down.pass(datagram) || !site.down.survives(datagram, loss, site.random)) return false;
   add_delay(datagram, site);
@@ -162,7 +164,6 @@ bool Sites::cross_down(Datagram& datagram) {
 
 bool Sites::cross_far_medium(DatagramPtr& datagram) {
   Site& site = sites_[datagram->position.site];
-  if (!survives_leaving(*datagram)) return false;
   if (datagram->destination.is_multicast()) {
     if (dozes(site)) return await_beacon(*datagram, site);
     if (cast_on_medium(*datagram, site)) spread(*datagram, datagram->position.site);
@@ -178,11 +179,6 @@ bool Sites::cross_after_beacon(Datagram& datagram) {
   if (site.medium.pass(datagram, site.spec.multicast_mbit * 1e6, site.beacons.period))
     spread(datagram, datagram.position.site);
   return false;
-}
-
-bool Sites::survives_leaving(Datagram& datagram) {
-  const std::uint32_t left = std::exchange(datagram.position.just_left, kNoSite);
-  return left == kNoSite || sites_[left].up.survives(datagram, sites_[left].outbound_loss, sites_[left].random);
 }
 
 bool Sites::route(Datagram& datagram, std::uint32_t site) {

@@ -1,7 +1,7 @@
 // The links that hosts share: each site's medium, and the tree of links between sites and regions.
 //
 // A datagram goes up from its sender's site to the first region that has its receiver in it, or to the top, and down
-// from there. Each link that it crosses has its own loss, but an uplink and the downlink straight after it are one
+// from there. Each link that it crosses has its own loss, but an uplink to the top and the downlink from there are one
 // crossing, with the larger of their two losses. All of it runs on one thread, between windows.
 #pragma once
 
@@ -62,7 +62,6 @@ class Sites {
   void branch_out(const Datagram& datagram, std::uint32_t site);
   void send_copy(const Datagram& datagram, Leg leg, std::uint32_t site);
   void spread(const Datagram& datagram, std::uint32_t site);
-  bool survives_leaving(Datagram& datagram);
   DatagramPtr fork(const Datagram& datagram);
   [[nodiscard]] const MeteredQueue& next_queue(const Datagram& datagram) const;
 

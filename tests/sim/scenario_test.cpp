@@ -77,7 +77,7 @@ TEST(ScenarioFile, RefusesKeysWhereTheyMeanNothing) {
   EXPECT_EQ(complaint({"camp.wired=true"}), "unknown key wired");
   EXPECT_EQ(complaint({"camp.codel=yes"}), "codel cannot be \"yes\"");
   EXPECT_EQ(complaint({"camp.nat=strict"}), "nat must be one of none, ordinary, port_changing");
-  EXPECT_EQ(complaint({"camp.region=north"}), "no region is named \"north\"");
+  EXPECT_EQ(complaint({"camp.via=north"}), "via names \"north\", which is no earlier site");
   EXPECT_EQ(complaint({"camp.nat=true", "peer.nat=true"}), "group peer and its site both have a NAT, and only one can");
   EXPECT_EQ(complaint({"camp.down_mbit=0", "camp.trace=cellular"}),
             "the trace cellular needs down_mbit, which is its mean");

@@ -60,13 +60,13 @@ TEST(Region, AddsItsLinkOnlyToPathsThatEnterOrLeaveIt) {
   EXPECT_THAT(wires.send(1, 8), ElementsAre(hosts + team_up + region_up + region_down + team_down));
 }
 
-TEST(Region, LosesPacketsAtEachLevelAndOnceWhereThePathTurns) {
+TEST(Region, LosesPacketsAtEachLevelAndOnceAtTheTop) {
   std::vector<std::string> settings{"valley.loss_percent=50", "team.loss_percent=20"};
   for (const char* owner : {"valley", "team", "source", "peer"})
     settings.push_back(owner + std::string(".queue_ms=1e5"));
   Wires wires(settings, kRegions);
   wires.patience = 45s;
-  EXPECT_NEAR(wires.send(1, 3, 4000).size(), 4000 * 0.8, 100);
+  EXPECT_NEAR(wires.send(1, 3, 4000).size(), 4000 * 0.8 * 0.8, 100);
   EXPECT_NEAR(wires.send(0, 3, 4000).size(), 4000 * 0.5 * 0.8, 100);
   EXPECT_NEAR(wires.send(3, 0, 4000).size(), 4000 * 0.8 * 0.5, 100);
   EXPECT_NEAR(wires.send(1, 8, 4000).size(), 4000 * 0.8 * 0.5 * 0.8, 100);

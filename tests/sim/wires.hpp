@@ -31,8 +31,9 @@ delay_ms = 2
 // second, and so on.
 constexpr std::string_view kRegions = R"(
 bundle = { mb = 10 }
-region = [{ name = "valley", count = 2, up_mbit = 1, down_mbit = 5, delay_ms = 300 }]
-site = [{ name = "team", region = "valley", count = 2, up_mbit = 2, down_mbit = 10, delay_ms = 40 }]
+site = [{ name = "valley", count = 2, up_mbit = 1, down_mbit = 5, delay_ms = 300 },
+        { name = "team", via = "valley0", count = 2, up_mbit = 2, down_mbit = 10, delay_ms = 40 },
+        { name = "team", via = "valley1", count = 2, up_mbit = 2, down_mbit = 10, delay_ms = 40 }]
 group = [{ name = "source", role = "source", site = "hq", up_mbit = 100, down_mbit = 100, delay_ms = 1 },
          { name = "peer", site = "team", count = 2, up_mbit = 100, down_mbit = 100, delay_ms = 1 }]
 )";
