@@ -20,7 +20,7 @@ constexpr std::size_t kCountsBytesMax = 10 + 10 + 1;
 constexpr unsigned kVerified = 1, kWithdrawn = 2, kObstacleShift = 2, kHasSaving = 0x80;
 
 // docs/formats/census.md has those that are set aside.
-enum class Tag : std::uint8_t { source = 10 };
+enum class Tag : std::uint8_t { release = 1, caps = 5, paused = 6, source = 10 };
 
 // A pulse's unit: the low 7 bits of progress; its high 4 bits and the phase; the rate and "another unit follows".
 constexpr unsigned kProgressMax = 2047, kLow7 = 0x7f, kLow4 = 0x0f, kFollows = 0x80;
@@ -76,6 +76,43 @@ double rate_of(std::uint8_t last_byte) {
   return step == 0 ? 0 : std::exp2(step / kRateStepsPerDoubling);
 }
 
+Bytes write_caps(const Limits& limits) {
+  Bytes value;
+  Writer out(value);
+  out.varint(limits.up);
+  out.varint(limits.down);
+  out.u8(limits.exempt_site ? 1 : 0);
+  return value;
+}
+
+// In the order of their tags.
+Bytes write_tagged(const PeerStatus& status) {
+  Bytes fields;
+  Writer out(fields);
+  if (status.release) write_field(out, Tag::release, *status.release);
+  if (status.limits.up > 0 || status.limits.down > 0) write_field(out, Tag::caps, write_caps(status.limits));
+  if (status.limits.paused) write_field(out, Tag::paused);
+  if (status.source) write_field(out, Tag::source);
+  return fields;
+}
+
+void read_tagged(PeerStatus& status, Tag tag, Reader& value) {
+  switch (tag) {
+    case Tag::release:
+      status.release = value.array<sizeof(link::Release)>();
+      break;
+    case Tag::caps:
+      status.limits = {.up = value.varint(), .down = value.varint(), .exempt_site = value.u8() != 0};
+      break;
+    case Tag::paused:
+      status.limits.paused = true;
+      break;
+    case Tag::source:
+      status.source = true;
+      break;
+  }
+}
+
 void read_holdings(Reader& in, Card& card) {
   PeerStatus& status = card.status;
   status.digest = ListDigest::read(in);
@@ -83,7 +120,7 @@ void read_holdings(Reader& in, Card& card) {
   status.unlisted_unready = in.varint(status.unlisted);
   status.holdings.resize(in.varint(kHoldingsMax));
   for (Holding& holding : status.holdings) holding = read_holding(in);
-  read_fields<Tag>(in, [&](Tag tag, Reader& /*value*/) { status.source |= tag == Tag::source; });
+  read_fields<Tag>(in, [&](Tag tag, Reader& value) { read_tagged(status, tag, value); });
 }
 
 // It has no count of starts that can be trusted, so any card of this format outdates it, and none of another run does.
@@ -163,7 +200,9 @@ bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography) {
 
 void write_pulse(Writer& out, ByteView pulse) {
   out.u8((pulse[0] & kLow7) | (pulse.size() > 1 ? kFollows : 0));
-  out.raw(pulse.subspan(1));
+  if (pulse.size() == 1) return;
+  out.raw(pulse.subspan(1, pulse.size() - 2));
+  out.u8(pulse.back() & kLow7);
 }
 
 Bytes read_pulse(Reader& in) {
@@ -176,7 +215,18 @@ Bytes read_pulse(Reader& in) {
   return pulse;
 }
 
-double pulse_rate(ByteView pulse) {
+Bytes merge_pulse(ByteView earlier, ByteView change) {
+  if (change.empty() || change.size() > kPulseUnitBytes) return to_bytes(change);
+  Bytes pulse = to_bytes(earlier);
+  if (pulse.size() < change.size()) return pulse;
+  std::ranges::copy(change, pulse.begin());
+  if (pulse.size() > kPulseUnitBytes) pulse[kPulseUnitBytes - 1] |= kFollows;
+  return pulse;
+}
+
+double pulse_rate(ByteView pulse, const PeerStatus& status) {
+  const std::size_t units = std::ranges::count(status.holdings, false, &Holding::verified);
+  pulse = pulse.first(std::min(pulse.size(), units * kPulseUnitBytes));
   double sum = 0;
   for (std::size_t end = kPulseUnitBytes; end <= pulse.size(); end += kPulseUnitBytes) sum += rate_of(pulse[end - 1]);
   return sum;
@@ -192,6 +242,7 @@ void apply_pulse(ByteView pulse, PeerStatus& status) {
     holding.on_cast = holding.phase == kOnCast;
     holding.bytes_per_second = rate_of(last);
   }
+  if (in.left() >= Readings::kBytes) status.readings = Readings::read(in);
 }
 
 CardSigner::CardSigner(const link::PeerId& id, const link::EndpointConfig& config, Lineage lineage,
@@ -233,8 +284,7 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
   out.sized(label(status.site));
   status.digest.write(out);
 
-  Bytes fields;
-  if (Writer tagged(fields); status.source) write_field(tagged, Tag::source);
+  const Bytes fields = write_tagged(status);
   auto order = ranked(status.holdings);
   const std::span listed =
       std::span(order).first(fitting(order, kCardBytesMax - kFrameBytesMax - fields.size() - statement.size()));
@@ -248,6 +298,7 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
     if (!holding->verified) append_pulse_unit(pulse, *holding, rate_step(pulse.size() / kPulseUnitBytes, *holding));
   }
   out.raw(fields);
+  if (status.readings) append_readings(pulse, *status.readings, statement != statement_);
 
   if (statement != statement_) {
     statement_ = std::move(statement);
@@ -263,6 +314,15 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
     card_ = std::make_shared<const Bytes>(std::move(card));
   }
   return {.card = card_, .pulse = std::move(pulse)};
+}
+
+// A card takes the whole pulse with it. At other times new readings cost a report, so they must be worth one.
+void CardSigner::append_readings(Bytes& pulse, const Readings& latest, bool new_card) {
+  if (new_card || latest.adds_to(readings_) || (samples_ % kSamplesPerRate == 0 && latest.differs_from(readings_)))
+    readings_ = latest;
+  if (!pulse.empty()) pulse.back() |= kFollows;
+  Writer out(pulse);
+  readings_.write(out);
 }
 
 // A new rate makes a pulse three times as long, so short of a jump it is smoothed, and passed on only now and then.

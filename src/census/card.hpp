@@ -13,7 +13,7 @@ namespace kestrel::census {
 constexpr std::size_t kCardBytesMax = 1000;
 constexpr std::size_t kHoldingsMax = 48;
 constexpr std::size_t kPulseUnitBytes = 3;  // for each holding that is not verified
-constexpr std::size_t kPulseBytesMax = kHoldingsMax * kPulseUnitBytes;
+constexpr std::size_t kPulseBytesMax = kHoldingsMax * kPulseUnitBytes + Readings::kBytes;
 
 // What travels for one peer.
 struct Entry {
@@ -38,12 +38,14 @@ struct Card {
 [[nodiscard]] bool is_card_of(const link::PeerId& id, ByteView card);
 [[nodiscard]] bool signed_by_its_peer(ByteView card, const link::Cryptography& cryptography = {});
 
-// Never an empty one. A pulse of one byte stands for the one before it, with that as its first byte.
+// Never an empty one.
 void write_pulse(Writer& out, ByteView pulse);
 Bytes read_pulse(Reader& in);
+// A pulse of one byte or one unit that comes without a card replaces only the start of the one before it.
+Bytes merge_pulse(ByteView earlier, ByteView change);
 // Of all its holdings, in bytes a second.
-double pulse_rate(ByteView pulse);
-// Fills in the holdings that are not verified. Nothing in a pulse can make one verified.
+double pulse_rate(ByteView pulse, const PeerStatus& status);
+// Fills in the readings, and the holdings that are not verified. Nothing in a pulse can make one verified.
 void apply_pulse(ByteView pulse, PeerStatus& status);
 
 // Turns this peer's statuses into entries, and signs only when a signed field has changed.
@@ -69,6 +71,7 @@ class CardSigner {
     std::uint8_t said = 0;
   };
   std::uint8_t rate_step(std::size_t unit, const Holding& holding);
+  void append_readings(Bytes& pulse, const Readings& latest, bool new_card);
 
   link::PeerId id_;
   crypto::Secret key_;
@@ -78,6 +81,7 @@ class CardSigner {
   Bytes statement_;
   SharedBytes card_;
   std::vector<Rate> rates_;
+  Readings readings_;  // as last said
 };
 
 }  // namespace kestrel::census

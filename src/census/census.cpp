@@ -342,7 +342,7 @@ View Census::view(Time now) const {
   view.refused = watching_ && !view.reached && has_live_neighbour(now);
   view.overdue = watching_ && !view.settled && !was_paused(now) &&
                  now - watching_->since > kCountLimit + kCountLimitPerRow * static_cast<int>(view.rows.size());
-  view.full = roster_.overflowed() || (watching_ && trees_.at(watching_->watch).table().overflowed());
+  view.full = roster_.overflowed() || (watching_ && trees_.at(watching_->watch).has_dropped_cards());
   for (Row& row : view.rows) {
     row.status.list = lists_.find(row.status.digest.hash);
     view.has_source |= row.status.source && row.answered && !row.silent();

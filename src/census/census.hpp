@@ -49,6 +49,7 @@ class Census {
   void part(Time now);
   // Call before stopping, ahead of closing the connections, so that this peer stays on the list.
   void leave(Time now);
+  [[nodiscard]] bool is_watched() const { return !trees_.empty(); }
   // Whether a tree uses this connection. Closing it costs some resending, and nothing worse.
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
 

@@ -107,7 +107,7 @@ Roster::Known* Roster::note(Time now, const Entry& entry, const Card& card, Orig
     known.heard_at = std::max(known.heard_at, entry.gone_since.value_or(now));
   if (is_present) {
     if (card.stamp.serial == run->stamp.serial) run->pulse = entry.pulse;
-    if (const double rate = pulse_rate(entry.pulse); rate > 0) known.last_rate = rate;
+    if (const double rate = pulse_rate(entry.pulse, card.status); rate > 0) known.last_rate = rate;
     known.present_at = run->present_at = now;
     known.present_number = challenge_.number;
     if (origin != Origin::pause) known.answer_number = challenge_.number;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "census/head_list.hpp"
-#include "link/endpoint.hpp"
+#include "census/readings.hpp"
 
 namespace kestrel::census {
 
@@ -56,6 +56,14 @@ struct Holding {
   bool operator==(const Holding&) const = default;
 };
 
+// What its operator has told a peer.
+struct Limits {
+  std::uint64_t up = 0, down = 0;  // bytes a second. Zero is no cap
+  bool exempt_site = false;
+  bool paused = false;
+  bool operator==(const Limits&) const = default;
+};
+
 struct PeerStatus {
   std::string name, site;
   std::vector<Holding> holdings;  // the newest of each name. Earlier versions that are still installed may follow
@@ -63,7 +71,10 @@ struct PeerStatus {
   ListDigest digest;
   bool source = false;  // it published all its heads, or is a first contact with nobody further to ask
   bool cloned = false;  // its key has run in two places at once
+  std::optional<link::Release> release;
+  Limits limits;
   // Not on the card.
+  std::optional<Readings> readings;           // in the pulse
   SharedList list;                            // the one that has this digest, where it is known
   bool publisher = false;                     // one of those heads was published on this machine
   bool has_colleagues = false;                // another machine has published some version of these bundles

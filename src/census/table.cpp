@@ -11,12 +11,15 @@ void Table::put(std::optional<Slot>& slot, const Entry& change) {
 
   Cell& cell = cells_[*slot];
   const bool new_card = change.card && (!cell.entry.card || *cell.entry.card != *change.card);
-  Bytes pulse = change.pulse.size() == 1 ? cell.entry.pulse : change.pulse;
-  if (!pulse.empty()) pulse[0] = change.pulse[0];
+  Bytes pulse = change.card ? change.pulse : merge_pulse(cell.entry.pulse, change.pulse);
   if (!new_card && !change.gone_since && pulse == cell.entry.pulse) return;
   cell.version = ++changes_;
-  const auto shape = [](ByteView bytes) { return bytes.subspan(std::min<std::size_t>(bytes.size(), 1)); };
-  if (new_card || !std::ranges::equal(shape(pulse), shape(cell.entry.pulse))) cell.shape_version = cell.version;
+  const auto changes_after = [&](std::size_t count) {
+    const auto rest = [&](ByteView bytes) { return bytes.subspan(std::min(bytes.size(), count)); };
+    return new_card || !std::ranges::equal(rest(pulse), rest(cell.entry.pulse));
+  };
+  if (changes_after(1)) cell.shape_version = cell.version;
+  if (changes_after(kPulseUnitBytes)) cell.tail_version = cell.version;
   if (new_card) {
     if (cell.entry.card) bytes_ -= cell.entry.card->size();
     bytes_ += change.card->size();

@@ -13,8 +13,9 @@ class Table {
  public:
   struct Cell {
     Entry entry;  // without a card while the slot is free
-    // When it last changed, in changes to the whole table: at all, beyond its pulse's first byte, and in its card.
-    std::uint64_t version = 0, shape_version = 0, card_version = 0;
+    // When it last changed, in changes to the whole table: at all, beyond its pulse's first byte, beyond its first
+    // unit, and in its card.
+    std::uint64_t version = 0, shape_version = 0, tail_version = 0, card_version = 0;
   };
 
   // Applies a Record's entry to `slot`, first taking a slot if that is empty. A gone entry empties `slot`, and stays in

@@ -321,8 +321,13 @@ std::uint64_t Tree::outstanding(Time now, const Inbox& inbox) const {
   return lately_whole && inbox.outstanding() <= kSmallGap ? 0 : inbox.outstanding();
 }
 
+bool Tree::has_dropped_cards() const {
+  return table_.overflowed() ||
+         std::ranges::any_of(children_, [](const auto& child) { return child.second.entries() == kSlotsMax; });
+}
+
 std::uint64_t Tree::outstanding(Time now) const {
-  if (table_.overflowed()) return kSlotsMax;  // so that no count ends without the cards that were dropped
+  if (has_dropped_cards()) return kSlotsMax;  // so that no count ends without the cards that were dropped
   std::uint64_t count = awaited_.empty() ? 0 : 1;
   for (const auto& [connection, inbox] : children_) count += outstanding(now, inbox);
   return count;

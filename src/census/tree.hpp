@@ -55,8 +55,9 @@ class Tree {
   [[nodiscard]] bool uses(link::ConnectionId connection) const;
   // Whether it has lately called a neighbour in vain, which may have been some peer's only way into the fleet.
   [[nodiscard]] bool misses_anyone(Time now) const;
-  [[nodiscard]] const Table& table() const { return table_; }
   [[nodiscard]] bool has_children() const { return !children_.empty(); }
+  // Whether this peer, or one below it, has had no room for a card.
+  [[nodiscard]] bool has_dropped_cards() const;
   // Whether nearly all the entries that are to come are here.
   [[nodiscard]] bool caught_up(Time now) const;
   [[nodiscard]] std::uint32_t beat() const { return route_.beat; }

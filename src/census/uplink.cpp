@@ -105,6 +105,7 @@ Uplink::Choice Uplink::choose(Time now, const Table& table, double header_bytes)
     Entry entry = cell.entry;
     if (cell.card_version <= copy.version && (entry.gone_since || !entry.pulse.empty())) entry.card = nullptr;
     const bool plain = !entry.card && !entry.gone_since;
+    if (plain && cell.tail_version <= copy.version) entry.pulse.resize(kPulseUnitBytes);
     if (plain && cell.shape_version <= copy.version) entry.pulse.resize(1);
     const auto bytes = static_cast<double>(content_bytes(entry) + (!plain ? 4 : slot == previous + 1 ? 0 : 2));
 

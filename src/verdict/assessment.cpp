@@ -138,8 +138,9 @@ Assessment assess(census::View view, const Goal& goal) {
   add_up(all);
   all.expected = std::max(goal.expected, goal.roster.empty() ? 0 : all.fleet.peers + all.missing.size());
 
-  // Until the fleet has answered, the list is only what was true when someone last looked.
-  if (view.settled) {
+  // Until the fleet has answered, the list is only what was true when someone last looked. A count that has
+  // lost cards never settles.
+  if (view.settled || view.full) {
     decide(all, doubts, goal);
   } else {
     all.summary = all.reached ? "The fleet is still answering." : "No other peer has answered yet.";

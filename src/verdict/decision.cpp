@@ -43,7 +43,9 @@ class Decision {
       check_machines();
       check_versions();
     }
-    if (doubts.list_full) object(Reason::list_full, "The fleet has more peers than a watcher has room for.");
+    if (doubts.list_full) {
+      object(Reason::list_full, "The list is incomplete: the fleet has more peers than one count has room for.");
+    }
     if (doubts.publication_ignored) {
       object(Reason::publication_ignored,
              "The fleet ignored a publication or a withdrawal, or nothing shows that its own version came later: make "

@@ -45,13 +45,70 @@ TEST(Card, ProgressNeedsNoNewSignature) {
   EXPECT_EQ(shown.holdings[0].phase, 1);
 }
 
+constexpr Readings kReadings{0.65, 600ms, 5e9, Bottleneck::narrow_path, true, (1U << 19) - 1};
+
+TEST(Card, CarriesTheReleaseAndTheLimitsAndItsPulseTheReadings) {
+  for (const bool verified : {false, true}) {
+    PeerStatus said = status(verified);
+    said.release = {1, 2, 3};
+    said.limits = {.down = 25'000, .exempt_site = true, .paused = true};
+    said.readings = kReadings;
+    Watcher watcher;
+    watcher.hear(kNow, 0, signer(1).describe(said));
+    const Row row = watcher.roster.rows(kNow).at(0);
+    EXPECT_EQ(row.status.release, said.release);
+    EXPECT_EQ(row.status.limits, said.limits);
+    const Readings read = row.status.readings.value_or(Readings{});
+    EXPECT_EQ(std::tie(read.loss, read.bottleneck, read.gateway, read.sender),
+              std::tie(kReadings.loss, kReadings.bottleneck, kReadings.gateway, kReadings.sender));
+    EXPECT_NEAR(to_seconds(read.round_trip.value_or(0s)), 0.6, 0.03);
+    EXPECT_NEAR(read.free_bytes.value_or(0), 5e9, 0.25e9);
+    EXPECT_NEAR(row.last_bytes_per_second, verified ? 0 : 1e6, 1e5);
+  }
+}
+
+TEST(Card, ReadingsNeedNoNewSignatureAndTheirNoiseIsNotSent) {
+  CardSigner peer = signer(1);
+  PeerStatus said = status(true);
+  Readings& readings = said.readings.emplace(kReadings);
+  const Entry first = peer.describe(said);
+  const auto after_a_minute = [&] {
+    for (int second = 1; second < 60; ++second) peer.describe(said);
+    return peer.describe(said);
+  };
+  readings.loss = 0.62, readings.round_trip = 700ms, readings.free_bytes = 4.6e9;
+  EXPECT_EQ(after_a_minute().pulse, first.pulse);
+  readings.free_bytes = 1e9;
+  const Entry fuller = after_a_minute();
+  EXPECT_NE(fuller.pulse, first.pulse);
+  EXPECT_EQ(fuller.card, first.card);
+}
+
+TEST(Card, TheStartOfAPulseLeavesTheReadingsAsTheyWere) {
+  PeerStatus said = status(false, 0.1);
+  said.readings = kReadings;
+  CardSigner peer = signer(1);
+  const Entry first = peer.describe(said);
+  said.holdings[0].progress = 0.9;
+  const Entry second = peer.describe(said);
+  Bytes sent;
+  Writer out(sent);
+  write_pulse(out, ByteView(second.pulse).first(kPulseUnitBytes));
+  Reader in(sent);
+  EXPECT_EQ(merge_pulse(first.pulse, read_pulse(in)), second.pulse);
+  EXPECT_TRUE(in.done());
+}
+
 TEST(Card, TheLargestStatusStillFitsOneMessage) {
   const Lineage longest{UINT32_MAX, true, std::vector(kChallengesMax, Challenge{1, UINT32_MAX})};
   for (const std::size_t name_bytes : {1, 64}) {
     const PeerStatus large{.name = std::string(500, 'n'),
                            .site = std::string(500, 's'),
                            .holdings = std::vector(300, Holding{.bundle = std::string(name_bytes, 'b')}),
-                           .digest = {.height = UINT64_MAX}};
+                           .digest = {.height = UINT64_MAX},
+                           .release = link::Release{},
+                           .limits = {UINT64_MAX, UINT64_MAX, true, true},
+                           .readings = Readings{}};
     const Entry entry = signer(1, 1, longest).describe(large);
     const Bytes bytes =
         encode(kNow, Report{{}, UINT32_MAX, UINT32_MAX, kSlotsMax, true, true, {{kSlotsMax - 1, entry}}});
