@@ -298,7 +298,8 @@ Entry CardSigner::describe(const PeerStatus& status, std::span<const Challenge> 
     if (!holding->verified) append_pulse_unit(pulse, *holding, rate_step(pulse.size() / kPulseUnitBytes, *holding));
   }
   out.raw(fields);
-  if (status.readings) append_readings(pulse, *status.readings, statement != statement_);
+  if (status.readings && pulse.size() + Readings::kBytes <= kPulseBytesMax)
+    append_readings(pulse, *status.readings, statement != statement_);
 
   if (statement != statement_) {
     statement_ = std::move(statement);

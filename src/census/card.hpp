@@ -13,7 +13,7 @@ namespace kestrel::census {
 constexpr std::size_t kCardBytesMax = 1000;
 constexpr std::size_t kHoldingsMax = 48;
 constexpr std::size_t kPulseUnitBytes = 3;  // for each holding that is not verified
-constexpr std::size_t kPulseBytesMax = kHoldingsMax * kPulseUnitBytes + Readings::kBytes;
+constexpr std::size_t kPulseBytesMax = kHoldingsMax * kPulseUnitBytes;
 
 // What travels for one peer.
 struct Entry {
